@@ -1,0 +1,158 @@
+//! The signature chain from the organizer's offline key to the keys of each server and client.
+//!
+//! The organizer signs a grant that names a one-time key, and passes the grant and that key to the
+//! invitee. The invitee generates its own keys and signs them with the one-time key. The ledger
+//! accepts one admission per identifier.
+
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
+use crate::parameters::Parameters;
+use crate::{ClientId, ServerId};
+
+/// The size limit of a client name, an operator name and a server address.
+pub const MAX_NAME_BYTES: usize = 128;
+
+/// The organizer's permission for one server or client to join.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant<Id> {
+    /// The identifier that the invitee gets.
+    pub id: Id,
+    /// A client's name, or the name of a server's operator.
+    pub name: String,
+    /// The public half of the invitation's one-time key.
+    pub invitation_key: VerifyingKey,
+    /// The Unix time after which the ledger refuses the admission.
+    pub expiry_unix_millis: u64,
+}
+
+impl Signable for Grant<ServerId> {
+    const DOMAIN: &'static str = "server grant";
+}
+
+impl Signable for Grant<ClientId> {
+    const DOMAIN: &'static str = "client grant";
+}
+
+/// The address and the transport key of a server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endpoint {
+    /// `host:port`.
+    pub address: String,
+    /// The static key of the server's encrypted connections.
+    pub transport_key: ExchangeKey,
+}
+
+/// What the organizer passes to an invitee. Whoever holds it can join once.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Invitation<Id> {
+    /// The organizer's public key.
+    pub network: NetworkId,
+    /// The permission to join.
+    pub grant: Signed<Grant<Id>>,
+    /// The seed of the one-time key.
+    pub invitation_seed: Secret,
+    /// The privacy threshold below which the invitee accepts no epoch.
+    pub min_threshold: usize,
+    /// Servers to contact first. It is empty before the network is founded.
+    pub bootstrap: Vec<Endpoint>,
+}
+
+impl<Id: Clone> Invitation<Id> {
+    /// Binds the invitee's public `keys` to the grant.
+    pub fn admit_keys<Keys: Signable>(&self, keys: Keys) -> Admission<Id, Keys> {
+        let keys = SigningKey::from_seed(&self.invitation_seed).sign_value(self.network, keys);
+        Admission { grant: self.grant.clone(), keys }
+    }
+}
+
+/// The public keys of a server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerKeys {
+    /// Where the server listens.
+    pub endpoint: Endpoint,
+    /// Verifies the server's votes and transactions.
+    pub verifying_key: VerifyingKey,
+    /// The epoch key that applies until the server announces another.
+    pub first_epoch_key: ExchangeKey,
+}
+
+impl Signable for ServerKeys {
+    const DOMAIN: &'static str = "server keys";
+}
+
+/// The public keys of a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientKeys {
+    /// The static key of the client's encrypted connections.
+    pub transport_key: ExchangeKey,
+    /// The key from which servers derive their link keys with the client.
+    pub link_key: ExchangeKey,
+    /// The key of end-to-end encryption. Servers do not interpret it.
+    pub message_key: [u8; 32],
+}
+
+impl Signable for ClientKeys {
+    const DOMAIN: &'static str = "client keys";
+}
+
+/// A grant and the public keys that its invitee bound to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission<Id, Keys> {
+    /// Signed by the organizer.
+    pub grant: Signed<Grant<Id>>,
+    /// Signed by the grant's one-time key.
+    pub keys: Signed<Keys>,
+}
+
+/// The admission of a server.
+pub type ServerAdmission = Admission<ServerId, ServerKeys>;
+
+/// The admission of a client.
+pub type ClientAdmission = Admission<ClientId, ClientKeys>;
+
+impl<Id: Copy, Keys: Signable> Admission<Id, Keys>
+where
+    Grant<Id>: Signable,
+{
+    /// Returns the admitted identifier.
+    pub fn get_id(&self) -> Id {
+        self.grant.value.id
+    }
+
+    /// Returns whether both signatures are valid in `network`.
+    pub fn is_authentic(&self, network: NetworkId) -> bool {
+        self.grant.is_signed_by(network, &network) && self.keys.is_signed_by(network, &self.grant.value.invitation_key)
+    }
+}
+
+/// The first state of the ledger. The organizer verifies each admission before signing it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// The first parameters.
+    pub parameters: Signed<Parameters>,
+    /// The founding servers.
+    pub servers: Vec<ServerAdmission>,
+    /// The clients that were admitted before the start.
+    pub clients: Vec<ClientAdmission>,
+}
+
+impl Signable for Genesis {
+    const DOMAIN: &'static str = "genesis";
+}
+
+/// An instruction of the organizer to a running network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Removes a server permanently.
+    RevokeServer(ServerId),
+    /// Removes a client permanently.
+    RevokeClient(ClientId),
+    /// Replaces the parameters. Only `min_threshold`, `epoch_rounds`, `retention_rounds` and
+    /// `storage_budget_bytes` may differ, and `serial` must increase.
+    SetParameters(Signed<Parameters>),
+}
+
+impl Signable for Order {
+    const DOMAIN: &'static str = "order";
+}

@@ -1,0 +1,221 @@
+//! The sizes of a network, and the rules that derive them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Round;
+use crate::keys::Signable;
+
+/// The smallest network that survives the loss of 20% of its servers.
+pub const MIN_SERVERS: usize = 10;
+/// The number of text bytes in one cell.
+pub const CELL_TEXT_BYTES: usize = 4096;
+/// The size limit of one message.
+pub const MAX_TEXT_BYTES: usize = 64 * 1024;
+/// The field elements of a cell's body: one tag, then the end-to-end ciphertext.
+pub const BODY_ELEMENTS: usize = 1122;
+/// The field elements of the checksum that follows a body in the dropbox.
+pub const CHECKSUM_ELEMENTS: usize = 2;
+/// The field elements of a cell in the dropbox.
+pub const STORED_CELL_ELEMENTS: usize = BODY_ELEMENTS + CHECKSUM_ELEMENTS;
+/// The cells that each client sends in each round.
+pub const SEND_CELLS: usize = 1;
+/// The polls that each client sends in each round.
+pub const FETCH_CELLS: usize = 6;
+/// The base of the two digits that select a row of a window.
+pub const WINDOW_SIDE: usize = 75;
+/// The dropbox rows that one poll covers.
+pub const WINDOW_ROWS: u64 = (WINDOW_SIDE * WINDOW_SIDE) as u64;
+/// The power sums in a mailbox. It decodes to at most `MAILBOX_ELEMENTS - 1` new positions.
+pub const MAILBOX_ELEMENTS: usize = 512;
+/// The size of an entry committee in a network that has at least this many servers.
+pub const COMMITTEE_SIZE: usize = 15;
+/// The submissions of one client that an entry committee holds before it refuses more.
+pub const MAX_PENDING_SUBMISSIONS: usize = 3;
+
+const DEFAULT_EPOCH_ROUNDS: u64 = 60;
+const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
+const DEFAULT_STORAGE_BUDGET_BYTES: u64 = 32 << 30;
+
+/// The settings that the organizer signs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parameters {
+    /// Increases with each change by the organizer.
+    pub serial: u32,
+    /// The Unix time at which round 0 starts.
+    pub start_unix_millis: u64,
+    /// The length of a round.
+    pub round_millis: u64,
+    /// The lower bound of the privacy threshold.
+    pub min_threshold: usize,
+    /// The number of mailboxes. Every `ClientId` is below it.
+    pub client_capacity: usize,
+    /// Z, the columns of the dropbox.
+    pub column_count: usize,
+    /// k, the lanes of the dropbox code. It divides `column_count`.
+    pub code_lanes: usize,
+    /// The longest lifetime of an epoch.
+    pub epoch_rounds: u64,
+    /// The number of rounds for which the dropbox keeps a row.
+    pub retention_rounds: u64,
+    /// The dropbox size per server at which the network refuses submissions.
+    pub storage_budget_bytes: u64,
+}
+
+impl Signable for Parameters {
+    const DOMAIN: &'static str = "parameters";
+}
+
+impl Parameters {
+    /// Derives the default parameters of a network. `round_duration` must be at least 1 ms.
+    pub fn derive_defaults(
+        server_count: usize,
+        client_capacity: usize,
+        round_duration: Duration,
+        start_unix_millis: u64,
+    ) -> Self {
+        let min_threshold = get_threshold(server_count);
+        let code_lanes = get_code_lanes(server_count, min_threshold);
+        // Rounds client_capacity / 20 to the nearest power of two on a logarithmic scale.
+        let column_count = (client_capacity / 28).max(code_lanes).max(2 * FETCH_CELLS).next_power_of_two();
+        Self {
+            serial: 0,
+            start_unix_millis,
+            round_millis: round_duration.as_millis() as u64,
+            min_threshold,
+            client_capacity,
+            column_count,
+            code_lanes,
+            epoch_rounds: DEFAULT_EPOCH_ROUNDS,
+            retention_rounds: (DEFAULT_RETENTION.as_millis() / round_duration.as_millis()) as u64,
+            storage_budget_bytes: DEFAULT_STORAGE_BUDGET_BYTES,
+        }
+    }
+
+    /// Returns the length of a round.
+    pub fn get_round_duration(&self) -> Duration {
+        Duration::from_millis(self.round_millis)
+    }
+
+    /// Returns the round that contains `unix_millis`, or 0 before the start.
+    pub fn get_round_at(&self, unix_millis: u64) -> Round {
+        unix_millis.saturating_sub(self.start_unix_millis) / self.round_millis
+    }
+
+    /// Returns the Unix time in milliseconds at `fraction` of `round`. The submission deadline of a
+    /// round is its end, at fraction 1.
+    pub fn get_round_time(&self, round: Round, fraction: f64) -> u64 {
+        let offset = (self.round_millis as f64 * fraction) as u64;
+        self.start_unix_millis.saturating_add(round.saturating_mul(self.round_millis)).saturating_add(offset)
+    }
+
+    /// Returns the layout of a cell.
+    pub fn get_cell_layout(&self) -> CellLayout {
+        CellLayout::from_capacity(self.client_capacity)
+    }
+
+    /// Returns the number of codewords in a dropbox row.
+    pub fn get_group_count(&self) -> usize {
+        self.column_count / self.code_lanes
+    }
+}
+
+/// The element order of a cell: body, keep bit, one-hot high digit u, one-hot low digit v.
+/// The recipient's index is `high_digit * low_digit_base + low_digit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellLayout {
+    /// The length of u.
+    pub high_digit_base: usize,
+    /// The length of v.
+    pub low_digit_base: usize,
+}
+
+impl CellLayout {
+    /// The index of the keep bit.
+    pub const KEEP_INDEX: usize = BODY_ELEMENTS;
+    /// The index of the first element of u.
+    pub const HIGH_DIGIT_INDEX: usize = BODY_ELEMENTS + 1;
+
+    /// Returns the shortest layout that addresses `client_capacity` mailboxes.
+    pub fn from_capacity(client_capacity: usize) -> Self {
+        let low_digit_base = client_capacity.saturating_sub(1).isqrt() + 1;
+        Self { high_digit_base: client_capacity.div_ceil(low_digit_base).max(1), low_digit_base }
+    }
+
+    /// Returns the index of the first element of v.
+    pub fn get_low_digit_index(&self) -> usize {
+        Self::HIGH_DIGIT_INDEX + self.high_digit_base
+    }
+
+    /// Returns the number of field elements in a cell.
+    pub fn get_element_count(&self) -> usize {
+        self.get_low_digit_index() + self.low_digit_base
+    }
+}
+
+/// The thresholds of an entry committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct CommitteeSizes {
+    /// The number of members.
+    pub member_count: usize,
+    /// The acknowledgements that save a submission.
+    pub save_count: usize,
+    /// The members whose pieces reconstruct a submission's encrypted sub-shares.
+    pub reconstruct_count: usize,
+}
+
+impl CommitteeSizes {
+    /// Returns the thresholds for an epoch with `holder_count` key holders.
+    pub fn from_holder_count(holder_count: usize) -> Self {
+        let member_count = holder_count.min(COMMITTEE_SIZE);
+        Self { member_count, save_count: (7 * member_count).div_ceil(10), reconstruct_count: member_count / 2 }
+    }
+}
+
+/// Returns t, the largest coalition that learns nothing: 20% of `server_count`.
+pub fn get_threshold(server_count: usize) -> usize {
+    server_count / 5
+}
+
+/// Returns l, the most lanes with which an attempt of `live_count` servers survives the loss of 10%.
+pub fn get_lanes(live_count: usize, threshold: usize) -> usize {
+    ((9 * live_count).saturating_sub(30 * threshold) / 20).max(1)
+}
+
+/// Returns l_in, the lanes of a client's sharing among `holder_count` key holders.
+pub fn get_input_lanes(holder_count: usize, threshold: usize) -> usize {
+    (7 * holder_count / 10).saturating_sub(2 * threshold).max(1)
+}
+
+/// Returns k, the largest power of two with which 60% of the servers answer a poll.
+pub fn get_code_lanes(server_count: usize, threshold: usize) -> usize {
+    let limit = (6 * server_count / 10 + 2).saturating_sub(2 * threshold) / 3;
+    1 << limit.max(1).ilog2()
+}
+
+/// Returns the degree of a fresh sharing with `lanes` lanes.
+pub fn get_degree(threshold: usize, lanes: usize) -> usize {
+    threshold + lanes - 1
+}
+
+/// Returns the dealers that a checked resharing of a sharing of `degree` needs.
+pub fn get_dealer_quorum(threshold: usize, degree: usize) -> usize {
+    degree + 1 + threshold
+}
+
+/// Returns the dealers that a checked resharing of a product of two `lanes`-lane sharings needs.
+pub fn get_product_quorum(threshold: usize, lanes: usize) -> usize {
+    get_dealer_quorum(threshold, 2 * get_degree(threshold, lanes))
+}
+
+/// Returns the servers that must fsync a sharing with `lanes` lanes before the ledger records it,
+/// so that it can still be reshared after the loss of 20% of `server_count`.
+pub fn get_holder_quorum(server_count: usize, threshold: usize, lanes: usize) -> usize {
+    get_dealer_quorum(threshold, get_degree(threshold, lanes)) + server_count / 5
+}
+
+/// Returns the degree of a poll's reply before it is reshared.
+pub fn get_reply_degree(threshold: usize, code_lanes: usize) -> usize {
+    2 * get_degree(threshold, code_lanes) + code_lanes - 1
+}
