@@ -135,6 +135,8 @@ pub struct Genesis {
     pub servers: Vec<ServerAdmission>,
     /// The clients that were admitted before the start.
     pub clients: Vec<ClientAdmission>,
+    /// The dropbox rows that the founding servers already store. It is 0 for a new network.
+    pub row_count: u64,
 }
 
 impl Signable for Genesis {

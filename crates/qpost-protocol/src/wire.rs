@@ -1,0 +1,203 @@
+//! The messages between a server and its guests: clients, joining servers and the organizer.
+//!
+//! A guest sends a [`Hello`] in the handshake, and then one [`Request`] per frame. The server answers
+//! with one [`Response`] per frame.
+
+use serde::{Deserialize, Serialize};
+
+use crate::admission::{ClientAdmission, Order, ServerAdmission};
+use crate::certificate::Attestation;
+use crate::epoch::Epoch;
+use crate::keys::Signed;
+use crate::poll::FetchUpload;
+use crate::reply::PaddedReply;
+use crate::submission::EntryShare;
+use crate::{ClientId, ClientSet, Round};
+
+/// The size limit of a request.
+pub const MAX_REQUEST_BYTES: usize = 256 << 10;
+/// The size limit of a response to a client.
+pub const MAX_RESPONSE_BYTES: usize = 1 << 20;
+/// The size limit of a response to a joining server.
+pub const MAX_SNAPSHOT_BYTES: usize = 128 << 20;
+/// The earlier submissions whose outcome one request may ask for.
+pub const MAX_OUTCOME_QUERIES: usize = 8;
+/// The admissions in one page of the directory.
+pub const DIRECTORY_PAGE_ENTRIES: usize = 1024;
+
+/// Who a guest is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Hello {
+    /// A client on the ledger. The connection's static key must be its transport key.
+    Client(ClientId),
+    /// A client that may not be on the ledger yet. The server proposes the admission if necessary,
+    /// and answers every request with [`Refusal::NotAdmitted`] until the ledger records it.
+    JoiningClient(Box<ClientAdmission>),
+    /// A server that needs the ledger's state, or may not be on the ledger yet.
+    JoiningServer(Box<ServerAdmission>),
+    /// The bearer of an order of the organizer, with any static key. The server proposes the order,
+    /// and sends [`Response::OrderApplied`] once it is in effect.
+    Order(Box<Signed<Order>>),
+}
+
+/// A guest's request.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// To each member of the entry committee. The answer is [`Response::Acknowledgement`].
+    Submit {
+        /// The number of the epoch among whose key holders the cell is shared.
+        epoch: u64,
+        /// The current round.
+        round: Round,
+        /// Which of the client's entry committees this is.
+        choice: u8,
+        /// The member's share.
+        share: EntryShare,
+        /// The rounds of earlier submissions, real or dummy, whose outcome the client lacks.
+        queries: Vec<Round>,
+    },
+    /// To the gateway, before the round's deadline. After the deadline the gateway sends
+    /// [`Response::Polls`] and one or two [`Response::Mailbox`], unless the servers fail.
+    Fetch {
+        /// The number of the epoch among whose key holders the polls are shared.
+        epoch: u64,
+        /// The current round.
+        round: Round,
+        /// The polls.
+        upload: FetchUpload,
+    },
+    /// The answer is [`Response::Epoch`].
+    GetEpoch,
+    /// The answer is [`Response::Directory`].
+    GetDirectory {
+        /// The index of the first admission, in ledger order.
+        start_index: u32,
+    },
+    /// For joining servers only. The answer is [`Response::Snapshot`].
+    GetSnapshot,
+}
+
+/// A server's response.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Response {
+    /// Answers [`Request::Submit`].
+    Acknowledgement {
+        /// The round of the request.
+        round: Round,
+        /// `Ok` once the share is fsynced.
+        result: Result<(), Refusal>,
+        /// The server's public state.
+        status: PublicStatus,
+        /// One outcome for each of the request's `queries`.
+        outcomes: Vec<Outcome>,
+    },
+    /// The client's mailbox. Its version is the dropbox's row count.
+    Mailbox {
+        /// The round of the fetch.
+        round: Round,
+        /// The padded mailbox.
+        reply: PaddedReply,
+    },
+    /// The cells that the client polled.
+    Polls {
+        /// The round of the fetch.
+        round: Round,
+        /// The padded cells.
+        reply: PaddedReply,
+    },
+    /// The current epoch.
+    Epoch {
+        /// The epoch.
+        epoch: Box<Epoch>,
+        /// The proof that the ledger decided it.
+        attestation: Box<Attestation>,
+        /// The server's public state.
+        status: PublicStatus,
+    },
+    /// A page of the append-only list of admitted clients. Admissions verify themselves.
+    Directory {
+        /// The index of the first admission.
+        start_index: u32,
+        /// At most [`DIRECTORY_PAGE_ENTRIES`] admissions.
+        admissions: Vec<ClientAdmission>,
+        /// Every revoked client.
+        revoked: ClientSet,
+    },
+    /// The ledger's state.
+    Snapshot(Vec<u8>),
+    /// The order of the [`Hello`] is in effect.
+    OrderApplied,
+    /// Answers any request other than [`Request::Submit`] that the server does not serve.
+    Refused(Refusal),
+}
+
+/// What a server knows of the public state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicStatus {
+    /// The server's clock.
+    pub unix_millis: u64,
+    /// The number of the current epoch.
+    pub epoch: u64,
+    /// The oldest dropbox row within retention.
+    pub first_row: u64,
+    /// The number of committed dropbox rows since genesis.
+    pub row_count: u64,
+    /// The number of admissions in the directory.
+    pub directory_length: u32,
+    /// The number of revoked clients.
+    pub revoked_count: u32,
+}
+
+/// What became of a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It can still be shuffled, or its round is sealed but not committed.
+    Pending,
+    /// A committed round holds it.
+    Delivered,
+    /// It will never be delivered: it was invalid, its round was voided, or its epoch ended first.
+    Lost,
+    /// This server has no record of it.
+    Unknown,
+}
+
+/// The reason that a server does not serve a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The client should fetch the current epoch.
+    #[error("the request's epoch is not current")]
+    WrongEpoch,
+    /// The client should correct its clock.
+    #[error("the request's round is not current")]
+    WrongRound,
+    /// The client should stay with this committee, and resend in a later round.
+    #[error("the committee holds too many unsealed submissions of this client")]
+    Backlog,
+    /// The client should stay with this committee, and resend in a later round.
+    #[error("the dropbox has reached its storage budget")]
+    StorageFull,
+    /// The server is catching up, or cannot write to its disk.
+    #[error("the server is unavailable")]
+    Unavailable,
+    /// The request has a wrong length, or names a committee that the server is not in.
+    #[error("the request is malformed")]
+    Malformed,
+    /// The client has already used its quota of this request in this round.
+    #[error("the request exceeds the quota of this round")]
+    OverQuota,
+    /// The ledger has not recorded the admission yet.
+    #[error("the admission is not on the ledger yet")]
+    NotAdmitted,
+    /// Other keys were admitted with the same invitation.
+    #[error("the invitation was already used")]
+    InvitationUsed,
+    /// The invitation expired before it was used.
+    #[error("the invitation has expired")]
+    InvitationExpired,
+    /// The organizer has revoked the guest.
+    #[error("the organizer has revoked this identity")]
+    Revoked,
+    /// The ledger's rules do not allow the admission or order.
+    #[error("the ledger does not accept the admission or order")]
+    Rejected,
+}

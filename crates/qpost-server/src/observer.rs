@@ -1,0 +1,133 @@
+//! What a running server reports to the program that embeds it. All of it is public information.
+
+use std::collections::BTreeMap;
+
+use qpost_protocol::{Round, ServerId, SubmissionSet};
+use serde::{Deserialize, Serialize};
+
+/// A part of a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// The server saves the first submission of a round.
+    Submit,
+    /// Entry committees and gateways forward what they hold.
+    Forward,
+    /// The servers validate, pad and shuffle the cells.
+    Shuffle,
+    /// The servers fsync their shuffled shares, and the ledger seals the round.
+    Seal,
+    /// The servers publish the kept bodies and update the mailboxes.
+    Publish,
+    /// The servers fsync rows and mailboxes, and the ledger commits the round.
+    Commit,
+    /// The servers send mailbox shares to the gateways.
+    Mailbox,
+    /// The servers answer polls.
+    Poll,
+}
+
+/// A change in a server's state. `round` is the round whose deadline started the work, which runs
+/// during the next round's period.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum ServerEvent {
+    /// The server enters a phase.
+    PhaseStarted {
+        /// The round.
+        round: Round,
+        /// The phase.
+        phase: Phase,
+    },
+    /// This server's part in an attempt ended without a result.
+    AttemptAborted {
+        /// The round.
+        round: Round,
+        /// The phase.
+        phase: Phase,
+        /// The cause.
+        reason: String,
+    },
+    /// The ledger committed a round. A server that catches up may skip or repeat this event.
+    RoundCommitted {
+        /// The round.
+        round: Round,
+        /// This server's clock when it applied the commit.
+        unix_millis: u64,
+        /// The attempts that the round needed, at least 1.
+        attempt_count: u32,
+        /// The servers that took part.
+        live_count: usize,
+        /// The privacy threshold.
+        threshold: usize,
+        /// The valid submissions of the round, real or dummy.
+        delivered: SubmissionSet,
+    },
+}
+
+/// Byte counts since the start of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ByteCounts {
+    /// Bytes sent.
+    pub sent: u64,
+    /// Bytes received.
+    pub received: u64,
+}
+
+/// A summary of a server's state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// This server.
+    pub id: ServerId,
+    /// This server's clock.
+    pub unix_millis: u64,
+    /// The current round by that clock.
+    pub round: Round,
+    /// The length of a round.
+    pub round_millis: u64,
+    /// The latest round that the ledger committed.
+    pub last_committed_round: Option<Round>,
+    /// The committed rounds that this process took part in.
+    pub rounds_served: u64,
+    /// The height of the ledger.
+    pub ledger_height: u64,
+    /// Whether the server has caught up with the ledger.
+    pub is_caught_up: bool,
+    /// Whether the server is in the membership.
+    pub is_member: bool,
+    /// The number of the current epoch.
+    pub epoch: u64,
+    /// Whether clients of the current epoch share their cells with this server.
+    pub is_key_holder: bool,
+    /// The size of the membership.
+    pub member_count: usize,
+    /// The members that are connected, including this server.
+    pub connected_count: usize,
+    /// The fewest servers with which a round can commit.
+    pub quorum: usize,
+    /// The privacy threshold.
+    pub threshold: usize,
+    /// The dropbox rows within retention.
+    pub retained_row_count: u64,
+    /// The rows within retention that this server lacks.
+    pub missing_row_count: u64,
+    /// Why the latest attempt aborted, unless a round has committed since.
+    pub waiting_reason: Option<String>,
+    /// All bytes at this server's sockets.
+    pub socket_bytes: ByteCounts,
+    /// Payload bytes sent, by protocol step.
+    pub sent_bytes_by_step: BTreeMap<String, u64>,
+}
+
+/// Receives a server's reports. Its methods run on the server's event loop, and must not block.
+pub trait Observer: Send + Sync {
+    /// Receives each event.
+    fn observe_event(&self, _event: &ServerEvent) {}
+
+    /// Receives the status at start-up, after each commit, and at the middle of each round.
+    fn observe_status(&self, _status: &ServerStatus) {}
+
+    /// Sees each payload for another server before it is sent, with the name of its protocol step.
+    /// Fault injection overwrites it.
+    fn intercept_payload(&self, _to: ServerId, _step: &str, _payload: &mut Vec<u8>) {}
+}
