@@ -1,1 +1,28 @@
 #![doc = include_str!("../README.md")]
+
+mod decoding;
+mod element;
+mod encoding;
+mod interpolation;
+mod kernels;
+mod matrix;
+mod polynomial;
+mod prf;
+mod roots;
+
+pub use decoding::{compute_parity_matrix, locate_errors, locate_errors_from_syndromes};
+pub use element::{Fp, batch_invert};
+pub use encoding::{Elements, FieldError, decode_elements, encode_elements, pack_bytes, unpack_bytes};
+pub use interpolation::{
+    PackedDealer, compute_interpolation_matrix, get_lane_point, get_lane_points, get_party_point, invert_vandermonde,
+};
+pub use kernels::{add_assign, add_products, add_scaled, dot_product, multiply_matrices};
+pub use matrix::Matrix;
+pub use prf::Prf;
+pub use roots::find_roots_from_power_sums;
+
+/// Returns `count` pseudorandom elements that depend only on `seed`.
+#[cfg(test)]
+fn generate_elements(seed: usize, count: usize) -> Vec<Fp> {
+    Prf::new(&[0; 32], &seed.to_le_bytes()).take_elements(count)
+}

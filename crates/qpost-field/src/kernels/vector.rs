@@ -1,0 +1,80 @@
+//! Elementwise kernels, which the compiler vectorizes once per instruction set.
+
+use multiversion::multiversion;
+
+use crate::Fp;
+use crate::element::fold_bits;
+
+/// Returns the sum of the products of corresponding elements. Panics if the lengths differ.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub fn dot_product(left: &[Fp], right: &[Fp]) -> Fp {
+    assert_eq!(left.len(), right.len(), "left and right differ in length");
+    // Each term is below 2^32, so the sum cannot overflow within one chunk.
+    const CHUNK_LENGTH: usize = 1 << 30;
+    let mut total = Fp::ZERO;
+    for (left, right) in left.chunks(CHUNK_LENGTH).zip(right.chunks(CHUNK_LENGTH)) {
+        let mut sum = 0u64;
+        for (left, right) in left.iter().zip(right) {
+            sum = sum.wrapping_add(fold_bits(u64::from(left.0) * u64::from(right.0)));
+        }
+        total += Fp::from_u64(sum);
+    }
+    total
+}
+
+/// Computes `output[i] += factor * input[i]`. Panics if the lengths differ.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub fn add_scaled(output: &mut [Fp], factor: Fp, input: &[Fp]) {
+    assert_eq!(output.len(), input.len(), "output and input differ in length");
+    for (output, &input) in output.iter_mut().zip(input) {
+        *output += factor * input;
+    }
+}
+
+/// Computes `output[i] += left[i] * right[i]`. Panics if the lengths differ.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub fn add_products(output: &mut [Fp], left: &[Fp], right: &[Fp]) {
+    assert!(output.len() == left.len() && left.len() == right.len(), "output, left and right differ in length");
+    for ((output, &left), &right) in output.iter_mut().zip(left).zip(right) {
+        *output += left * right;
+    }
+}
+
+/// Computes `output[i] += input[i]`. Panics if the lengths differ.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub fn add_assign(output: &mut [Fp], input: &[Fp]) {
+    assert_eq!(output.len(), input.len(), "output and input differ in length");
+    for (output, &input) in output.iter_mut().zip(input) {
+        *output += input;
+    }
+}
+
+/// Computes `products[i] *= points[i] - origin`, and skips each factor that is zero.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub(crate) fn multiply_by_differences(products: &mut [Fp], points: &[Fp], origin: Fp) {
+    for (product, &point) in products.iter_mut().zip(points) {
+        *product *= Fp((point - origin).0.max(1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::generate_elements;
+
+    #[test]
+    fn kernels_match_scalar_arithmetic() {
+        for length in (0..70).chain([1000]) {
+            let random_inputs = [1, 2, 3].map(|seed| generate_elements(seed, length));
+            for [initial, left, right] in [random_inputs, [(); 3].map(|()| vec![-Fp::ONE; length])] {
+                assert_eq!(dot_product(&left, &right), (0..length).map(|i| left[i] * right[i]).sum());
+                let mut output = initial.clone();
+                add_scaled(&mut output, -Fp::new(2), &left);
+                add_products(&mut output, &left, &right);
+                add_assign(&mut output, &right);
+                let expected = (0..length).map(|i| initial[i] - left[i] - left[i] + left[i] * right[i] + right[i]);
+                assert_eq!(output, expected.collect::<Vec<_>>());
+            }
+        }
+    }
+}
