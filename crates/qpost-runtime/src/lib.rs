@@ -1,1 +1,64 @@
 #![doc = include_str!("../README.md")]
+
+mod clock;
+mod database;
+mod disk;
+mod entropy;
+mod sockets;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use clock::Clock;
+pub use database::open_database;
+pub use disk::{DirectoryDisk, Disk, File, MemoryDisk};
+pub use entropy::{Entropy, Rng};
+pub use sockets::{Listener, Reader, Sockets, Socks5Sockets, Stream, TcpSockets, Writer};
+
+/// Everything outside the process that protocol code may use.
+#[derive(Clone)]
+pub struct Environment {
+    /// The network.
+    pub sockets: Arc<dyn Sockets>,
+    /// Durable storage.
+    pub disk: Arc<dyn Disk>,
+    /// The wall clock.
+    pub clock: Clock,
+    /// The source of random number generators.
+    pub entropy: Entropy,
+}
+
+impl Environment {
+    /// Returns the operating system's environment with files under `directory`, which is created if absent.
+    pub fn from_directory(directory: &Path) -> io::Result<Self> {
+        Ok(Self::from_disk(Arc::new(DirectoryDisk::open(directory)?)))
+    }
+
+    /// Returns the operating system's sockets, clock and entropy, with `disk`.
+    pub fn from_disk(disk: Arc<dyn Disk>) -> Self {
+        let sockets = Arc::new(TcpSockets::with_raised_descriptor_limit());
+        Self { sockets, disk, clock: Clock::from_system(), entropy: Entropy::from_system() }
+    }
+
+    /// Runs `function` on a thread that may block, or inline if the clock is virtual. A panic propagates.
+    pub async fn run_blocking<T: Send + 'static>(&self, function: impl FnOnce() -> T + Send + 'static) -> T {
+        if self.clock.is_virtual() {
+            let output = function();
+            // Other tasks run during a real blocking call, so they must be able to interleave here too.
+            tokio::task::yield_now().await;
+            return output;
+        }
+        match tokio::task::spawn_blocking(function).await.map_err(|error| error.try_into_panic()) {
+            Ok(output) => output,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down, and is about to drop the calling task.
+            Err(Err(_)) => std::future::pending().await,
+        }
+    }
+}
+
+/// Prefixes the message of `error` with `context`, and keeps its kind.
+fn add_context(error: io::Error, context: impl std::fmt::Display) -> io::Error {
+    io::Error::new(error.kind(), format!("{context}: {error}"))
+}

@@ -1,0 +1,68 @@
+//! The wall clock.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tokio::time::Instant;
+
+/// A sleep rereads the system clock this often, because the clock can be set and the machine can be suspended.
+const MAX_SYSTEM_SLEEP: Duration = Duration::from_secs(5);
+
+/// A source of Unix time.
+#[derive(Clone, Debug)]
+pub struct Clock {
+    virtual_origin: Option<(Instant, u64)>,
+    offset_millis: i64,
+}
+
+impl Clock {
+    /// Returns the operating system's clock.
+    pub fn from_system() -> Self {
+        Self { virtual_origin: None, offset_millis: 0 }
+    }
+
+    /// Returns a clock that reads `unix_millis` now, and advances with `tokio::time` of the current runtime.
+    pub fn from_virtual_time(unix_millis: u64) -> Self {
+        Self { virtual_origin: Some((Instant::now(), unix_millis)), offset_millis: 0 }
+    }
+
+    /// Returns a clock that is `offset_millis` ahead of this one.
+    pub fn with_offset(&self, offset_millis: i64) -> Self {
+        Self { offset_millis: self.offset_millis.saturating_add(offset_millis), ..*self }
+    }
+
+    /// Returns the milliseconds since the Unix epoch.
+    pub fn get_unix_millis(&self) -> u64 {
+        let (elapsed, origin_millis) = match self.virtual_origin {
+            Some((instant, unix_millis)) => (instant.elapsed(), unix_millis),
+            None => (SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(), 0),
+        };
+        origin_millis.saturating_add(elapsed.as_millis() as u64).saturating_add_signed(self.offset_millis)
+    }
+
+    /// Returns once the clock reads `unix_millis` or later.
+    pub async fn sleep_until(&self, unix_millis: u64) {
+        while let remaining_millis @ 1.. = unix_millis.saturating_sub(self.get_unix_millis()) {
+            let remaining = Duration::from_millis(remaining_millis);
+            tokio::time::sleep(if self.is_virtual() { remaining } else { remaining.min(MAX_SYSTEM_SLEEP) }).await;
+        }
+    }
+
+    pub(crate) fn is_virtual(&self) -> bool {
+        self.virtual_origin.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn virtual_clock_follows_tokio_time_and_offset() {
+        let clock = Clock::from_virtual_time(1_000);
+        let skewed = clock.with_offset(-300);
+        skewed.sleep_until(60_000).await;
+        assert_eq!((skewed.get_unix_millis(), clock.get_unix_millis()), (60_000, 60_300));
+        clock.sleep_until(0).await;
+        assert_eq!(clock.get_unix_millis(), 60_300);
+    }
+}

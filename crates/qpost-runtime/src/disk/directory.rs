@@ -1,0 +1,186 @@
+//! Files under a directory of the operating system.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Disk, File, create_lock_error, validate_name};
+use crate::add_context;
+
+/// A [`Disk`] whose files and new directories only their owner can access.
+pub struct DirectoryDisk {
+    root: PathBuf,
+}
+
+impl DirectoryDisk {
+    /// Opens `directory`, and creates it if it is absent.
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        let root = std::path::absolute(directory)?;
+        run_operation("create directory", &root, create_directory)?;
+        Ok(Self { root })
+    }
+
+    fn get_path(&self, name: &str) -> io::Result<PathBuf> {
+        validate_name(name).map(|()| self.root.join(name))
+    }
+
+    /// Appends the names that start with `prefix` under `directory`, which is empty or ends with a slash.
+    fn collect_names(&self, directory: &str, prefix: &str, names: &mut Vec<String>) -> io::Result<()> {
+        for entry in ignore_absence(fs::read_dir(self.root.join(directory)))?.into_iter().flatten() {
+            let entry = entry?;
+            let Ok(component) = entry.file_name().into_string() else { continue };
+            let name = format!("{directory}{component}");
+            if validate_name(&name).is_err() {
+                continue;
+            }
+            if entry.file_type()?.is_dir() {
+                let subdirectory = name + "/";
+                if subdirectory.starts_with(prefix) || prefix.starts_with(&subdirectory) {
+                    self.collect_names(&subdirectory, prefix, names)?;
+                }
+            } else if name.starts_with(prefix) {
+                names.push(name);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Runs `operation`, and names `verb` and `path` in its error.
+fn run_operation<T>(verb: &str, path: &Path, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    operation(path).map_err(|error| add_context(error, format_args!("cannot {verb} {}", path.display())))
+}
+
+fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    fs::File::open(get_parent(path))?.sync_all()
+}
+
+/// Durably creates `path` and its missing ancestors.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let missing: Vec<&Path> = path.ancestors().take_while(|ancestor| !ancestor.is_dir()).collect();
+    if !missing.is_empty() {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    }
+    missing.into_iter().try_for_each(sync_parent)
+}
+
+/// Returns the start of the names of temporary files that replace `path`.
+fn get_temporary_prefix(path: &Path) -> String {
+    format!(".{}~", path.file_name().unwrap_or_default().display())
+}
+
+fn remove_path(path: &Path) -> io::Result<()> {
+    ignore_absence(fs::remove_file(path))?.map_or(Ok(()), |()| sync_parent(path))
+}
+
+fn erase_path(path: &Path) -> io::Result<()> {
+    if let Some(mut file) = ignore_absence(fs::OpenOptions::new().write(true).open(path))? {
+        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+        file.sync_data()?;
+    }
+    remove_path(path)
+}
+
+impl Disk for DirectoryDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        run_operation("open", &self.get_path(name)?, |path| {
+            create_directory(get_parent(path))?;
+            let file =
+                fs::OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+            // An existing empty file may come from a process that was killed before it synced the directory.
+            if file.metadata()?.len() == 0 {
+                sync_parent(path)?;
+            }
+            Ok(Arc::new(DirectoryFile { file, path: path.to_owned() }) as Arc<dyn File>)
+        })
+    }
+
+    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        run_operation("read", &self.get_path(name)?, |path| ignore_absence(fs::read(path)))
+    }
+
+    fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        run_operation("write", &self.get_path(name)?, |path| {
+            create_directory(get_parent(path))?;
+            let mut temporary = tempfile::NamedTempFile::with_prefix_in(get_temporary_prefix(path), get_parent(path))?;
+            temporary.write_all(content)?;
+            temporary.as_file().sync_all()?;
+            temporary.persist(path)?;
+            sync_parent(path)
+        })
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        run_operation("remove", &self.get_path(name)?, remove_path)
+    }
+
+    fn erase_file(&self, name: &str) -> io::Result<()> {
+        run_operation("erase", &self.get_path(name)?, |path| {
+            // A crash during `replace_file` leaves a temporary copy of the secret.
+            let temporary_prefix = get_temporary_prefix(path);
+            for entry in ignore_absence(fs::read_dir(get_parent(path)))?.into_iter().flatten() {
+                let entry = entry?;
+                if entry.file_name().as_encoded_bytes().starts_with(temporary_prefix.as_bytes()) {
+                    erase_path(&entry.path())?;
+                }
+            }
+            erase_path(path)
+        })
+    }
+
+    fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        run_operation("list", &self.root, |_| self.collect_names("", prefix, &mut names))?;
+        names.sort_unstable();
+        Ok(names)
+    }
+}
+
+struct DirectoryFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+impl File for DirectoryFile {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        run_operation("read", &self.path, |_| self.file.read_exact_at(output, offset))
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        run_operation("write", &self.path, |_| self.file.write_all_at(data, offset))
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        run_operation("read the length of", &self.path, |_| Ok(self.file.metadata()?.len()))
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        run_operation("resize", &self.path, |_| self.file.set_len(length))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        run_operation("sync", &self.path, |_| self.file.sync_data())
+    }
+
+    fn try_lock(&self) -> io::Result<()> {
+        run_operation("lock", &self.path, |_| {
+            self.file.try_lock().map_err(|error| match error {
+                fs::TryLockError::WouldBlock => create_lock_error(),
+                fs::TryLockError::Error(error) => error,
+            })
+        })
+    }
+}

@@ -1,0 +1,301 @@
+//! An in-memory disk with a model of power loss.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use rand::RngExt;
+
+use super::{Disk, File, create_lock_error, validate_name};
+
+/// The unit that a power loss keeps or loses as a whole.
+const SECTOR_BYTES: usize = 512;
+
+/// A [`Disk`] in memory. Clones share their files.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<DiskState>>);
+
+#[derive(Default)]
+struct DiskState {
+    files: BTreeMap<String, Arc<Mutex<Content>>>,
+    capacity: Option<u64>,
+    power_loss_count: u64,
+}
+
+#[derive(Clone, Default)]
+struct Content {
+    current: Vec<u8>,
+    durable: Vec<u8>,
+    unsynced: Vec<Change>,
+    /// Alive while the handle that holds the lock is.
+    lock_owner: Weak<()>,
+}
+
+#[derive(Clone)]
+enum Change {
+    Write { offset: usize, data: Vec<u8> },
+    Resize { length: usize },
+}
+
+fn write_bytes(file: &mut Vec<u8>, offset: usize, data: &[u8]) {
+    file.resize(file.len().max(offset + data.len()), 0);
+    file[offset..][..data.len()].copy_from_slice(data);
+}
+
+impl Change {
+    fn apply_to(&self, file: &mut Vec<u8>) {
+        match self {
+            Self::Write { offset, data } => write_bytes(file, *offset, data),
+            Self::Resize { length } => file.resize(*length, 0),
+        }
+    }
+}
+
+impl Content {
+    /// Applies each unsynced resize and sector write for which `is_kept` returns true, and discards the others.
+    fn lose_power(&mut self, is_kept: &mut impl FnMut() -> bool) {
+        let changes = std::mem::take(&mut self.unsynced);
+        for run in changes.split_inclusive(|change| matches!(change, Change::Resize { .. })) {
+            let mut sector_writes = Vec::new();
+            for change in run {
+                let Change::Write { offset, data } = change else { continue };
+                let (head, tail) = data.split_at(data.len().min(SECTOR_BYTES - offset % SECTOR_BYTES));
+                sector_writes.push((*offset, head));
+                sector_writes.extend((offset + head.len()..).step_by(SECTOR_BYTES).zip(tail.chunks(SECTOR_BYTES)));
+            }
+            // The outcome must not depend on the order in which a page cache with a hash table flushes its pages.
+            sector_writes.sort_by_key(|(offset, _)| offset / SECTOR_BYTES);
+            for (offset, data) in sector_writes.into_iter().filter(|_| is_kept()) {
+                write_bytes(&mut self.durable, offset, data);
+            }
+            if let Some(resize @ Change::Resize { .. }) = run.last().filter(|_| is_kept()) {
+                resize.apply_to(&mut self.durable);
+            }
+        }
+        self.current.clone_from(&self.durable);
+        self.lock_owner = Weak::new();
+    }
+}
+
+impl DiskState {
+    fn get_used_bytes(&self) -> u64 {
+        self.files.values().map(|content| content.lock().current.len() as u64).sum()
+    }
+
+    fn check_free_space(&self, added_bytes: u64) -> io::Result<()> {
+        match self.capacity {
+            Some(capacity) if added_bytes > 0 && self.get_used_bytes().saturating_add(added_bytes) > capacity => {
+                Err(io::Error::new(io::ErrorKind::StorageFull, format!("the disk of {capacity} bytes is full")))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl MemoryDisk {
+    /// Returns an empty disk of unlimited capacity.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Simulates a power loss that discards every unsynced write. Open handles lose their locks, and can no longer
+    /// change their files.
+    pub fn lose_unsynced_writes(&self) {
+        self.lose_power(|| false);
+    }
+
+    /// Like [`Self::lose_unsynced_writes`], but keeps a random subset of the unsynced resizes and 512-byte sectors.
+    pub fn lose_random_unsynced_writes(&self, rng: &mut impl rand::Rng) {
+        let kept_quarters = rng.random_range(0..=4);
+        self.lose_power(|| rng.random_ratio(kept_quarters, 4));
+    }
+
+    fn lose_power(&self, mut is_kept: impl FnMut() -> bool) {
+        let mut state = self.0.lock();
+        state.power_loss_count += 1;
+        state.files.values().for_each(|content| content.lock().lose_power(&mut is_kept));
+    }
+
+    /// Returns an independent disk with the same capacity and files. Unsynced writes stay unsynced.
+    pub fn copy_contents(&self) -> Self {
+        let state = self.0.lock();
+        let files = state.files.iter().map(|(name, content)| {
+            (name.clone(), Arc::new(Mutex::new(Content { lock_owner: Weak::new(), ..content.lock().clone() })))
+        });
+        Self(Arc::new(Mutex::new(DiskState { files: files.collect(), ..*state })))
+    }
+
+    /// Makes operations that raise the total length of all files above `capacity` bytes fail with
+    /// [`io::ErrorKind::StorageFull`]. `None` removes the limit.
+    pub fn set_capacity(&self, capacity: Option<u64>) {
+        self.0.lock().capacity = capacity;
+    }
+
+    /// Returns the total length of all files.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.0.lock().get_used_bytes()
+    }
+
+    fn take_file(&self, name: &str) -> io::Result<Option<Arc<Mutex<Content>>>> {
+        validate_name(name).map(|()| self.0.lock().files.remove(name))
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        validate_name(name)?;
+        let mut state = self.0.lock();
+        let content = state.files.entry(name.to_owned()).or_default().clone();
+        let power_loss_count = state.power_loss_count;
+        Ok(Arc::new(MemoryFile { disk: self.clone(), content, power_loss_count, lock_token: Arc::new(()) }))
+    }
+
+    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        validate_name(name)?;
+        Ok(self.0.lock().files.get(name).map(|content| content.lock().current.clone()))
+    }
+
+    fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        validate_name(name)?;
+        let mut state = self.0.lock();
+        state.check_free_space(content.len() as u64)?;
+        let content = Content { current: content.to_vec(), durable: content.to_vec(), ..Content::default() };
+        state.files.insert(name.to_owned(), Arc::new(Mutex::new(content)));
+        Ok(())
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.take_file(name).map(drop)
+    }
+
+    fn erase_file(&self, name: &str) -> io::Result<()> {
+        if let Some(content) = self.take_file(name)? {
+            content.lock().current.fill(0);
+        }
+        Ok(())
+    }
+
+    fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().files.keys().filter(|name| name.starts_with(prefix)).cloned().collect())
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    content: Arc<Mutex<Content>>,
+    /// The disk's count when this handle was opened.
+    power_loss_count: u64,
+    lock_token: Arc<()>,
+}
+
+impl MemoryFile {
+    /// Runs `modify` if the handle is valid and the disk has space for a file of `required_length`.
+    fn modify_content<T>(&self, required_length: u64, modify: impl FnOnce(&mut Content) -> T) -> io::Result<T> {
+        let state = self.disk.0.lock();
+        if state.power_loss_count != self.power_loss_count {
+            return Err(io::Error::other("the file was opened before a power loss"));
+        }
+        state.check_free_space(required_length.saturating_sub(self.get_length()?))?;
+        Ok(modify(&mut self.content.lock()))
+    }
+
+    fn apply_change(&self, required_length: u64, change: Change) -> io::Result<()> {
+        self.modify_content(required_length, |content| {
+            change.apply_to(&mut content.current);
+            content.unsynced.push(change);
+        })
+    }
+}
+
+impl File for MemoryFile {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        let content = self.content.lock();
+        let data = content.current.get(offset as usize..).and_then(|rest| rest.get(..output.len()));
+        output.copy_from_slice(data.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let end = offset.checked_add(data.len() as u64).ok_or(io::ErrorKind::FileTooLarge)?;
+        self.apply_change(end, Change::Write { offset: offset as usize, data: data.to_vec() })
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.content.lock().current.len() as u64)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.apply_change(length, Change::Resize { length: length as usize })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.modify_content(0, |content| {
+            content.unsynced.drain(..).for_each(|change| change.apply_to(&mut content.durable));
+        })
+    }
+
+    fn try_lock(&self) -> io::Result<()> {
+        self.modify_content(0, |content| {
+            if content.lock_owner.upgrade().is_some_and(|owner| !Arc::ptr_eq(&owner, &self.lock_token)) {
+                return Err(create_lock_error());
+            }
+            content.lock_owner = Arc::downgrade(&self.lock_token);
+            Ok(())
+        })?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::Rng;
+
+    fn create_partly_synced_file(disk: &MemoryDisk) -> Arc<dyn File> {
+        let file = disk.open_file("log").unwrap();
+        file.write_at(0, &[1; 100]).unwrap();
+        file.sync().unwrap();
+        file.write_at(100, &[2; 4000]).unwrap();
+        file
+    }
+
+    #[test]
+    fn power_loss_discards_unsynced_writes_and_invalidates_handles() {
+        let disk = MemoryDisk::new();
+        let file = create_partly_synced_file(&disk);
+        let copy = disk.copy_contents();
+        disk.lose_unsynced_writes();
+        assert!(file.write_at(0, &[3]).is_err());
+        assert_eq!(disk.read_file("log").unwrap().unwrap(), [1; 100]);
+        assert_eq!(copy.get_used_bytes(), 4100);
+    }
+
+    #[test]
+    fn random_power_loss_is_seeded_and_tears_only_unsynced_writes() {
+        let read_after_loss = |seed| {
+            let disk = MemoryDisk::new();
+            create_partly_synced_file(&disk);
+            disk.lose_random_unsynced_writes(&mut Rng::seed_from_u64(seed));
+            disk.read_file("log").unwrap().unwrap()
+        };
+        let outcomes: Vec<Vec<u8>> = (0..20).map(read_after_loss).collect();
+        assert_eq!(outcomes, (0..20).map(read_after_loss).collect::<Vec<_>>());
+        assert!(outcomes.iter().all(|content| content.starts_with(&[1; 100])));
+        assert!(outcomes.iter().any(|content| content.contains(&0) && content.contains(&2)));
+    }
+
+    #[test]
+    fn full_disk_refuses_only_growth() {
+        let disk = MemoryDisk::new();
+        let file = create_partly_synced_file(&disk);
+        disk.set_capacity(Some(4100));
+        file.write_at(0, &[3; 4100]).unwrap();
+        for result in [file.write_at(4100, &[3]), file.set_length(4101), disk.replace_file("other", &[3])] {
+            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
+        }
+        disk.remove_file("log").unwrap();
+        disk.replace_file("other", &[3]).unwrap();
+    }
+}
