@@ -1,0 +1,123 @@
+//! The decoder role: reconstructs a row from k stored shares, and computes the shares of those who asked for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qpost_field::Elements;
+use qpost_protocol::ServerId;
+use rand::seq::SliceRandom;
+use tokio::sync::mpsc;
+
+use super::cache::{is_decoder, load_codeword, save_codeword};
+use super::channel::RequestKey;
+use super::codeword::Codeword;
+use super::fetch::{Download, fetch_shares};
+use super::message::{Request, Response};
+use super::survey::{UnverifiedShare, find_holders, verify_shares};
+use super::{Context, MAX_DECODER_REQUESTS};
+
+const MAX_CONCURRENT_ROWS: usize = 4;
+/// Each pass replaces the shares that were wrong or did not arrive.
+const MAX_PASSES: usize = 6;
+
+/// Answers each request for a row that was not in the cache. Requests for one row share one decoding.
+pub(super) async fn decode_requested_rows(
+    context: &Context,
+    mut requests: mpsc::Receiver<(u64, RequestKey)>,
+) -> Infallible {
+    let mut waiting: BTreeMap<u64, Vec<RequestKey>> = BTreeMap::new();
+    let mut queued_rows = BTreeSet::new();
+    let mut decodings = FuturesUnordered::new();
+    loop {
+        while decodings.len() < MAX_CONCURRENT_ROWS
+            && let Some(row) = queued_rows.pop_last()
+        {
+            decodings.push(async move { (row, obtain_codeword(context, row).await) });
+        }
+        let has_capacity = waiting.values().map(Vec::len).sum::<usize>() < MAX_DECODER_REQUESTS;
+        tokio::select! {
+            biased;
+            Some((row, codeword)) = decodings.next() => {
+                for key in waiting.remove(&row).unwrap_or_default() {
+                    let share = codeword.as_ref().map(|codeword| codeword.compute_share(key.peer));
+                    context.channel.send_response(key, &share.map_or(Response::Unavailable, Response::Share));
+                }
+            }
+            Some((row, key)) = requests.recv(), if has_capacity => {
+                if !waiting.contains_key(&row) {
+                    queued_rows.insert(row);
+                }
+                waiting.entry(row).or_default().push(key);
+            }
+            else => return std::future::pending().await,
+        }
+    }
+}
+
+/// Decodes and caches `row`, unless that has happened since the request was queued.
+async fn obtain_codeword(context: &Context, row: u64) -> Option<Codeword> {
+    let (disk, geometry) = (context.environment.disk.clone(), context.dropbox.get_geometry());
+    if let Some(codeword) = context.environment.run_blocking(move || load_codeword(&*disk, geometry, row)).await {
+        return Some(codeword);
+    }
+    let codeword = decode_row(context, row).await?;
+    if !is_decoder(&context.get_view(), context.config.own_id, row) {
+        return Some(codeword);
+    }
+    let disk = context.environment.disk.clone();
+    let save = move || {
+        if let Err(error) = save_codeword(&*disk, row, &codeword) {
+            tracing::debug!(row, %error, "cannot cache a decoded dropbox row");
+        }
+        Some(codeword)
+    };
+    context.environment.run_blocking(save).await
+}
+
+/// Downloads and verifies k shares of `row`. The requester verifies the result again; this check keeps a source that
+/// sends wrong data from discrediting the decoder.
+async fn decode_row(context: &Context, row: u64) -> Option<Codeword> {
+    let holders = find_holders(context, &[row]).await.holders.pop()?;
+    if holders.len() < context.get_quorum() {
+        return None;
+    }
+    let mut verified: Vec<(ServerId, Elements)> = Vec::new();
+    for _ in 0..MAX_PASSES {
+        let used_sources = verified.iter().map(|(server, _)| *server).collect();
+        let mut sources: Vec<_> =
+            holders.intersection(&context.get_usable_servers()).difference(&used_sources).iter().collect();
+        sources.shuffle(&mut *context.rng.lock());
+        // This server's own share costs no transfer.
+        sources.sort_by_key(|&server| server != context.config.own_id);
+
+        // The candidates of the downloads are disjoint, so all shares come from distinct servers.
+        let missing_count = context.get_code_lanes() - verified.len();
+        let downloads = (0..missing_count).map(|index| {
+            Download::new(
+                Request::StoredShare { row },
+                sources.iter().copied().skip(index).step_by(missing_count).collect(),
+            )
+        });
+        let fetched = fetch_shares(context, downloads.collect(), context.get_hedge_delay()).await.into_iter().flatten();
+        let shares: Vec<_> = fetched
+            .map(|(sender, elements)| UnverifiedShare { row_index: 0, owner: sender, sender, elements })
+            .collect();
+        let senders: Vec<ServerId> = shares.iter().map(|share| share.sender).collect();
+        if shares.is_empty() {
+            return None;
+        }
+        let correct_shares = verify_shares(context, &[row], &holders, shares).await;
+        let usable_servers = context.get_usable_servers();
+        if correct_shares.is_empty() && senders.iter().all(|&sender| usable_servers.contains(sender)) {
+            // No share was accepted or refuted, so no quorum agrees on the row.
+            return None;
+        }
+        verified.extend(correct_shares.into_iter().map(|share| (share.owner, share.elements)));
+        if verified.len() == context.get_code_lanes() {
+            return Some(Codeword::new(verified));
+        }
+    }
+    None
+}

@@ -1,0 +1,138 @@
+//! Restores this server's missing rows from its peers, and helps them to restore theirs.
+//!
+//! A server has three roles at once: the [`requester`] of its own missing rows, the [`responder`] that serves stored
+//! shares and fingerprints, and the [`decoder`] of about 1 / n of the rows.
+
+mod cache;
+mod channel;
+mod codeword;
+mod decoder;
+mod fetch;
+mod limits;
+mod message;
+mod requester;
+mod responder;
+mod survey;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qpost_net::{Mesh, Topic};
+use qpost_protocol::{ServerId, ServerSet};
+use qpost_runtime::{Environment, Rng};
+use rand::RngExt;
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+
+use self::channel::Channel;
+pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
+use crate::{Dropbox, DropboxError};
+
+/// The number of rounds for which a server that sent wrong data is not asked again.
+const EXCLUSION_ROUNDS: u32 = 60;
+/// The decoder requests that may be queued or in progress.
+const MAX_DECODER_REQUESTS: usize = 1024;
+
+/// What the ledger says about the dropbox.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RepairView {
+    /// The rows that are committed and within retention.
+    pub rows: Range<u64>,
+    /// The current membership.
+    pub members: ServerSet,
+    /// The number of members that may send wrong data.
+    pub threshold: usize,
+}
+
+/// The fixed settings of repair.
+#[derive(Clone, Copy, Debug)]
+pub struct RepairConfig {
+    /// This server.
+    pub own_id: ServerId,
+    /// The mesh topic whose messages go to [`RepairHandle::deliver_message`].
+    pub topic: Topic,
+    /// The unit of all rate limits and timeouts.
+    pub round_duration: Duration,
+}
+
+/// Repairs the rows of `view` that `dropbox` lacks, newest first, and serves the repair of other servers.
+///
+/// Publish a view only after writing the rows that this server obtained by itself. The function returns only if the
+/// disk fails; it waits while the disk is full. Dropping the future at any point is safe.
+pub async fn run_repair(
+    environment: Environment,
+    config: RepairConfig,
+    dropbox: Dropbox,
+    mesh: Mesh,
+    inbox: RepairInbox,
+    view: watch::Receiver<RepairView>,
+) -> Result<Infallible, DropboxError> {
+    let mut rng = environment.entropy.create_rng();
+    let channel = Channel::new(inbox, mesh, config.topic, rng.random());
+    let context = Context { environment, config, dropbox, channel, view, rng: rng.into(), excluded: Mutex::default() };
+    let (decoder_sender, decoder_receiver) = mpsc::channel(MAX_DECODER_REQUESTS);
+    tokio::select! {
+        biased;
+        result = requester::repair_missing_rows(&context) => result,
+        never = decoder::decode_requested_rows(&context, decoder_receiver) => match never {},
+        never = responder::serve_requests(&context, decoder_sender) => match never {},
+        never = cache::prune_periodically(&context) => match never {},
+    }
+}
+
+/// The state that the roles share.
+struct Context {
+    environment: Environment,
+    config: RepairConfig,
+    dropbox: Dropbox,
+    channel: Channel,
+    view: watch::Receiver<RepairView>,
+    rng: Mutex<Rng>,
+    /// The servers that sent wrong data, with the end of their exclusion.
+    excluded: Mutex<BTreeMap<ServerId, Instant>>,
+}
+
+impl Context {
+    fn get_view(&self) -> RepairView {
+        self.view.borrow().clone()
+    }
+
+    fn get_code_lanes(&self) -> usize {
+        self.dropbox.get_geometry().code_lanes
+    }
+
+    /// Returns k + t, the number of agreeing servers among which k honest ones determine a codeword.
+    fn get_quorum(&self) -> usize {
+        self.get_code_lanes() + self.view.borrow().threshold
+    }
+
+    /// Returns the connected members that are not excluded.
+    fn get_usable_servers(&self) -> ServerSet {
+        let (mut excluded, now) = (self.excluded.lock(), Instant::now());
+        excluded.retain(|_, end| *end > now);
+        let connected = self.channel.get_connected().intersection(&self.view.borrow().members);
+        connected.difference(&excluded.keys().copied().collect())
+    }
+
+    fn exclude_server(&self, server: ServerId, reason: &str) {
+        let end = Instant::now() + self.config.round_duration * EXCLUSION_ROUNDS;
+        if self.excluded.lock().insert(server, end).is_none() {
+            tracing::warn!(%server, reason, "a peer misbehaved, and is excluded from dropbox repair");
+        }
+    }
+
+    /// Returns the time after which a peer that has not answered a small request counts as slow.
+    fn get_hedge_delay(&self) -> Duration {
+        (self.config.round_duration / 32).max(Duration::from_millis(150))
+    }
+
+    /// Returns the time after which a requester no longer waits for a response.
+    fn get_request_timeout(&self) -> Duration {
+        self.get_hedge_delay() * 16
+    }
+}

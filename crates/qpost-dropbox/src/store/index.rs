@@ -1,0 +1,83 @@
+//! The index: which slots of the segment files hold a row.
+
+use std::io;
+use std::ops::Range;
+
+use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
+use qpost_runtime::Disk;
+use rangemap::RangeSet;
+
+use super::segment::{Geometry, Segment, get_segment_rows, list_segments};
+use crate::DropboxError;
+
+pub(super) const INDEX_FILE: &str = "dropbox/index";
+const INDEX_VERSION: u8 = 1;
+
+/// The rows that a server holds. Its size depends on the number of gaps, not of rows.
+#[derive(Clone, Default)]
+pub(super) struct Index {
+    /// Rows below this one have left retention.
+    pub first_row: u64,
+    pub held_rows: RangeSet<u64>,
+}
+
+impl Index {
+    /// Reads the index, or rebuilds it from the segments if it is absent or corrupt.
+    pub fn load(disk: &dyn Disk, geometry: Geometry) -> Result<Self, DropboxError> {
+        let segment_indices = list_segments(disk)?;
+        let record = disk.read_file(INDEX_FILE)?.unwrap_or_default();
+        let (stored_geometry, ranges): (Geometry, Vec<Range<u64>>) = match decode_record(INDEX_VERSION, &record) {
+            Ok(content) => content,
+            Err(error @ DecodeError::UnsupportedVersion { .. }) => return Err(DropboxError::UnsupportedIndex(error)),
+            Err(_) => return Ok(Self::rebuild(disk, geometry, &segment_indices)?),
+        };
+        if stored_geometry != geometry {
+            let Geometry { column_count, code_lanes } = stored_geometry;
+            return Err(DropboxError::ParameterMismatch { column_count, code_lanes });
+        }
+        let listed_rows: RangeSet<u64> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
+        let existing_slots: RangeSet<u64> = segment_indices.into_iter().map(get_segment_rows).collect();
+        Ok(Self { first_row: 0, held_rows: listed_rows.intersection(&existing_slots).collect() })
+    }
+
+    /// Only committed rows are ever written, so every slot with a valid checksum is correct.
+    fn rebuild(disk: &dyn Disk, geometry: Geometry, segment_indices: &[u64]) -> io::Result<Self> {
+        let mut index = Self::default();
+        let mut elements = Vec::new();
+        for &segment_index in segment_indices {
+            let mut segment = Segment::open(disk, geometry, segment_index)?;
+            // The page cache may hold writes of a process that was killed before it synced them.
+            segment.sync()?;
+            for row in get_segment_rows(segment_index) {
+                elements.clear();
+                if segment.read_row(row, &mut elements).is_ok() {
+                    index.held_rows.insert(row..row + 1);
+                }
+            }
+        }
+        if !index.held_rows.is_empty() {
+            tracing::warn!("the dropbox index was absent or corrupt, and was rebuilt from the segment files");
+            // A full disk must not prevent a start. The next write saves the index again.
+            if let Err(error) = index.save(disk, geometry) {
+                tracing::warn!(%error, "cannot save the rebuilt dropbox index");
+            }
+        }
+        Ok(index)
+    }
+
+    /// Replaces the index file atomically.
+    pub fn save(&self, disk: &dyn Disk, geometry: Geometry) -> io::Result<()> {
+        let ranges: Vec<&Range<u64>> = self.held_rows.iter().collect();
+        disk.replace_file(INDEX_FILE, &encode_record(INDEX_VERSION, &(geometry, ranges)))
+    }
+
+    /// Returns the parts of `rows` that are not held, in ascending order.
+    pub fn find_gaps(&self, rows: Range<u64>) -> Vec<Range<u64>> {
+        if rows.is_empty() { Vec::new() } else { self.held_rows.gaps(&rows).collect() }
+    }
+
+    /// Like [`Self::find_gaps`], without the rows that have left retention.
+    pub fn find_retained_gaps(&self, rows: Range<u64>) -> Vec<Range<u64>> {
+        self.find_gaps(rows.start.max(self.first_row)..rows.end)
+    }
+}

@@ -1,0 +1,170 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use qpost_field::Prf;
+use qpost_protocol::codec::encode_record;
+use qpost_runtime::{Entropy, MemoryDisk};
+
+use super::index::INDEX_FILE;
+use super::*;
+
+const GEOMETRY: Geometry = Geometry { column_count: 4, code_lanes: 4 };
+const SLOT_BYTES: u64 = 8192;
+
+fn open_with_geometry(disk: &MemoryDisk, geometry: Geometry) -> Result<Dropbox, DropboxError> {
+    let Geometry { column_count, code_lanes } = geometry;
+    let defaults = Parameters::derive_defaults(60, 300, Duration::from_secs(60), 0);
+    Dropbox::open(&Environment::from_disk(Arc::new(disk.clone())), &Parameters { column_count, code_lanes, ..defaults })
+}
+
+fn open_dropbox(disk: &MemoryDisk) -> Dropbox {
+    open_with_geometry(disk, GEOMETRY).unwrap()
+}
+
+fn generate_row(row: u64) -> Vec<Fp> {
+    Prf::new(&[1; 32], &row.to_le_bytes()).take_elements(GEOMETRY.get_row_elements())
+}
+
+fn write_range(dropbox: &Dropbox, rows: Range<u64>) -> Result<(), DropboxError> {
+    dropbox.write_rows(rows.start, &rows.map(generate_row).collect::<Vec<_>>())
+}
+
+/// Reads `rows`, and asserts that everything visited is correct and in order.
+fn check_range(dropbox: &Dropbox, rows: Range<u64>) -> Result<(), DropboxError> {
+    let mut next_row = rows.start;
+    dropbox.read_rows(rows.clone(), &mut |first_row, chunk| {
+        assert_eq!(first_row, next_row);
+        for elements in chunk.chunks(GEOMETRY.get_row_elements()) {
+            assert!(elements == generate_row(next_row), "row {next_row} is wrong");
+            next_row += 1;
+        }
+    })?;
+    assert_eq!(next_row, rows.end);
+    Ok(())
+}
+
+#[test]
+fn rows_survive_a_power_loss_across_segments_and_gaps() {
+    let disk = MemoryDisk::new();
+    let dropbox = open_dropbox(&disk);
+    write_range(&dropbox, 600..610).unwrap();
+    write_range(&dropbox, 200..530).unwrap();
+    disk.lose_unsynced_writes();
+    let dropbox = open_dropbox(&disk);
+    assert_eq!(dropbox.find_missing_rows(0..700), [0..200, 530..600, 610..700]);
+    assert_eq!(dropbox.count_missing_rows(190..605), 80);
+    check_range(&dropbox, 200..530).unwrap();
+    check_range(&dropbox, 9000..9000).unwrap();
+    assert!(matches!(check_range(&dropbox, 500..605), Err(DropboxError::MissingRow(530))));
+}
+
+#[test]
+fn a_held_row_is_never_overwritten() {
+    let dropbox = open_dropbox(&MemoryDisk::new());
+    write_range(&dropbox, 0..1).unwrap();
+    dropbox.write_rows(0, &[generate_row(7), generate_row(1)]).unwrap();
+    check_range(&dropbox, 0..2).unwrap();
+}
+
+#[test]
+fn one_read_marks_all_corrupt_misdirected_and_truncated_rows() {
+    let disk = MemoryDisk::new();
+    let dropbox = open_dropbox(&disk);
+    write_range(&dropbox, 0..300).unwrap();
+    let file = disk.open_file(&get_segment_name(0)).unwrap();
+    file.write_at(70 * SLOT_BYTES + 100, &[0xff; 4]).unwrap();
+    let mut slot = vec![0; SLOT_BYTES as usize];
+    file.read_at(0, &mut slot).unwrap();
+    file.write_at(90 * SLOT_BYTES, &slot).unwrap();
+    file.set_length(250 * SLOT_BYTES + 10).unwrap();
+
+    assert!(matches!(check_range(&dropbox, 0..300), Err(DropboxError::CorruptRow(70))));
+    assert_eq!(dropbox.find_missing_rows(0..300), [70..71, 90..91, 250..256]);
+    write_range(&dropbox, 0..300).unwrap();
+    check_range(&dropbox, 0..300).unwrap();
+}
+
+#[test]
+fn the_rows_of_a_deleted_segment_are_missing_after_a_restart() {
+    let disk = MemoryDisk::new();
+    write_range(&open_dropbox(&disk), 250..260).unwrap();
+    disk.remove_file(&get_segment_name(0)).unwrap();
+    assert_eq!(open_dropbox(&disk).find_missing_rows(250..262), [250..256, 260..262]);
+}
+
+#[test]
+fn a_full_disk_loses_nothing_and_removal_frees_space() {
+    let disk = MemoryDisk::new();
+    let dropbox = open_dropbox(&disk);
+    write_range(&dropbox, 0..260).unwrap();
+    // The first capacity fails in the segment, the second in the index.
+    for free_slots in [2, 5] {
+        disk.set_capacity(Some(260 * SLOT_BYTES + free_slots * SLOT_BYTES + disk.get_used_bytes() % SLOT_BYTES));
+        assert!(write_range(&dropbox, 260..265).unwrap_err().is_disk_full());
+        assert_eq!(dropbox.count_missing_rows(0..265), 5);
+        check_range(&open_dropbox(&disk), 0..260).unwrap();
+    }
+    dropbox.remove_rows_before(258).unwrap();
+    write_range(&dropbox, 250..265).unwrap();
+    assert_eq!(dropbox.count_missing_rows(0..265), 258);
+    assert_eq!(list_segments(&disk).unwrap(), [1]);
+    check_range(&open_dropbox(&disk), 258..265).unwrap();
+}
+
+#[test]
+fn invalid_arguments_and_foreign_formats_are_errors() {
+    let disk = MemoryDisk::new();
+    let dropbox = open_dropbox(&disk);
+    assert!(matches!(dropbox.write_rows(0, &[vec![Fp::ONE]]), Err(DropboxError::InvalidRowLength { found: 1, .. })));
+    write_range(&dropbox, 0..1).unwrap();
+    let get_error = |column_count, code_lanes| open_with_geometry(&disk, Geometry { column_count, code_lanes }).err();
+    assert!(matches!(get_error(8, 8), Some(DropboxError::ParameterMismatch { column_count: 4, code_lanes: 4 })));
+    for (column_count, code_lanes) in [(0, 4), (4, 0), (6, 4)] {
+        assert!(matches!(get_error(column_count, code_lanes), Some(DropboxError::InvalidParameters { .. })));
+    }
+    disk.replace_file(INDEX_FILE, &encode_record(200, &())).unwrap();
+    assert!(matches!(get_error(4, 4), Some(DropboxError::UnsupportedIndex(_))));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 40, ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_corrupt_index_is_rebuilt(content: Vec<u8>) {
+        let disk = MemoryDisk::new();
+        write_range(&open_dropbox(&disk), 3..9).unwrap();
+        disk.replace_file(INDEX_FILE, &content).unwrap();
+        prop_assert_eq!(open_dropbox(&disk).find_missing_rows(0..12), [0..3, 9..12]);
+    }
+
+    #[test]
+    fn torn_writes_lose_no_stored_row_and_expose_no_wrong_one(
+        seed: u64,
+        writes in prop::collection::vec((0..40u64, 1..6u64, any::<bool>(), any::<bool>()), 1..12),
+    ) {
+        let (disk, mut rng) = (MemoryDisk::new(), Entropy::from_seed(seed).create_rng());
+        let mut stored_rows = BTreeSet::new();
+        for (first_row, row_count, is_interrupted, is_index_lost) in writes {
+            let (dropbox, rows) = (open_dropbox(&disk), first_row..first_row + row_count);
+            if is_interrupted {
+                let mut segment = Segment::open(&disk, GEOMETRY, 0).unwrap();
+                for row in dropbox.find_missing_rows(rows).into_iter().flatten() {
+                    segment.write_row(row, &generate_row(row)).unwrap();
+                }
+            } else {
+                write_range(&dropbox, rows.clone()).unwrap();
+                stored_rows.extend(rows);
+            }
+            disk.lose_random_unsynced_writes(&mut rng);
+            if is_index_lost {
+                disk.remove_file(INDEX_FILE).unwrap();
+            }
+            let dropbox = open_dropbox(&disk);
+            for row in (0..50).filter(|&row| stored_rows.contains(&row) || dropbox.has_row(row)) {
+                check_range(&dropbox, row..row + 1).unwrap();
+            }
+        }
+    }
+}
