@@ -1,11 +1,21 @@
 #![doc = include_str!("../README.md")]
 
 pub mod admission;
+pub mod cell;
 pub mod certificate;
 pub mod codec;
 pub mod epoch;
+#[cfg(test)]
+mod fixtures;
 pub mod ids;
+mod input;
 pub mod keys;
+pub mod mailbox;
 pub mod parameters;
+pub mod poll;
+pub mod position;
+pub mod reply;
+pub mod submission;
+pub mod window;
 
 pub use ids::{ClientId, ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};

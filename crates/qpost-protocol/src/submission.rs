@@ -1,0 +1,278 @@
+//! A cell on its way from the client, through its entry committee, to the key holders.
+//!
+//! The nonce and the envelopes of all holders are cut into Reed-Solomon messages of
+//! `reconstruct_count` elements. A member's share is its symbol of every codeword, and the piece that
+//! it forwards to a holder is its symbols of the codewords that cover the nonce and that holder's
+//! envelope. Envelopes are not aligned to codewords, which saves 27% of the upload at 500 holders.
+
+use std::ops::Range;
+
+use qpost_field::{
+    Elements, Fp, Matrix, compute_interpolation_matrix, compute_parity_matrix, get_lane_points, get_party_point,
+    locate_errors_from_syndromes,
+};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::epoch::Epoch;
+use crate::input::{InputSharing, NONCE_ELEMENTS, Packing, generate_nonce};
+use crate::keys::LinkKey;
+use crate::{ServerId, ServerSet, SubmissionId};
+
+/// What one member of the entry committee stores of a submission.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryShare {
+    symbols: Elements,
+}
+
+/// The public dimensions of a submission.
+struct Layout<'a> {
+    packing: Packing,
+    sharing: InputSharing<'a>,
+    /// The elements that one codeword encodes.
+    message_length: usize,
+    /// The leading codewords, which encode the nonce.
+    nonce_codeword_count: usize,
+}
+
+impl<'a> Layout<'a> {
+    fn new(epoch: &'a Epoch, id: SubmissionId) -> Self {
+        let segment_length = epoch.parameters.value.get_cell_layout().get_element_count();
+        let packing = Packing { segment_count: 1, segment_length, lanes: epoch.input_lanes };
+        let (lanes, row_count) = (packing.lanes, packing.get_row_count());
+        let sharing = InputSharing { epoch, id, domain: "submission", lanes, row_count };
+        let message_length = epoch.get_committee_sizes().reconstruct_count.max(1);
+        Self { packing, sharing, message_length, nonce_codeword_count: NONCE_ELEMENTS.div_ceil(message_length) }
+    }
+
+    fn get_codeword_count(&self) -> usize {
+        self.nonce_codeword_count + self.sharing.get_total_length().div_ceil(self.message_length)
+    }
+
+    /// Returns the codewords that cover the envelope of a holder.
+    fn get_codeword_range(&self, holder_index: usize) -> Range<usize> {
+        let Range { start, end } = self.sharing.get_envelope_range(holder_index);
+        self.nonce_codeword_count + start / self.message_length
+            ..self.nonce_codeword_count + end.div_ceil(self.message_length)
+    }
+
+    fn get_piece_length(&self, holder_index: usize) -> usize {
+        self.nonce_codeword_count + self.get_codeword_range(holder_index).len()
+    }
+
+    /// Interpolates exactly `message_length` pieces, and opens the holder's envelope.
+    fn open_pieces(&self, holder_index: usize, key: &LinkKey, pieces: &[Piece<'_>]) -> Option<Vec<Fp>> {
+        let (points, symbols) = stack_pieces(pieces);
+        let decoder = compute_interpolation_matrix(&points, &get_lane_points(self.message_length));
+        let messages = decoder.multiply(&symbols).transpose().into_vec();
+        let range = self.sharing.get_envelope_range(holder_index);
+        let offset = self.nonce_codeword_count * self.message_length + range.start % self.message_length;
+        self.sharing.open_envelope(holder_index, key, messages.first_chunk()?, &(), &messages[offset..][..range.len()])
+    }
+}
+
+type Piece<'a> = (ServerId, &'a [Fp]);
+
+/// Returns the members' points, and a matrix with one row per piece.
+fn stack_pieces(pieces: &[Piece<'_>]) -> (Vec<Fp>, Matrix) {
+    let points = pieces.iter().map(|(member, _)| get_party_point(member.0)).collect();
+    let piece_length = pieces.first().map_or(0, |(_, symbols)| symbols.len());
+    (points, Matrix::from_fn(pieces.len(), piece_length, |row, column| pieces[row].1[column]))
+}
+
+/// Shares `cell` among the key holders, and returns one share per member of `committee`.
+///
+/// A server's share does not depend on the rest of `committee`, so one call can serve several
+/// committees. Panics unless `keys` is parallel to `epoch.holders` and `cell` has the epoch's layout.
+pub fn split_submission(
+    epoch: &Epoch,
+    id: SubmissionId,
+    keys: &[LinkKey],
+    cell: &[Fp],
+    committee: &[ServerId],
+    rng: &mut impl CryptoRng,
+) -> Vec<EntryShare> {
+    let layout = Layout::new(epoch, id);
+    let nonce = generate_nonce(rng);
+    let mut messages = nonce.to_vec();
+    messages.resize(layout.nonce_codeword_count * layout.message_length, Fp::ZERO);
+    messages.extend(layout.sharing.seal_envelopes(keys, &nonce, &(), &layout.packing.pack_elements(cell)));
+    messages.resize(layout.get_codeword_count() * layout.message_length, Fp::ZERO);
+    let messages = Matrix::from_vec(layout.get_codeword_count(), layout.message_length, messages).transpose();
+
+    let points: Vec<Fp> = committee.iter().map(|member| get_party_point(member.0)).collect();
+    let symbols = compute_interpolation_matrix(&get_lane_points(layout.message_length), &points).multiply(&messages);
+    symbols.iter_rows().map(|row| EntryShare { symbols: row.to_vec().into() }).collect()
+}
+
+impl EntryShare {
+    /// Returns whether the share has the length of a submission of `epoch`.
+    pub fn has_valid_length(&self, epoch: &Epoch, id: SubmissionId) -> bool {
+        self.symbols.len() == Layout::new(epoch, id).get_codeword_count()
+    }
+
+    /// Returns what this member forwards to a holder. It is empty if the share is too short.
+    pub fn get_piece(&self, epoch: &Epoch, id: SubmissionId, holder_index: usize) -> Vec<Fp> {
+        let layout = Layout::new(epoch, id);
+        let envelope_symbols = self.symbols.get(layout.get_codeword_range(holder_index));
+        envelope_symbols.map_or_else(Vec::new, |rest| [&self.symbols[..layout.nonce_codeword_count], rest].concat())
+    }
+}
+
+/// Returns the length of the result of [`EntryShare::get_piece`].
+pub fn get_piece_length(epoch: &Epoch, id: SubmissionId, holder_index: usize) -> usize {
+    Layout::new(epoch, id).get_piece_length(holder_index)
+}
+
+/// Returns the holder's share of the cell, one element per row, if `pieces` yield a valid MAC.
+///
+/// It succeeds if at least `reconstruct_count` pieces are right and at most
+/// `save_count - reconstruct_count` are wrong (7 and 4), or if the wrong pieces are at most half of
+/// the surplus. Pieces of a wrong length and repeated members are ignored.
+pub fn join_pieces(
+    epoch: &Epoch,
+    id: SubmissionId,
+    holder_index: usize,
+    key: &LinkKey,
+    pieces: &[(ServerId, &[Fp])],
+) -> Option<Vec<Fp>> {
+    let layout = Layout::new(epoch, id);
+    let (piece_length, required_count) = (layout.get_piece_length(holder_index), layout.message_length);
+    let mut members = ServerSet::default();
+    let mut pieces = pieces.to_vec();
+    pieces.retain(|&(member, symbols)| symbols.len() == piece_length && members.insert(member));
+    let open_pieces = |subset: &[Piece<'_>]| layout.open_pieces(holder_index, key, subset.get(..required_count)?);
+    open_pieces(pieces.get(..required_count)?).or_else(|| match drop_wrong_pieces(&pieces, required_count) {
+        // All pieces agree, so every subset has the same invalid MAC.
+        Some(consistent) if consistent.len() == pieces.len() => None,
+        consistent => consistent.and_then(|subset| open_pieces(&subset)).or_else(|| {
+            // Beyond the decoding radius the MAC identifies the right subset, among at most 330.
+            let candidates = &pieces[..pieces.len().min(epoch.get_committee_sizes().save_count)];
+            iter_subsets(candidates, required_count).find_map(|subset| open_pieces(&subset))
+        }),
+    })
+}
+
+/// Returns the pieces in which Reed-Solomon decoding finds no error, or `None` if it fails.
+fn drop_wrong_pieces<'a>(pieces: &[Piece<'a>], message_length: usize) -> Option<Vec<Piece<'a>>> {
+    let (points, symbols) = stack_pieces(pieces);
+    let syndromes = compute_parity_matrix(&points, message_length - 1).multiply(&symbols).transpose();
+    let mut is_wrong = vec![false; pieces.len()];
+    for codeword_syndromes in syndromes.iter_rows() {
+        for index in locate_errors_from_syndromes(&points, codeword_syndromes)? {
+            is_wrong[index] = true;
+        }
+    }
+    Some(pieces.iter().zip(is_wrong).filter(|(_, is_wrong)| !is_wrong).map(|(&piece, _)| piece).collect())
+}
+
+/// Iterates over the subsets of `items` that have `size` elements. `items` has fewer than 32.
+fn iter_subsets<T: Copy>(items: &[T], size: usize) -> impl Iterator<Item = Vec<T>> {
+    let masks = (0..1u32 << items.len()).filter(move |mask| mask.count_ones() as usize == size);
+    masks.map(|mask| (0..items.len()).filter(|index| mask >> index & 1 == 1).map(|index| items[index]).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::RngExt;
+    use rand::seq::SliceRandom;
+
+    use super::*;
+    use crate::codec::{decode, encode};
+    use crate::fixtures::{Fixture, ID, generate_elements, mutate_bytes};
+
+    type OwnedPiece = (ServerId, Vec<Fp>);
+
+    struct Submission {
+        fixture: Fixture,
+        cell: Vec<Fp>,
+        committee: Vec<ServerId>,
+        shares: Vec<EntryShare>,
+    }
+
+    impl Submission {
+        fn new(holder_count: usize) -> Self {
+            let mut fixture = Fixture::new(holder_count);
+            let Fixture { epoch, keys, rng } = &mut fixture;
+            let cell = generate_elements(rng, epoch.parameters.value.get_cell_layout().get_element_count());
+            let committee = epoch.assign_committees().get_committee(ID.client, 0);
+            let shares = split_submission(epoch, ID, keys, &cell, &committee, rng);
+            Self { fixture, cell, committee, shares }
+        }
+
+        fn get_pieces(&self, holder_index: usize) -> Vec<OwnedPiece> {
+            let pieces = self.shares.iter().map(|share| share.get_piece(&self.fixture.epoch, ID, holder_index));
+            self.committee.iter().copied().zip(pieces).collect()
+        }
+
+        fn join_pieces(&self, holder_index: usize, pieces: &[OwnedPiece]) -> Option<Vec<Fp>> {
+            let pieces: Vec<_> = pieces.iter().map(|(member, symbols)| (*member, symbols.as_slice())).collect();
+            join_pieces(&self.fixture.epoch, ID, holder_index, &self.fixture.keys[holder_index], &pieces)
+        }
+    }
+
+    #[test]
+    fn holders_obtain_a_sharing_of_the_cell_from_the_fewest_pieces() {
+        for holder_count in [7, 10, 13, 20, 60, 500] {
+            let submission = Submission::new(holder_count);
+            let epoch = &submission.fixture.epoch;
+            assert!(submission.shares.iter().all(|share| share.has_valid_length(epoch, ID)));
+            let join_share = |index| {
+                let pieces = submission.get_pieces(index);
+                assert_eq!(pieces[0].1.len(), get_piece_length(epoch, ID, index));
+                let first_index = pieces.len() - epoch.get_committee_sizes().reconstruct_count;
+                assert_eq!(submission.join_pieces(index, &pieces[first_index + 1..]), None);
+                submission.join_pieces(index, &pieces[first_index..]).unwrap()
+            };
+            let shares: Vec<Vec<Fp>> = (0..holder_count).map(join_share).collect();
+            let secrets = submission.fixture.reconstruct_secrets(&shares, epoch.input_lanes);
+            assert_eq!(secrets.transpose().as_slice()[..submission.cell.len()], submission.cell);
+        }
+    }
+
+    #[test]
+    fn up_to_four_wrong_pieces_are_corrected_if_seven_are_right() {
+        let mut submission = Submission::new(60);
+        for holder_index in 0..60 {
+            let mut pieces = submission.get_pieces(holder_index);
+            let expected = submission.join_pieces(holder_index, &pieces).unwrap();
+            let (wrong_count, rng) = (1 + holder_index % 4, &mut submission.fixture.rng);
+            pieces.truncate(rng.random_range(7 + wrong_count..=15));
+            for (_, symbols) in &mut pieces[..wrong_count] {
+                let index = rng.random_range(0..symbols.len());
+                symbols[index] += Fp::random_nonzero(rng);
+            }
+            pieces.shuffle(rng);
+            pieces.extend([pieces[0].clone(), (ServerId(999), vec![])]);
+            assert_eq!(submission.join_pieces(holder_index, &pieces), Some(expected));
+        }
+    }
+
+    #[test]
+    fn six_right_pieces_yield_no_share() {
+        let mut submission = Submission::new(60);
+        let mut pieces = submission.get_pieces(0);
+        for (_, symbols) in &mut pieces[6..] {
+            *symbols = generate_elements(&mut submission.fixture.rng, symbols.len());
+        }
+        assert_eq!(submission.join_pieces(0, &pieces), None);
+    }
+
+    #[test]
+    fn reference_upload_is_below_40_kilobytes() {
+        assert!(Submission::new(500).shares.iter().map(|share| encode(share).len()).sum::<usize>() < 40_000);
+    }
+
+    #[test]
+    fn mutated_share_yields_no_piece_of_a_wrong_length() {
+        let Submission { fixture: Fixture { epoch, mut rng, .. }, shares, .. } = Submission::new(60);
+        let truncated = EntryShare { symbols: shares[0].symbols[..9].to_vec().into() };
+        assert!(!truncated.has_valid_length(&epoch, ID));
+        let mutated = (0..300).filter_map(|_| decode(&mutate_bytes(&mut rng, encode(&shares[0]))).ok());
+        for share in mutated.chain([truncated]) {
+            for index in [0, 30, 59, 60] {
+                assert!([0, get_piece_length(&epoch, ID, index)].contains(&share.get_piece(&epoch, ID, index).len()));
+            }
+        }
+    }
+}
