@@ -1,0 +1,95 @@
+//! The transport that a session runs on.
+
+use bytes::Bytes;
+use qpost_protocol::ServerId;
+
+/// The authenticated, confidential messages of one attempt.
+pub trait Channel: Send {
+    /// Queues `payload` for server `to` without blocking. `step` is for byte accounting and fault
+    /// injection; the receiver is not told it.
+    fn send(&self, to: ServerId, step: Step, payload: Vec<u8>);
+
+    /// Waits for the next event. The future must be cancel-safe.
+    fn receive(&mut self) -> impl Future<Output = Event> + Send;
+}
+
+/// An input from a [`Channel`].
+pub enum Event {
+    /// A server sent a payload.
+    Message(ServerId, Bytes),
+    /// The connection to a server closed.
+    Disconnected(ServerId),
+}
+
+macro_rules! define_steps {
+    ($($(#[$attribute:meta])* $variant:ident = $name:literal,)*) => {
+        /// The protocol step that a message belongs to.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum Step {
+            $($(#[$attribute])* $variant,)*
+        }
+
+        impl Step {
+            /// Every step, in the order of its discriminant.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// Returns the name of the step in metrics and reports.
+            pub fn get_name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+define_steps! {
+    /// Reshares the clients' cells into the grid, and deals the attempt's joint randomness.
+    Input = "input",
+    /// Reshares the sum of the keep bits and the squares of the padding mask's seeds.
+    Count = "count",
+    /// Opens syndromes of the clients' sharings, to find inconsistent ones.
+    InputSyndromes = "input_syndromes",
+    /// Opens the constraints on keep bits and addresses.
+    Validation = "validation",
+    /// Zeroes the keep bits and addresses of rejected cells.
+    Discard = "discard",
+    /// Reshares powers of the permutation keys, and the one-hot padding mask.
+    Powers = "powers",
+    /// Opens the power sums of the permutation keys, and the masked count.
+    PowerSums = "power_sums",
+    /// Reshares the permutation matrices and the fillers' keep bits.
+    Permutations = "permutations",
+    /// Reshares the cells after the first permutation.
+    FirstStage = "first_stage",
+    /// Reshares the cells after the second permutation.
+    SecondStage = "second_stage",
+    /// Opens the shuffled keep bits.
+    KeepBits = "keep_bits",
+    /// Reshares the kept cells: bodies into the dropbox code, and addresses.
+    KeptCells = "kept_cells",
+    /// Reshares the address digits and the previous mailboxes into the layout of their product.
+    Addresses = "addresses",
+    /// Reshares the updated mailboxes.
+    Mailboxes = "mailboxes",
+    /// Opens the tags of the published cells.
+    Tags = "tags",
+    /// Reshares the row digits of polls.
+    PollDigits = "poll_digits",
+    /// Reshares the replies to polls.
+    PollReplies = "poll_replies",
+    /// Tells the leader which dealings arrived.
+    Report = "report",
+    /// Announces the leader's dealer set.
+    Decision = "decision",
+    /// Sends the leader a contribution to a coin.
+    Nonce = "nonce",
+    /// Proves that a coin depends on the receiver's nonce.
+    Coin = "coin",
+    /// Opens the masked degree check.
+    DegreeCheck = "degree_check",
+    /// Opens the masked syndrome check.
+    SyndromeCheck = "syndrome_check",
+    /// Announces that the sender has left the attempt.
+    Abort = "abort",
+}

@@ -1,0 +1,177 @@
+//! The message header, and the buffer for messages that arrive before their exchange.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use qpost_protocol::{ServerId, ServerSet};
+
+/// The length of the tag that binds a message to the sender's transcript: a salt and a hash.
+pub(crate) const TAG_BYTES: usize = 12;
+/// The length of a message header: kind, sequence number and tag.
+pub(crate) const HEADER_BYTES: usize = 3 + TAG_BYTES;
+
+/// The furthest that a buffered message may be ahead of this server, in exchanges.
+const MAX_LOOKAHEAD: u16 = 64;
+/// The budget for messages of later exchanges, which is divided evenly among the participants.
+const MAX_BUFFERED_BYTES: usize = 1 << 30;
+
+/// The role of a message within one exchange.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Kind {
+    /// From every server to every server.
+    Shares,
+    /// From every server to the leader.
+    Report,
+    /// From the leader to every server.
+    Decision,
+    /// From a server that leaves the attempt.
+    Abort,
+}
+
+impl Kind {
+    const ALL: [Self; 4] = [Self::Shares, Self::Report, Self::Decision, Self::Abort];
+}
+
+/// A message whose tag is not verified yet.
+pub(crate) struct Message {
+    pub tag: [u8; TAG_BYTES],
+    pub body: Bytes,
+}
+
+/// Returns a header followed by `body`.
+pub(crate) fn encode_message(kind: Kind, sequence: u16, tag: [u8; TAG_BYTES], body: &[u8]) -> Vec<u8> {
+    [&[kind as u8][..], &sequence.to_le_bytes(), &tag, body].concat()
+}
+
+fn decode_message(payload: &Bytes) -> Option<(Kind, u16, Message)> {
+    let &[kind, sequence_low, sequence_high, tag @ ..] = payload.first_chunk::<HEADER_BYTES>()?;
+    let kind = *Kind::ALL.get(usize::from(kind))?;
+    Some((
+        kind,
+        u16::from_le_bytes([sequence_low, sequence_high]),
+        Message { tag, body: payload.slice(HEADER_BYTES..) },
+    ))
+}
+
+#[derive(Default)]
+struct Slot {
+    senders: ServerSet,
+    unread: BTreeMap<ServerId, Message>,
+}
+
+/// Holds the first message of each participant for each kind and sequence number.
+pub(crate) struct Inbox {
+    sequence: u16,
+    slots: BTreeMap<(u16, Kind), Slot>,
+    buffered_bytes: BTreeMap<ServerId, usize>,
+    departed: ServerSet,
+}
+
+impl Inbox {
+    pub fn new(participants: &ServerSet) -> Self {
+        let buffered_bytes = participants.iter().map(|id| (id, 0)).collect();
+        Self { sequence: 0, slots: BTreeMap::new(), buffered_bytes, departed: ServerSet::default() }
+    }
+
+    /// Returns the sequence number of the current exchange.
+    pub fn get_sequence(&self) -> u16 {
+        self.sequence
+    }
+
+    /// Returns the participants that have disconnected or aborted.
+    pub fn get_departed(&self) -> &ServerSet {
+        &self.departed
+    }
+
+    /// Records that `server` disconnected or aborted, and returns whether that is new.
+    pub fn mark_departed(&mut self, server: ServerId) -> bool {
+        self.buffered_bytes.contains_key(&server) && self.departed.insert(server)
+    }
+
+    /// Stores `payload`. Returns false if it is malformed, stale, a duplicate or over the budget.
+    pub fn insert_payload(&mut self, sender: ServerId, payload: &Bytes) -> bool {
+        let Some((kind, sequence, message)) = decode_message(payload) else { return false };
+        if kind == Kind::Abort {
+            return self.mark_departed(sender);
+        }
+        let budget = MAX_BUFFERED_BYTES / self.buffered_bytes.len().max(1);
+        let Some(buffered_bytes) = self.buffered_bytes.get_mut(&sender) else { return false };
+        let lookahead = sequence.wrapping_sub(self.sequence);
+        if lookahead > MAX_LOOKAHEAD || (lookahead > 0 && *buffered_bytes + message.body.len() > budget) {
+            return false;
+        }
+        let slot = self.slots.entry((sequence, kind)).or_default();
+        if !slot.senders.insert(sender) {
+            return false;
+        }
+        *buffered_bytes += message.body.len();
+        slot.unread.insert(sender, message);
+        self.departed.remove(sender);
+        true
+    }
+
+    /// Returns whether `sender` has sent a message of `kind` in the current exchange.
+    pub fn has_message(&self, kind: Kind, sender: ServerId) -> bool {
+        self.slots.get(&(self.sequence, kind)).is_some_and(|slot| slot.senders.contains(sender))
+    }
+
+    /// Removes one unread message of `kind` of the current exchange.
+    pub fn take_message(&mut self, kind: Kind) -> Option<(ServerId, Message)> {
+        let (sender, message) = self.slots.get_mut(&(self.sequence, kind))?.unread.pop_first()?;
+        *self.buffered_bytes.get_mut(&sender)? -= message.body.len();
+        Some((sender, message))
+    }
+
+    /// Discards the messages of the current exchange, and starts the next.
+    pub fn advance_sequence(&mut self) {
+        for kind in Kind::ALL {
+            while self.take_message(kind).is_some() {}
+            self.slots.remove(&(self.sequence, kind));
+        }
+        self.sequence = self.sequence.wrapping_add(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn create_payload(sequence: u16, length: usize) -> Bytes {
+        encode_message(Kind::Shares, sequence, [0; TAG_BYTES], &vec![7; length]).into()
+    }
+
+    #[test]
+    fn buffers_later_messages_within_the_budget() {
+        let mut inbox = Inbox::new(&(0..1024).map(ServerId).collect());
+        let (sender, budget) = (ServerId(1), MAX_BUFFERED_BYTES / 1024);
+        assert!(inbox.insert_payload(sender, &create_payload(1, budget)));
+        assert!(!inbox.insert_payload(sender, &create_payload(1, 0)), "duplicate");
+        assert!(!inbox.insert_payload(sender, &create_payload(2, 1)), "over the budget");
+        assert!(!inbox.insert_payload(ServerId(2), &create_payload(MAX_LOOKAHEAD + 1, 1)), "too far ahead");
+        assert!(!inbox.insert_payload(ServerId(1024), &create_payload(0, 1)), "not a participant");
+        assert!(inbox.take_message(Kind::Shares).is_none());
+
+        inbox.advance_sequence();
+        assert!(!inbox.insert_payload(ServerId(2), &create_payload(0, 1)), "stale");
+        assert_eq!(inbox.take_message(Kind::Shares).unwrap().1.body.len(), budget);
+        assert!(inbox.insert_payload(sender, &create_payload(2, 1)));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn decodes_only_canonical_messages(kind in 0..6u8, rest in prop::collection::vec(any::<u8>(), 0..24)) {
+            let payload = Bytes::from([vec![kind], rest].concat());
+            match decode_message(&payload) {
+                Some((kind, sequence, message)) => {
+                    prop_assert_eq!(encode_message(kind, sequence, message.tag, &message.body), payload);
+                }
+                None => prop_assert!(payload.len() < HEADER_BYTES || kind > Kind::Abort as u8),
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Opening small tensors to all participants.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use qpost_field::{
+    Elements, Fp, Matrix, compute_interpolation_matrix, compute_parity_matrix, decode_elements, dot_product,
+    encode_elements, get_lane_points, locate_errors,
+};
+use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::{ServerId, ServerSet};
+use rand_chacha::ChaCha20Rng;
+
+use crate::inbox::Kind;
+use crate::quorum::Quorum;
+use crate::reshare::take_array;
+use crate::session::{Collection, get_server_points};
+use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
+
+/// The values of an opened tensor.
+pub struct OpenedTensor {
+    layout: Layout,
+    /// One row per lane, and one column per sharing.
+    values: Matrix,
+}
+
+impl OpenedTensor {
+    /// Returns one value.
+    pub fn get_value(&self, plane: usize, row: usize, column: usize) -> Fp {
+        let Layout { plane_count, row_count, lanes, .. } = self.layout;
+        self.values[(column % lanes, (column / lanes * plane_count + plane) * row_count + row)]
+    }
+
+    /// Returns the values of every column of one row.
+    pub fn get_row(&self, plane: usize, row: usize) -> Vec<Fp> {
+        (0..self.layout.column_count).map(|column| self.get_value(plane, row, column)).collect()
+    }
+
+    /// Returns whether every lane of every sharing is zero.
+    pub fn is_zero(&self) -> bool {
+        is_zero(&self.values)
+    }
+}
+
+fn is_zero(matrix: &Matrix) -> bool {
+    matrix.as_slice().iter().all(|&value| value == Fp::ZERO)
+}
+
+/// Reveals `tensors` to all participants, from at least `degree + 1 + threshold` consistent shares.
+///
+/// This reveals each whole polynomial. A product must be reshared or masked first.
+pub async fn open<C: Channel, const N: usize>(
+    session: &mut Session<C>,
+    step: Step,
+    tensors: [&Tensor; N],
+) -> Result<[OpenedTensor; N], MpcError> {
+    Ok(take_array(&mut open_all(session, step, &tensors, Quorum::default()).await?))
+}
+
+/// Like [`open`], and the servers with consistent shares must also meet `quorum`.
+pub(crate) async fn open_all<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    tensors: &[&Tensor],
+    quorum: Quorum,
+) -> Result<Vec<OpenedTensor>, MpcError> {
+    let layouts: Vec<Layout> = tensors.iter().map(|tensor| tensor.get_layout()).collect();
+    let shares: Vec<Fp> = tensors.iter().flat_map(|tensor| tensor.get_shares()).copied().collect();
+    let holders = session.config.participants.clone();
+    open_from(session, step, &holders, &layouts, Some(&shares), quorum).await
+}
+
+/// Opens tensors of `layouts` that only `holders` have shares of. `own_shares` are concatenated.
+pub(crate) async fn open_from<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    holders: &ServerSet,
+    layouts: &[Layout],
+    own_shares: Option<&[Fp]>,
+    mut quorum: Quorum,
+) -> Result<Vec<OpenedTensor>, MpcError> {
+    session.require_running()?;
+    let mut body = Vec::new();
+    encode_elements(own_shares.unwrap_or_default(), &mut body);
+    session.broadcast_message(step, Kind::Shares, &body);
+    for layout in layouts {
+        quorum.require_count(holders, get_dealer_quorum(session.config.threshold, layout.degree));
+    }
+    let opened = receive_opening(session, step, holders, layouts, &quorum).await;
+    let opened = session.abort_on_error(opened)?;
+    let values: Vec<Elements> = opened.iter().map(|tensor| tensor.values.as_slice().to_vec().into()).collect();
+    session.finish_exchange(&values);
+    Ok(opened)
+}
+
+async fn receive_opening<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    holders: &ServerSet,
+    layouts: &[Layout],
+    quorum: &Quorum,
+) -> Result<Vec<OpenedTensor>, MpcError> {
+    let share_count: usize = layouts.iter().map(Layout::get_share_count).sum();
+    let mut collection = Collection::new(step, Kind::Shares);
+    let mut received = BTreeMap::new();
+    // The first quorum suffices unless a share is wrong. Error correction needs the other shares too.
+    for awaited in [ServerSet::default(), session.expected.clone()] {
+        let accept = |sender, body: Bytes| {
+            let shares = decode_elements(&body).ok().filter(|shares| shares.len() == share_count);
+            shares.filter(|_| holders.contains(sender)).map(|shares| received.insert(sender, shares)).is_some()
+        };
+        session.collect_messages(&mut collection, quorum, &awaited, accept).await?;
+        let mut senders = collection.accepted.clone();
+        let Some(opened) = decode_tensors(layouts, &received, &mut senders, quorum, &mut session.rng) else {
+            continue;
+        };
+        // A server whose own share is wrong must not use its shares any further.
+        if senders.contains(session.config.own_id) || !received.contains_key(&session.config.own_id) {
+            return Ok(opened);
+        }
+    }
+    Err(MpcError::InconsistentShares(step))
+}
+
+/// Removes the servers with wrong shares from `senders`, and interpolates if the rest meet `quorum`.
+fn decode_tensors(
+    layouts: &[Layout],
+    received: &BTreeMap<ServerId, Vec<Fp>>,
+    senders: &mut ServerSet,
+    quorum: &Quorum,
+    rng: &mut ChaCha20Rng,
+) -> Option<Vec<OpenedTensor>> {
+    let mut first_index = 0;
+    let decode_tensor = |&layout: &Layout| {
+        let share_count = layout.get_share_count();
+        let range = first_index..first_index + share_count;
+        first_index = range.end;
+        let get_shares = |senders: &ServerSet| {
+            let rows = received.iter().filter(|(sender, _)| senders.contains(**sender));
+            Matrix::from_vec(
+                senders.len(),
+                share_count,
+                rows.flat_map(|(_, row)| &row[range.clone()]).copied().collect(),
+            )
+        };
+        loop {
+            let (points, shares) = (get_server_points(senders), get_shares(senders));
+            if is_zero(&compute_parity_matrix(&points, layout.degree).multiply(&shares)) {
+                let basis_count = layout.degree + 1;
+                let basis =
+                    Matrix::from_vec(basis_count, share_count, shares.as_slice()[..basis_count * share_count].to_vec());
+                let weights = compute_interpolation_matrix(&points[..basis_count], &get_lane_points(layout.lanes));
+                return Some(OpenedTensor { layout, values: weights.multiply(&basis) });
+            }
+            let weights: Vec<Fp> = (0..share_count).map(|_| Fp::random(rng)).collect();
+            let codeword: Vec<Fp> = (0..points.len()).map(|index| dot_product(shares.row(index), &weights)).collect();
+            let errors = locate_errors(&points, &codeword, layout.degree).filter(|errors| !errors.is_empty())?;
+            *senders =
+                senders.iter().enumerate().filter(|(index, _)| !errors.contains(index)).map(|(_, id)| id).collect();
+            if !quorum.is_met_by(senders) {
+                return None;
+            }
+        }
+    };
+    layouts.iter().map(decode_tensor).collect()
+}

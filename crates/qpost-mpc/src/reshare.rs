@@ -1,0 +1,266 @@
+//! Resharing: degree reduction, transposition and a change of membership in one exchange.
+
+use std::sync::Arc;
+
+use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_points, get_party_point};
+use qpost_protocol::ServerSet;
+use qpost_protocol::parameters::get_dealer_quorum;
+
+use crate::dealing::{Part, exchange_dealings};
+use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
+
+/// What the next verification establishes about the dealings of a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Checks {
+    None,
+    /// Each dealing has the right degree.
+    Degree,
+    /// In addition, the dealt values are the dealers' shares of the source.
+    DegreeAndSyndromes,
+}
+
+#[derive(Clone, Copy)]
+enum Operation {
+    /// Transposes a tensor of this layout.
+    Transpose(Layout),
+    /// Creates a jointly random tensor of this shape.
+    Randomize([usize; 3]),
+}
+
+/// One tensor to produce in a [`reshare`] exchange.
+pub struct Request {
+    operation: Operation,
+    source: Option<Tensor>,
+    holders: Option<ServerSet>,
+    lanes: usize,
+    is_public: bool,
+    checks: Checks,
+}
+
+impl Request {
+    /// Turns `source`, `[a, b; c]` of any degree, into `[a, c; b]` with `lanes` lanes and degree
+    /// `threshold + lanes - 1`. Needs `source degree + 1 + threshold` dealers.
+    pub fn transpose(source: Tensor, lanes: usize) -> Self {
+        Self::from_operation(Operation::Transpose(source.get_layout()), Some(source), lanes)
+    }
+
+    /// Like [`Request::transpose`], for a tensor of `layout` that only `holders` have shares of. A holder
+    /// whose `source` is `None` receives as usual, but deals nothing in this exchange.
+    pub fn transpose_from(holders: ServerSet, layout: Layout, source: Option<Tensor>, lanes: usize) -> Self {
+        let source = source.filter(|source| source.get_layout() == layout);
+        Self { holders: Some(holders), ..Self::from_operation(Operation::Transpose(layout), source, lanes) }
+    }
+
+    /// Creates a uniformly random tensor of `[planes, rows, columns]` that no `threshold` servers know.
+    pub fn randomize(shape: [usize; 3], lanes: usize) -> Self {
+        Self::from_operation(Operation::Randomize(shape), None, lanes).with_checks(Checks::Degree)
+    }
+
+    fn from_operation(operation: Operation, source: Option<Tensor>, lanes: usize) -> Self {
+        let checks = Checks::DegreeAndSyndromes;
+        Self { operation, source, holders: None, lanes: lanes.max(1), is_public: false, checks }
+    }
+
+    /// Exempts the request from verification, so that `source degree + 1` dealers suffice. A dealer can
+    /// then alter the result undetected: the result's consumer must authenticate it.
+    pub fn without_checks(self) -> Self {
+        self.with_checks(Checks::None)
+    }
+
+    pub(crate) fn with_checks(self, checks: Checks) -> Self {
+        Self { checks, ..self }
+    }
+
+    /// Deals without random points, which gives degree `lanes - 1` and reveals the source.
+    pub(crate) fn without_privacy(self) -> Self {
+        Self { is_public: true, ..self }
+    }
+
+    /// Returns the lanes of the result, unless it is exempt from verification.
+    pub(crate) fn get_verified_lanes(&self) -> Option<usize> {
+        (self.checks != Checks::None).then_some(self.lanes)
+    }
+
+    fn get_output_layout(&self, threshold: usize) -> Layout {
+        let shape = match self.operation {
+            Operation::Transpose(source) => [source.plane_count, source.column_count, source.row_count],
+            Operation::Randomize(shape) => shape,
+        };
+        Layout::new(shape, self.lanes, self.lanes - 1 + if self.is_public { 0 } else { threshold })
+    }
+
+    fn describe_part(&self, participants: &ServerSet, threshold: usize) -> Part {
+        let output = self.get_output_layout(threshold);
+        let (sharing_count, min_dealer_count) = match self.operation {
+            Operation::Transpose(source) => (
+                source.get_tile_count() * source.plane_count * output.get_tile_count(),
+                get_dealer_quorum(if self.checks == Checks::None { 0 } else { threshold }, source.degree),
+            ),
+            // A dealer quorum has `degree + 1` honest dealers, and yields that many sharings for each one dealt.
+            Operation::Randomize(_) => {
+                (output.get_share_count().div_ceil(output.degree + 1), get_dealer_quorum(threshold, output.degree))
+            }
+        };
+        let holders = self.holders.as_ref().unwrap_or(participants).clone();
+        Part {
+            lanes: self.lanes,
+            seeded_count: output.degree + 1 - self.lanes,
+            sharing_count,
+            holders,
+            min_dealer_count,
+        }
+    }
+}
+
+/// Packs the rows of `source` into `lanes` lanes. Sharings are ordered by source tile, plane and output tile.
+fn pack_rows(source: &Tensor, lanes: usize) -> Matrix {
+    let layout = source.get_layout();
+    let sharing_count = layout.get_tile_count() * layout.plane_count * layout.row_count.div_ceil(lanes);
+    let mut secrets = Matrix::zeros(sharing_count, lanes);
+    let sharings = source.get_shares().chunks(layout.row_count.max(1)).flat_map(|plane| plane.chunks(lanes));
+    for (index, values) in sharings.enumerate() {
+        secrets.row_mut(index)[..values.len()].copy_from_slice(values);
+    }
+    secrets.transpose()
+}
+
+/// The sharings that this server received for one request.
+pub(crate) struct Dealings {
+    operation: Operation,
+    pub checks: Checks,
+    /// The layout of the result.
+    pub layout: Layout,
+    pub dealers: ServerSet,
+    /// One row per dealer, and one column per sharing.
+    pub shares: Matrix,
+}
+
+impl Dealings {
+    /// Returns the layout of the tensor that was reshared, if there was one.
+    pub fn get_source_layout(&self) -> Option<Layout> {
+        match self.operation {
+            Operation::Transpose(source) => Some(source),
+            Operation::Randomize(_) => None,
+        }
+    }
+
+    /// Computes the result of the request.
+    pub fn combine_all(&self) -> Tensor {
+        self.combine_dealers(&self.dealers)
+    }
+
+    /// Computes the result from the dealings of `dealers`, a subset that meets the request's quorum.
+    pub fn combine_dealers(&self, dealers: &ServerSet) -> Tensor {
+        let layout = self.layout;
+        let Some(source) = self.get_source_layout() else {
+            // Every square submatrix of an interpolation matrix is invertible, so the honest dealers
+            // alone make the outputs uniform.
+            let outputs = self.interpolate_lanes(dealers, dealers.len(), layout.degree + 1);
+            let mut shares = outputs.into_vec().into_iter();
+            return Tensor::from_fn(layout, |_, _, _| shares.next().unwrap_or_default());
+        };
+        let outputs = self.interpolate_lanes(dealers, source.degree + 1, source.lanes.min(source.column_count));
+        let tile_count = layout.get_tile_count();
+        Tensor::from_fn(layout, |tile, plane, row| {
+            outputs[(row % source.lanes, (row / source.lanes * layout.plane_count + plane) * tile_count + tile)]
+        })
+    }
+
+    /// Interpolates from the first `dealer_count` of `dealers` to the points of `lanes` lanes.
+    fn interpolate_lanes(&self, dealers: &ServerSet, dealer_count: usize, lanes: usize) -> Matrix {
+        let sharing_count = self.shares.column_count();
+        if sharing_count == 0 {
+            return Matrix::zeros(lanes, 0);
+        }
+        let (mut points, mut shares) = (Vec::new(), Vec::with_capacity(dealer_count * sharing_count));
+        for (index, dealer) in
+            self.dealers.iter().enumerate().filter(|&(_, id)| dealers.contains(id)).take(dealer_count)
+        {
+            points.push(get_party_point(dealer.0));
+            shares.extend_from_slice(self.shares.row(index));
+        }
+        let shares = Matrix::from_vec(points.len(), sharing_count, shares);
+        compute_interpolation_matrix(&points, &get_lane_points(lanes)).multiply(&shares)
+    }
+}
+
+/// Runs `requests` in one exchange, and registers their dealings for the next verification.
+pub(crate) async fn deal_requests<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    mut requests: Vec<Request>,
+) -> Result<Vec<Arc<Dealings>>, MpcError> {
+    session.require_running()?;
+    let threshold = session.config.threshold;
+    let parts: Vec<Part> =
+        requests.iter().map(|request| request.describe_part(&session.config.participants, threshold)).collect();
+    let get_secrets = |(request, part): (&mut Request, &Part)| match request.operation {
+        Operation::Transpose(_) => request.source.take().map(|source| pack_rows(&source, part.lanes)),
+        Operation::Randomize(_) => {
+            Some(Matrix::from_fn(part.lanes, part.sharing_count, |_, _| Fp::random(&mut session.rng)))
+        }
+    };
+    let secrets = requests.iter_mut().zip(&parts).map(get_secrets).collect();
+    let received = exchange_dealings(session, step, &parts, secrets).await;
+    let received = session.abort_on_error(received)?;
+
+    let wrap_dealings = |(request, (dealers, shares)): (&Request, _)| {
+        let layout = request.get_output_layout(threshold);
+        Arc::new(Dealings { operation: request.operation, checks: request.checks, layout, dealers, shares })
+    };
+    let dealings: Vec<_> = requests.iter().zip(received).map(wrap_dealings).collect();
+    session.unverified.extend(dealings.iter().filter(|dealings| dealings.checks != Checks::None).cloned());
+    Ok(dealings)
+}
+
+/// Runs any number of `requests` with one message per pair of servers and one agreement. The results
+/// are unverified until [`reshare_and_verify`](crate::reshare_and_verify) returns.
+pub async fn reshare_all<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    requests: Vec<Request>,
+) -> Result<Vec<Tensor>, MpcError> {
+    Ok(deal_requests(session, step, requests).await?.into_iter().map(|dealings| dealings.combine_all()).collect())
+}
+
+/// [`reshare_all`] for a fixed number of requests.
+pub async fn reshare<C: Channel, const N: usize>(
+    session: &mut Session<C>,
+    step: Step,
+    requests: [Request; N],
+) -> Result<[Tensor; N], MpcError> {
+    Ok(take_array(&mut reshare_all(session, step, requests.into()).await?))
+}
+
+/// Removes the last `N` of `results`, which has one entry per request.
+pub(crate) fn take_array<T, const N: usize>(results: &mut Vec<T>) -> [T; N] {
+    let mut tail = results.drain(results.len() - N..);
+    std::array::from_fn(|_| tail.next().expect("the drained range has N entries"))
+}
+
+/// A computation of several exchanges that can share them with other computations.
+pub(crate) trait Pipeline: Send {
+    /// Returns the requests of the next exchange, or none once the computation is complete.
+    fn create_requests(&mut self) -> Vec<Request>;
+    /// Takes the results of those requests.
+    fn accept_results(&mut self, results: Vec<Tensor>);
+}
+
+/// Runs `pipelines` to completion in as many exchanges as the longest needs.
+pub(crate) async fn run_pipelines<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    pipelines: &mut [&mut dyn Pipeline],
+) -> Result<(), MpcError> {
+    loop {
+        let batches: Vec<Vec<Request>> = pipelines.iter_mut().map(|pipeline| pipeline.create_requests()).collect();
+        let counts: Vec<usize> = batches.iter().map(Vec::len).collect();
+        if counts.iter().all(|&count| count == 0) {
+            return Ok(());
+        }
+        let mut results = reshare_all(session, step, batches.into_iter().flatten().collect()).await?.into_iter();
+        for (pipeline, count) in pipelines.iter_mut().zip(counts).filter(|&(_, count)| count > 0) {
+            pipeline.accept_results(results.by_ref().take(count).collect());
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! One server's state in one attempt: the transcript, and sending and collecting messages.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use qpost_field::{Fp, PackedDealer, get_party_point};
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::{Digest, ServerId, ServerSet};
+use rand::RngExt;
+use rand_chacha::ChaCha20Rng;
+use serde::Serialize;
+use tokio::time::{Instant, sleep_until};
+
+use crate::error::require_argument;
+use crate::inbox::{Inbox, Kind, TAG_BYTES, encode_message};
+use crate::quorum::{Deficit, Quorum};
+use crate::reshare::Dealings;
+use crate::{Channel, Event, MpcError, Step};
+
+const SALT_BYTES: usize = 4;
+
+/// The settings of one attempt. All participants must agree on `participants`, `leader`,
+/// `threshold` and `label`.
+#[derive(Clone)]
+pub struct SessionConfig {
+    /// This server.
+    pub own_id: ServerId,
+    /// The servers that receive shares, this one included.
+    pub participants: ServerSet,
+    /// The participant that fixes dealer sets and assembles coins. It is trusted for progress only.
+    pub leader: ServerId,
+    /// t, the largest coalition that learns nothing and changes nothing.
+    pub threshold: usize,
+    /// Unique to the attempt.
+    pub label: Digest,
+    /// How long a step waits for the last expected servers once it has its quorum.
+    pub grace: Duration,
+    /// How long a step waits for its quorum.
+    pub step_timeout: Duration,
+}
+
+/// One server's state in one attempt. After an error, every further operation fails.
+pub struct Session<C> {
+    channel: C,
+    inbox: Inbox,
+    transcript: Digest,
+    failure: Option<MpcError>,
+    pub(crate) config: SessionConfig,
+    pub(crate) rng: ChaCha20Rng,
+    /// The servers that the next exchange waits for.
+    pub(crate) expected: ServerSet,
+    /// The dealings that the next verification covers.
+    pub(crate) unverified: Vec<Arc<Dealings>>,
+    /// The encoders of this server's dealings, by lanes and number of seeded shares.
+    pub(crate) encoders: BTreeMap<(usize, usize), PackedDealer>,
+}
+
+/// The progress of collecting one kind of message in the current exchange.
+pub(crate) struct Collection {
+    step: Step,
+    kind: Kind,
+    /// The servers whose message is valid.
+    pub accepted: ServerSet,
+    /// The servers that abstained, or sent an invalid message or another transcript's.
+    pub refused: ServerSet,
+    /// Ends the collection when the leader decides, and fails it when the leader departs.
+    pub follows_leader: bool,
+}
+
+impl Collection {
+    pub fn new(step: Step, kind: Kind) -> Self {
+        Self { step, kind, accepted: ServerSet::default(), refused: ServerSet::default(), follows_leader: false }
+    }
+}
+
+impl<C: Channel> Session<C> {
+    /// Starts an attempt. An invalid `config` is reported by the first operation.
+    pub fn new(channel: C, config: SessionConfig, rng: ChaCha20Rng) -> Self {
+        let SessionConfig { own_id, participants, leader, threshold, label, .. } = &config;
+        let is_valid =
+            participants.contains(*own_id) && participants.contains(*leader) && *threshold < participants.len();
+        let message = "participants must include own_id and leader, and number more than threshold";
+        Self {
+            channel,
+            inbox: Inbox::new(participants),
+            transcript: hash_value("mpc session", &(label, participants, leader, threshold)),
+            failure: require_argument(is_valid, message).err(),
+            rng,
+            expected: participants.clone(),
+            unverified: Vec::new(),
+            encoders: BTreeMap::new(),
+            config,
+        }
+    }
+
+    /// Returns the settings of the attempt.
+    pub fn get_config(&self) -> &SessionConfig {
+        &self.config
+    }
+
+    /// Returns the hash of the public inputs, dealer sets, coins and opened values so far.
+    pub fn get_transcript(&self) -> Digest {
+        self.transcript
+    }
+
+    /// Adds a public value to the transcript. Servers whose transcripts differ ignore each other.
+    pub fn extend_transcript<T: Serialize + ?Sized>(&mut self, value: &T) {
+        self.transcript = hash_value("mpc transcript", &(self.transcript, value));
+    }
+
+    /// Returns this server's evaluation point.
+    pub fn get_own_point(&self) -> Fp {
+        get_party_point(self.config.own_id.0)
+    }
+
+    /// Returns `result`. On the session's first error, tells the other servers not to wait for this one.
+    pub fn abort_on_error<T>(&mut self, result: Result<T, MpcError>) -> Result<T, MpcError> {
+        if let (Err(error), None) = (&result, &self.failure) {
+            self.failure = Some(error.clone());
+            self.unverified.clear();
+            for peer in self.config.participants.iter().filter(|&id| id != self.config.own_id) {
+                self.channel.send(peer, Step::Abort, encode_message(Kind::Abort, 0, [0; TAG_BYTES], &[]));
+            }
+        }
+        result
+    }
+
+    /// Returns the session's first error, if there was one.
+    pub(crate) fn require_running(&self) -> Result<(), MpcError> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.config.own_id == self.config.leader
+    }
+
+    /// The sender's random `salt` keeps a leader from searching for two transcripts with the same short tag.
+    fn compute_tag(&self, salt: &[u8]) -> [u8; TAG_BYTES] {
+        let hash = blake3::keyed_hash(&self.transcript, salt);
+        std::array::from_fn(|index| *salt.get(index).unwrap_or(&hash.as_bytes()[index]))
+    }
+
+    pub(crate) fn send_message(&mut self, receiver: ServerId, step: Step, kind: Kind, body: &[u8]) {
+        let own_id = self.config.own_id;
+        let salt: [u8; SALT_BYTES] = self.rng.random();
+        let payload = encode_message(kind, self.inbox.get_sequence(), self.compute_tag(&salt), body);
+        if receiver == own_id {
+            self.inbox.insert_payload(own_id, &payload.into());
+        } else {
+            self.channel.send(receiver, step, payload);
+        }
+    }
+
+    pub(crate) fn broadcast_message(&mut self, step: Step, kind: Kind, body: &[u8]) {
+        for receiver in self.config.participants.clone().iter() {
+            self.send_message(receiver, step, kind, body);
+        }
+    }
+
+    /// Adds the public `outcome` of the current exchange to the transcript, and starts the next.
+    pub(crate) fn finish_exchange<T: Serialize + ?Sized>(&mut self, outcome: &T) {
+        self.extend_transcript(outcome);
+        self.inbox.advance_sequence();
+    }
+
+    /// Passes message bodies to `accept` until the accepted senders meet `quorum`, and every server
+    /// of `awaited` has answered or departed, or the grace period has ended. The grace period starts
+    /// when at most `threshold` awaited servers are outstanding.
+    pub(crate) async fn collect_messages(
+        &mut self,
+        collection: &mut Collection,
+        quorum: &Quorum,
+        awaited: &ServerSet,
+        mut accept: impl FnMut(ServerId, Bytes) -> bool,
+    ) -> Result<(), MpcError> {
+        let (step, leader) = (collection.step, self.config.leader);
+        let mut timer = pin!(sleep_until(Instant::now() + self.config.step_timeout));
+        loop {
+            while let Some((sender, message)) = self.inbox.take_message(collection.kind) {
+                let is_valid =
+                    message.tag == self.compute_tag(&message.tag[..SALT_BYTES]) && accept(sender, message.body);
+                (if is_valid { &mut collection.accepted } else { &mut collection.refused }).insert(sender);
+            }
+            let departed = self.inbox.get_departed();
+            if collection.follows_leader && self.inbox.has_message(Kind::Decision, leader) {
+                return Ok(());
+            }
+            if collection.follows_leader && departed.contains(leader) {
+                return Err(MpcError::LeaderUnavailable(leader));
+            }
+            let unavailable = departed.difference(&collection.accepted).union(&collection.refused);
+            let remaining = self.config.participants.difference(&unavailable);
+            if let Some(Deficit { required, available }) = quorum.find_deficit(&remaining) {
+                return Err(MpcError::QuorumLost { step, required, available });
+            }
+            if quorum.is_met_by(&collection.accepted) {
+                let outstanding_count = awaited.intersection(&remaining).difference(&collection.accepted).len();
+                if outstanding_count == 0 {
+                    return Ok(());
+                }
+                let grace_deadline = Instant::now() + self.config.grace;
+                if outstanding_count <= self.config.threshold && grace_deadline < timer.deadline() {
+                    timer.as_mut().reset(grace_deadline);
+                }
+            }
+            // Queued messages take priority over the timer, but discarded ones cannot postpone it.
+            let has_timed_out = tokio::select! {
+                biased;
+                event = self.channel.receive() => !self.store_event(event) && Instant::now() >= timer.deadline(),
+                () = &mut timer => true,
+            };
+            if has_timed_out {
+                return match quorum.find_deficit(&collection.accepted) {
+                    Some(Deficit { required, available }) => Err(MpcError::Timeout { step, required, available }),
+                    None => Ok(()),
+                };
+            }
+        }
+    }
+
+    /// Returns whether `event` changed the inbox.
+    fn store_event(&mut self, event: Event) -> bool {
+        match event {
+            Event::Message(sender, payload) => self.inbox.insert_payload(sender, &payload),
+            Event::Disconnected(server) => self.inbox.mark_departed(server),
+        }
+    }
+
+    /// Waits for the leader's message of the current exchange.
+    pub(crate) async fn receive_decision(&mut self, step: Step) -> Result<Bytes, MpcError> {
+        let leader = self.config.leader;
+        let quorum = Quorum::from_count(&ServerSet::from_iter([leader]), 1);
+        let mut decision = Bytes::new();
+        let accept = |sender, body| {
+            if sender == leader {
+                decision = body;
+            }
+            true
+        };
+        self.collect_messages(&mut Collection::new(step, Kind::Decision), &quorum, &ServerSet::default(), accept)
+            .await
+            .map_err(|_| MpcError::LeaderUnavailable(leader))?;
+        Ok(decision)
+    }
+}
+
+/// Returns the evaluation points of `servers`, in ascending order of identifier.
+pub(crate) fn get_server_points(servers: &ServerSet) -> Vec<Fp> {
+    servers.iter().map(|id| get_party_point(id.0)).collect()
+}

@@ -1,0 +1,202 @@
+//! One server's shares of a three-dimensional array, and the local operations on them.
+
+use std::ops::Range;
+
+use qpost_field::{
+    Elements, Fp, add_assign, compute_interpolation_matrix, get_lane_point, get_lane_points, multiply_matrices,
+};
+use serde::{Deserialize, Serialize};
+
+/// The public shape of a shared tensor, written `[plane, row; column]`.
+///
+/// Column c is lane `c % lanes` of tile `c / lanes`. A server holds one share per tile, plane and row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The length of the axis that resharing leaves unchanged.
+    pub plane_count: usize,
+    /// The length of the axis that resharing moves into lanes.
+    pub row_count: usize,
+    /// The length of the axis that is packed into lanes.
+    pub column_count: usize,
+    /// The secrets per sharing.
+    pub lanes: usize,
+    /// The degree of each sharing.
+    pub degree: usize,
+}
+
+impl Layout {
+    /// Returns the layout of `[planes, rows, columns]` with the given packing.
+    pub fn new([plane_count, row_count, column_count]: [usize; 3], lanes: usize, degree: usize) -> Self {
+        Self { plane_count, row_count, column_count, lanes, degree }
+    }
+
+    /// Returns the number of sharings that hold one row of one plane.
+    pub fn get_tile_count(&self) -> usize {
+        self.column_count.div_ceil(self.lanes)
+    }
+
+    /// Returns the number of shares that each server holds.
+    pub fn get_share_count(&self) -> usize {
+        self.get_tile_count() * self.plane_count * self.row_count
+    }
+}
+
+/// Returns the fewest lanes that pack `column_count` columns into as few tiles as `max_lanes` does.
+pub fn balance_lanes(column_count: usize, max_lanes: usize) -> usize {
+    let column_count = column_count.max(1);
+    column_count.div_ceil(column_count.div_ceil(max_lanes.max(1)))
+}
+
+/// One server's shares of a tensor, ordered by tile, plane and row.
+///
+/// Operations panic if the layouts of their operands do not match, which peers cannot cause.
+#[derive(Clone)]
+pub struct Tensor {
+    layout: Layout,
+    shares: Vec<Fp>,
+}
+
+impl Tensor {
+    /// Returns the tensor whose shares are all zero.
+    pub fn zeros(layout: Layout) -> Self {
+        Self { layout, shares: vec![Fp::ZERO; layout.get_share_count()] }
+    }
+
+    /// Wraps `shares`, ordered by tile, plane and row. Returns `None` if their number does not match `layout`.
+    pub fn from_shares(layout: Layout, shares: Vec<Fp>) -> Option<Self> {
+        (shares.len() == layout.get_share_count()).then_some(Self { layout, shares })
+    }
+
+    /// Builds a tensor from `get_share(tile, plane, row)`.
+    pub fn from_fn(layout: Layout, mut get_share: impl FnMut(usize, usize, usize) -> Fp) -> Self {
+        let mut shares = Vec::with_capacity(layout.get_share_count());
+        for tile in 0..layout.get_tile_count() {
+            for plane in 0..layout.plane_count {
+                shares.extend((0..layout.row_count).map(|row| get_share(tile, plane, row)));
+            }
+        }
+        Self { layout, shares }
+    }
+
+    /// Returns the layout.
+    pub fn get_layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// Returns all shares, ordered by tile, plane and row.
+    pub fn get_shares(&self) -> &[Fp] {
+        &self.shares
+    }
+
+    /// Returns all shares in their serializable form.
+    pub fn into_elements(self) -> Elements {
+        self.shares.into()
+    }
+
+    fn get_plane_range(&self, tile: usize, plane: usize) -> Range<usize> {
+        let start = (tile * self.layout.plane_count + plane) * self.layout.row_count;
+        start..start + self.layout.row_count
+    }
+
+    /// Returns the shares of every row of `plane` in `tile`.
+    pub fn get_plane(&self, tile: usize, plane: usize) -> &[Fp] {
+        &self.shares[self.get_plane_range(tile, plane)]
+    }
+
+    /// Returns the shares of every row of `plane` in `tile`, for writing.
+    pub fn get_plane_mut(&mut self, tile: usize, plane: usize) -> &mut [Fp] {
+        let range = self.get_plane_range(tile, plane);
+        &mut self.shares[range]
+    }
+
+    /// Returns one share.
+    pub fn get_share(&self, tile: usize, plane: usize, row: usize) -> Fp {
+        self.get_plane(tile, plane)[row]
+    }
+
+    /// Returns `plane_count` planes of `row_count` rows. Each is a copy of the plane and row that
+    /// `get_source(plane, row)` names, or zero.
+    pub fn gather_rows(
+        &self,
+        plane_count: usize,
+        row_count: usize,
+        get_source: impl Fn(usize, usize) -> Option<(usize, usize)>,
+    ) -> Self {
+        Self::from_fn(Layout { plane_count, row_count, ..self.layout }, |tile, plane, row| {
+            get_source(plane, row).map_or(Fp::ZERO, |(plane, row)| self.get_share(tile, plane, row))
+        })
+    }
+
+    /// Turns `[a, b; c]` into `[b, a; c]`.
+    pub fn swap_planes_and_rows(&self) -> Self {
+        self.gather_rows(self.layout.row_count, self.layout.plane_count, |plane, row| Some((row, plane)))
+    }
+
+    /// Returns `rows` of every plane.
+    pub fn slice_rows(&self, rows: Range<usize>) -> Self {
+        self.gather_rows(self.layout.plane_count, rows.len(), |plane, row| Some((plane, rows.start + row)))
+    }
+
+    /// Overwrites the planes from `first_plane` and the rows from `first_row` with `source`.
+    pub fn write_block(&mut self, first_plane: usize, first_row: usize, source: &Self) {
+        self.assert_same_packing(source);
+        self.layout.degree = self.layout.degree.max(source.layout.degree);
+        for tile in 0..self.layout.get_tile_count() {
+            for plane in 0..source.layout.plane_count {
+                let rows = source.get_plane(tile, plane);
+                self.get_plane_mut(tile, first_plane + plane)[first_row..][..rows.len()].copy_from_slice(rows);
+            }
+        }
+    }
+
+    /// Adds `other`, which has the same shape and lanes.
+    pub fn add_tensor(&mut self, other: &Self) {
+        assert_eq!(self.layout, Layout { degree: self.layout.degree, ..other.layout });
+        self.layout.degree = self.layout.degree.max(other.layout.degree);
+        add_assign(&mut self.shares, &other.shares);
+    }
+
+    /// Returns the elementwise product with `other`, which has the same shape and lanes.
+    pub fn multiply_elements(&self, other: &Self) -> Self {
+        assert_eq!(self.layout, Layout { degree: self.layout.degree, ..other.layout });
+        let shares = self.shares.iter().zip(&other.shares).map(|(&left, &right)| left * right).collect();
+        Self { layout: Layout { degree: self.layout.degree + other.layout.degree, ..self.layout }, shares }
+    }
+
+    /// Multiplies `[a, b; c]` by `[b, d; c]` as one matrix per column, which gives `[a, d; c]`.
+    pub fn multiply_columns(&self, other: &Self) -> Self {
+        self.assert_same_packing(other);
+        assert_eq!(self.layout.row_count, other.layout.plane_count);
+        let (rows, inner, columns) = (self.layout.plane_count, self.layout.row_count, other.layout.row_count);
+        let degree = self.layout.degree + other.layout.degree;
+        let mut product = Self::zeros(Layout { row_count: columns, degree, ..self.layout });
+        for tile in 0..self.layout.get_tile_count() {
+            let left = &self.shares[tile * rows * inner..][..rows * inner];
+            let right = &other.shares[tile * inner * columns..][..inner * columns];
+            let output = &mut product.shares[tile * rows * columns..][..rows * columns];
+            multiply_matrices(left, right, output, rows, inner, columns);
+        }
+        product
+    }
+
+    /// Turns `[a, b; c]` into `[a, 1; c]` by adding the rows.
+    pub fn sum_rows(&self) -> Self {
+        let layout = Layout { row_count: 1, ..self.layout };
+        Self::from_fn(layout, |tile, plane, _| self.get_plane(tile, plane).iter().copied().sum())
+    }
+
+    fn assert_same_packing(&self, other: &Self) {
+        assert_eq!((self.layout.column_count, self.layout.lanes), (other.layout.column_count, other.layout.lanes));
+    }
+}
+
+/// Returns the weights that turn `lanes` public values into the share at `point` of their sharing of
+/// degree `lanes - 1`.
+pub(crate) fn compute_lane_weights(lanes: usize, point: Fp) -> Vec<Fp> {
+    compute_interpolation_matrix(&get_lane_points(lanes), &[point]).into_vec()
+}
+
+/// Evaluates at `point` the monic polynomial whose roots are the points of `lanes`.
+pub(crate) fn evaluate_vanishing_polynomial(lanes: Range<usize>, point: Fp) -> Fp {
+    lanes.fold(Fp::ONE, |product, lane| product * (point - get_lane_point(lane)))
+}

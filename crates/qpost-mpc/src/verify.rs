@@ -1,0 +1,162 @@
+//! The batched integrity check of all dealings since the previous one.
+//!
+//! 1. A coin is drawn after each server holds its dealings.
+//! 2. A masked random combination of all dealings is opened. The whole polynomial enters the transcript,
+//!    and a server continues only if its own share lies on it.
+//! 3. A random combination of all syndromes is multiplied by a secret random factor, masked and opened.
+//!    It must be zero, and the servers that open it must include a dealer quorum of every reshare.
+
+use qpost_field::{Fp, Matrix, Prf, compute_parity_matrix, dot_product};
+use qpost_protocol::parameters::{get_dealer_quorum, get_degree, get_product_quorum};
+
+use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges, draw_coin};
+use crate::open::{OpenedTensor, open, open_all};
+use crate::quorum::Quorum;
+use crate::reshare::{Checks, Dealings, Request, reshare_all, take_array};
+use crate::session::get_server_points;
+use crate::tensor::evaluate_vanishing_polynomial;
+use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
+
+/// Runs `requests` like [`reshare`](crate::reshare), then verifies them and every earlier reshare.
+///
+/// On success, this server's shares of all results are correct even if `threshold` servers cheat. It
+/// needs the product quorum of the most lanes that any of the results has.
+pub async fn reshare_and_verify<C: Channel, const N: usize>(
+    session: &mut Session<C>,
+    step: Step,
+    requests: [Request; N],
+) -> Result<[Tensor; N], MpcError> {
+    let (mut results, syndrome_check) = reshare_and_verify_degrees(session, step, requests.into()).await?;
+    syndrome_check.finish(session, &[]).await?;
+    Ok(take_array(&mut results))
+}
+
+/// The last step of a verification whose degree check has passed.
+#[must_use]
+pub(crate) struct SyndromeCheck {
+    pub coin: Coin,
+    masked_syndromes: Tensor,
+    quorum: Quorum,
+}
+
+impl SyndromeCheck {
+    /// Completes the verification, and opens `extra_tensors` in the same exchange. Those must be safe
+    /// to reveal even if the verification fails.
+    pub async fn finish<C: Channel>(
+        self,
+        session: &mut Session<C>,
+        extra_tensors: &[&Tensor],
+    ) -> Result<Vec<OpenedTensor>, MpcError> {
+        let tensors = [extra_tensors, &[&self.masked_syndromes]].concat();
+        let mut opened = open_all(session, Step::SyndromeCheck, &tensors, self.quorum).await?;
+        let [syndromes] = take_array(&mut opened);
+        session.abort_on_error(if syndromes.is_zero() { Ok(opened) } else { Err(MpcError::NonzeroSyndrome) })
+    }
+}
+
+/// Runs `requests` together with the dealing of the masks, then draws the coin and checks the degrees.
+pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    mut requests: Vec<Request>,
+) -> Result<(Vec<Tensor>, SyndromeCheck), MpcError> {
+    let (threshold, point) = (session.config.threshold, session.get_own_point());
+    let earlier_lanes = session.unverified.iter().map(|dealings| dealings.layout.lanes);
+    let lanes = earlier_lanes.chain(requests.iter().filter_map(Request::get_verified_lanes)).max().unwrap_or(1);
+    let layout = Layout::new([1, CHALLENGE_COUNT, lanes], lanes, get_degree(threshold, lanes));
+    requests.extend([
+        // The degree mask is fixed before the coin, so a wrong one cannot cancel another error.
+        Request::randomize([1, CHALLENGE_COUNT, lanes], lanes).without_checks(),
+        Request::randomize([1, CHALLENGE_COUNT, lanes], lanes),
+        request_zero_mask([1, CHALLENGE_COUNT, lanes], lanes, threshold),
+    ]);
+    let mut results = reshare_all(session, step, requests).await?;
+    let [degree_mask, factors, zero_mask] = take_array(&mut results);
+
+    let unverified = std::mem::take(&mut session.unverified);
+    let mut quorum = Quorum::from_count(&session.config.participants, get_product_quorum(threshold, lanes));
+    for dealings in unverified.iter().filter(|dealings| dealings.checks == Checks::DegreeAndSyndromes) {
+        let source_degree = dealings.get_source_layout().map_or(0, |source| source.degree);
+        quorum.require_count(&dealings.dealers, get_dealer_quorum(threshold, source_degree));
+    }
+    let coin = draw_coin(session, &quorum).await;
+    let coin = session.abort_on_error(coin)?;
+
+    let mut sums = CheckSums::default();
+    let mut stream = coin.create_stream("dealings");
+    unverified.into_iter().for_each(|dealings| sums.add_dealings(&dealings, layout, point, &mut stream));
+
+    // With `degree + 1` lanes, the opened values determine the whole polynomial.
+    let polynomial_layout = Layout::new([1, CHALLENGE_COUNT, layout.degree + 1], layout.degree + 1, layout.degree);
+    let masked_dealings =
+        Tensor::from_fn(polynomial_layout, |_, _, index| sums.dealings[index] + degree_mask.get_share(0, 0, index));
+    open(session, Step::DegreeCheck, [&masked_dealings]).await?;
+
+    let mut masked_syndromes = Tensor::from_fn(layout, |_, _, index| sums.syndromes[index]).multiply_elements(&factors);
+    masked_syndromes.add_tensor(&build_zero_mask(&zero_mask, threshold, point));
+    Ok((results, SyndromeCheck { coin, masked_syndromes, quorum }))
+}
+
+/// This server's shares of the random combinations, one for each challenge.
+#[derive(Default)]
+struct CheckSums {
+    dealings: [Fp; CHALLENGE_COUNT],
+    syndromes: [Fp; CHALLENGE_COUNT],
+}
+
+impl CheckSums {
+    /// Adds `dealings`, whose lanes and degree are at most those of `target`.
+    fn add_dealings(&mut self, dealings: &Dealings, target: Layout, point: Fp, stream: &mut Prf) {
+        let digests = compress_dealings(dealings, stream);
+        let add_combination = |sums: &mut [Fp], weights: &Matrix, factor: Fp| {
+            for (index, sum) in sums.iter_mut().enumerate() {
+                *sum += factor * dot_product(weights.row(index), digests.row(index));
+            }
+        };
+        // A polynomial f has degree d or less if both f and x^(target degree - d) f pass the target's check.
+        for shift in [0, target.degree - dealings.layout.degree] {
+            let weights = draw_challenges(stream, dealings.dealers.len());
+            add_combination(&mut self.dealings, &weights, point.pow(shift as u64));
+        }
+        if let (Checks::DegreeAndSyndromes, Some(source)) = (dealings.checks, dealings.get_source_layout()) {
+            let parity = compute_parity_matrix(&get_server_points(&dealings.dealers), source.degree);
+            let weights = draw_challenges(stream, parity.row_count()).multiply(&parity);
+            // The factor makes the lanes that only the target has zero as well.
+            let factor = evaluate_vanishing_polynomial(dealings.layout.lanes..target.lanes, point);
+            add_combination(&mut self.syndromes, &weights, factor);
+        }
+    }
+}
+
+/// Returns a random combination of each dealer's sharings: one row per challenge, one column per dealer.
+fn compress_dealings(dealings: &Dealings, stream: &mut Prf) -> Matrix {
+    let weights = draw_challenges(stream, dealings.shares.column_count());
+    Matrix::from_fn(CHALLENGE_COUNT, dealings.shares.row_count(), |challenge, dealer| {
+        dot_product(weights.row(challenge), dealings.shares.row(dealer))
+    })
+}
+
+/// Returns the exponents s of the terms x^s q(x) of a zero mask. Consecutive ones differ by at most
+/// `lanes`, the entropy that each q keeps when `threshold` of its shares are known.
+fn get_mask_shifts(lanes: usize, threshold: usize) -> Vec<u64> {
+    let Some(last_shift) = threshold.checked_sub(1) else { return Vec::new() };
+    (0..last_shift).step_by(lanes).chain([last_shift]).map(|shift| shift as u64).collect()
+}
+
+/// Requests the random sharings from which [`build_zero_mask`] builds a mask of `shape`.
+pub(crate) fn request_zero_mask([planes, rows, columns]: [usize; 3], lanes: usize, threshold: usize) -> Request {
+    Request::randomize([planes, rows * get_mask_shifts(lanes, threshold).len().max(1), columns], lanes)
+}
+
+/// Builds random sharings of zero with the degree of a product. Their lanes are zero by construction,
+/// so no dealer can add an error to a masked value.
+pub(crate) fn build_zero_mask(randomness: &Tensor, threshold: usize, point: Fp) -> Tensor {
+    let layout = randomness.get_layout();
+    let vanishing = evaluate_vanishing_polynomial(0..layout.lanes, point);
+    let weights: Vec<Fp> =
+        get_mask_shifts(layout.lanes, threshold).into_iter().map(|shift| vanishing * point.pow(shift)).collect();
+    let layout = Layout { row_count: layout.row_count / weights.len().max(1), degree: 2 * layout.degree, ..layout };
+    Tensor::from_fn(layout, |tile, plane, row| {
+        dot_product(&weights, &randomness.get_plane(tile, plane)[row * weights.len()..][..weights.len()])
+    })
+}
