@@ -1,1 +1,16 @@
 #![doc = include_str!("../README.md")]
+
+mod connection;
+mod error;
+mod frame;
+mod handshake;
+mod mesh;
+mod record;
+mod traffic;
+
+pub use connection::{Connection, FrameReceiver, FrameSender, Guest, connect};
+pub use error::NetError;
+pub use frame::{MAX_FRAME_BYTES, Topic};
+pub use handshake::{Credentials, MAX_HELLO_BYTES};
+pub use mesh::{Handler, Mesh};
+pub use traffic::{Traffic, TrafficTotals};

@@ -1,0 +1,140 @@
+//! An encrypted connection that carries frames.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::keys::ExchangeKey;
+use qpost_runtime::Environment;
+use snow::StatelessTransportState;
+
+use crate::frame::{FrameDecoder, FrameEncoder, Priority};
+use crate::handshake::{Hello, Initiator, limit_duration};
+use crate::record::{RecordReader, RecordWriter, TAG_BYTES};
+use crate::traffic::Meter;
+use crate::{Credentials, MAX_HELLO_BYTES, NetError, Topic, Traffic};
+
+/// Connects to the server at `endpoint` and authenticates it. The server receives a [`Guest`] with `hello`.
+pub async fn connect(
+    environment: &Environment,
+    credentials: &Credentials,
+    endpoint: &Endpoint,
+    hello: &[u8],
+    traffic: &Traffic,
+) -> Result<Connection, NetError> {
+    if hello.len() > MAX_HELLO_BYTES {
+        return Err(NetError::Misuse("hello exceeds MAX_HELLO_BYTES"));
+    }
+    let handshake = async {
+        let initiator = Initiator::dial_endpoint(environment, credentials, endpoint, traffic).await?;
+        initiator.send_hello(&Hello::Guest(Bytes::copy_from_slice(hello))).await
+    };
+    Box::pin(limit_duration(handshake)).await
+}
+
+/// An inbound connection that is not part of the mesh. Anyone can open one: the receiver authorizes `remote_key`.
+pub struct Guest {
+    /// The key whose secret the initiator has proved to hold.
+    pub remote_key: ExchangeKey,
+    /// The `hello` argument of [`connect`]. It cannot be a replay.
+    pub hello: Bytes,
+    /// The connection.
+    pub connection: Connection,
+}
+
+/// An authenticated, encrypted connection. It has no timeouts or keep-alives of its own.
+pub struct Connection {
+    pub(crate) sender: FrameSender,
+    pub(crate) receiver: FrameReceiver,
+}
+
+impl Connection {
+    pub(crate) fn new(cipher: StatelessTransportState, writer: RecordWriter, reader: RecordReader) -> Self {
+        let cipher = Arc::new(cipher);
+        Self {
+            sender: FrameSender { cipher: cipher.clone(), nonce: 0, writer, is_interrupted: false },
+            receiver: FrameReceiver { cipher, nonce: 0, reader, decoder: FrameDecoder::default() },
+        }
+    }
+
+    /// Returns the two halves. Dropping the sender ends the peer's input.
+    pub fn split(self) -> (FrameSender, FrameReceiver) {
+        (self.sender, self.receiver)
+    }
+}
+
+/// The sending half of a [`Connection`].
+pub struct FrameSender {
+    cipher: Arc<StatelessTransportState>,
+    nonce: u64,
+    writer: RecordWriter,
+    is_interrupted: bool,
+}
+
+impl FrameSender {
+    /// Sends one frame. If the call fails or is cancelled, all later calls fail.
+    pub async fn send_frame(&mut self, payload: &[u8]) -> Result<(), NetError> {
+        self.send_frames(&[payload]).await
+    }
+
+    /// Like [`Self::send_frame`], but packs several frames into as few records and writes as possible.
+    pub async fn send_frames(&mut self, payloads: &[impl AsRef<[u8]>]) -> Result<(), NetError> {
+        if std::mem::replace(&mut self.is_interrupted, true) {
+            return Err(NetError::Misuse("an earlier send on this connection failed or was cancelled"));
+        }
+        let mut encoder = FrameEncoder::default();
+        for payload in payloads {
+            encoder.push_frame(Priority::Normal, 0, Bytes::copy_from_slice(payload.as_ref()))?;
+        }
+        while let Some(plaintext) = encoder.pop_plaintext() {
+            self.send_plaintext(plaintext).await?;
+        }
+        self.is_interrupted = false;
+        Ok(())
+    }
+
+    /// Encrypts and writes one record. Not cancel-safe.
+    pub(crate) async fn send_plaintext(&mut self, plaintext: Vec<u8>) -> Result<(), NetError> {
+        let (cipher, nonce) = (&self.cipher, self.nonce);
+        self.nonce += 1;
+        let record_bytes = plaintext.len() + TAG_BYTES;
+        self.writer.write_record(record_bytes, move |record| Ok(cipher.write_message(nonce, &plaintext, record)?)).await
+    }
+
+    pub(crate) fn get_meter(&self) -> Meter {
+        self.writer.meter.clone()
+    }
+}
+
+/// The receiving half of a [`Connection`].
+pub struct FrameReceiver {
+    cipher: Arc<StatelessTransportState>,
+    nonce: u64,
+    reader: RecordReader,
+    decoder: FrameDecoder,
+}
+
+impl FrameReceiver {
+    /// Returns the next frame. Cancel-safe. A frame above `max_bytes` is refused before it is allocated.
+    pub async fn receive_frame(&mut self, max_bytes: usize) -> Result<Bytes, NetError> {
+        Ok(self.receive_topic_frame(max_bytes).await?.1)
+    }
+
+    pub(crate) async fn receive_topic_frame(&mut self, max_bytes: usize) -> Result<(Topic, Bytes), NetError> {
+        loop {
+            // One read can hold thousands of frames, which must not starve other tasks.
+            tokio::task::consume_budget().await;
+            if let Some(frame) = self.decoder.pop_frame(max_bytes)? {
+                return Ok(frame);
+            }
+            let decrypt = |record: &[u8]| {
+                let mut plaintext = vec![0; record.len()];
+                let length = self.cipher.read_message(self.nonce, record, &mut plaintext);
+                plaintext.truncate(length.map_err(|_| NetError::PeerMisbehaved("a record that fails authentication"))?);
+                Ok(plaintext)
+            };
+            self.decoder.push_plaintext(self.reader.read_record(u16::MAX.into(), decrypt).await?);
+            self.nonce += 1;
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Frames inside the plaintext of records.
+//!
+//! A record's plaintext is empty (a keep-alive), or a priority byte and then the next bytes of that priority's frame
+//! sequence. A frame is a varint length, a topic and the payload. Only the payload may span records.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+
+use crate::NetError;
+use crate::record::MAX_PLAINTEXT_BYTES;
+
+/// Names the subsystem that a mesh frame belongs to.
+pub type Topic = u8;
+
+/// The largest payload of a frame.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+
+/// Bounds the time that a normal frame waits behind a bulk frame.
+const MAX_BULK_PLAINTEXT_BYTES: usize = 16 << 10;
+
+const MAX_HEADER_BYTES: usize = 6;
+
+/// The memory that a queued frame is charged in addition to its payload.
+const FRAME_OVERHEAD_BYTES: usize = 64;
+
+/// Frames of one priority keep their order. Normal frames overtake bulk frames.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Priority {
+    Normal = 0,
+    Bulk = 1,
+}
+
+struct QueuedFrame {
+    /// `None` once the header is encoded.
+    header: Option<(u32, Topic)>,
+    remaining: Bytes,
+}
+
+/// Packs queued frames into plaintexts.
+#[derive(Default)]
+pub(crate) struct FrameEncoder {
+    queues: [VecDeque<QueuedFrame>; 2],
+    queued_bytes: usize,
+}
+
+impl FrameEncoder {
+    pub(crate) fn push_frame(&mut self, priority: Priority, topic: Topic, payload: Bytes) -> Result<(), NetError> {
+        if payload.len() > MAX_FRAME_BYTES {
+            return Err(NetError::Misuse("a payload exceeds MAX_FRAME_BYTES"));
+        }
+        self.queued_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
+        let frame = QueuedFrame { header: Some((payload.len() as u32, topic)), remaining: payload };
+        self.queues[priority as usize].push_back(frame);
+        Ok(())
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    /// Returns the plaintext of the next record, or `None` if no frame is queued.
+    pub(crate) fn pop_plaintext(&mut self) -> Option<Vec<u8>> {
+        let (priority, max_bytes) =
+            [(Priority::Normal, MAX_PLAINTEXT_BYTES), (Priority::Bulk, MAX_BULK_PLAINTEXT_BYTES)]
+                .into_iter()
+                .find(|&(priority, _)| !self.queues[priority as usize].is_empty())?;
+        let queue = &mut self.queues[priority as usize];
+        let mut plaintext = Vec::with_capacity(self.queued_bytes.min(max_bytes));
+        plaintext.push(priority as u8);
+        while let Some(frame) = queue.front_mut().filter(|_| plaintext.len() + MAX_HEADER_BYTES <= max_bytes) {
+            if let Some(header) = frame.header.take() {
+                plaintext = postcard::to_extend(&header, plaintext).expect("integers always serialize");
+            }
+            let chunk_bytes = frame.remaining.len().min(max_bytes - plaintext.len());
+            plaintext.extend_from_slice(&frame.remaining[..chunk_bytes]);
+            frame.remaining.advance(chunk_bytes);
+            self.queued_bytes -= chunk_bytes;
+            if frame.remaining.is_empty() {
+                queue.pop_front();
+                self.queued_bytes -= FRAME_OVERHEAD_BYTES;
+            }
+        }
+        if queue.is_empty() {
+            queue.shrink_to(4);
+        }
+        Some(plaintext)
+    }
+}
+
+struct PartialFrame {
+    topic: Topic,
+    length: usize,
+    payload: Vec<u8>,
+}
+
+/// Reassembles frames from plaintexts.
+#[derive(Default)]
+pub(crate) struct FrameDecoder {
+    /// The unparsed end of the current plaintext.
+    input: Bytes,
+    priority_index: usize,
+    partial_frames: [Option<PartialFrame>; 2],
+}
+
+impl FrameDecoder {
+    /// Supplies the next plaintext, after [`Self::pop_frame`] returned `None`.
+    pub(crate) fn push_plaintext(&mut self, plaintext: Vec<u8>) {
+        self.input = plaintext.into();
+        self.priority_index = self.input.try_get_u8().unwrap_or(0).into();
+    }
+
+    /// Returns the next complete frame. An error consumes nothing, so it repeats.
+    pub(crate) fn pop_frame(&mut self, max_bytes: usize) -> Result<Option<(Topic, Bytes)>, NetError> {
+        let partial_frame = self
+            .partial_frames
+            .get_mut(self.priority_index)
+            .ok_or(NetError::PeerMisbehaved("a record with an unknown priority"))?;
+        if self.input.is_empty() {
+            self.input = Bytes::new();
+            return Ok(None);
+        }
+        let frame = match partial_frame {
+            Some(frame) => frame,
+            None => {
+                let ((length, topic), rest) = postcard::take_from_bytes::<(u32, Topic)>(&self.input)
+                    .map_err(|_| NetError::PeerMisbehaved("a malformed frame header"))?;
+                let length = length as usize;
+                if length > max_bytes {
+                    return Err(NetError::FrameTooLarge { length, max_bytes });
+                }
+                self.input.advance(self.input.len() - rest.len());
+                partial_frame.insert(PartialFrame { topic, length, payload: Vec::new() })
+            }
+        };
+        // The payload is copied, so that a small frame never keeps a large record alive.
+        let chunk = self.input.split_to(self.input.len().min(frame.length - frame.payload.len()));
+        if frame.payload.capacity() - frame.payload.len() < chunk.len() {
+            frame.payload.reserve_exact(chunk.len().max(frame.payload.len()).min(frame.length - frame.payload.len()));
+        }
+        frame.payload.extend_from_slice(&chunk);
+        if self.input.is_empty() {
+            self.input = Bytes::new();
+        }
+        let complete_frame = partial_frame.take_if(|frame| frame.payload.len() == frame.length);
+        Ok(complete_frame.map(|frame| (frame.topic, frame.payload.into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn transfer_record(encoder: &mut FrameEncoder, decoder: &mut FrameDecoder) -> Option<Vec<(Topic, Bytes)>> {
+        let plaintext = encoder.pop_plaintext()?;
+        assert!(plaintext.len() <= MAX_PLAINTEXT_BYTES);
+        decoder.push_plaintext(plaintext);
+        Some(std::iter::from_fn(|| decoder.pop_frame(MAX_FRAME_BYTES).unwrap()).collect())
+    }
+
+    #[test]
+    fn normal_frames_share_a_record_and_overtake_a_bulk_frame() {
+        let (mut encoder, mut decoder) = Default::default();
+        FrameEncoder::push_frame(&mut encoder, Priority::Bulk, 0, vec![0; 1 << 20].into()).unwrap();
+        assert_eq!(transfer_record(&mut encoder, &mut decoder).unwrap(), []);
+        let frames = [(1, Bytes::from("a")), (2, Bytes::new())];
+        for (topic, payload) in frames.clone() {
+            encoder.push_frame(Priority::Normal, topic, payload).unwrap();
+        }
+        assert_eq!(transfer_record(&mut encoder, &mut decoder).unwrap(), frames);
+    }
+
+    #[test]
+    fn announced_length_allocates_nothing() {
+        let mut decoder = FrameDecoder::default();
+        decoder.push_plaintext(postcard::to_stdvec(&(0u8, MAX_FRAME_BYTES as u32, 0u8, [7u8; 10])).unwrap());
+        assert!(matches!(decoder.pop_frame(100), Err(NetError::FrameTooLarge { max_bytes: 100, .. })));
+        assert_eq!(decoder.pop_frame(MAX_FRAME_BYTES).unwrap(), None);
+        assert_eq!(decoder.partial_frames[0].as_ref().unwrap().payload.capacity(), 10);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn frames_round_trip_in_order_per_priority(
+            steps in vec((0..2u8, prop_oneof![0..4usize, 16_370..16_390usize, 65_500..65_530usize], any::<bool>()), 0..12),
+        ) {
+            let (mut encoder, mut decoder) = (FrameEncoder::default(), FrameDecoder::default());
+            let (mut expected, mut received) = (Vec::new(), Vec::new());
+            for (index, (topic, length, is_flushed)) in steps.into_iter().enumerate() {
+                let payload: Bytes = (index..index + length).map(|byte| byte as u8).collect();
+                encoder.push_frame([Priority::Normal, Priority::Bulk][topic as usize], topic, payload.clone()).unwrap();
+                expected.push((topic, payload));
+                if is_flushed {
+                    received.extend(transfer_record(&mut encoder, &mut decoder).unwrap());
+                }
+            }
+            received.extend(std::iter::from_fn(|| transfer_record(&mut encoder, &mut decoder)).flatten());
+            expected.sort_by_key(|&(topic, _)| topic);
+            received.sort_by_key(|&(topic, _)| topic);
+            prop_assert!(received == expected);
+            prop_assert_eq!(encoder.get_queued_bytes(), 0);
+        }
+
+        #[test]
+        fn arbitrary_plaintexts_respect_the_limit(plaintexts in vec(vec(prop_oneof![0..3u8, any::<u8>()], 0..40), 0..8)) {
+            let mut decoder = FrameDecoder::default();
+            for plaintext in plaintexts {
+                decoder.push_plaintext(plaintext);
+                while let Ok(Some((_, payload))) = decoder.pop_frame(50) {
+                    prop_assert!(payload.len() <= 50);
+                }
+            }
+        }
+    }
+}

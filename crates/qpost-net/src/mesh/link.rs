@@ -1,0 +1,74 @@
+//! Moves frames over one established mesh connection.
+
+use qpost_protocol::ServerId;
+
+use super::Shared;
+use super::queue::SendQueue;
+use crate::traffic::Meter;
+use crate::{Connection, FrameReceiver, FrameSender, MAX_FRAME_BYTES, NetError};
+
+/// The number of progress checks per idle timeout. An idle connection sends a keep-alive at every second check.
+const CHECKS_PER_TIMEOUT: u32 = 6;
+
+/// Serves `connection` until it fails, and returns the cause.
+pub(super) async fn run_link(shared: &Shared, peer: ServerId, queue: &SendQueue, connection: Connection) -> NetError {
+    let meter = connection.sender.get_meter();
+    // The reader is last: it is the only branch with which the peer can exhaust the task's budget.
+    tokio::select! {
+        biased;
+        error = queue.wait_for_failure() => error,
+        error = write_frames(queue, connection.sender) => error,
+        error = monitor_progress(shared, queue, meter) => error,
+        error = read_frames(shared, peer, connection.receiver) => error,
+    }
+}
+
+async fn write_frames(queue: &SendQueue, mut sender: FrameSender) -> NetError {
+    loop {
+        let plaintext = queue.wait_for_plaintext().await;
+        if let Err(error) = sender.send_plaintext(plaintext).await {
+            return error;
+        }
+    }
+}
+
+async fn read_frames(shared: &Shared, peer: ServerId, mut receiver: FrameReceiver) -> NetError {
+    loop {
+        match receiver.receive_topic_frame(MAX_FRAME_BYTES).await {
+            Ok((topic, payload)) => {
+                shared.traffic.get_topic_counters(topic).add_received(payload.len());
+                (shared.handler)(peer, topic, payload);
+            }
+            Err(error) => return error,
+        }
+    }
+}
+
+/// Requests keep-alives, and returns once either direction has moved no byte for the idle timeout. It counts checks
+/// instead of elapsed time, so that a pause of this process is not attributed to the peer.
+async fn monitor_progress(shared: &Shared, queue: &SendQueue, meter: Meter) -> NetError {
+    let (mut checks_without_read, mut checks_without_write) = (0, 0);
+    loop {
+        let previous = meter.get_connection_totals();
+        let timeout_changed = shared.idle_timeout_changed.notified();
+        let timeout = shared.get_idle_timeout();
+        if tokio::time::timeout(timeout / CHECKS_PER_TIMEOUT, timeout_changed).await.is_ok() {
+            (checks_without_read, checks_without_write) = (0, 0);
+            queue.request_keep_alive();
+            continue;
+        }
+        let current = meter.get_connection_totals();
+        checks_without_read =
+            if current.bytes_received == previous.bytes_received { checks_without_read + 1 } else { 0 };
+        checks_without_write = if current.bytes_sent == previous.bytes_sent { checks_without_write + 1 } else { 0 };
+        if checks_without_read >= CHECKS_PER_TIMEOUT {
+            return NetError::Timeout { operation: "reading from the peer", timeout };
+        }
+        if checks_without_write >= CHECKS_PER_TIMEOUT {
+            return NetError::Timeout { operation: "writing to the peer", timeout };
+        }
+        if checks_without_write > 0 {
+            queue.request_keep_alive();
+        }
+    }
+}

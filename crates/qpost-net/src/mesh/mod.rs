@@ -1,0 +1,223 @@
+//! One connection to every other server.
+
+mod link;
+mod listener;
+mod peer;
+mod queue;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::{ServerId, ServerSet};
+use qpost_runtime::Environment;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::task::AbortHandle;
+
+use self::peer::Peer;
+use crate::frame::Priority;
+use crate::{Credentials, Guest, MAX_FRAME_BYTES, Topic, Traffic};
+
+const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+const DEFAULT_QUEUE_LIMIT: usize = MAX_FRAME_BYTES + (64 << 20);
+const MAX_CONCURRENT_DIALS: usize = 64;
+const GUEST_QUEUE_LENGTH: usize = 256;
+
+/// Receives each frame with its sender and topic. It runs on the connection's task and must not block. It may call the
+/// mesh, but a [`Mesh`] that it owns is never dropped.
+pub type Handler = Arc<dyn Fn(ServerId, Topic, Bytes) + Send + Sync>;
+
+/// Keeps one connection to every peer. Dropping the last clone ends all tasks and connections.
+///
+/// Within one connection, frames of one priority arrive in order and without gaps. Frames are lost only together with
+/// their connection.
+#[derive(Clone)]
+pub struct Mesh(Arc<MeshOwner>);
+
+struct MeshOwner {
+    shared: Arc<Shared>,
+    local_address: String,
+    _listener_task: AbortOnDrop,
+}
+
+impl Drop for MeshOwner {
+    fn drop(&mut self) {
+        self.shared.peers.write().clear();
+        self.shared.publish_connected();
+    }
+}
+
+struct AbortOnDrop(AbortHandle);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// The state that the tasks of a mesh share. The lock order is `connected`, `peers`, then a peer's queue.
+struct Shared {
+    environment: Environment,
+    credentials: Credentials,
+    own_id: ServerId,
+    handler: Handler,
+    traffic: Traffic,
+    runtime: Handle,
+    connected: watch::Sender<ServerSet>,
+    peers: RwLock<BTreeMap<ServerId, Peer>>,
+    dial_permits: Semaphore,
+    next_connection_id: AtomicU64,
+    queue_limit: AtomicUsize,
+    idle_timeout: Mutex<Duration>,
+    idle_timeout_changed: Notify,
+}
+
+impl Shared {
+    fn publish_connected(&self) {
+        self.connected.send_modify(|connected| {
+            let peers = self.peers.read();
+            let ids = peers.iter().filter(|(_, peer)| peer.queue.get_connection_id().is_some()).map(|(&id, _)| id);
+            *connected = ids.chain([self.own_id]).collect();
+        });
+    }
+
+    fn get_idle_timeout(&self) -> Duration {
+        *self.idle_timeout.lock()
+    }
+
+    fn enqueue_frame(&self, peer: &Peer, priority: Priority, topic: Topic, payload: Bytes) {
+        let payload_bytes = payload.len();
+        if peer.queue.push_frame(priority, topic, payload, self.queue_limit.load(Ordering::Relaxed)) {
+            self.traffic.get_topic_counters(topic).add_sent(payload_bytes);
+        }
+    }
+
+    fn send_frame(&self, to: ServerId, priority: Priority, topic: Topic, payload: Bytes) {
+        if to == self.own_id {
+            (self.handler)(to, topic, payload);
+        } else if let Some(peer) = self.peers.read().get(&to) {
+            self.enqueue_frame(peer, priority, topic, payload);
+        }
+    }
+}
+
+impl Mesh {
+    /// Listens on `listen_address`, without peers. Returns the mesh and the inbound connections that are not part of it.
+    pub async fn start(
+        environment: &Environment,
+        credentials: Credentials,
+        own_id: ServerId,
+        listen_address: &str,
+        handler: Handler,
+        traffic: Traffic,
+    ) -> io::Result<(Self, mpsc::Receiver<Guest>)> {
+        let listener = environment.sockets.listen(listen_address).await?;
+        let local_address = listener.get_address()?;
+        let shared = Arc::new(Shared {
+            environment: environment.clone(),
+            credentials,
+            own_id,
+            handler,
+            traffic,
+            runtime: Handle::current(),
+            connected: watch::Sender::new([own_id].into_iter().collect()),
+            peers: RwLock::default(),
+            dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
+            next_connection_id: AtomicU64::new(0),
+            queue_limit: AtomicUsize::new(DEFAULT_QUEUE_LIMIT),
+            idle_timeout: Mutex::new(DEFAULT_IDLE_TIMEOUT),
+            idle_timeout_changed: Notify::new(),
+        });
+        let (guest_sender, guests) = mpsc::channel(GUEST_QUEUE_LENGTH);
+        let task = tokio::spawn(listener::run_listener(shared.clone(), listener, guest_sender));
+        let owner = MeshOwner { shared, local_address, _listener_task: AbortOnDrop(task.abort_handle()) };
+        Ok((Self(Arc::new(owner)), guests))
+    }
+
+    /// Returns the bound address, with the assigned port if `listen_address` had port 0.
+    pub fn get_local_address(&self) -> &str {
+        &self.0.local_address
+    }
+
+    /// Replaces the peers. Unchanged peers keep their connections, and new ones are dialed at once. An entry for this
+    /// server is ignored.
+    pub fn set_peers(&self, peers: Vec<(ServerId, Endpoint)>) {
+        let shared = &self.0.shared;
+        let mut endpoints: BTreeMap<ServerId, Endpoint> = peers.into_iter().collect();
+        endpoints.remove(&shared.own_id);
+        let mut peers = shared.peers.write();
+        let previous_count = peers.len();
+        peers.retain(|id, peer| endpoints.get(id) == Some(&peer.endpoint));
+        let has_removed_peer = peers.len() < previous_count;
+        // Each server starts with its successor, which spreads the handshakes and avoids most simultaneous dials.
+        for (id, endpoint) in endpoints.split_off(&shared.own_id).into_iter().chain(endpoints) {
+            peers.entry(id).or_insert_with(|| Peer::spawn_task(shared, id, endpoint));
+        }
+        drop(peers);
+        if has_removed_peer {
+            shared.publish_connected();
+        }
+    }
+
+    /// Sets how long a connection may make no progress before it is closed: 60 s by default, and at least 100 ms. All
+    /// servers should use the same value, because it also sets the keep-alive interval, to a third of it.
+    pub fn set_idle_timeout(&self, timeout: Duration) {
+        let timeout = timeout.max(MIN_IDLE_TIMEOUT);
+        if std::mem::replace(&mut *self.0.shared.idle_timeout.lock(), timeout) != timeout {
+            self.0.shared.idle_timeout_changed.notify_waiters();
+        }
+    }
+
+    /// Sets the queued bytes per peer above which its connection is closed: 320 MiB by default.
+    pub fn set_queue_limit(&self, max_bytes: usize) {
+        self.0.shared.queue_limit.store(max_bytes, Ordering::Relaxed);
+    }
+
+    /// Queues a frame, or drops it if `to` is not connected. Never blocks. A frame to this server calls the handler
+    /// directly. A payload above [`MAX_FRAME_BYTES`] closes the connection.
+    pub fn send(&self, to: ServerId, topic: Topic, payload: Bytes) {
+        self.0.shared.send_frame(to, Priority::Normal, topic, payload);
+    }
+
+    /// Like [`Self::send`], but the frame is written only while no other frame to that peer waits.
+    pub fn send_bulk(&self, to: ServerId, topic: Topic, payload: Bytes) {
+        self.0.shared.send_frame(to, Priority::Bulk, topic, payload);
+    }
+
+    /// Sends a frame to all connected peers and to this server.
+    pub fn broadcast(&self, topic: Topic, payload: Bytes) {
+        let shared = &self.0.shared;
+        for peer in shared.peers.read().values() {
+            shared.enqueue_frame(peer, Priority::Normal, topic, payload.clone());
+        }
+        (shared.handler)(shared.own_id, topic, payload);
+    }
+
+    /// Returns this server and its connected peers.
+    pub fn get_connected(&self) -> ServerSet {
+        self.0.shared.connected.borrow().clone()
+    }
+
+    /// Returns a receiver of [`Self::get_connected`]. A quick reconnection notifies it but can leave the set unchanged:
+    /// [`Self::get_connection_id`] detects that.
+    pub fn watch_connected(&self) -> watch::Receiver<ServerSet> {
+        self.0.shared.connected.subscribe()
+    }
+
+    /// Returns a number that identifies the current connection to `peer`. If it changes, frames may have been lost.
+    pub fn get_connection_id(&self, peer: ServerId) -> Option<u64> {
+        self.0.shared.peers.read().get(&peer)?.queue.get_connection_id()
+    }
+
+    /// Returns the bytes that wait to be written to `peer`, so that a producer can pace itself.
+    pub fn get_queued_bytes(&self, peer: ServerId) -> usize {
+        self.0.shared.peers.read().get(&peer).map_or(0, |peer| peer.queue.get_queued_bytes())
+    }
+}

@@ -1,0 +1,85 @@
+//! The frames that wait for one peer's connection.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::frame::{FrameEncoder, Priority};
+use crate::{NetError, Topic};
+
+#[derive(Default)]
+pub(super) struct SendQueue {
+    state: Mutex<QueueState>,
+    has_work: Notify,
+    has_failed: Notify,
+}
+
+#[derive(Default)]
+struct QueueState {
+    /// `None` while the peer is disconnected.
+    connection_id: Option<u64>,
+    encoder: FrameEncoder,
+    needs_keep_alive: bool,
+    failure: Option<NetError>,
+}
+
+impl SendQueue {
+    /// Discards all frames, and accepts new ones only if there is a `connection_id`.
+    pub(super) fn reset_connection(&self, connection_id: Option<u64>) {
+        *self.state.lock() = QueueState { connection_id, ..QueueState::default() };
+    }
+
+    pub(super) fn get_connection_id(&self) -> Option<u64> {
+        self.state.lock().connection_id
+    }
+
+    pub(super) fn get_queued_bytes(&self) -> usize {
+        self.state.lock().encoder.get_queued_bytes()
+    }
+
+    /// Returns whether the frame was queued. A frame that does not fit fails the connection, so that no gap arises.
+    pub(super) fn push_frame(&self, priority: Priority, topic: Topic, payload: Bytes, max_bytes: usize) -> bool {
+        let mut state = self.state.lock();
+        if state.connection_id.is_none() {
+            return false;
+        }
+        let error = match state.encoder.push_frame(priority, topic, payload) {
+            Ok(()) if state.encoder.get_queued_bytes() <= max_bytes => {
+                self.has_work.notify_one();
+                return true;
+            }
+            Ok(()) => NetError::QueueOverflow,
+            Err(error) => error,
+        };
+        *state = QueueState { failure: Some(error), ..QueueState::default() };
+        self.has_failed.notify_one();
+        false
+    }
+
+    pub(super) fn request_keep_alive(&self) {
+        self.state.lock().needs_keep_alive = true;
+        self.has_work.notify_one();
+    }
+
+    /// Returns the plaintext of the next record.
+    pub(super) async fn wait_for_plaintext(&self) -> Vec<u8> {
+        self.wait_for_state(&self.has_work, |state| {
+            let keep_alive = std::mem::take(&mut state.needs_keep_alive).then(Vec::new);
+            state.encoder.pop_plaintext().or(keep_alive)
+        })
+        .await
+    }
+
+    pub(super) async fn wait_for_failure(&self) -> NetError {
+        self.wait_for_state(&self.has_failed, |state| state.failure.take()).await
+    }
+
+    async fn wait_for_state<T>(&self, notify: &Notify, take: impl Fn(&mut QueueState) -> Option<T>) -> T {
+        loop {
+            if let Some(value) = take(&mut self.state.lock()) {
+                return value;
+            }
+            notify.notified().await;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Records: length-prefixed Noise messages on a stream. Neither half holds a buffer while it is idle.
+
+use std::future::poll_fn;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, BytesMut};
+use qpost_runtime::{Reader, Stream, Writer};
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+
+use crate::traffic::Meter;
+use crate::{NetError, Traffic};
+
+pub(crate) const LENGTH_BYTES: usize = 2;
+pub(crate) const TAG_BYTES: usize = 16;
+pub(crate) const MAX_PLAINTEXT_BYTES: usize = u16::MAX as usize - TAG_BYTES;
+
+pub(crate) fn split_stream(stream: Stream, traffic: &Traffic) -> (RecordWriter, RecordReader) {
+    let meter = Meter::new(traffic);
+    (
+        RecordWriter { socket: stream.writer, meter: meter.clone() },
+        RecordReader { socket: stream.reader, meter, buffer: BytesMut::new() },
+    )
+}
+
+pub(crate) struct RecordWriter {
+    socket: Writer,
+    pub(crate) meter: Meter,
+}
+
+impl RecordWriter {
+    /// Writes one record, whose content of at most `max_bytes` comes from `fill`, which returns its length.
+    pub(crate) async fn write_record(
+        &mut self,
+        max_bytes: usize,
+        fill: impl FnOnce(&mut [u8]) -> Result<usize, NetError>,
+    ) -> Result<(), NetError> {
+        let mut record = vec![0; LENGTH_BYTES + max_bytes];
+        let length = fill(&mut record[LENGTH_BYTES..])?;
+        let prefix = u16::try_from(length).map_err(|_| NetError::Misuse("a record exceeds 65,535 bytes"))?;
+        record[..LENGTH_BYTES].copy_from_slice(&prefix.to_be_bytes());
+        let mut remaining = &record[..LENGTH_BYTES + length];
+        while !remaining.is_empty() {
+            match self.socket.write_buf(&mut remaining).await? {
+                0 => return Err(NetError::Closed),
+                byte_count => self.meter.add_sent(byte_count),
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct RecordReader {
+    socket: Reader,
+    meter: Meter,
+    buffer: BytesMut,
+}
+
+impl RecordReader {
+    /// Passes the next record to `parse`, and consumes it unless that fails. Cancel-safe.
+    pub(crate) async fn read_record<T>(
+        &mut self,
+        max_bytes: usize,
+        parse: impl FnOnce(&[u8]) -> Result<T, NetError>,
+    ) -> Result<T, NetError> {
+        let end = loop {
+            if let Some((&prefix, content)) = self.buffer.split_first_chunk() {
+                let length = usize::from(u16::from_be_bytes(prefix));
+                if length > max_bytes {
+                    return Err(NetError::PeerMisbehaved("an oversized record, or another protocol"));
+                }
+                if content.len() >= length {
+                    break LENGTH_BYTES + length;
+                }
+            }
+            poll_fn(|context| self.poll_fill_buffer(context)).await?;
+        };
+        let parsed = parse(&self.buffer[LENGTH_BYTES..end])?;
+        self.buffer.advance(end);
+        if self.buffer.is_empty() {
+            self.buffer = BytesMut::new();
+        }
+        Ok(parsed)
+    }
+
+    /// Reads through the stack, so that the heap buffer only grows by bytes that have arrived.
+    #[inline(never)]
+    fn poll_fill_buffer(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
+        let mut storage = [MaybeUninit::uninit(); LENGTH_BYTES + u16::MAX as usize];
+        let mut chunk = ReadBuf::uninit(&mut storage);
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut chunk))?;
+        if chunk.filled().is_empty() {
+            return Poll::Ready(Err(NetError::Closed));
+        }
+        self.meter.add_received(chunk.filled().len());
+        self.buffer.extend_from_slice(chunk.filled());
+        Poll::Ready(Ok(()))
+    }
+}
