@@ -1,1 +1,29 @@
 #![doc = include_str!("../README.md")]
+
+mod error;
+mod files;
+pub mod localnet;
+mod order;
+mod organizer;
+pub mod plan;
+mod provision;
+mod signal;
+#[cfg(test)]
+mod test_support;
+mod token;
+pub mod volunteer;
+
+pub use error::AdminError;
+pub use files::{DirectoryLock, OutputFile, lock_directory, open_environment};
+pub use localnet::find_free_ports;
+pub use order::{OrderFile, submit_order};
+pub use organizer::{
+    FoundingOptions, Invitee, ORGANIZER_KEY_FILE, Organizer, ParameterChanges, Registry, compute_default_capacity,
+    format_invitations, read_roster,
+};
+pub use provision::{
+    Network, NetworkLayout, ProvisionOptions, ServerHost, StartTime, format_client_name, provision_directories,
+    provision_network,
+};
+pub use signal::listen_for_shutdown;
+pub use token::{Token, decode_token, encode_token, load_token};

@@ -1,2 +1,45 @@
 #![doc = include_str!("../README.md")]
-fn main() {}
+
+mod arguments;
+mod commands;
+mod logging;
+mod output;
+
+use std::io;
+use std::process::ExitCode;
+
+use clap::Parser;
+use clap::error::ErrorKind;
+
+const USAGE_EXIT_CODE: u8 = 2;
+
+fn main() -> ExitCode {
+    let cli = match commands::Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
+            error.exit()
+        }
+        Err(error) => {
+            let message = error.to_string();
+            let cause = message.lines().take_while(|line| !line.starts_with("Usage:") && !line.starts_with("For more"));
+            eprintln!("{} (see --help)", join_lines(cause));
+            return ExitCode::from(USAGE_EXIT_CODE);
+        }
+    };
+    let Err(error) = commands::run_command(cli) else { return ExitCode::SUCCESS };
+    // A reader such as `head` closes the pipe on purpose.
+    if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        eprintln!("error: {}", join_lines(format_error(&error).lines()));
+    }
+    ExitCode::FAILURE
+}
+
+/// Joins the messages of an error's chain, and omits a source that its parent already displays.
+fn format_error(error: &anyhow::Error) -> String {
+    let messages = error.chain().map(ToString::to_string);
+    messages.reduce(|text, source| if text.contains(&source) { text } else { format!("{text}: {source}") }).unwrap_or_default()
+}
+
+fn join_lines<'a>(lines: impl Iterator<Item = &'a str>) -> String {
+    lines.map(str::trim).filter(|line| !line.is_empty()).collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,156 @@
+//! Detached processes, each with a pid file and a log file in its directory.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
+
+use crate::error::{AdminError, IoContext};
+
+const PID_FILE: &str = "pid";
+const LOG_FILE: &str = "log";
+const LOG_TAIL_BYTES: u64 = 4096;
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A process that may or may not be running.
+#[derive(Clone, Debug)]
+pub(super) struct Daemon {
+    /// Names the process in errors.
+    pub label: String,
+    pub directory: PathBuf,
+    /// The arguments after the program. They must be unique to this daemon, since they identify its process.
+    pub arguments: Vec<OsString>,
+}
+
+impl Daemon {
+    /// Starts `program` in its own process group, so that it outlives the caller and ignores its terminal.
+    pub fn spawn_process(&self, program: &Path) -> Result<Child, AdminError> {
+        let (log_path, pid_path) = (self.directory.join(LOG_FILE), self.directory.join(PID_FILE));
+        let open_log = || File::options().create(true).append(true).open(&log_path).with_path("open", &log_path);
+        let mut command = Command::new(program);
+        command.args(&self.arguments).stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?).process_group(0);
+        let mut child = command.spawn().with_path("run", program)?;
+        if let Err(error) = fs::write(&pid_path, format!("{}\n", child.id())) {
+            // Without a pid file, no later command could stop the process.
+            let _ = child.kill().and_then(|()| child.wait());
+            return Err(error).with_path("write", &pid_path);
+        }
+        Ok(child)
+    }
+
+    /// Returns the pid in the pid file if that process is alive and has this daemon's arguments.
+    /// After an exit or a reboot, the same pid can belong to an unrelated process.
+    pub fn find_pid(&self) -> Option<u32> {
+        let pid: u32 = fs::read_to_string(self.directory.join(PID_FILE)).ok()?.trim().parse().ok()?;
+        let (mut system, pids) = (System::new(), [sysinfo::Pid::from_u32(pid)]);
+        let refresh_kind = ProcessRefreshKind::nothing().without_tasks().with_cmd(UpdateKind::Always);
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, refresh_kind);
+        (system.process(pids[0])?.cmd().get(1..)? == self.arguments).then_some(pid)
+    }
+
+    /// Describes an exit by the last line of the log, which is the program's error message.
+    pub fn describe_exit(&self) -> String {
+        let path = self.directory.join(LOG_FILE);
+        let mut tail = Vec::new();
+        let _ = File::open(&path).and_then(|mut file| {
+            file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+            file.take(LOG_TAIL_BYTES).read_to_end(&mut tail)
+        });
+        let tail = String::from_utf8_lossy(&tail);
+        let line = tail.trim_end().lines().next_back().unwrap_or("no output");
+        format!("{} exited: {} (see {})", self.label, line.trim_start_matches("error: "), path.display())
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        if let Some(pid) = self.find_pid().and_then(|pid| i32::try_from(pid).ok()) {
+            // A failure shows as a process that does not exit.
+            let _ = kill(nix::unistd::Pid::from_raw(pid), signal);
+        }
+    }
+}
+
+/// How to stop a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopMode {
+    /// SIGTERM, and SIGKILL after 10 s.
+    Graceful,
+    /// SIGKILL, as in a crash.
+    Kill,
+}
+
+/// Stops all of `daemons` concurrently, waits for them to exit, and returns how many were running.
+pub(super) fn stop_daemons(daemons: &[Daemon], mode: StopMode) -> Result<usize, AdminError> {
+    let mut running: Vec<&Daemon> = daemons.iter().filter(|daemon| daemon.find_pid().is_some()).collect();
+    let running_count = running.len();
+    let signals: &[Signal] =
+        if mode == StopMode::Kill { &[Signal::SIGKILL] } else { &[Signal::SIGTERM, Signal::SIGKILL] };
+    for &signal in signals {
+        for daemon in &running {
+            daemon.send_signal(signal);
+            // A suspended process handles SIGTERM only after it is resumed.
+            daemon.send_signal(Signal::SIGCONT);
+        }
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        while !running.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(POLL_INTERVAL);
+            running.retain(|daemon| daemon.find_pid().is_some());
+        }
+    }
+    if let Some(daemon) = running.first() {
+        return Err(AdminError::Unavailable(format!(
+            "{} is still running {EXIT_TIMEOUT:?} after SIGKILL",
+            daemon.label
+        )));
+    }
+    for daemon in daemons {
+        // A stale pid file is harmless, because `find_pid` verifies it.
+        let _ = fs::remove_file(daemon.directory.join(PID_FILE));
+    }
+    Ok(running_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    fn create_daemon(directory: &Path, arguments: &[&str]) -> Daemon {
+        let arguments = arguments.iter().map(OsString::from).collect();
+        Daemon { label: "test daemon".into(), directory: directory.to_owned(), arguments }
+    }
+
+    #[test]
+    fn only_a_process_with_the_same_arguments_is_signalled() {
+        let directory = tempfile::tempdir().unwrap();
+        let daemon = create_daemon(directory.path(), &["20"]);
+        let mut child = daemon.spawn_process(Path::new("sleep")).unwrap();
+        while daemon.find_pid().is_none() {
+            assert!(child.try_wait().unwrap().is_none());
+        }
+
+        let other_daemon = create_daemon(directory.path(), &["21"]);
+        assert_eq!(other_daemon.find_pid(), None);
+        other_daemon.send_signal(Signal::SIGKILL);
+
+        daemon.send_signal(Signal::SIGSTOP);
+        assert_eq!(stop_daemons(std::slice::from_ref(&daemon), StopMode::Graceful).unwrap(), 1);
+        assert_eq!(child.wait().unwrap().signal(), Some(Signal::SIGTERM as i32));
+        assert_eq!(stop_daemons(&[daemon], StopMode::Graceful).unwrap(), 0);
+    }
+
+    #[test]
+    fn exit_is_described_by_the_last_log_line() {
+        let directory = tempfile::tempdir().unwrap();
+        let daemon = create_daemon(directory.path(), &["-c", "echo first; echo error: no key >&2"]);
+        daemon.spawn_process(Path::new("sh")).unwrap().wait().unwrap();
+        assert!(daemon.describe_exit().starts_with("test daemon exited: no key (see "));
+    }
+}

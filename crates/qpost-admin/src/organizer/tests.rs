@@ -1,0 +1,126 @@
+use qpost_protocol::admission::ServerKeys;
+use qpost_protocol::keys::ExchangeKey;
+
+use super::*;
+use crate::test_support::create_memory_environment;
+
+const LIFETIME: Duration = Duration::from_secs(3600);
+const OPTIONS: FoundingOptions = FoundingOptions {
+    round_duration: Duration::from_secs(60),
+    start_unix_millis: 0,
+    client_capacity: 3,
+    row_count: 0,
+    changes: ParameterChanges {
+        min_threshold: None,
+        epoch_rounds: None,
+        retention_rounds: None,
+        storage_budget_bytes: None,
+    },
+};
+
+fn split_names(names: &str) -> Vec<String> {
+    names.split(' ').map(String::from).collect()
+}
+
+fn admit_servers(organizer: &mut Organizer, operators: &str) -> Vec<ServerAdmission> {
+    let admit_server = |invitation: &Invitation<ServerId>| {
+        let index = invitation.grant.value.id.0;
+        let key = ExchangeKey([index as u8; 32]);
+        let endpoint = Endpoint { address: format!("127.0.0.1:{}", 7400 + index), transport_key: key };
+        invitation.admit_keys(ServerKeys { endpoint, verifying_key: invitation.network, first_epoch_key: key })
+    };
+    organizer.invite_servers(&split_names(operators), LIFETIME).unwrap().iter().map(admit_server).collect()
+}
+
+fn create_founded_organizer() -> Organizer {
+    let mut organizer = Organizer::create(&create_memory_environment()).unwrap();
+    let admissions = admit_servers(&mut organizer, "a a b b c c d d e e");
+    organizer.found_network(admissions, &OPTIONS).unwrap();
+    organizer
+}
+
+fn assert_error<T>(result: Result<T, AdminError>, expected: &str) {
+    let message = result.err().unwrap().to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn founding_is_durable_and_happens_once() {
+    let organizer = create_founded_organizer();
+    assert_error(Organizer::create(&organizer.environment), "already holds organizer.key");
+    let mut reopened = Organizer::open(&organizer.environment).unwrap();
+    assert_eq!(reopened.get_registry(), organizer.get_registry());
+    let (genesis, network) = (reopened.read_genesis().unwrap(), organizer.get_network());
+    assert!(genesis.is_signed_by(network, &network) && genesis.value.parameters.is_signed_by(network, &network));
+    assert_error(reopened.found_network(genesis.value.servers, &OPTIONS), "already founded");
+}
+
+#[test]
+fn founding_refuses_bad_admissions_and_changes_nothing() {
+    let mut organizer = Organizer::create(&create_memory_environment()).unwrap();
+    let admissions = admit_servers(&mut organizer, "a b c d e f g h i j");
+    let registry = organizer.get_registry().clone();
+    let mut altered = admissions.clone();
+    altered[4].keys.value.endpoint.address = "127.0.0.1:1".into();
+    assert_error(organizer.found_network(altered, &OPTIONS), "server 4 is not signed");
+    assert_error(
+        organizer.found_network([&admissions[..9], &admissions[..1]].concat(), &OPTIONS),
+        "server 0 is given twice",
+    );
+    assert_error(organizer.found_network(admissions[..9].to_vec(), &OPTIONS), "but got 9");
+    assert_error(organizer.invite_clients(&split_names("ana"), LIFETIME), "not founded");
+    assert_eq!(Organizer::open(&organizer.environment).unwrap().get_registry(), &registry);
+}
+
+#[test]
+fn founding_counts_unused_invitations_toward_the_operator_limit() {
+    let mut organizer = Organizer::create(&create_memory_environment()).unwrap();
+    let admissions = admit_servers(&mut organizer, "a a b b c c d d e e A");
+    assert_error(organizer.found_network(admissions[..10].to_vec(), &OPTIONS), "would run 3 of 11");
+    organizer.revoke_server(ServerId(10)).unwrap();
+    assert_error(organizer.found_network(admissions.clone(), &OPTIONS), "server 10 is revoked");
+    organizer.found_network(admissions[..10].to_vec(), &OPTIONS).unwrap();
+}
+
+#[test]
+fn only_confirmed_servers_raise_the_operator_limit() {
+    let mut organizer = create_founded_organizer();
+    let admissions = admit_servers(&mut organizer, "f g h i");
+    assert_error(organizer.invite_servers(&split_names("A"), LIFETIME), "would run 3 of 11");
+    organizer.confirm_servers(&admissions).unwrap();
+    let invitations = organizer.invite_servers(&split_names("A"), LIFETIME).unwrap();
+    assert_eq!((invitations[0].grant.value.id, invitations[0].bootstrap.len()), (ServerId(14), 14));
+}
+
+#[test]
+fn client_invitations_are_unique_bounded_and_atomic() {
+    let mut organizer = create_founded_organizer();
+    assert_error(organizer.invite_clients(&split_names("ana ben ANA"), LIFETIME), "already invited");
+    assert_error(organizer.invite_clients(&split_names("a b c d"), LIFETIME), "only 3 of");
+    let invitations = organizer.invite_clients(&split_names("ana ben"), LIFETIME).unwrap();
+    assert_eq!((invitations[1].grant.value.id, invitations[1].min_threshold), (ClientId(1), 2));
+
+    organizer.revoke_client(ClientId(0)).unwrap();
+    assert_error(organizer.reissue_client(ClientId(0), LIFETIME), "is revoked");
+    organizer.invite_clients(&split_names("Ana"), LIFETIME).unwrap();
+    assert_eq!(organizer.get_registry().find_client("ana").unwrap(), ClientId(2));
+
+    let reissued = organizer.reissue_client(ClientId(1), 2 * LIFETIME).unwrap().grant.value;
+    assert_eq!(reissued.id, ClientId(1));
+    assert_ne!(reissued.invitation_key, invitations[1].grant.value.invitation_key);
+}
+
+#[test]
+fn orders_are_signed_and_omit_revoked_servers() {
+    let mut organizer = create_founded_organizer();
+    let changes = ParameterChanges { min_threshold: Some(4), ..Default::default() };
+    assert_error(organizer.set_parameters(&changes), "must be 1 to 3");
+    let file = organizer.set_parameters(&ParameterChanges { epoch_rounds: Some(30), ..Default::default() }).unwrap();
+    let Order::SetParameters(parameters) = file.order.value else { panic!("expected SetParameters") };
+    assert_eq!((parameters.value.serial, parameters.value.epoch_rounds), (1, 30));
+
+    let file = organizer.revoke_server(ServerId(3)).unwrap();
+    assert!(file.order.is_signed_by(file.network, &organizer.get_network()));
+    assert_eq!((file.bootstrap.len(), file.threshold), (9, 2));
+    assert_error(organizer.revoke_server(ServerId(10)), "no server with id 10");
+}

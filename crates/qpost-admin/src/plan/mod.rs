@@ -1,0 +1,203 @@
+//! The parameters, fault tolerance and predicted cost of a network of a given size.
+
+mod cost_model;
+
+use std::time::Duration;
+
+use qpost_protocol::parameters::{
+    CELL_TEXT_BYTES, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, MAX_TEXT_BYTES, SEND_CELLS, WINDOW_ROWS,
+    get_dealer_quorum, get_degree, get_holder_quorum, get_input_lanes, get_lanes, get_product_quorum, get_reply_degree,
+    get_round_quorum,
+};
+use serde::Serialize;
+
+pub use self::cost_model::{ByteBreakdown, Cost};
+use crate::error::AdminError;
+use crate::organizer::derive_parameters;
+
+/// The fraction of cells that are real at typical load.
+const TYPICAL_LOAD: f64 = 0.05;
+
+/// The parameters of a network in which every server is live and every client is online.
+#[derive(Clone, Debug, Serialize)]
+pub struct Plan {
+    /// n, the number of servers.
+    pub servers: usize,
+    /// The number of clients and of mailboxes.
+    pub clients: usize,
+    /// The length of a round.
+    pub round_seconds: f64,
+    /// t, the largest coalition that learns nothing.
+    pub privacy_threshold: usize,
+    /// l, the secrets per sharing.
+    pub lanes: usize,
+    /// The degree of a fresh sharing.
+    pub degree: usize,
+    /// l_in, the lanes of a client's sharing.
+    pub input_lanes: usize,
+    /// k, the lanes of the dropbox code.
+    pub code_lanes: usize,
+    /// Z, the columns of the dropbox.
+    pub column_count: usize,
+    /// The dropbox rows that one poll covers.
+    pub window_rows: u64,
+    /// The field elements of a submitted cell.
+    pub cell_elements: usize,
+    /// The field elements of a mailbox.
+    pub mailbox_elements: usize,
+    /// The text bytes in one cell.
+    pub cell_text_bytes: usize,
+    /// The size limit of one message.
+    pub max_text_bytes: usize,
+    /// The cells that each client sends in each round.
+    pub send_cells: usize,
+    /// The polls that each client sends in each round.
+    pub fetch_cells: usize,
+    /// The longest lifetime of an epoch.
+    pub epoch_rounds: u64,
+    /// The rounds for which the dropbox keeps a row.
+    pub retention_rounds: u64,
+    /// The dropbox size per server at which the network refuses submissions.
+    pub storage_budget_bytes: u64,
+    /// The thresholds of an entry committee.
+    pub entry_committee: CommitteeSizes,
+    /// The servers that each step needs.
+    pub quorums: Quorums,
+    /// The failures that the network survives.
+    pub failures_tolerated: FailureTolerance,
+    /// The predicted cost when 5% of the cells are real.
+    pub typical_load: Cost,
+    /// The predicted cost when all cells are real.
+    pub saturated_load: Cost,
+}
+
+/// The number of servers that each step needs.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Quorums {
+    /// The key holders that reshare a submission.
+    pub input: usize,
+    /// The dealers that reshare a product.
+    pub product: usize,
+    /// The servers that fsync a round before it is sealed or committed.
+    pub holders: usize,
+    /// The dealers that reshare the mailboxes of the previous round.
+    pub mailboxes: usize,
+    /// The servers that answer a poll.
+    pub poll: usize,
+    /// The live servers with which a round starts. They suffice for a ledger decision.
+    pub round: usize,
+}
+
+/// The number of simultaneous failures that the network survives.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct FailureTolerance {
+    /// Servers that may be down while rounds still commit, with fewer lanes and more traffic.
+    pub servers: usize,
+    /// Servers that may fail during an attempt without aborting it.
+    pub servers_per_attempt: usize,
+    /// Members of an entry committee that may be down while it still saves submissions.
+    pub committee_before_save: usize,
+    /// Acknowledging members that may fail without losing a saved submission.
+    pub committee_after_save: usize,
+}
+
+impl Quorums {
+    /// Returns the quorums of an attempt with `live_count` servers after a round with all servers.
+    fn compute_quorums(server_count: usize, live_count: usize, threshold: usize, code_lanes: usize) -> Self {
+        let lanes = get_lanes(live_count, threshold);
+        let get_reshare_quorum = |lanes| get_dealer_quorum(threshold, get_degree(threshold, lanes));
+        Self {
+            input: get_reshare_quorum(get_input_lanes(server_count, threshold)),
+            product: get_product_quorum(threshold, lanes),
+            holders: get_holder_quorum(server_count, threshold, lanes),
+            mailboxes: get_reshare_quorum(get_lanes(server_count, threshold)),
+            poll: get_reply_degree(threshold, code_lanes) + 1,
+            round: get_round_quorum(server_count, threshold),
+        }
+    }
+
+    fn get_largest_quorum(&self) -> usize {
+        self.input.max(self.product).max(self.holders).max(self.mailboxes).max(self.poll).max(self.round)
+    }
+}
+
+/// Computes the plan of a network.
+pub fn compute_plan(server_count: usize, client_count: usize, round_duration: Duration) -> Result<Plan, AdminError> {
+    let parameters = derive_parameters(server_count, client_count, round_duration, 0)?;
+    let threshold = parameters.min_threshold;
+    let lanes = get_lanes(server_count, threshold);
+    let committee = CommitteeSizes::from_holder_count(server_count);
+    let compute_quorums =
+        |live_count| Quorums::compute_quorums(server_count, live_count, threshold, parameters.code_lanes);
+    let quorums = compute_quorums(server_count);
+    let live_counts = (1..server_count).rev();
+    Ok(Plan {
+        servers: server_count,
+        clients: client_count,
+        round_seconds: round_duration.as_secs_f64(),
+        privacy_threshold: threshold,
+        lanes,
+        degree: get_degree(threshold, lanes),
+        input_lanes: get_input_lanes(server_count, threshold),
+        code_lanes: parameters.code_lanes,
+        column_count: parameters.column_count,
+        window_rows: WINDOW_ROWS,
+        cell_elements: parameters.get_cell_layout().get_element_count(),
+        mailbox_elements: MAILBOX_ELEMENTS,
+        cell_text_bytes: CELL_TEXT_BYTES,
+        max_text_bytes: MAX_TEXT_BYTES,
+        send_cells: SEND_CELLS,
+        fetch_cells: FETCH_CELLS,
+        epoch_rounds: parameters.epoch_rounds,
+        retention_rounds: parameters.retention_rounds,
+        storage_budget_bytes: parameters.storage_budget_bytes,
+        entry_committee: committee,
+        quorums,
+        failures_tolerated: FailureTolerance {
+            servers: live_counts.take_while(|&count| compute_quorums(count).get_largest_quorum() <= count).count(),
+            servers_per_attempt: server_count.saturating_sub(quorums.get_largest_quorum()),
+            committee_before_save: committee.member_count - committee.save_count,
+            committee_after_save: committee.save_count - committee.reconstruct_count,
+        },
+        typical_load: cost_model::predict_cost(&parameters, server_count, TYPICAL_LOAD),
+        saturated_load: cost_model::predict_cost(&parameters, server_count, 1.0),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_DURATION: Duration = Duration::from_secs(60);
+
+    #[test]
+    fn every_size_meets_all_quorums_after_losing_a_fifth() {
+        for server_count in (10..=100).chain([500, 1000]) {
+            let plan = compute_plan(server_count, 10 * server_count, ROUND_DURATION).unwrap();
+            let live_count = server_count - server_count / 5;
+            let quorums = Quorums::compute_quorums(server_count, live_count, plan.privacy_threshold, plan.code_lanes);
+            assert_eq!(plan.privacy_threshold, server_count / 5);
+            assert!(quorums.get_largest_quorum() <= live_count, "n = {server_count}: {quorums:?}");
+            assert!(quorums.poll + plan.privacy_threshold <= live_count, "n = {server_count}: no surplus for polls");
+            assert!(plan.failures_tolerated.servers >= server_count / 5, "n = {server_count}");
+            assert!(plan.failures_tolerated.committee_before_save >= plan.entry_committee.member_count / 5);
+            assert!(plan.failures_tolerated.committee_after_save >= plan.entry_committee.member_count / 5);
+        }
+    }
+
+    #[test]
+    fn reference_network_has_the_documented_parameters() {
+        let plan = compute_plan(500, 5000, ROUND_DURATION).unwrap();
+        assert_eq!((plan.privacy_threshold, plan.lanes, plan.degree, plan.input_lanes), (100, 75, 174, 150));
+        assert_eq!((plan.code_lanes, plan.column_count, plan.quorums.holders, plan.quorums.poll), (32, 256, 375, 294));
+        assert!(plan.typical_load.server_bytes_per_round.total < plan.saturated_load.server_bytes_per_round.total);
+    }
+
+    #[test]
+    fn sizes_out_of_range_are_refused() {
+        assert!(compute_plan(9, 10, ROUND_DURATION).is_err());
+        assert!(compute_plan(10, 0, ROUND_DURATION).is_err());
+        assert!(compute_plan(10, usize::MAX, ROUND_DURATION).is_err());
+        assert!(compute_plan(10, 10, Duration::ZERO).is_err());
+    }
+}

@@ -1,0 +1,41 @@
+//! Fixtures of the unit tests.
+
+use std::sync::Arc;
+
+use proptest::test_runner::{Config, RngSeed};
+use qpost_protocol::ServerId;
+use qpost_runtime::{Environment, MemoryDisk};
+use qpost_server::{ByteCounts, ServerStatus};
+
+pub fn create_proptest_config() -> Config {
+    Config { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
+}
+
+pub fn create_memory_environment() -> Environment {
+    Environment::from_disk(Arc::new(MemoryDisk::new()))
+}
+
+pub fn create_healthy_status() -> ServerStatus {
+    ServerStatus {
+        id: ServerId(3),
+        unix_millis: 630_000,
+        round: 10,
+        round_millis: 60_000,
+        last_committed_round: Some(9),
+        rounds_served: 9,
+        ledger_height: 20,
+        is_caught_up: true,
+        is_member: true,
+        epoch: 0,
+        is_key_holder: true,
+        member_count: 10,
+        connected_count: 10,
+        quorum: 7,
+        threshold: 2,
+        retained_row_count: 9,
+        missing_row_count: 0,
+        waiting_reason: None,
+        socket_bytes: ByteCounts { sent: 1000, received: 900 },
+        sent_bytes_by_step: [("shuffle".to_owned(), 600)].into(),
+    }
+}

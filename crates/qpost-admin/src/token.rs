@@ -1,0 +1,149 @@
+//! Tokens: the one-line strings in which people exchange invitations, admissions and orders.
+//!
+//! A token is `qpost-KIND:` and the base64url encoding of a versioned record with a checksum.
+
+use std::path::Path;
+
+use data_encoding::BASE64URL_NOPAD;
+use qpost_protocol::admission::{Endpoint, Genesis, Invitation, ServerAdmission};
+use qpost_protocol::codec::{decode_record, encode_record};
+use qpost_protocol::keys::Signed;
+use qpost_protocol::{ClientId, ServerId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::AdminError;
+use crate::files::read_text;
+use crate::order::OrderFile;
+
+const PREFIX: &str = "qpost-";
+const FORMAT_VERSION: u8 = 1;
+const MAX_KIND_BYTES: usize = 32;
+
+/// A value that has a token.
+pub trait Token: Serialize + DeserializeOwned {
+    /// The name of the value's type in the token and in errors.
+    const KIND: &'static str;
+}
+
+impl Token for Invitation<ClientId> {
+    const KIND: &'static str = "client-invitation";
+}
+
+impl Token for Invitation<ServerId> {
+    const KIND: &'static str = "server-invitation";
+}
+
+impl Token for ServerAdmission {
+    const KIND: &'static str = "server-admission";
+}
+
+impl Token for Signed<Genesis> {
+    const KIND: &'static str = "genesis";
+}
+
+impl Token for OrderFile {
+    const KIND: &'static str = "order";
+}
+
+impl Token for Endpoint {
+    const KIND: &'static str = "endpoint";
+}
+
+/// Returns the token of `value`.
+pub fn encode_token<T: Token>(value: &T) -> String {
+    format!("{PREFIX}{}:{}", T::KIND, BASE64URL_NOPAD.encode(&encode_record(FORMAT_VERSION, value)))
+}
+
+/// Parses a token. Whitespace and byte order marks are ignored at every position.
+pub fn decode_token<T: Token>(text: &str) -> Result<T, AdminError> {
+    parse_token(text).map_err(AdminError::InvalidInput)
+}
+
+/// Parses `argument`, which is a token, the path of a file that holds one, or `-` for standard input.
+pub fn load_token<T: Token>(argument: &str) -> Result<T, AdminError> {
+    // A token can be secret, so it must not reach an error message as a path.
+    let compact_argument = remove_whitespace(argument);
+    if compact_argument.contains(PREFIX) && compact_argument.contains(':') && !Path::new(argument).exists() {
+        return decode_token(argument);
+    }
+    let text = read_text(Path::new(argument), encoding_rs::UTF_8)?;
+    parse_token(&text).map_err(|cause| AdminError::InvalidInput(format!("{argument}: {cause}")))
+}
+
+fn remove_whitespace(text: &str) -> String {
+    text.chars().filter(|&character| !character.is_whitespace() && character != '\u{feff}').collect()
+}
+
+fn parse_token<T: Token>(text: &str) -> Result<T, String> {
+    let (text, expected_kind) = (remove_whitespace(text), T::KIND);
+    let (kind, payload) = text
+        .strip_prefix(PREFIX)
+        .and_then(|rest| rest.split_once(':'))
+        .filter(|(kind, _)| kind.len() <= MAX_KIND_BYTES)
+        .ok_or_else(|| format!("expected a token that starts with \"{PREFIX}{expected_kind}:\""))?;
+    if kind != expected_kind {
+        return Err(format!("expected a token of kind {expected_kind:?}, but found {kind:?}"));
+    }
+    let record = BASE64URL_NOPAD
+        .decode(payload.as_bytes())
+        .map_err(|cause| format!("the {kind} token is truncated or damaged: {cause}"))?;
+    decode_record(FORMAT_VERSION, &record).map_err(|cause| format!("cannot decode the {kind} token: {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use qpost_protocol::keys::ExchangeKey;
+
+    use super::*;
+    use crate::test_support::create_proptest_config;
+
+    fn create_endpoint() -> Endpoint {
+        Endpoint { address: "127.0.0.1:7400".into(), transport_key: ExchangeKey([7; 32]) }
+    }
+
+    #[test]
+    fn token_loads_from_argument_and_from_utf16_file() {
+        let token = encode_token(&create_endpoint());
+        assert_eq!(load_token::<Endpoint>(&token).unwrap(), create_endpoint());
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let bytes: Vec<u8> = format!("\u{feff}{token}\r\n").encode_utf16().flat_map(u16::to_le_bytes).collect();
+        std::fs::write(file.path(), bytes).unwrap();
+        assert_eq!(load_token::<Endpoint>(file.path().to_str().unwrap()).unwrap(), create_endpoint());
+    }
+
+    #[test]
+    fn wrong_kind_is_named() {
+        let error = decode_token::<ServerAdmission>(&encode_token(&create_endpoint())).unwrap_err();
+        assert_eq!(error.to_string(), r#"expected a token of kind "server-admission", but found "endpoint""#);
+    }
+
+    #[test]
+    fn every_truncation_and_substitution_is_refused() {
+        let token = encode_token(&create_endpoint());
+        for index in 0..token.len() {
+            let replacement = if token[index..].starts_with('A') { 'B' } else { 'A' };
+            let changed_token = format!("{}{replacement}{}", &token[..index], &token[index + 1..]);
+            assert!(decode_token::<Endpoint>(&token[..index]).is_err());
+            assert!(decode_token::<Endpoint>(&changed_token).is_err());
+        }
+    }
+
+    proptest! {
+        #![proptest_config(create_proptest_config())]
+
+        #[test]
+        fn wrapped_token_decodes(line_length in 1..100usize) {
+            let token = encode_token(&create_endpoint());
+            let lines: Vec<_> = token.as_bytes().chunks(line_length).map(String::from_utf8_lossy).collect();
+            let text = format!("\u{feff} {}\r\n", lines.join("\r\n  "));
+            prop_assert_eq!(decode_token::<Endpoint>(&text).unwrap(), create_endpoint());
+        }
+
+        #[test]
+        fn arbitrary_text_is_refused(text in "(qpost-(genesis:)?)?.{0,200}") {
+            prop_assert!(decode_token::<Signed<Genesis>>(&text).is_err());
+        }
+    }
+}

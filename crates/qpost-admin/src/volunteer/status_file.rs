@@ -1,0 +1,84 @@
+//! The file through which a running server reports to `server status` and to `localnet`.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use qpost_server::ServerStatus;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::error::{AdminError, IoContext};
+
+const STATUS_FILE: &str = "status.json";
+const FORMAT_VERSION: u8 = 1;
+
+/// The latest status of the latest process of a server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StatusFile {
+    pub version: u8,
+    pub pid: u32,
+    pub start_unix_millis: u64,
+    pub status: ServerStatus,
+}
+
+impl StatusFile {
+    /// Returns `None` if the file is absent, damaged or of another version, since a running server
+    /// replaces it within a round.
+    pub fn read_file(directory: &Path) -> Option<Self> {
+        let file: Self = serde_json::from_slice(&fs::read(directory.join(STATUS_FILE)).ok()?).ok()?;
+        (file.version == FORMAT_VERSION).then_some(file)
+    }
+
+    /// Removes the status of an earlier process.
+    pub(super) fn remove_file(directory: &Path) -> Result<(), AdminError> {
+        let path = directory.join(STATUS_FILE);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.with_path("remove", &path),
+        }
+    }
+
+    /// Replaces the file atomically. It is not fsynced, to leave the disk to the server.
+    fn write_file(&self, directory: &Path) -> io::Result<()> {
+        let path = directory.join(STATUS_FILE);
+        let temporary_path = path.with_extension("tmp");
+        fs::write(&temporary_path, serde_json::to_vec_pretty(self)?)?;
+        fs::rename(temporary_path, path)
+    }
+}
+
+/// Writes each status that `receiver` gets, until its sender is dropped.
+pub(super) async fn write_updates(
+    directory: PathBuf,
+    start_unix_millis: u64,
+    mut receiver: watch::Receiver<Option<ServerStatus>>,
+) {
+    while receiver.changed().await.is_ok() {
+        let Some(status) = receiver.borrow_and_update().clone() else { continue };
+        let file = StatusFile { version: FORMAT_VERSION, pid: std::process::id(), start_unix_millis, status };
+        let directory = directory.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || file.write_file(&directory)).await {
+            tracing::warn!(%error, "cannot write {STATUS_FILE}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_healthy_status;
+
+    #[tokio::test]
+    async fn latest_status_is_readable_and_damage_is_ignored() {
+        let directory = tempfile::tempdir().unwrap();
+        let (sender, receiver) = watch::channel(None);
+        sender.send_replace(Some(create_healthy_status()));
+        drop(sender);
+        write_updates(directory.path().to_owned(), 5, receiver).await;
+        let file = StatusFile::read_file(directory.path()).unwrap();
+        assert_eq!((file.start_unix_millis, file.status), (5, create_healthy_status()));
+
+        fs::write(directory.path().join(STATUS_FILE), "{\"version\":").unwrap();
+        assert_eq!(StatusFile::read_file(directory.path()), None);
+    }
+}

@@ -1,0 +1,108 @@
+//! The command line. Each module parses the arguments of one command and prints its result.
+
+mod client;
+mod localnet;
+mod mail;
+mod network;
+mod plan;
+mod server;
+
+use std::io::Write;
+
+use anyhow::{Result, bail};
+use clap::{CommandFactory, Parser, Subcommand};
+use qpost_admin::{AdminError, listen_for_shutdown};
+
+/// Anonymous messaging on volunteer servers
+#[derive(Parser)]
+#[command(name = "qpost", version)]
+pub struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a temporary network, exchange messages, kill a server mid-round, and show the delivery
+    Demo,
+    /// Queue a message and print its id
+    Send(mail::SendArgs),
+    /// Show the messages read so far
+    Inbox(mail::InboxArgs),
+    /// Show the state of each sent message
+    Outbox(mail::OutboxArgs),
+    /// Set up and run a client
+    #[command(subcommand)]
+    Client(client::ClientCommand),
+    /// Set up and run a volunteer's server
+    #[command(subcommand)]
+    Server(server::ServerCommand),
+    /// Create a network, and admit or revoke its servers and clients
+    #[command(subcommand)]
+    Network(network::NetworkCommand),
+    /// Show the parameters, fault tolerance and predicted cost of a network size
+    Plan(plan::PlanArgs),
+    /// Run a whole network on this machine
+    #[command(subcommand)]
+    Localnet(localnet::LocalnetCommand),
+    /// Print a shell's completion script
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+/// Runs the command of `cli`.
+pub fn run_command(cli: Cli) -> Result<()> {
+    match cli.command {
+        Command::Demo => localnet::run_demo(),
+        Command::Send(args) => mail::run_send(args),
+        Command::Inbox(args) => mail::run_inbox(args),
+        Command::Outbox(args) => mail::run_outbox(args),
+        Command::Client(command) => client::run_client(command),
+        Command::Server(command) => server::run_server(command),
+        Command::Network(command) => network::run_network(command),
+        Command::Plan(args) => plan::run_plan(args),
+        Command::Localnet(command) => localnet::run_localnet(command),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "qpost", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
+    }
+}
+
+/// Runs `future` on a single-threaded runtime.
+fn run_future<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}
+
+/// Runs `future`, and drops it at SIGINT or SIGTERM so that its destructors clean up.
+fn run_interruptibly<T>(future: impl Future<Output = Result<T, AdminError>>) -> Result<T> {
+    run_future(async {
+        tokio::select! {
+            biased;
+            () = listen_for_shutdown()? => bail!("interrupted"),
+            result = future => Ok(result?),
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_documented(command: &clap::Command) {
+        assert!(command.get_about().is_some(), "{} has no help", command.get_name());
+        for argument in command.get_arguments() {
+            assert!(argument.get_help().is_some(), "{} {} has no help", command.get_name(), argument.get_id());
+        }
+        command.get_subcommands().for_each(assert_documented);
+    }
+
+    #[test]
+    fn every_command_and_argument_has_help() {
+        Cli::command().debug_assert();
+        assert_documented(&Cli::command());
+    }
+}

@@ -1,0 +1,175 @@
+//! The arguments of `qpost network`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Subcommand};
+use qpost_admin::ParameterChanges;
+
+use crate::arguments::parse_seconds;
+
+#[derive(Subcommand)]
+pub enum NetworkCommand {
+    /// Generate the organizer's key
+    Create(DirectoryArgs),
+    /// Invite one server
+    InviteServer {
+        #[command(flatten)]
+        invitation: InvitationArgs,
+        /// The person or organization that controls the server; none may have more than 20%
+        #[arg(long, value_name = "NAME")]
+        operator: String,
+    },
+    /// Verify the founding servers' admissions and sign the genesis
+    Found(FoundArgs),
+    /// Write the genesis again
+    ExportGenesis(SigningArgs),
+    /// Record servers that joined after the founding
+    ConfirmServer {
+        #[command(flatten)]
+        directory: DirectoryArgs,
+        /// The servers' admission files
+        #[arg(required = true, value_name = "ADMISSION")]
+        admissions: Vec<String>,
+    },
+    /// Invite one client
+    InviteClient {
+        #[command(flatten)]
+        invitation: InvitationArgs,
+        /// The name under which others address the client
+        #[arg(long)]
+        name: String,
+    },
+    /// Invite every client in a CSV file, or none if a row is invalid
+    InviteClients {
+        #[command(flatten)]
+        invitation: InvitationArgs,
+        /// The CSV file, with a header row
+        #[arg(long, value_name = "FILE")]
+        csv: PathBuf,
+        /// The title of the column that holds the names
+        #[arg(long, value_name = "TITLE", default_value = "name")]
+        column: String,
+        /// The file's text encoding if it has no byte order mark, such as windows-1252
+        #[arg(long, default_value = "utf-8")]
+        encoding: String,
+    },
+    /// Replace an unused invitation that was lost or has expired
+    Reissue {
+        #[command(flatten)]
+        invitation: InvitationArgs,
+        #[command(flatten)]
+        target: TargetArgs,
+    },
+    /// Sign an order that removes a server or client permanently
+    Revoke {
+        #[command(flatten)]
+        signing: SigningArgs,
+        #[command(flatten)]
+        target: TargetArgs,
+    },
+    /// Sign an order that changes parameters
+    SetParameters {
+        #[command(flatten)]
+        signing: SigningArgs,
+        #[command(flatten)]
+        changes: ChangeArgs,
+    },
+    /// Submit a signed order to the servers; this needs no key
+    Submit {
+        /// The order file, or - for standard input
+        order: String,
+    },
+    /// Show the parameters and all invitations
+    List {
+        #[command(flatten)]
+        directory: DirectoryArgs,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct DirectoryArgs {
+    /// The organizer's directory
+    #[arg(long)]
+    pub dir: PathBuf,
+}
+
+#[derive(Args)]
+pub struct SigningArgs {
+    #[command(flatten)]
+    pub directory: DirectoryArgs,
+    /// Write to this new file instead of standard output
+    #[arg(long, value_name = "FILE")]
+    pub output: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct InvitationArgs {
+    #[command(flatten)]
+    pub signing: SigningArgs,
+    /// The days after which an unused invitation expires
+    #[arg(long, value_name = "DAYS", default_value_t = 30, value_parser = clap::value_parser!(u16).range(1..))]
+    valid_days: u16,
+}
+
+impl InvitationArgs {
+    pub fn get_lifetime(&self) -> Duration {
+        Duration::from_secs(24 * 3600) * self.valid_days.into()
+    }
+}
+
+#[derive(Args)]
+pub struct FoundArgs {
+    #[command(flatten)]
+    pub signing: SigningArgs,
+    /// The expected number of clients; the network gets a quarter more mailboxes, and at least 16 more
+    #[arg(long, value_name = "M", required_unless_present = "client_capacity", conflicts_with = "client_capacity")]
+    pub clients: Option<usize>,
+    /// The exact number of mailboxes, which cannot change later
+    #[arg(long, value_name = "COUNT")]
+    pub client_capacity: Option<usize>,
+    /// The length of a round, which cannot change later
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    pub round_seconds: Duration,
+    /// The founding servers' admission files, at least 10
+    #[arg(required = true, value_name = "ADMISSION")]
+    pub admissions: Vec<String>,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub struct TargetArgs {
+    /// The id of a server, as `network list` shows it
+    #[arg(long, value_name = "ID")]
+    pub server: Option<u16>,
+    /// The name of a client
+    #[arg(long, value_name = "NAME")]
+    pub client: Option<String>,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = true)]
+pub struct ChangeArgs {
+    /// The lower bound of the privacy threshold
+    #[arg(long, value_name = "SERVERS")]
+    min_threshold: Option<usize>,
+    /// The longest lifetime of an epoch and of its keys
+    #[arg(long, value_name = "ROUNDS")]
+    epoch_rounds: Option<u64>,
+    /// How long the dropbox keeps a message
+    #[arg(long, value_name = "ROUNDS")]
+    retention_rounds: Option<u64>,
+    /// The dropbox size per server at which the network refuses submissions
+    #[arg(long, value_name = "BYTES")]
+    storage_budget_bytes: Option<u64>,
+}
+
+impl From<ChangeArgs> for ParameterChanges {
+    fn from(args: ChangeArgs) -> Self {
+        let ChangeArgs { min_threshold, epoch_rounds, retention_rounds, storage_budget_bytes } = args;
+        Self { min_threshold, epoch_rounds, retention_rounds, storage_budget_bytes }
+    }
+}

@@ -1,0 +1,63 @@
+//! `qpost network list`.
+
+use anyhow::Result;
+use qpost_admin::{Invitee, Organizer};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::output::{print_fields, print_json, print_line};
+
+#[derive(Serialize)]
+struct Row<'a> {
+    id: usize,
+    name: &'a str,
+    state: &'static str,
+    expiry_unix_millis: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    address: Option<&'a str>,
+}
+
+fn list_rows(invitees: &[Invitee]) -> Vec<Row<'_>> {
+    let rows = invitees.iter().enumerate().map(|(id, invitee)| {
+        let address = invitee.endpoint.as_ref().map(|endpoint| endpoint.address.as_str());
+        let state = match (invitee.is_revoked, address) {
+            (true, _) => "revoked",
+            (false, Some(_)) => "confirmed",
+            (false, None) => "invited",
+        };
+        Row { id, name: &invitee.name, state, expiry_unix_millis: invitee.expiry_unix_millis, address }
+    });
+    rows.collect()
+}
+
+pub fn print_registry(organizer: &Organizer, json: bool) -> Result<()> {
+    let registry = organizer.get_registry();
+    let network: String = organizer.get_network().0.iter().map(|byte| format!("{byte:02x}")).collect();
+    let (servers, clients) = (list_rows(&registry.servers), list_rows(&registry.clients));
+    if json {
+        return print_json(
+            &json!({ "network": network, "parameters": registry.parameters, "servers": servers, "clients": clients }),
+        );
+    }
+    print_line(format!("Network {network}"))?;
+    match &registry.parameters {
+        None => print_line("  not founded yet")?,
+        Some(parameters) => print_fields(&[
+            ("round length", format!("{:?}", parameters.get_round_duration())),
+            ("mailboxes", format!("{} of {} assigned", clients.len(), parameters.client_capacity)),
+            ("min_threshold", parameters.min_threshold.to_string()),
+            ("epoch_rounds", parameters.epoch_rounds.to_string()),
+            ("retention_rounds", parameters.retention_rounds.to_string()),
+            ("storage_budget_bytes", parameters.storage_budget_bytes.to_string()),
+        ])?,
+    }
+    for (title, rows) in [("Servers", servers), ("Clients", clients)] {
+        print_line(format!("\n{title}"))?;
+        for Row { id, name, state, address, .. } in rows {
+            // A volunteer chose the address, so it may hold terminal control characters.
+            let address = address.map_or(String::new(), |address| format!("  {}", address.escape_debug()));
+            print_line(format!("{id:6}  {state:9}  {name}{address}"))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! `qpost network`. Tokens go to standard output or a file, and remarks to standard error.
+
+mod arguments;
+mod list;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use qpost_admin::{
+    DirectoryLock, FoundingOptions, ORGANIZER_KEY_FILE, OrderFile, Organizer, OutputFile, ParameterChanges,
+    compute_default_capacity, encode_token, format_invitations, load_token, lock_directory, open_environment,
+    read_roster, submit_order,
+};
+use qpost_protocol::admission::ServerAdmission;
+use qpost_protocol::{ClientId, ServerId};
+use qpost_runtime::{Clock, Environment, MemoryDisk};
+
+pub use self::arguments::NetworkCommand;
+use self::arguments::{FoundArgs, SigningArgs, TargetArgs};
+use super::run_interruptibly;
+use crate::output::{print_line, start_spinner};
+
+const SECRET_REMARK: &str = "Whoever holds an invitation can use it, so send it over a private channel.";
+const ORDER_REMARK: &str = "The order takes effect only after `qpost network submit`.";
+
+pub fn run_network(command: NetworkCommand) -> Result<()> {
+    match command {
+        NetworkCommand::Create(directory) => {
+            let environment = open_environment(&directory.dir)?;
+            let _lock = lock_directory(&directory.dir)?;
+            Organizer::create(&environment)?;
+            print_line(format!(
+                "Created {}. Keep the directory offline, and back it up.",
+                directory.dir.join(ORGANIZER_KEY_FILE).display()
+            ))
+        }
+        NetworkCommand::InviteServer { invitation, operator } => write_signed(&invitation.signing, |organizer| {
+            let signed = organizer.invite_servers(&[operator], invitation.get_lifetime())?.remove(0);
+            Ok((encode_token(&signed), format!("Invited server {}. {SECRET_REMARK}", signed.grant.value.id)))
+        }),
+        NetworkCommand::Found(args) => write_signed(&args.signing, |organizer| found_network(organizer, &args)),
+        NetworkCommand::ExportGenesis(signing) => write_signed(&signing, |organizer| {
+            Ok((encode_token(&organizer.read_genesis()?), "Only the founding servers need the genesis.".into()))
+        }),
+        NetworkCommand::ConfirmServer { directory, admissions } => {
+            let (mut organizer, _lock) = open_organizer(&directory.dir)?;
+            organizer.confirm_servers(&load_admissions(&admissions)?)?;
+            print_line(format!(
+                "The network has {} confirmed servers.",
+                organizer.get_registry().list_endpoints().len()
+            ))
+        }
+        NetworkCommand::InviteClient { invitation, name } => write_signed(&invitation.signing, |organizer| {
+            let signed = organizer.invite_clients(&[name], invitation.get_lifetime())?.remove(0);
+            Ok((encode_token(&signed), format!("Invited {}. {SECRET_REMARK}", signed.grant.value.name)))
+        }),
+        NetworkCommand::InviteClients { invitation, csv, column, encoding } => {
+            write_signed(&invitation.signing, |organizer| {
+                let _spinner = start_spinner("Signing invitations");
+                let names = read_roster(&csv, &column, &encoding, organizer.get_registry())?;
+                let signed = organizer.invite_clients(&names, invitation.get_lifetime())?;
+                Ok((format_invitations(&signed), format!("Invited {} clients. {SECRET_REMARK}", signed.len())))
+            })
+        }
+        NetworkCommand::Reissue { invitation, target } => write_signed(&invitation.signing, |organizer| {
+            let token = match find_target(organizer, &target)? {
+                Target::Server(id) => encode_token(&organizer.reissue_server(id, invitation.get_lifetime())?),
+                Target::Client(id) => encode_token(&organizer.reissue_client(id, invitation.get_lifetime())?),
+            };
+            Ok((token, "The earlier invitation stays valid until it expires; the first one used is admitted.".into()))
+        }),
+        NetworkCommand::Revoke { signing, target } => write_signed(&signing, |organizer| {
+            let (order, subject) = match find_target(organizer, &target)? {
+                Target::Server(id) => (organizer.revoke_server(id)?, format!("server {id}")),
+                Target::Client(id) => (organizer.revoke_client(id)?, format!("client {id}")),
+            };
+            warn_of_operator_limit(organizer);
+            Ok((encode_token(&order), format!("Signed the revocation of {subject}. {ORDER_REMARK}")))
+        }),
+        NetworkCommand::SetParameters { signing, changes } => write_signed(&signing, |organizer| {
+            Ok((encode_token(&organizer.set_parameters(&changes.into())?), ORDER_REMARK.into()))
+        }),
+        NetworkCommand::Submit { order } => {
+            let order: OrderFile = load_token(&order)?;
+            let spinner = start_spinner("Waiting for the servers to confirm the order");
+            run_interruptibly(submit_order(&Environment::from_disk(Arc::new(MemoryDisk::new())), &order))?;
+            drop(spinner);
+            print_line("The order is in effect.")
+        }
+        NetworkCommand::List { directory, json } => {
+            let (organizer, _lock) = open_organizer(&directory.dir)?;
+            warn_of_operator_limit(&organizer);
+            list::print_registry(&organizer, json)
+        }
+    }
+}
+
+enum Target {
+    Server(ServerId),
+    Client(ClientId),
+}
+
+fn find_target(organizer: &Organizer, target: &TargetArgs) -> Result<Target> {
+    Ok(match target.server {
+        Some(id) => Target::Server(ServerId(id)),
+        None => Target::Client(organizer.get_registry().find_client(target.client.as_deref().unwrap_or_default())?),
+    })
+}
+
+fn open_organizer(directory: &Path) -> Result<(Organizer, DirectoryLock)> {
+    let path = directory.join(ORGANIZER_KEY_FILE);
+    ensure!(path.exists(), "{} does not exist: check --dir, or run `qpost network create`", path.display());
+    let lock = lock_directory(directory)?;
+    Ok((Organizer::open(&open_environment(directory)?)?, lock))
+}
+
+/// Writes the content that `sign` returns to the output, and its remark to standard error.
+fn write_signed(args: &SigningArgs, sign: impl FnOnce(&mut Organizer) -> Result<(String, String)>) -> Result<()> {
+    let (mut organizer, _lock) = open_organizer(&args.directory.dir)?;
+    let output = args.output.as_deref().map(OutputFile::create).transpose()?;
+    let (content, remark) = sign(&mut organizer)?;
+    match output {
+        Some(output) => output.commit_content(&format!("{}\n", content.trim_end()))?,
+        None => print_line(content.trim_end())?,
+    }
+    eprintln!("{remark}");
+    Ok(())
+}
+
+fn found_network(organizer: &mut Organizer, args: &FoundArgs) -> Result<(String, String)> {
+    let client_capacity = args.client_capacity.unwrap_or(compute_default_capacity(args.clients.unwrap_or(0)));
+    let options = FoundingOptions {
+        round_duration: args.round_seconds,
+        start_unix_millis: Clock::from_system().get_unix_millis(),
+        client_capacity,
+        row_count: 0,
+        changes: ParameterChanges::default(),
+    };
+    let genesis = organizer.found_network(load_admissions(&args.admissions)?, &options)?;
+    let (server_count, threshold) = (genesis.value.servers.len(), genesis.value.parameters.value.min_threshold);
+    let remark = format!(
+        "Founded a network of {server_count} servers, with privacy threshold {threshold} and {client_capacity} mailboxes. \
+         Send the genesis to each founder."
+    );
+    Ok((encode_token(&genesis), remark))
+}
+
+fn load_admissions(arguments: &[String]) -> Result<Vec<ServerAdmission>> {
+    arguments.iter().map(|argument| Ok(load_token(argument)?)).collect()
+}
+
+/// A revocation is never refused, but it can raise another operator's share above the limit.
+fn warn_of_operator_limit(organizer: &Organizer) {
+    let registry = organizer.get_registry();
+    if let (Some(_), Err(error)) = (&registry.parameters, registry.check_operator_limits()) {
+        eprintln!("warning: {error}");
+    }
+}

@@ -1,0 +1,32 @@
+//! Standard output and progress display. A closed pipe is an error here, not a panic.
+
+use std::fmt::Display;
+use std::io::{Write, stdout};
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish};
+use serde::Serialize;
+
+/// Prints `line` and a newline.
+pub fn print_line(line: impl Display) -> Result<()> {
+    Ok(writeln!(stdout(), "{line}")?)
+}
+
+/// Prints `value` as JSON.
+pub fn print_json<T: Serialize + ?Sized>(value: &T) -> Result<()> {
+    print_line(serde_json::to_string_pretty(value)?)
+}
+
+/// Prints one line for each label and value, with the values aligned.
+pub fn print_fields(fields: &[(&str, String)]) -> Result<()> {
+    let width = fields.iter().map(|(label, _)| label.len()).max().unwrap_or(0);
+    fields.iter().try_for_each(|(label, value)| print_line(format!("  {label:width$}  {value}")))
+}
+
+/// Shows `message` with a spinner until the result is dropped, if standard error is a terminal.
+pub fn start_spinner(message: &'static str) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(message).with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner
+}

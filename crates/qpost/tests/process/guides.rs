@@ -1,0 +1,186 @@
+//! Builds a network with exactly the commands in the `sh` blocks of the organizer's and the volunteer's
+//! guides. Each participant has its own working directory, and only example values are replaced.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use tempfile::TempDir;
+
+use crate::support::{PROGRAM, list_strings, lock_network, print_log_tail, query_json, run_successfully, wait_until};
+
+const GUIDES: [&str; 2] = ["organizer.md", "volunteer.md"];
+
+struct Deployment {
+    root: TempDir,
+    commands: Vec<String>,
+    used_commands: BTreeSet<String>,
+    daemons: Vec<(String, Child)>,
+    base_port: u16,
+}
+
+fn read_guide_commands() -> Vec<String> {
+    let read_guide = |name| fs::read_to_string(format!("{}/../../docs/{name}", env!("CARGO_MANIFEST_DIR")));
+    let text: String = GUIDES.iter().map(|name| read_guide(name).expect("the guide exists")).collect();
+    text.split("```").filter_map(|block| block.strip_prefix("sh\n")).flat_map(str::lines).map(String::from).collect()
+}
+
+impl Deployment {
+    fn get_directory(&self, host: &str) -> PathBuf {
+        let directory = self.root.path().join(host);
+        fs::create_dir_all(&directory).expect("the directory is created");
+        directory
+    }
+
+    /// Returns the one documented command that contains `pattern`, with `replacements` applied.
+    fn create_command(&mut self, host: &str, pattern: &str, replacements: &[(&str, &str)]) -> Command {
+        let matches: Vec<&String> = self.commands.iter().filter(|line| line.contains(pattern)).collect();
+        let [line] = matches[..] else { panic!("{pattern:?} matches {matches:?}") };
+        self.used_commands.insert(line.clone());
+        let line = replacements.iter().fold(line.clone(), |line, (example, value)| {
+            assert!(line.contains(example), "{example:?} is not in {line:?}");
+            line.replace(example, value)
+        });
+        let mut command = Command::new("sh");
+        command.args(["-c", &line.replacen("qpost", "exec \"$0\"", 1), PROGRAM]).current_dir(self.get_directory(host));
+        command
+    }
+
+    fn run_command(&mut self, host: &str, pattern: &str, replacements: &[(&str, &str)]) -> String {
+        run_successfully(&mut self.create_command(host, pattern, replacements))
+    }
+
+    fn start_daemon(&mut self, host: &str, pattern: &str) {
+        let log = File::create(self.get_directory(host).join("log")).expect("the log is created");
+        let child = self.create_command(host, pattern, &[]).stderr(log).spawn().expect("the daemon starts");
+        self.daemons.push((host.to_owned(), child));
+    }
+
+    fn move_file(&self, source: &str, destination_host: &str, name: &str) {
+        fs::rename(self.root.path().join(source), self.get_directory(destination_host).join(name))
+            .expect("the file is moved");
+    }
+
+    fn init_server(&mut self, index: u16) -> String {
+        let (host, address) = (format!("volunteer{index}"), format!("127.0.0.1:{}", self.base_port + index));
+        self.run_command("office", "invite-server", &[("Harbor Library", &format!("Operator {}", index / 2))]);
+        self.move_file("office/invitation.txt", &host, "invitation.txt");
+        self.run_command(&host, "server init", &[("relay.example.org:7400", &address)]);
+        fs::write(self.get_directory(&host).join("server/server.toml"), format!("listen_address = {address:?}\n"))
+            .expect("the configuration is written");
+        host
+    }
+
+    fn start_client(&mut self, name: &str) {
+        self.run_command(name, "client init", &[("ana", name)]);
+        self.start_daemon(name, "client run");
+    }
+
+    fn wait_for_help(&mut self, host: &str) {
+        wait_until(&format!("{host} is helping"), || {
+            self.run_command(host, "server status", &[]).contains("is helping")
+        });
+    }
+
+    fn submit_order(&mut self, pattern: &str) {
+        self.run_command("office", pattern, &[]);
+        self.move_file("office/order.txt", "courier", "order.txt");
+        self.run_command("courier", "network submit", &[]);
+    }
+
+    fn query_server_status(&self, host: &str) -> serde_json::Value {
+        query_json(&self.get_directory(host), "server status --dir server")
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        for (host, child) in &mut self.daemons {
+            let _ = child.kill().and_then(|()| child.wait());
+            print_log_tail(&self.root.path().join(host).join("log"));
+        }
+    }
+}
+
+fn found_network(deployment: &mut Deployment) {
+    deployment.run_command("office", "qpost plan", &[]);
+    deployment.run_command("office", "network create", &[]);
+    let founders: Vec<String> = (0..10).map(|index| deployment.init_server(index)).collect();
+    for host in &founders {
+        deployment.move_file(&format!("{host}/server/admission.txt"), "office/admissions", &format!("{host}.txt"));
+    }
+    deployment.run_command("office", "network found", &[("5000", "4"), ("seconds 60", "seconds 1")]);
+    deployment.run_command("office", "export-genesis", &[]);
+    let read_file = |name| fs::read(deployment.get_directory("office").join(name)).expect("the genesis exists");
+    let genesis = read_file("genesis.txt");
+    assert_eq!(genesis, read_file("genesis-copy.txt"));
+    for host in &founders {
+        fs::write(deployment.get_directory(host).join("genesis.txt"), &genesis).expect("the genesis is copied");
+        deployment.run_command(host, "install-genesis", &[]);
+        deployment.start_daemon(host, "server run");
+    }
+    deployment.wait_for_help("volunteer0");
+}
+
+fn add_clients(deployment: &mut Deployment) {
+    deployment.run_command("office", "invite-client ", &[]);
+    deployment.run_command("office", "network reissue", &[]);
+    deployment.move_file("office/ana-reissued.txt", "ana", "ana.txt");
+    deployment.start_client("ana");
+
+    let office = deployment.get_directory("office");
+    fs::write(office.join("reporters.csv"), "Name,Desk\r\nben,Politics\r\n").expect("the roster is written");
+    deployment.run_command("office", "invite-clients", &[]);
+    let invitations = fs::read_to_string(office.join("invitations.csv")).expect("the invitations exist");
+    let token = invitations.lines().find_map(|row| row.strip_prefix("ben,")).expect("ben has an invitation");
+    fs::write(deployment.get_directory("ben").join("ben.txt"), token).expect("the invitation is copied");
+    deployment.start_client("ben");
+}
+
+#[test]
+fn guides_build_a_network_that_admits_and_revokes() {
+    let _lock = lock_network();
+    let mut deployment = Deployment {
+        root: tempfile::tempdir().unwrap(),
+        commands: read_guide_commands(),
+        used_commands: BTreeSet::new(),
+        daemons: Vec::new(),
+        base_port: qpost_admin::find_free_ports(11).unwrap(),
+    };
+    found_network(&mut deployment);
+    add_clients(&mut deployment);
+
+    let newcomer = deployment.init_server(10);
+    deployment.start_daemon(&newcomer, "server run");
+    deployment.move_file(&format!("{newcomer}/server/admission.txt"), "office", "admission.txt");
+    deployment.run_command("office", "confirm-server", &[]);
+    deployment.wait_for_help(&newcomer);
+    assert_eq!(deployment.query_server_status(&newcomer)["status"]["member_count"], 11);
+
+    for (sender, recipient) in [("ana", "ben"), ("ben", "ana")] {
+        wait_until("the client knows its contact", || {
+            query_json(&deployment.get_directory(sender), "client status --dir client")["contact_count"] == 2
+        });
+        deployment.run_command(sender, "qpost send", &[("ben", recipient), ("600", "60")]);
+    }
+    for (sender, recipient) in [("ana", "ben"), ("ben", "ana")] {
+        let output = deployment.run_command(recipient, "qpost inbox", &[("600", "60")]);
+        assert!(output.contains(sender) && output.contains("I have arrived."), "{output}");
+    }
+
+    deployment.submit_order("set-parameters");
+    deployment.submit_order("revoke --dir organizer --client");
+    deployment.submit_order("revoke --dir organizer --server");
+    wait_until("the server is removed", || {
+        deployment.query_server_status("volunteer0")["status"]["member_count"] == 10
+    });
+    wait_until("the revoked server stops helping", || deployment.query_server_status(&newcomer)["is_helping"] == false);
+    let log_path = deployment.get_directory("ana").join("log");
+    wait_until("the client is refused", || fs::read_to_string(&log_path).unwrap().contains("revoked"));
+
+    assert!(deployment.run_command("office", "network list", &[]).contains("revoked    ana"));
+    let registry = query_json(&deployment.get_directory("office"), "network list --dir organizer");
+    assert_eq!(list_strings(&registry["servers"], "state")[9..], ["confirmed", "revoked"]);
+    assert_eq!(deployment.used_commands, deployment.commands.iter().cloned().collect());
+}

@@ -1,0 +1,7 @@
+//! Tests that run the `qpost` binary.
+
+mod command_line;
+mod demo;
+mod guides;
+mod localnet;
+mod support;
