@@ -2,8 +2,12 @@
 
 use multiversion::multiversion;
 
+use super::PRODUCTS_PER_FOLD;
 use crate::Fp;
 use crate::element::fold_bits;
+
+/// [`combine_windows`] is fastest on outputs whose length is a multiple of this.
+pub(crate) const WINDOW_CHUNK_LENGTH: usize = 16;
 
 /// Returns the sum of the products of corresponding elements. Panics if the lengths differ.
 #[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
@@ -46,6 +50,39 @@ pub fn add_assign(output: &mut [Fp], input: &[Fp]) {
     assert_eq!(output.len(), input.len(), "output and input differ in length");
     for (output, &input) in output.iter_mut().zip(input) {
         *output += input;
+    }
+}
+
+/// Computes `output[j] += sum(factors[i] * source[i * stride + j])`: a vector-matrix product if
+/// `stride` is the row length, and a correlation if it is 1.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub(crate) fn combine_windows(output: &mut [Fp], factors: &[Fp], source: &[Fp], stride: usize) {
+    let (chunks, remainder) = output.as_chunks_mut::<WINDOW_CHUNK_LENGTH>();
+    for (chunk_index, chunk) in chunks.iter_mut().enumerate() {
+        combine_chunk(chunk, factors, &source[chunk_index * WINDOW_CHUNK_LENGTH..], stride);
+    }
+    let first_index = chunks.len() * WINDOW_CHUNK_LENGTH;
+    for (offset, element) in remainder.iter_mut().enumerate() {
+        combine_chunk(std::array::from_mut(element), factors, &source[first_index + offset..], stride);
+    }
+}
+
+#[inline(always)]
+fn combine_chunk<const WIDTH: usize>(output: &mut [Fp; WIDTH], factors: &[Fp], source: &[Fp], stride: usize) {
+    let mut sums = [0u64; WIDTH];
+    for (index, factor) in factors.iter().enumerate() {
+        let window = &source[index * stride..][..WIDTH];
+        for lane in 0..WIDTH {
+            sums[lane] = sums[lane].wrapping_add(u64::from(factor.0) * u64::from(window[lane].0));
+        }
+        if index % PRODUCTS_PER_FOLD == PRODUCTS_PER_FOLD - 1 {
+            for sum in &mut sums {
+                *sum = fold_bits(*sum);
+            }
+        }
+    }
+    for lane in 0..WIDTH {
+        output[lane] += Fp::from_u64(sums[lane]);
     }
 }
 
