@@ -1,1 +1,26 @@
 #![doc = include_str!("../README.md")]
+
+mod application;
+mod channel;
+mod config;
+mod context;
+mod engine;
+mod error;
+mod fetcher;
+mod log;
+mod machine;
+mod peers;
+mod pool;
+mod store;
+#[cfg(test)]
+mod tests;
+mod validators;
+mod voter;
+mod wire;
+
+pub use application::{Application, MAX_BLOCK_BYTES, Validators, Verdict};
+pub use channel::{Handle, Inbox, Status, create_channel};
+pub use config::{Config, Timeouts};
+pub use engine::run_engine;
+pub use error::Error;
+pub use store::{Store, restore_application};

@@ -1,0 +1,148 @@
+//! Requests for decisions, snapshots and missed messages, and the replies to them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use qpost_protocol::certificate::VoteKind;
+use qpost_protocol::codec::encode;
+use qpost_protocol::{ServerId, ServerSet};
+use tokio::time::Instant;
+
+use super::Engine;
+use crate::fetcher::RetryTimer;
+use crate::wire::{Content, Decision, Message, RoundSummary};
+use crate::{Application, Error, Timeouts, Verdict};
+
+/// One timer per reason for a request, so that a false claim cannot back off the others.
+pub struct FetchTimers {
+    /// A peer claims a greater height.
+    lag: RetryTimer,
+    /// The pool has a certificate, but not its block.
+    block: RetryTimer,
+    /// The pool lacks the proposal or the polka of the current round.
+    gap: RetryTimer,
+}
+
+impl FetchTimers {
+    pub fn new(timeouts: &Timeouts) -> Self {
+        let create_timer = || RetryTimer::new(timeouts.vote / 2, 4 * timeouts.vote);
+        Self { lag: create_timer(), block: create_timer(), gap: create_timer() }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        [&self.lag, &self.block, &self.gap].into_iter().filter_map(RetryTimer::get_deadline).min()
+    }
+}
+
+impl<A: Application> Engine<A> {
+    pub(super) fn poll_fetch_timers(&mut self) {
+        let (pool, timers) = (&self.instance.pool, &mut self.instance.fetch_timers);
+        let vote_timeout = self.config.timeouts.vote;
+        let ahead = self.peers.get_ahead().intersection(&self.connected);
+        let is_decided = pool.find_decided_value().is_some();
+        // With the proposal at hand, the precommits that a faster peer has seen are likely in flight.
+        let has_proposal = pool.iter_proposals(pool.get_round()).next().is_some();
+        let lag_delay = if has_proposal { vote_timeout / 4 } else { Duration::ZERO };
+        let is_lag_due = timers.lag.poll_timer((!ahead.is_empty()).then_some(lag_delay));
+        let is_block_due = timers.block.poll_timer(is_decided.then_some(Duration::ZERO));
+        let is_gap_due = timers.gap.poll_timer((!is_decided && pool.find_gap().is_some()).then_some(vote_timeout / 2));
+        if is_block_due || is_gap_due {
+            self.send_request(&self.instance.pool.find_gap_sources());
+        }
+        if is_lag_due {
+            self.send_request(&ahead);
+        }
+    }
+
+    /// Asks one of `candidates` for all that this server lacks.
+    pub(super) fn send_request(&mut self, candidates: &ServerSet) {
+        let candidates = candidates.intersection(&self.get_connected_peers()).difference(&self.instance.faulty_peers);
+        if let Some(peer) = self.fetcher.select_peer(&candidates, &mut self.rng) {
+            let summaries = self.instance.pool.summarize_rounds();
+            self.send_message(peer, &Message::Request { height: self.get_height(), summaries });
+        }
+    }
+
+    pub(super) async fn answer_request(
+        &mut self,
+        from: ServerId,
+        known_height: u64,
+        summaries: &[RoundSummary],
+    ) -> Result<(), Error> {
+        let height = self.get_height();
+        self.peers.set_height(from, known_height);
+        if !self.peers.is_reply_allowed(from) {
+            return Ok(());
+        }
+        let content = match known_height.cmp(&height) {
+            std::cmp::Ordering::Less => self.store.read_successors(known_height).await?,
+            std::cmp::Ordering::Equal => Content::Difference(self.instance.pool.compute_difference(summaries)),
+            std::cmp::Ordering::Greater => Content::Empty,
+        };
+        let payload = encode(&Message::Reply { height, content });
+        self.peers.charge_reply(from, payload.len());
+        self.mesh.send_bulk(from, self.config.topic, payload.into());
+        Ok(())
+    }
+
+    pub(super) async fn receive_reply(&mut self, from: ServerId, height: u64, content: Content) -> Result<(), Error> {
+        if !self.fetcher.is_pending(from) {
+            return Ok(());
+        }
+        let initial_height = self.get_height();
+        self.peers.set_height(from, height);
+        match content {
+            Content::Empty => {}
+            Content::Decisions(decisions) => self.import_decisions(from, decisions).await?,
+            Content::Snapshot(snapshot) => self.import_snapshot(from, snapshot).await?,
+            Content::Difference(difference) => {
+                let result = self.instance.pool.merge_difference(&difference, &mut self.application);
+                self.record_verification(from, result);
+            }
+        }
+        self.fetcher.record_reply(from, self.get_height() > initial_height);
+        Ok(())
+    }
+
+    async fn import_decisions(&mut self, from: ServerId, decisions: Vec<Decision>) -> Result<(), Error> {
+        for decision in decisions {
+            let Decision { certificate, block } = &decision;
+            if certificate.height != self.get_height() + 1 {
+                continue;
+            }
+            let result = self.instance.pool.verify_quorum(VoteKind::Precommit, certificate);
+            if result.is_err() {
+                self.record_verification(from, result);
+                break;
+            }
+            let verdict = self.application.evaluate_block(block);
+            if !matches!(verdict, Verdict::Valid { value_id, .. } if value_id == certificate.value_id) {
+                tracing::warn!(peer = %from, height = certificate.height, "peer's block does not match its certificate");
+                break;
+            }
+            self.store.append_decision(decision.clone()).await?;
+            self.apply_decision(&decision).await?;
+        }
+        Ok(())
+    }
+
+    async fn import_snapshot(&mut self, from: ServerId, snapshot: Bytes) -> Result<(), Error> {
+        if let Err(reason) = self.application.install_snapshot(&snapshot) {
+            tracing::debug!(peer = %from, reason, "peer's snapshot is outdated or not authentic");
+            return Ok(());
+        }
+        let height = self.application.get_height();
+        match height.cmp(&self.get_height()) {
+            std::cmp::Ordering::Less => {
+                Err(Error::Application { height, reason: "install_snapshot lowered the height" })
+            }
+            // A new instance of the same height would forget this server's votes.
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => {
+                tracing::info!(peer = %from, height, "installed a ledger snapshot");
+                self.store.write_snapshot(height, snapshot).await?;
+                self.start_instance()
+            }
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The event loop, which connects the pool, the voter, the store and the mesh.
+
+mod catch_up;
+mod gate;
+mod receive;
+mod send;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use qpost_net::Mesh;
+use qpost_protocol::ServerSet;
+use qpost_runtime::{Environment, Rng};
+use tokio::time::Instant;
+
+use self::catch_up::FetchTimers;
+use self::gate::Gate;
+use crate::fetcher::{Fetcher, RetryTimer};
+use crate::peers::Peers;
+use crate::pool::Pool;
+use crate::validators::ValidatorSet;
+use crate::voter::Voter;
+use crate::wire::Decision;
+use crate::{Application, Config, Error, Inbox, Status, Store};
+
+/// The number of blocks between snapshots.
+pub const SNAPSHOT_INTERVAL: u64 = 32;
+
+/// The messages that are handled between two runs of the voter.
+const MESSAGES_PER_ITERATION: usize = 128;
+
+/// The state of the height that is being decided.
+struct Instance {
+    pool: Pool,
+    /// `None` if this server is not a validator.
+    voter: Option<Voter>,
+    /// The peers that sent an invalid signature. Their votes and proposals are not verified again.
+    faulty_peers: ServerSet,
+    fetch_timers: FetchTimers,
+    resend_timer: RetryTimer,
+}
+
+impl Instance {
+    fn new(config: &Arc<Config>, application: &impl Application) -> Result<Self, Error> {
+        let validators = ValidatorSet::new(config.network, application.get_height() + 1, application.get_validators())?;
+        let own_entry = (config.own_id, config.signing_key.get_verifying_key());
+        let pool = Pool::new(validators);
+        Ok(Self {
+            voter: pool.validators.members.contains(&own_entry).then(|| Voter::new(config.clone(), &pool)),
+            pool,
+            faulty_peers: ServerSet::default(),
+            fetch_timers: FetchTimers::new(&config.timeouts),
+            resend_timer: send::create_resend_timer(&config.timeouts),
+        })
+    }
+}
+
+struct Engine<A> {
+    config: Arc<Config>,
+    application: A,
+    mesh: Mesh,
+    store: Store,
+    rng: Rng,
+    /// The connected servers, this one included.
+    connected: ServerSet,
+    peers: Peers,
+    gate: Gate,
+    fetcher: Fetcher,
+    instance: Instance,
+    heartbeat_time: Instant,
+}
+
+/// Replicates `application`, which [`crate::restore_application`] restored from `store`, until the
+/// future is dropped. Dropping it at any point is as safe as a crash.
+///
+/// # Errors
+///
+/// Fails if the disk fails, or on a bug in `application` or the engine. The server must then stop.
+pub async fn run_engine(
+    environment: Environment,
+    config: Config,
+    mesh: Mesh,
+    inbox: Inbox,
+    store: Store,
+    application: impl Application,
+) -> Result<Infallible, Error> {
+    let config = Arc::new(config);
+    let mut connections = mesh.watch_connected();
+    let mut engine = Engine {
+        rng: environment.entropy.create_rng(),
+        connected: ServerSet::from_iter([config.own_id]),
+        peers: Peers::default(),
+        gate: Gate::new(config.own_id, config.timeouts.vote),
+        fetcher: Fetcher::default(),
+        instance: Instance::new(&config, &application)?,
+        heartbeat_time: Instant::now() + config.timeouts.heartbeat,
+        config,
+        application,
+        mesh,
+        store,
+    };
+    engine.peers.set_own_height(engine.get_height());
+    engine.replay_log()?;
+    loop {
+        let connected = connections.borrow_and_update().clone();
+        engine.update_connections(connected);
+        let deadline = engine.run_iteration(&inbox).await?;
+        inbox.publish_status(Status { height: engine.get_height(), is_caught_up: engine.gate.is_caught_up() });
+        tokio::task::yield_now().await;
+        if let Some(deadline) = deadline {
+            tokio::select! {
+                biased;
+                () = inbox.wait_for_input() => {}
+                Ok(()) = connections.changed() => {}
+                () = tokio::time::sleep_until(deadline) => {}
+            }
+        }
+    }
+}
+
+impl<A: Application> Engine<A> {
+    /// Returns the height of the last applied block.
+    fn get_height(&self) -> u64 {
+        self.instance.pool.validators.height - 1
+    }
+
+    fn replay_log(&mut self) -> Result<(), Error> {
+        let next_height = self.get_height() + 1;
+        for batch in std::mem::take(&mut self.store.recovered_batches) {
+            let (height, Instance { pool, voter, .. }) = (batch.height, &mut self.instance);
+            if height == next_height && voter.as_mut().is_some_and(|voter| voter.replay_batch(batch, pool)) {
+                continue;
+            }
+            // Either the blocks before the log are damaged, or another release wrote the log.
+            if height >= next_height {
+                self.gate.abstain_through(height);
+                self.instance = Instance::new(&self.config, &self.application)?;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles queued messages and expired timers. Returns the time of the next timer, or `None` if
+    /// a new height needs another iteration at once.
+    async fn run_iteration(&mut self, inbox: &Inbox) -> Result<Option<Instant>, Error> {
+        let initial_height = self.get_height();
+        if inbox.take_change() {
+            self.instance.pool.invalidate_endorsements();
+        }
+        for (from, payload) in std::iter::from_fn(|| inbox.take_message()).take(MESSAGES_PER_ITERATION) {
+            self.receive_payload(from, &payload).await?;
+        }
+        let update_time = Instant::now();
+        self.gate.update_state(&self.instance.pool.validators, &self.peers);
+        self.advance_height().await?;
+        if self.get_height() > initial_height {
+            self.gate.update_state(&self.instance.pool.validators, &self.peers);
+            return Ok(None);
+        }
+        self.poll_fetch_timers();
+        self.poll_send_timers();
+        let Instance { pool, voter, fetch_timers, resend_timer, .. } = &self.instance;
+        let voter = voter.as_ref().filter(|_| self.gate.is_voting_allowed(&pool.validators));
+        let deadlines = [
+            voter.and_then(|voter| voter.get_deadline(pool, &self.connected)),
+            self.gate.get_deadline(update_time),
+            fetch_timers.get_deadline(),
+            resend_timer.get_deadline(),
+        ];
+        Ok(Some(deadlines.into_iter().flatten().fold(self.heartbeat_time, Instant::min)))
+    }
+
+    /// Runs the voter, makes its messages durable, publishes them, and applies a decision.
+    ///
+    /// The voter adds its messages to the pool, from which requests are served. No request is
+    /// handled before this function returns, so none of them leaves the server before the fsync.
+    async fn advance_height(&mut self) -> Result<(), Error> {
+        let Instance { pool, voter, .. } = &mut self.instance;
+        let mut outbox = None;
+        if let Some(voter) = voter {
+            if pool.iter_votes_of(self.config.own_id).any(|vote| !voter.get_own_votes().contains(vote)) {
+                self.gate.abstain_through(pool.validators.height);
+            }
+            if self.gate.is_voting_allowed(&pool.validators) {
+                outbox = voter.advance_machine(pool, &mut self.application, &self.connected)?;
+            }
+        }
+        let decision = pool.find_decision();
+        if let Some(decision) = &decision {
+            // A server never votes at a decided height again, so this fsync covers `outbox` too.
+            self.store.append_decision(decision.clone()).await?;
+        } else if let Some(outbox) = &outbox {
+            self.store.append_batch(outbox.batch.clone()).await?;
+        }
+        if let Some(outbox) = outbox {
+            self.publish_outbox(outbox);
+        }
+        match decision {
+            Some(decision) => self.apply_decision(&decision).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Applies a durable decision, and starts the next height.
+    async fn apply_decision(&mut self, Decision { certificate, block }: &Decision) -> Result<(), Error> {
+        let height = certificate.height;
+        self.application.apply_block(block, certificate);
+        if self.application.get_height() != height {
+            return Err(Error::Application { height, reason: "apply_block did not advance get_height by 1" });
+        }
+        tracing::debug!(height, round = certificate.consensus_round, block_bytes = block.len(), "applied a block");
+        // The offset spreads the snapshots of servers that share a disk over all heights.
+        if (height + u64::from(self.config.own_id.0)).is_multiple_of(SNAPSHOT_INTERVAL) {
+            self.store.write_snapshot(height, self.application.export_snapshot().into()).await?;
+        }
+        self.start_instance()
+    }
+
+    fn start_instance(&mut self) -> Result<(), Error> {
+        self.instance = Instance::new(&self.config, &self.application)?;
+        for (from, message) in self.peers.set_own_height(self.get_height()) {
+            self.receive_consensus_message(from, message);
+        }
+        Ok(())
+    }
+}

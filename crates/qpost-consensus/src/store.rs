@@ -1,0 +1,206 @@
+//! The write-ahead log, the decided blocks and the snapshot on disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qpost_protocol::codec::{DecodeError, encode_record};
+use qpost_runtime::{Disk, Environment};
+use serde::de::DeserializeOwned;
+
+use crate::log::{Extent, FORMAT_VERSION, Log, decode_intact, parse_records};
+use crate::voter::Batch;
+use crate::wire::{Content, Decision};
+use crate::{Application, Error};
+
+const WAL_NAME: &str = "consensus/wal";
+const SNAPSHOT_NAME: &str = "consensus/snapshot";
+const SEGMENT_PREFIX: &str = "consensus/blocks-";
+
+/// The segments that are kept: the one since the snapshot, and the one before it.
+const SEGMENT_COUNT: usize = 2;
+
+/// A reply ends with the decision that reaches this length.
+const REPLY_BYTES: usize = 512 << 10;
+
+/// A file of consecutive decisions. A new one starts at each snapshot.
+struct Segment {
+    name: String,
+    log: Log,
+    extents: BTreeMap<u64, Extent>,
+}
+
+impl Segment {
+    fn open_segment(disk: &dyn Disk, name: String, extents: BTreeMap<u64, Extent>) -> io::Result<Self> {
+        Ok(Self { log: Log::open_log(disk, &name, extents.values().next_back().copied())?, name, extents })
+    }
+}
+
+struct Files {
+    disk: Arc<dyn Disk>,
+    wal: Log,
+    /// The height of the batches in `wal`.
+    wal_height: u64,
+    /// Oldest first.
+    segments: VecDeque<Segment>,
+}
+
+impl Files {
+    fn append_batch(&mut self, batch: &Batch) -> io::Result<()> {
+        if self.wal_height != batch.height {
+            self.wal.clear_records()?;
+            self.wal_height = batch.height;
+        }
+        self.wal.append_record(batch).map(drop)
+    }
+
+    fn start_segment(&mut self, first_height: u64) -> io::Result<()> {
+        let name = format!("{SEGMENT_PREFIX}{first_height:020}");
+        self.segments.retain(|segment| segment.name != name);
+        self.segments.push_back(Segment::open_segment(&*self.disk, name, BTreeMap::new())?);
+        let pruned_count = self.segments.len().saturating_sub(SEGMENT_COUNT);
+        self.segments.drain(..pruned_count).try_for_each(|segment| self.disk.remove_file(&segment.name))
+    }
+
+    fn append_decision(&mut self, decision: &Decision) -> io::Result<()> {
+        let height = decision.certificate.height;
+        if self.segments.is_empty() {
+            self.start_segment(height)?;
+        }
+        let segment = self.segments.back_mut().expect("start_segment adds a segment");
+        segment.extents.insert(height, segment.log.append_record(decision)?);
+        Ok(())
+    }
+
+    fn read_successors(&self, known_height: u64) -> io::Result<Content> {
+        let (mut decisions, mut byte_count) = (Vec::new(), 0);
+        for height in known_height.saturating_add(1)..u64::MAX {
+            let found = self.segments.iter().find_map(|segment| Some((&segment.log, *segment.extents.get(&height)?)));
+            let Some((log, extent)) = found.filter(|_| byte_count < REPLY_BYTES) else { break };
+            let Some(decision) = log.read_record(extent)? else { break };
+            decisions.push(decision);
+            byte_count += extent.length;
+        }
+        if !decisions.is_empty() {
+            return Ok(Content::Decisions(decisions));
+        }
+        let record = self.disk.read_file(SNAPSHOT_NAME)?.unwrap_or_default();
+        Ok(match decode_intact::<(u64, Bytes)>(&record) {
+            Ok(Some((height, snapshot))) if height > known_height => Content::Snapshot(snapshot),
+            _ => Content::Empty,
+        })
+    }
+}
+
+/// The engine's files, under `consensus/` in the data directory.
+pub struct Store {
+    environment: Environment,
+    files: Arc<Mutex<Files>>,
+    /// The batches that the write-ahead log held at the start.
+    pub(crate) recovered_batches: Vec<Batch>,
+}
+
+async fn run_operation<T: Send + 'static>(
+    environment: &Environment,
+    operation: &'static str,
+    function: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+) -> Result<T, Error> {
+    let disk = environment.disk.clone();
+    environment.run_blocking(move || function(&*disk)).await.map_err(|source| Error::Disk { operation, source })
+}
+
+/// Reads the file `name`, which is empty if absent, and applies `decode`.
+async fn read_decoded<T>(
+    environment: &Environment,
+    name: &str,
+    decode: impl FnOnce(&[u8]) -> Result<T, DecodeError>,
+) -> Result<T, Error> {
+    let owned_name = name.to_owned();
+    let content = run_operation(environment, "read the ledger", move |disk| disk.read_file(&owned_name)).await?;
+    decode(&content.unwrap_or_default()).map_err(|source| Error::IncompatibleFile { name: name.to_owned(), source })
+}
+
+async fn read_log<T: DeserializeOwned>(environment: &Environment, name: &str) -> Result<Vec<(Extent, T)>, Error> {
+    read_decoded(environment, name, parse_records).await
+}
+
+/// Installs the stored snapshot in `application`, which is at genesis, and replays the later blocks.
+///
+/// Damaged records, and the blocks after them, are discarded. The engine fetches them from peers.
+///
+/// # Errors
+///
+/// Fails if the disk fails, a file has another format version, or `application` refuses the snapshot.
+pub async fn restore_application(
+    environment: &Environment,
+    application: &mut impl Application,
+) -> Result<Store, Error> {
+    let snapshot = read_decoded(environment, SNAPSHOT_NAME, decode_intact::<(u64, Bytes)>).await?;
+    if let Some((_, snapshot)) = snapshot.filter(|(height, _)| *height > application.get_height()) {
+        application.install_snapshot(&snapshot).map_err(Error::RefusedSnapshot)?;
+    }
+    let mut segments = VecDeque::new();
+    for name in run_operation(environment, "list the blocks", |disk| disk.list_files(SEGMENT_PREFIX)).await? {
+        let mut extents = BTreeMap::new();
+        for (extent, Decision { certificate, block }) in read_log(environment, &name).await? {
+            let next_height = application.get_height() + 1;
+            if certificate.height > next_height {
+                tracing::warn!(file = name, next_height, "discarding the blocks after a damaged one");
+                break;
+            } else if certificate.height == next_height {
+                application.apply_block(&block, &certificate);
+            }
+            extents.insert(certificate.height, extent);
+        }
+        // An empty segment is kept only if the next decision belongs in it.
+        let is_kept = !extents.is_empty() || name[SEGMENT_PREFIX.len()..].parse() == Ok(application.get_height() + 1);
+        let open = move |disk: &dyn Disk| match is_kept {
+            true => Segment::open_segment(disk, name, extents).map(Some),
+            false => disk.remove_file(&name).map(|()| None),
+        };
+        segments.extend(run_operation(environment, "open the blocks", open).await?);
+    }
+    let (extents, recovered_batches): (Vec<_>, Vec<Batch>) = read_log(environment, WAL_NAME).await?.into_iter().unzip();
+    let open = move |disk: &dyn Disk| Log::open_log(disk, WAL_NAME, extents.last().copied());
+    let wal = run_operation(environment, "open the write-ahead log", open).await?;
+    let wal_height = recovered_batches.last().map_or(0, |batch| batch.height);
+    let files = Files { disk: environment.disk.clone(), wal, wal_height, segments };
+    Ok(Store { environment: environment.clone(), files: Arc::new(Mutex::new(files)), recovered_batches })
+}
+
+impl Store {
+    async fn access_files<T: Send + 'static>(
+        &self,
+        operation: &'static str,
+        function: impl FnOnce(&mut Files) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let files = self.files.clone();
+        run_operation(&self.environment, operation, move |_| function(&mut files.lock())).await
+    }
+
+    /// Makes `batch` durable. The first batch of a height replaces those of earlier heights.
+    pub(crate) async fn append_batch(&self, batch: Batch) -> Result<(), Error> {
+        self.access_files("append to the write-ahead log", move |files| files.append_batch(&batch)).await
+    }
+
+    /// Makes `decision` durable.
+    pub(crate) async fn append_decision(&self, decision: Decision) -> Result<(), Error> {
+        self.access_files("append a decided block", move |files| files.append_decision(&decision)).await
+    }
+
+    /// Makes `snapshot` durable, and prunes the blocks before the previous snapshot.
+    pub(crate) async fn write_snapshot(&self, height: u64, snapshot: Bytes) -> Result<(), Error> {
+        self.access_files("write the snapshot", move |files| {
+            files.disk.replace_file(SNAPSHOT_NAME, &encode_record(FORMAT_VERSION, &(height, snapshot)))?;
+            files.start_segment(height + 1)
+        })
+        .await
+    }
+
+    /// Reads the decisions after `known_height`, or the snapshot if they are pruned.
+    pub(crate) async fn read_successors(&self, known_height: u64) -> Result<Content, Error> {
+        self.access_files("read blocks for a peer", move |files| files.read_successors(known_height)).await
+    }
+}
