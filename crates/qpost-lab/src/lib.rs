@@ -1,1 +1,17 @@
 #![doc = include_str!("../README.md")]
+
+pub mod check;
+mod disk;
+mod driver;
+pub mod history;
+pub mod json_lines;
+mod node;
+pub mod process;
+pub mod record;
+pub mod report;
+pub mod simulate;
+mod text;
+pub mod workload;
+
+/// The fraction of cells that are real at typical load.
+const TYPICAL_REAL_FRACTION: f64 = 0.05;

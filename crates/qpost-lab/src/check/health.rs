@@ -1,0 +1,81 @@
+//! Derives the health of each round from the injected faults alone, never from the outcome.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::history::History;
+use crate::workload::{Action, Event};
+
+/// The rounds that a network gets to recover from a mass failure or an outage, the first included.
+const RECOVERY_ROUNDS: usize = 3;
+/// The rounds that a network gets to exclude a corrupt server.
+const EXCLUSION_ROUNDS: usize = 5;
+
+/// Which rounds the injected faults affect.
+pub(crate) struct Health {
+    is_healthy: Vec<bool>,
+    has_outage: Vec<bool>,
+}
+
+impl Health {
+    pub fn from_history(history: &History) -> Self {
+        let round_count = history.get_last_round() as usize + 1;
+        let mut events_by_round: BTreeMap<u64, Vec<&Event>> = BTreeMap::new();
+        for event in history.iter_events() {
+            events_by_round.entry(event.round).or_default().push(event);
+        }
+        let size = history.header.servers;
+        let mut health = Self { is_healthy: vec![true; round_count], has_outage: vec![false; round_count] };
+        let (mut stopped, mut corrupt) = (BTreeSet::new(), BTreeSet::new());
+        let (mut join_count, mut is_partitioned) = (0, false);
+        for round in 0..round_count {
+            let is_outage = |stopped: &BTreeSet<usize>, corrupt: &BTreeSet<usize>, join_count: usize| {
+                stopped.union(corrupt).count() > size / 5 + join_count
+            };
+            let mut has_outage = is_partitioned || is_outage(&stopped, &corrupt, join_count);
+            let mut failure_count = 0;
+            for event in events_by_round.remove(&(round as u64)).unwrap_or_default() {
+                match event.action {
+                    Action::ServerKill { server, .. } | Action::ServerPause { server } => {
+                        failure_count += usize::from(stopped.insert(server));
+                    }
+                    Action::ServerRestart { server, .. } | Action::ServerResume { server } => {
+                        stopped.remove(&server);
+                    }
+                    Action::ServerJoin { .. } => join_count += 1,
+                    Action::ServerCorrupt { server } => {
+                        corrupt.insert(server);
+                        health.mark_unhealthy(round, EXCLUSION_ROUNDS);
+                    }
+                    Action::NetworkPartition { .. } => is_partitioned = true,
+                    Action::NetworkHeal => is_partitioned = false,
+                    _ => {}
+                }
+                has_outage |= is_partitioned || is_outage(&stopped, &corrupt, join_count);
+            }
+            health.has_outage[round] = has_outage;
+            if has_outage || failure_count > (size / 10).max(1) {
+                health.mark_unhealthy(round, RECOVERY_ROUNDS);
+            }
+        }
+        health
+    }
+
+    fn mark_unhealthy(&mut self, first_round: usize, round_count: usize) {
+        self.is_healthy.iter_mut().skip(first_round).take(round_count).for_each(|is_healthy| *is_healthy = false);
+    }
+
+    /// Returns whether the latency promise applies in `round`.
+    pub fn is_healthy(&self, round: u64) -> bool {
+        self.is_healthy.get(round as usize) == Some(&true)
+    }
+
+    /// Returns whether `round` has a partition, or more than 20% of the servers down and not replaced.
+    pub fn has_outage(&self, round: u64) -> bool {
+        self.has_outage.get(round as usize) == Some(&true)
+    }
+
+    /// Returns the rounds that are not healthy.
+    pub fn list_unhealthy_rounds(&self) -> Vec<u64> {
+        (0..self.is_healthy.len() as u64).filter(|&round| !self.is_healthy(round)).collect()
+    }
+}

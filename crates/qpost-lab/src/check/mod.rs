@@ -1,0 +1,128 @@
+//! Checks a history against the network's promises.
+
+mod health;
+mod messages;
+mod presence;
+#[cfg(test)]
+mod tests;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use self::health::Health;
+pub(crate) use self::messages::match_messages;
+pub(crate) use self::presence::Presence;
+use crate::history::{Entry, History};
+
+/// The most rounds from `saved` to `delivered` in a healthy network.
+pub const MAX_DELIVERY_ROUNDS: u64 = 5;
+const MAX_EXAMPLES_PER_PROMISE: usize = 10;
+
+/// A property that a history must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// No node stops by itself, servers agree on commits, and each identifier names one message.
+    Consistency,
+    /// Every queued message is read, unless a permanent absence explains why not.
+    NoLoss,
+    /// No message is read twice.
+    ExactlyOnce,
+    /// The messages of a sender and recipient are read in send order.
+    Order,
+    /// Every read text was sent by its stated sender to its reader.
+    Authenticity,
+    /// A saved message is delivered within [`MAX_DELIVERY_ROUNDS`] healthy rounds.
+    Latency,
+    /// Every client sends the same cells and polls in every round that it is online throughout.
+    UniformTraffic,
+}
+
+/// The violations of one promise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Violations {
+    /// Their number.
+    pub count: usize,
+    /// Descriptions of the first few.
+    pub examples: Vec<String>,
+}
+
+/// The result of [`check_history`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Verdict {
+    /// All messages.
+    pub messages_queued: usize,
+    /// The messages that their recipients read.
+    pub messages_read: usize,
+    /// Unread messages that are retrievable, and whose recipient never returned.
+    pub messages_delivered_recipient_absent: usize,
+    /// Messages that were never saved, and whose sender never returned.
+    pub messages_unsaved_sender_absent: usize,
+    /// Unread messages that are retrievable, and follow such an unsaved message of the same pair.
+    pub messages_delivered_after_gap: usize,
+    /// The pairs of client and round in which an injected outage kept the client from sending.
+    pub client_rounds_unreachable: usize,
+    /// The rounds in which injected faults suspend the latency promise.
+    pub unhealthy_rounds: Vec<u64>,
+    /// The broken promises.
+    pub violations: BTreeMap<Promise, Violations>,
+}
+
+impl Verdict {
+    fn add_violation(&mut self, promise: Promise, detail: String) {
+        let violations = self.violations.entry(promise).or_default();
+        violations.count += 1;
+        if violations.examples.len() < MAX_EXAMPLES_PER_PROMISE {
+            violations.examples.push(detail);
+        }
+    }
+
+    /// Returns a one-line error with the first violation of each broken promise, if there is one.
+    pub fn require_success(&self) -> anyhow::Result<()> {
+        let summaries = self.violations.iter().map(|(promise, Violations { count, examples })| {
+            format!("{promise:?} ({count}): {}", examples.first().map_or("", String::as_str))
+        });
+        anyhow::ensure!(self.violations.is_empty(), "broken promises: {}", Vec::from_iter(summaries).join("; "));
+        Ok(())
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} of {} messages read", self.messages_read, self.messages_queued)?;
+        for (count, label) in [
+            (self.messages_delivered_recipient_absent, "delivered to an absent recipient"),
+            (self.messages_unsaved_sender_absent, "unsaved with an absent sender"),
+            (self.messages_delivered_after_gap, "delivered after an unsaved message"),
+            (self.unhealthy_rounds.len(), "unhealthy rounds"),
+        ] {
+            if count > 0 {
+                write!(formatter, ", {count} {label}")?;
+            }
+        }
+        match self.violations.len() {
+            0 => write!(formatter, "; every promise holds"),
+            count => write!(formatter, "; broken promises: {count}"),
+        }
+    }
+}
+
+/// Checks every promise. It uses nothing but the history.
+pub fn check_history(history: &History) -> Verdict {
+    let health = Health::from_history(history);
+    let presence = Presence::from_events(history.iter_events());
+    let mut verdict = Verdict { unhealthy_rounds: health.list_unhealthy_rounds(), ..Verdict::default() };
+    for entry in &history.entries {
+        if let Entry::Failure { round, cause } = entry {
+            verdict.add_violation(Promise::Consistency, format!("in round {round}, {cause}"));
+        }
+    }
+    let conversations = match_messages(history, &mut verdict);
+    messages::check_loss(&conversations, &presence, &mut verdict);
+    messages::check_latency(&conversations, &health, &mut verdict);
+    traffic::check_traffic(history, &presence, &health, &mut verdict);
+    verdict
+}

@@ -1,0 +1,191 @@
+//! Each test alters a correct history in one way, and expects exactly the matching violation.
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::*;
+use crate::history::{Header, Outcome};
+use crate::workload::{Action, DiskState, Event};
+
+/// Returns 20 rounds in which client 0 sends `texts` to client 1, which reads `reads`.
+fn build_history(texts: &[&str], reads: &[&str]) -> History {
+    let mut entries = Vec::new();
+    for (text, id) in texts.iter().zip(0..) {
+        entries.push(Entry::Queued { round: 1, id, from: 0, to: 1, bytes: 1, sha256: text.to_string() });
+        entries.extend([Entry::Saved { round: 1, id }, Entry::Delivered { round: 2, id }]);
+    }
+    entries.extend(reads.iter().map(|text| Entry::Read { round: 19, from: 0, to: 1, sha256: text.to_string() }));
+    for round in 0..20 {
+        entries.push(Entry::Round { round, outcome: Outcome::Committed, attempts: 1, live_servers: 20 });
+        entries.extend((0..3).map(|client| build_traffic(round, client, 1, 6)));
+    }
+    History { header: Header { servers: 20, clients: 3, send_cells: 1, fetch_cells: 6 }, entries }
+}
+
+fn build_traffic(round: u64, client: usize, cells_sent: usize, polls_sent: usize) -> Entry {
+    Entry::Traffic { round, client, cells_sent, polls_sent, bytes_sent: 1, bytes_received: 1 }
+}
+
+fn replace_entry(history: &mut History, old: Entry, new: Option<Entry>) {
+    let index = history.entries.iter().position(|entry| *entry == old).unwrap();
+    history.entries.splice(index..=index, new);
+}
+
+fn add_events(history: &mut History, time: f64, actions: impl IntoIterator<Item = Action>) {
+    history.entries.extend(actions.into_iter().map(|action| Entry::Applied(Event::from_time(time, action))));
+}
+
+fn kill_servers(servers: std::ops::Range<usize>) -> impl Iterator<Item = Action> {
+    servers.map(|server| Action::ServerKill { server, phase: None })
+}
+
+fn build_late_history(round: u64) -> History {
+    let mut history = build_history(&["a"], &["a"]);
+    replace_entry(&mut history, Entry::Delivered { round: 2, id: 0 }, Some(Entry::Delivered { round, id: 0 }));
+    history
+}
+
+fn list_broken_promises(history: &History) -> Vec<Promise> {
+    let verdict = check_history(history);
+    assert_eq!(verdict.require_success().is_ok(), verdict.violations.is_empty());
+    verdict.violations.into_keys().collect()
+}
+
+#[test]
+fn checker_classifies_reads_also_among_equal_texts() {
+    let cases: [(&[&str], &[Promise]); 7] = [
+        (&["a", "b", "a", "a"], &[]),
+        (&["a", "a", "a"], &[Promise::NoLoss]),
+        (&["a", "b", "a"], &[Promise::NoLoss]),
+        (&["a", "b", "a", "a", "a"], &[Promise::ExactlyOnce]),
+        (&["a", "b", "b", "a", "a"], &[Promise::ExactlyOnce]),
+        (&["a", "a", "b", "a"], &[Promise::Order]),
+        (&["a", "b", "x", "a", "a"], &[Promise::Authenticity]),
+    ];
+    for (reads, expected) in cases {
+        assert_eq!(list_broken_promises(&build_history(&["a", "b", "a", "a"], reads)), expected, "{reads:?}");
+    }
+}
+
+#[test]
+fn read_with_wrong_sender_or_recipient_or_before_the_send_is_forged() {
+    for (round, from, to) in [(5, 2, 1), (5, 0, 2), (0, 0, 1)] {
+        let mut history = build_history(&["a"], &["a"]);
+        history.entries.insert(0, Entry::Read { round, from, to, sha256: "a".into() });
+        assert_eq!(list_broken_promises(&history), [Promise::Authenticity]);
+    }
+}
+
+#[test]
+fn absent_recipient_explains_only_a_delivered_message() {
+    let mut history = build_history(&["a"], &[]);
+    add_events(&mut history, 1.0, [Action::ClientOffline { client: 1 }]);
+    assert_eq!(list_broken_promises(&history), []);
+    assert_eq!(check_history(&history).messages_delivered_recipient_absent, 1);
+
+    let mut returned = history.clone();
+    add_events(&mut returned, 9.0, [Action::ClientOnline { client: 1 }]);
+    assert_eq!(list_broken_promises(&returned), [Promise::NoLoss]);
+    replace_entry(&mut history, Entry::Delivered { round: 2, id: 0 }, None);
+    assert_eq!(list_broken_promises(&history), [Promise::NoLoss]);
+}
+
+#[test]
+fn absent_sender_explains_only_an_unsaved_message_and_its_successors() {
+    let mut history = build_history(&["a", "b"], &[]);
+    replace_entry(&mut history, Entry::Delivered { round: 2, id: 0 }, None);
+    let mut saved = history.clone();
+    add_events(&mut saved, 2.0, [Action::ClientOffline { client: 0 }]);
+    assert_eq!(list_broken_promises(&saved), [Promise::NoLoss]);
+
+    replace_entry(&mut history, Entry::Saved { round: 1, id: 0 }, None);
+    assert_eq!(list_broken_promises(&history), [Promise::NoLoss]);
+    add_events(&mut history, 2.0, [Action::ClientOffline { client: 0 }]);
+    let verdict = check_history(&history);
+    assert_eq!((verdict.messages_unsaved_sender_absent, verdict.messages_delivered_after_gap), (1, 1));
+    assert!(verdict.violations.is_empty());
+}
+
+#[test]
+fn delivery_after_six_rounds_is_late_despite_churn_and_aborts() {
+    assert_eq!(list_broken_promises(&build_late_history(6)), []);
+    let mut history = build_late_history(7);
+    for server in 0..6 {
+        let round = server as u64 + 1;
+        add_events(&mut history, round as f64, kill_servers(server..server + 1));
+        add_events(&mut history, round as f64, [Action::ServerJoin { server: 20 + server }]);
+        history.entries.push(Entry::Round { round, outcome: Outcome::Aborted, attempts: 1, live_servers: 20 });
+    }
+    assert_eq!(list_broken_promises(&history), [Promise::Latency]);
+}
+
+#[test]
+fn mass_kill_restarts_the_latency_limit() {
+    for (round, expected) in [(10, vec![]), (11, vec![Promise::Latency])] {
+        let mut history = build_late_history(round);
+        add_events(&mut history, 2.5, kill_servers(0..4));
+        assert_eq!(check_history(&history).unhealthy_rounds, [2, 3, 4]);
+        assert_eq!(list_broken_promises(&history), expected);
+    }
+}
+
+#[test]
+fn uneven_missing_or_repeated_traffic_is_a_violation() {
+    for replacement in [None, Some((0, 6)), Some((2, 6)), Some((1, 5)), Some((1, 7)), Some((0, 0))] {
+        let mut history = build_history(&[], &[]);
+        let entry = replacement.map(|(cells, polls)| build_traffic(7, 2, cells, polls));
+        replace_entry(&mut history, build_traffic(7, 2, 1, 6), entry);
+        assert_eq!(list_broken_promises(&history), [Promise::UniformTraffic]);
+
+        add_events(&mut history, 7.5, [Action::ClientOffline { client: 2 }]);
+        add_events(&mut history, 8.0, [Action::ClientOnline { client: 2 }]);
+        assert_eq!(list_broken_promises(&history), []);
+        history.entries.push(build_traffic(8, 2, 1, 6));
+        assert_eq!(list_broken_promises(&history), [Promise::UniformTraffic]);
+    }
+}
+
+#[test]
+fn outage_explains_only_traffic_that_is_absent() {
+    for (cells, polls, expected) in [(0, 0, vec![]), (1, 3, vec![Promise::UniformTraffic])] {
+        let mut history = build_history(&[], &[]);
+        add_events(&mut history, 7.1, kill_servers(0..20));
+        add_events(&mut history, 7.9, (0..20).map(|server| Action::ServerRestart { server, disk: DiskState::Keep }));
+        replace_entry(&mut history, build_traffic(7, 2, 1, 6), Some(build_traffic(7, 2, cells, polls)));
+        assert_eq!(list_broken_promises(&history), expected);
+    }
+}
+
+#[test]
+fn node_failure_and_unknown_identifier_are_violations() {
+    for entry in [Entry::Failure { round: 1, cause: "server 3 exited".into() }, Entry::Saved { round: 1, id: 9 }] {
+        let mut history = build_history(&["a"], &["a"]);
+        history.entries.push(entry);
+        assert_eq!(list_broken_promises(&history), [Promise::Consistency]);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn checker_accepts_exactly_the_sent_sequence(
+        texts in prop::collection::vec(prop::sample::select(vec!["a", "b"]), 0..4),
+        reads in prop::collection::vec(prop::sample::select(vec!["a", "b"]), 0..4),
+    ) {
+        prop_assert_eq!(list_broken_promises(&build_history(&texts, &reads)).is_empty(), texts == reads);
+    }
+
+    #[test]
+    fn history_round_trips_and_an_altered_byte_causes_no_panic(index: prop::sample::Index, byte: u8) {
+        let mut history = build_history(&["a"], &["a"]);
+        add_events(&mut history, 2.5, kill_servers(0..4));
+        let mut bytes = Vec::new();
+        history.write_lines(&mut bytes).unwrap();
+        prop_assert_eq!(History::parse_bytes(&bytes).unwrap(), history);
+        *index.get_mut(&mut bytes) = byte;
+        if let Ok(history) = History::parse_bytes(&bytes) {
+            check_history(&history);
+        }
+    }
+}

@@ -1,0 +1,329 @@
+//! Replays a workload on a fleet of real or simulated nodes: warm-up, events, drain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+
+use crate::check::{Promise, check_history};
+use crate::node::client::ClientCommand;
+use crate::node::server::FaultPlan;
+use crate::record::{Observation, Record, Shard, TimedObservation, Timeline};
+use crate::workload::{Action, DiskState, Event, Workload};
+
+/// The age of a stale disk at the kill.
+const STALE_DISK_ROUNDS: f64 = 3.0;
+const MAX_WARMUP_ROUNDS: u64 = 20;
+/// The fraction of a round at which the warm-up is evaluated: after commits and submissions.
+const WARMUP_CHECK_OFFSET: f64 = 0.92;
+/// The fraction of a round at which the drain is evaluated: after the mid-round samples.
+const DRAIN_CHECK_OFFSET: f64 = 0.58;
+
+/// The nodes of one machine or simulation. Founding servers and clients are already started.
+pub(crate) trait Fleet {
+    fn get_unix_millis(&self) -> u64;
+    /// Lets the nodes run until `unix_millis`, and returns all new observations.
+    fn run_until(&mut self, unix_millis: u64) -> Result<Vec<TimedObservation>>;
+    /// Admits and initializes the next server. Every machine calls this for every join.
+    fn admit_server(&mut self, server: usize) -> Result<()>;
+    fn start_server(&mut self, server: usize) -> Result<()>;
+    /// Stops the server if it runs. Afterwards the process adds no observation.
+    fn kill_server(&mut self, server: usize) -> Result<()>;
+    fn set_server_paused(&mut self, server: usize, is_paused: bool) -> Result<()>;
+    fn set_fault_plan(&mut self, server: usize, plan: FaultPlan) -> Result<()>;
+    /// Copies the server's disk at one instant, as copy number `copy`.
+    fn copy_disk(&mut self, server: usize, copy: usize) -> Result<()>;
+    fn restore_disk(&mut self, server: usize, copy: usize) -> Result<()>;
+    fn wipe_disk(&mut self, server: usize) -> Result<()>;
+    fn command_client(&mut self, client: usize, command: ClientCommand) -> Result<()>;
+    /// Applies an action for which [`Action::is_simulation_only`] holds.
+    fn apply_simulated_fault(&mut self, action: &Action) -> Result<()>;
+}
+
+pub(crate) struct DriverOptions {
+    /// The timeline without a warm-up.
+    pub genesis_timeline: Timeline,
+    pub shard: Shard,
+    /// The length of the warm-up, or `None` to end it once every node is ready.
+    pub warmup_rounds: Option<u64>,
+    pub min_drain_rounds: u64,
+    pub max_drain_rounds: u64,
+    pub show_progress: fn(&str),
+}
+
+enum Step {
+    /// Applies the event with this index.
+    Apply(usize),
+    /// Takes the copy for the restart event with index `copy`.
+    CopyDisk {
+        server: usize,
+        copy: usize,
+    },
+    ShowProgress,
+}
+
+struct Driver<'a, F> {
+    fleet: &'a mut F,
+    workload: &'a Workload,
+    options: &'a DriverOptions,
+    record: Record,
+    running_servers: BTreeSet<usize>,
+    paused_servers: BTreeSet<usize>,
+    offline_clients: BTreeSet<usize>,
+    next_message_id: u64,
+}
+
+/// Runs `workload` on `fleet`, and returns what the fleet's nodes observed.
+pub(crate) fn replay_workload(fleet: &mut impl Fleet, workload: &Workload, options: &DriverOptions) -> Result<Record> {
+    let mut driver = Driver {
+        fleet,
+        workload,
+        options,
+        record: Record::new(workload.header.clone(), options.genesis_timeline, options.shard),
+        running_servers: options.shard.iter_nodes(workload.header.servers).collect(),
+        paused_servers: BTreeSet::new(),
+        offline_clients: BTreeSet::new(),
+        next_message_id: 0,
+    };
+    driver.record.timeline.first_round = driver.wait_for_warmup()?;
+    for server in options.shard.iter_nodes(workload.header.servers) {
+        driver.send_fault_plan(server, 0)?;
+    }
+    for (time, step) in schedule_steps(workload, options.shard) {
+        driver.run_until(time)?;
+        match step {
+            Step::Apply(index) => driver.apply_event(index)?,
+            Step::CopyDisk { server, copy } => driver.fleet.copy_disk(server, copy)?,
+            Step::ShowProgress => driver.show_progress(time as u64),
+        }
+    }
+    driver.wait_for_drain()?;
+    Ok(driver.record)
+}
+
+fn schedule_steps(workload: &Workload, shard: Shard) -> Vec<(f64, Step)> {
+    let mut steps = Vec::new();
+    let (mut join_times, mut kill_times) = (BTreeMap::new(), BTreeMap::new());
+    for (index, event) in workload.events.iter().enumerate() {
+        let time = event.get_time();
+        match event.action {
+            Action::ServerJoin { server } => _ = join_times.insert(server, time),
+            Action::ServerKill { server, .. } => _ = kill_times.entry(server).or_insert(time),
+            Action::ServerRestart { server, disk } => {
+                let kill_time = kill_times.remove(&server).unwrap_or(time);
+                if disk == DiskState::Stale && shard.contains_node(server) {
+                    let copy_time =
+                        (kill_time - STALE_DISK_ROUNDS).max(join_times.get(&server).copied().unwrap_or(0.0));
+                    steps.push((copy_time, Step::CopyDisk { server, copy: index }));
+                }
+            }
+            _ => {}
+        }
+        steps.push((time, Step::Apply(index)));
+    }
+    steps.extend((0..workload.header.rounds).map(|round| (round as f64 + DRAIN_CHECK_OFFSET, Step::ShowProgress)));
+    steps.sort_by(|left, right| left.0.total_cmp(&right.0));
+    steps
+}
+
+impl<F: Fleet> Driver<'_, F> {
+    fn run_until(&mut self, time: f64) -> Result<()> {
+        let observations = self.fleet.run_until(self.record.timeline.to_unix_millis(time))?;
+        for (_, observation) in &observations {
+            match observation {
+                Observation::KilledAtPhase { server, .. } => _ = self.running_servers.remove(server),
+                Observation::Failure { cause } => (self.options.show_progress)(cause),
+                _ => {}
+            }
+        }
+        self.record.observations.extend(observations);
+        Ok(())
+    }
+
+    /// Returns the first round before which every server has applied a commit, and the ledger has
+    /// committed a submission of every client.
+    fn wait_for_warmup(&mut self) -> Result<u64> {
+        let current_round = self.record.timeline.to_workload_time(self.fleet.get_unix_millis()) as u64;
+        let round_limit = self.options.warmup_rounds.unwrap_or(current_round + MAX_WARMUP_ROUNDS);
+        let mut state = format!("the nodes started only in round {current_round}");
+        let mut committed_rounds = BTreeSet::new();
+        let mut clients: BTreeSet<usize> = self.options.shard.iter_nodes(self.workload.header.clients).collect();
+        for round in current_round..round_limit {
+            self.run_until(round as f64 + WARMUP_CHECK_OFFSET)?;
+            let mut servers = self.running_servers.clone();
+            let mut last_abort = String::new();
+            for (_, observation) in &self.record.observations {
+                match observation {
+                    Observation::Committed(commit) => {
+                        servers.remove(&commit.server);
+                        if committed_rounds.insert(commit.round) {
+                            commit.delivered.iter().for_each(|id| _ = clients.remove(&(id.client.0 as usize)));
+                        }
+                    }
+                    Observation::Aborted { phase, reason, .. } => {
+                        last_abort = format!("; last abort: {phase:?}: {reason}")
+                    }
+                    Observation::Failure { cause } => bail!("the warm-up failed: {cause}"),
+                    _ => {}
+                }
+            }
+            let (server_count, client_count) = (servers.len(), clients.len());
+            state = format!(
+                "{server_count} servers lack a commit, {client_count} clients lack a committed submission{last_abort}"
+            );
+            (self.options.show_progress)(&format!("warm-up round {round}: {state}"));
+            if server_count + client_count == 0 && self.options.warmup_rounds.is_none_or(|count| count == round + 1) {
+                return Ok(round + 1);
+            }
+        }
+        bail!("the network is not ready after {round_limit} warm-up rounds: {state}")
+    }
+
+    /// Runs until every message is accounted for. A round's outcome is final one period after its
+    /// deadline, so the history ends two periods before the run does.
+    fn wait_for_drain(&mut self) -> Result<()> {
+        let DriverOptions { min_drain_rounds, max_drain_rounds, .. } = *self.options;
+        let rounds = self.workload.header.rounds;
+        self.run_until(rounds as f64 + DRAIN_CHECK_OFFSET)?;
+        self.show_progress(rounds);
+        for drain_rounds in 0..=max_drain_rounds {
+            self.record.round_count = rounds + drain_rounds;
+            self.run_until((self.record.round_count + 1) as f64 + DRAIN_CHECK_OFFSET)?;
+            self.show_progress(self.record.round_count + 1);
+            if drain_rounds >= min_drain_rounds && self.options.shard == Shard::WHOLE && self.is_drained() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_drained(&self) -> bool {
+        let verdict = check_history(&self.record.assemble_history());
+        verdict.messages_queued as u64 == self.next_message_id && !verdict.violations.contains_key(&Promise::NoLoss)
+    }
+
+    fn show_progress(&self, round: u64) {
+        let (mut queued, mut saved, mut read, mut last_commit) = (0, BTreeSet::new(), 0, None);
+        let timeline = self.record.timeline;
+        for (unix_millis, observation) in &self.record.observations {
+            match observation {
+                Observation::Queued { .. } => queued += 1,
+                Observation::Saved { id } => _ = saved.insert(id),
+                Observation::Read { .. } => read += 1,
+                Observation::Committed(commit)
+                    if last_commit.is_none_or(|(last_round, _)| last_round < commit.round) =>
+                {
+                    last_commit = Some((commit.round, *unix_millis));
+                }
+                _ => {}
+            }
+        }
+        let commit = last_commit.map_or_else(String::new, |(round, unix_millis)| {
+            let deadline = self.options.genesis_timeline.to_unix_millis(round as f64 + 1.0);
+            let seconds = unix_millis.saturating_sub(deadline) as f64 / 1000.0;
+            format!(", last commit: round {} after {seconds:.2} s", round as i64 - timeline.first_round as i64)
+        });
+        let (rounds, server_count, saved) = (self.workload.header.rounds, self.running_servers.len(), saved.len());
+        let stage = if round < rounds { format!("of {rounds}") } else { "(drain)".to_owned() };
+        (self.options.show_progress)(&format!(
+            "round {round} {stage}: {server_count} servers, {queued} queued, {saved} saved, {read} read{commit}"
+        ));
+    }
+
+    /// Plans the faults of the process of `server` that runs from the event with index `first_index` on.
+    fn send_fault_plan(&mut self, server: usize, first_index: usize) -> Result<()> {
+        let get_time = |event: &Event| self.record.timeline.to_unix_millis(event.get_time());
+        let corruption = self.workload.events.iter().find(|event| event.action == Action::ServerCorrupt { server });
+        let mut later_events = self.workload.events[first_index..].iter();
+        let end = later_events.find_map(|event| match event.action {
+            Action::ServerKill { server: target, phase } if target == server => {
+                Some(phase.map(|phase| (get_time(event), phase)))
+            }
+            Action::ServerRestart { server: target, .. } if target == server => Some(None),
+            _ => None,
+        });
+        self.fleet.set_fault_plan(server, FaultPlan { kill: end.flatten(), corruption_start: corruption.map(get_time) })
+    }
+
+    fn record_event(&mut self, event: Event) {
+        tracing::info!(?event, "applied");
+        self.record.observations.push((self.fleet.get_unix_millis(), Observation::Applied(event)));
+    }
+
+    /// Kills `server` at the time of `event`, and records that unless the server was already dead.
+    fn kill_server(&mut self, server: usize, event: &Event) -> Result<()> {
+        self.fleet.kill_server(server)?;
+        self.run_until(event.get_time())?;
+        self.paused_servers.remove(&server);
+        if self.running_servers.remove(&server) {
+            self.record_event(Event { action: Action::ServerKill { server, phase: None }, ..*event });
+        }
+        Ok(())
+    }
+
+    fn start_server(&mut self, server: usize, event_index: usize) -> Result<()> {
+        self.fleet.start_server(server)?;
+        self.running_servers.insert(server);
+        self.send_fault_plan(server, event_index + 1)
+    }
+
+    /// Applies and records an event, unless it is another machine's or changes nothing.
+    fn apply_event(&mut self, index: usize) -> Result<()> {
+        let event = &self.workload.events[index];
+        let id = self.next_message_id;
+        match event.action {
+            Action::Send { .. } => self.next_message_id += 1,
+            Action::ServerJoin { server } => self.fleet.admit_server(server)?,
+            _ => {}
+        }
+        let node = event.action.get_server().or(event.action.get_client());
+        if node.is_some_and(|node| !self.options.shard.contains_node(node)) {
+            return Ok(());
+        }
+        match event.action {
+            Action::Send { from, to, bytes } => {
+                return self.fleet.command_client(from, ClientCommand::Send { id, to, bytes });
+            }
+            Action::ClientOffline { client } if self.offline_clients.insert(client) => {
+                let previous_round = self.record.timeline.first_round + event.get_time() as u64 - 1;
+                let timeout_millis = self.record.timeline.round_millis / 10;
+                self.fleet.command_client(client, ClientCommand::Stop { previous_round, timeout_millis })?;
+            }
+            Action::ClientOnline { client } if self.offline_clients.remove(&client) => {
+                self.fleet.command_client(client, ClientCommand::Start)?;
+            }
+            Action::ClientCrash { client } if self.offline_clients.insert(client) => {
+                self.fleet.apply_simulated_fault(&event.action)?;
+            }
+            Action::ServerKill { server, phase: None } => return self.kill_server(server, event),
+            Action::ServerRestart { server, disk } => {
+                self.kill_server(server, event)?;
+                match disk {
+                    DiskState::Keep => {}
+                    DiskState::Wipe => self.fleet.wipe_disk(server)?,
+                    DiskState::Stale => self.fleet.restore_disk(server, index)?,
+                }
+                self.start_server(server, index)?;
+            }
+            Action::ServerPause { server }
+                if self.running_servers.contains(&server) && self.paused_servers.insert(server) =>
+            {
+                self.fleet.set_server_paused(server, true)?;
+            }
+            Action::ServerResume { server }
+                if self.paused_servers.remove(&server) && self.running_servers.contains(&server) =>
+            {
+                self.fleet.set_server_paused(server, false)?;
+            }
+            Action::ServerJoin { server } => self.start_server(server, index)?,
+            // The server's fault plan applies the corruption.
+            Action::ServerCorrupt { .. } => {}
+            Action::NetworkPartition { .. } | Action::NetworkDelay { .. } | Action::NetworkHeal => {
+                self.fleet.apply_simulated_fault(&event.action)?;
+            }
+            // The server reports a kill at a phase itself, and the other events change nothing.
+            _ => return Ok(()),
+        }
+        self.record_event(event.clone());
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! The history format: what clients observed, and which faults were applied.
+
+use std::io::{self, Write};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::json_lines::{parse_header, parse_lines, write_line};
+use crate::workload::{Event, MAX_CLIENTS, MAX_ROUNDS};
+
+/// The first line of a history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename = "header")]
+pub struct Header {
+    /// The number of founding servers.
+    pub servers: usize,
+    /// The number of clients.
+    pub clients: usize,
+    /// The cells that each client must send in each round.
+    pub send_cells: usize,
+    /// The polls that each client must send in each round.
+    pub fetch_cells: usize,
+}
+
+/// Whether the ledger committed the attempt that a round's deadline started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It did.
+    Committed,
+    /// It did not.
+    Aborted,
+}
+
+/// One line of a history. `round` is the workload's wall-clock period, and `id` names a message.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum Entry {
+    /// The sender stored the message durably.
+    Queued { round: u64, id: u64, from: usize, to: usize, bytes: usize, sha256: String },
+    /// The sender must send a cell of the message again.
+    Resend { round: u64, id: u64 },
+    /// Every cell of the message has its threshold of acknowledgements.
+    Saved { round: u64, id: u64 },
+    /// The ledger has committed every cell of the message.
+    Delivered { round: u64, id: u64 },
+    /// The recipient's client returned a text with the hash `sha256`.
+    Read { round: u64, from: usize, to: usize, sha256: String },
+    /// What a client that was online throughout the round sent, with the bytes at its sockets.
+    Traffic { round: u64, client: usize, cells_sent: usize, polls_sent: usize, bytes_sent: u64, bytes_received: u64 },
+    /// The result of the round's deadline.
+    Round { round: u64, outcome: Outcome, attempts: u32, live_servers: usize },
+    /// A node stopped without a workload event, or servers reported conflicting commits.
+    Failure { round: u64, cause: String },
+    /// A workload event other than a send, when it was applied.
+    #[serde(untagged)]
+    Applied(Event),
+}
+
+impl Entry {
+    /// Returns the round of the entry.
+    pub fn get_round(&self) -> u64 {
+        match *self {
+            Self::Queued { round, .. }
+            | Self::Resend { round, .. }
+            | Self::Saved { round, .. }
+            | Self::Delivered { round, .. }
+            | Self::Read { round, .. }
+            | Self::Traffic { round, .. }
+            | Self::Round { round, .. }
+            | Self::Failure { round, .. }
+            | Self::Applied(Event { round, .. }) => round,
+        }
+    }
+}
+
+/// The observations of one run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct History {
+    /// The sizes.
+    pub header: Header,
+    /// The entries, in the order in which each client observed them.
+    pub entries: Vec<Entry>,
+}
+
+impl History {
+    /// Parses a history file.
+    pub fn parse_bytes(bytes: &[u8]) -> Result<Self> {
+        let mut lines = parse_lines(bytes);
+        let (number, header) = parse_header::<Header>(&mut lines)?;
+        ensure!(header.clients <= MAX_CLIENTS, "line {number}: clients exceeds {MAX_CLIENTS}");
+        let mut entries = Vec::new();
+        for line in lines {
+            let line = line?;
+            let entry: Entry = line.decode_value().or_else(|_| {
+                anyhow::bail!("line {}: unknown type {:?}, or a missing or invalid field", line.number, line.get_type())
+            })?;
+            ensure!(entry.get_round() <= 2 * MAX_ROUNDS, "line {}: round exceeds {}", line.number, 2 * MAX_ROUNDS);
+            entries.push(entry);
+        }
+        Ok(Self { header, entries })
+    }
+
+    /// Writes the history as JSON Lines.
+    pub fn write_lines(&self, writer: &mut impl Write) -> io::Result<()> {
+        write_line(writer, &self.header)?;
+        self.entries.iter().try_for_each(|entry| write_line(writer, entry))
+    }
+
+    /// Iterates over the applied workload events.
+    pub fn iter_events(&self) -> impl Iterator<Item = &Event> {
+        self.entries.iter().filter_map(|entry| if let Entry::Applied(event) = entry { Some(event) } else { None })
+    }
+
+    /// Returns the latest round of any entry.
+    pub fn get_last_round(&self) -> u64 {
+        self.entries.iter().map(Entry::get_round).max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,222 @@
+//! The `qpost-lab` command: argument parsing and output.
+
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, Subcommand};
+use qpost_lab::check::{Verdict, check_history};
+use qpost_lab::history::History;
+use qpost_lab::json_lines::{read_file, write_file};
+use qpost_lab::process::{RunOptions, run_child, run_processes};
+use qpost_lab::record::Record;
+use qpost_lab::report::Report;
+use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
+use qpost_lab::workload::{GeneratorOptions, Workload, generate_workload};
+use serde::Serialize;
+use tracing_subscriber::EnvFilter;
+
+/// Workloads, fault injection and promise checks for qpost
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Generate a seeded workload
+    Workload {
+        #[command(flatten)]
+        options: GeneratorOptions,
+        /// The file to write [default: standard output]
+        #[arg(long)]
+        output: Option<PathBuf>,
+    },
+    /// Replay a workload on real processes, and check the promises
+    Run {
+        /// The workload file
+        #[arg(long)]
+        workload: PathBuf,
+        #[command(flatten)]
+        options: RunOptions,
+        /// The history file to write
+        #[arg(long, required_unless_present = "hosts", conflicts_with = "hosts")]
+        history: Option<PathBuf>,
+        /// The report file to write
+        #[arg(long, required_unless_present = "hosts", conflicts_with = "hosts")]
+        report: Option<PathBuf>,
+        /// The file for this machine's raw record, the input of `merge` [default: record.json in --dir]
+        #[arg(long)]
+        record: Option<PathBuf>,
+    },
+    /// Combine the records of a run on several machines, and check the promises
+    Merge {
+        /// The record of each machine
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        /// The history file to write
+        #[arg(long)]
+        history: PathBuf,
+        /// The report file to write
+        #[arg(long)]
+        report: PathBuf,
+    },
+    /// Check a history against the promises
+    Check {
+        /// The history file
+        #[arg(long)]
+        history: PathBuf,
+    },
+    /// Run the real servers and clients on virtual time under random faults, and check the promises
+    Simulate {
+        /// One seed, or the range A..B without B
+        #[arg(long, value_parser = parse_seeds)]
+        seeds: Range<u64>,
+        /// Replay this workload instead of a generated one; random faults are added only with --faults
+        #[arg(long)]
+        workload: Option<PathBuf>,
+        #[command(flatten)]
+        options: SimulationOptions,
+        /// Write the nodes' logs of a single seed to standard error, with a filter such as `debug`
+        #[arg(long, value_name = "FILTER")]
+        log: Option<String>,
+        /// Write each seed's workload, history and report to this directory
+        #[arg(long, value_name = "DIRECTORY")]
+        output_directory: Option<PathBuf>,
+    },
+    #[command(hide = true)]
+    Child { config: String },
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((start, end)) => start.parse()?..end.parse()?,
+        None => text.parse()?..text.parse::<u64>()?.saturating_add(1),
+    };
+    ensure!(!seeds.is_empty(), "the range is empty");
+    Ok(seeds)
+}
+
+fn write_json(writer: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
+    serde_json::to_writer_pretty(&mut *writer, value)?;
+    writeln!(writer)
+}
+
+fn print_verdict(verdict: &Verdict) -> io::Result<()> {
+    let mut output = io::stdout();
+    for (promise, violations) in &verdict.violations {
+        violations.examples.iter().try_for_each(|example| writeln!(output, "{promise:?}: {example}"))?;
+    }
+    writeln!(output, "{verdict}")
+}
+
+fn write_results(record: &Record, history_path: &Path, report_path: &Path) -> Result<Report> {
+    let history = record.assemble_history();
+    let report = Report::from_run(record, &history);
+    write_file(history_path, |writer| history.write_lines(writer))?;
+    write_file(report_path, |writer| write_json(writer, &report))?;
+    Ok(report)
+}
+
+fn finish_run(record: &Record, history_path: &Path, report_path: &Path, is_json: bool) -> Result<()> {
+    let report = write_results(record, history_path, report_path)?;
+    if is_json { write_json(&mut io::stdout(), &report) } else { print_verdict(&report.verdict) }?;
+    report.verdict.require_success()
+}
+
+fn run_simulations(
+    seeds: Range<u64>,
+    base: Option<&Workload>,
+    options: &SimulationOptions,
+    output_directory: Option<&Path>,
+    is_json: bool,
+) -> Result<()> {
+    build_workload(base, options, seeds.start)?;
+    let results = simulate_seeds(seeds, base, options, |seed, workload, record| {
+        let get_path = |name| output_directory.map(|directory| directory.join(format!("{seed}/{name}")));
+        if let Some(path) = get_path("workload.jsonl") {
+            write_file(&path, |writer| workload.write_lines(writer))?;
+        }
+        let verdict = record.and_then(|record| match get_path("history.jsonl").zip(get_path("report.json")) {
+            Some((history_path, report_path)) => Ok(write_results(&record, &history_path, &report_path)?.verdict),
+            None => Ok(check_history(&record.assemble_history())),
+        });
+        let result = verdict.and_then(|verdict| verdict.require_success().map(|()| verdict));
+        match &result {
+            Ok(verdict) => eprintln!("seed {seed}: {verdict}"),
+            Err(error) => eprintln!("seed {seed} failed: {error:#}"),
+        }
+        result
+    });
+    let failures = results.iter().filter_map(|(seed, result)| Some((*seed, format!("{:#}", result.as_ref().err()?))));
+    let failures = std::collections::BTreeMap::from_iter(failures);
+    let passed_count = results.len() - failures.len();
+    if is_json {
+        write_json(&mut io::stdout(), &serde_json::json!({ "passed": passed_count, "failed": failures }))?;
+    } else {
+        writeln!(io::stdout(), "{passed_count} of {} seeds passed", results.len())?;
+    }
+    ensure!(failures.is_empty(), "failed seeds: {:?}", Vec::from_iter(failures.keys()));
+    Ok(())
+}
+
+fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
+    match command {
+        Command::Workload { options, output } => {
+            let workload = generate_workload(&options)?;
+            if let Some(path) = output {
+                return write_file(&path, |writer| workload.write_lines(writer));
+            }
+            let mut writer = BufWriter::new(io::stdout());
+            Ok(workload.write_lines(&mut writer).and_then(|()| writer.flush())?)
+        }
+        Command::Run { workload, options, history, report, record: record_path } => {
+            let workload = read_file(&workload, Workload::parse_bytes)?;
+            let executable = std::env::current_exe().context("cannot locate qpost-lab")?;
+            let record = run_processes(&executable, &workload, &options)?;
+            let record_path = record_path.unwrap_or_else(|| options.directory.join("record.json"));
+            write_file(&record_path, |writer| record.write_json(writer))?;
+            match history.zip(report) {
+                Some((history, report)) => finish_run(&record, &history, &report, is_json),
+                None if is_json => Ok(write_json(&mut io::stdout(), &serde_json::json!({ "record": record_path }))?),
+                None => Ok(writeln!(io::stdout(), "wrote {}", record_path.display())?),
+            }
+        }
+        Command::Merge { records, history, report } => {
+            let parts = records.iter().map(|path| read_file(path, Record::parse_bytes)).collect::<Result<_>>()?;
+            finish_run(&Record::merge_parts(parts)?, &history, &report, is_json)
+        }
+        Command::Check { history } => {
+            let verdict = check_history(&read_file(&history, History::parse_bytes)?);
+            if is_json { write_json(&mut io::stdout(), &verdict) } else { print_verdict(&verdict) }?;
+            verdict.require_success()
+        }
+        Command::Simulate { seeds, workload, options, log, output_directory } => {
+            if let Some(filter) = log {
+                ensure!(seeds.end - seeds.start == 1, "--log needs a single seed, but --seeds is {seeds:?}");
+                let filter = EnvFilter::try_new(filter).context("--log is not a valid filter")?;
+                qpost_lab::simulate::init_logging(filter);
+            }
+            let base = workload.map(|path| read_file(&path, Workload::parse_bytes)).transpose()?;
+            run_simulations(seeds, base.as_ref(), &options, output_directory.as_deref(), is_json)
+        }
+        Command::Child { config } => run_child(&config),
+    }
+}
+
+fn main() -> ExitCode {
+    match run_command(Arguments::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Runs one real client under the driver's commands.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use qpost_admin::format_client_name;
+use qpost_client::{Client, Event};
+use qpost_protocol::Round;
+use qpost_runtime::Environment;
+use qpost_server::ByteCounts;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::Sink;
+use crate::record::Observation;
+use crate::text::{generate_text, hash_text};
+
+/// An instruction of the driver.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ClientCommand {
+    /// Queues the workload's message `id`.
+    Send { id: u64, to: usize, bytes: usize },
+    /// Goes online.
+    Start,
+    /// Goes offline once the client has reported the traffic of `previous_round`, or after `timeout_millis`.
+    Stop { previous_round: Round, timeout_millis: u64 },
+}
+
+#[derive(Clone, Copy)]
+struct Message {
+    id: u64,
+    to: usize,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct State {
+    /// Indexed by the client's own message identifier.
+    messages: Vec<Message>,
+    queued_count: usize,
+    /// The fields of the `Stop` command that is in effect.
+    stop: Option<(Round, u64)>,
+    reported_round: Round,
+}
+
+/// The lab's state of one client. It outlives a simulated crash of the client.
+pub(crate) struct ClientNode {
+    index: usize,
+    text_seed: u64,
+    sink: Sink,
+    state: watch::Sender<State>,
+}
+
+impl ClientNode {
+    pub fn new(index: usize, text_seed: u64, sink: Sink) -> Arc<Self> {
+        Arc::new(Self { index, text_seed, sink, state: watch::Sender::default() })
+    }
+
+    pub fn apply_command(&self, command: ClientCommand) {
+        self.state.send_modify(|state| match command {
+            ClientCommand::Send { id, to, bytes } => state.messages.push(Message { id, to, bytes }),
+            ClientCommand::Start => state.stop = None,
+            ClientCommand::Stop { previous_round, timeout_millis } => {
+                state.stop = Some((previous_round, timeout_millis))
+            }
+        });
+    }
+
+    /// Opens the client and executes commands. It returns only after it has reported a failure.
+    pub async fn run_client(self: Arc<Self>, environment: Environment) {
+        let Err(error) = self.execute_commands(environment).await;
+        (self.sink)(Observation::Failure { cause: format!("client {} failed: {error:#}", self.index) });
+    }
+
+    async fn execute_commands(self: &Arc<Self>, environment: Environment) -> Result<Infallible> {
+        let (node, client_environment) = (self.clone(), environment.clone());
+        let observer = Arc::new(move |event: Event| node.report_event(event));
+        let client = environment.run_blocking(move || Client::open(client_environment, observer)).await?;
+        tokio::select! {
+            biased;
+            result = self.queue_messages(&client) => result,
+            result = self.follow_presence(&client) => result,
+        }
+    }
+
+    /// Waits until `select` returns a value for the state.
+    async fn wait_for_state<T>(&self, select: impl Fn(&State) -> Option<T>) -> T {
+        let mut receiver = self.state.subscribe();
+        loop {
+            if let Some(value) = select(&receiver.borrow_and_update()) {
+                return value;
+            }
+            receiver.changed().await.expect("`self` holds the sender");
+        }
+    }
+
+    async fn queue_messages(&self, client: &Client) -> Result<Infallible> {
+        let mut index = self.state.borrow().queued_count;
+        loop {
+            let Message { id, to, bytes } = self.wait_for_state(|state| state.messages.get(index).copied()).await;
+            client.queue_message(&format_client_name(to), &generate_text(self.text_seed, id, bytes)).await?;
+            index += 1;
+        }
+    }
+
+    async fn follow_presence(&self, client: &Client) -> Result<Infallible> {
+        loop {
+            self.wait_for_state(|state| state.stop.is_none().then_some(())).await;
+            let shutdown = async {
+                let (round, timeout_millis) = self.wait_for_state(|state| state.stop).await;
+                let report = self.wait_for_state(|state| (state.reported_round >= round).then_some(()));
+                // The checker decides whether a missing report is a violation.
+                _ = tokio::time::timeout(Duration::from_millis(timeout_millis), report).await;
+            };
+            client.run(shutdown).await?;
+        }
+    }
+
+    fn report_event(&self, event: Event) {
+        let convert_message_event = |index: u64, convert: &dyn Fn(Message) -> Observation| {
+            let message = self.state.borrow().messages.get(index as usize).copied();
+            let cause = || format!("client {} reported its message {index}, which was never sent", self.index);
+            message.map_or_else(|| Observation::Failure { cause: cause() }, convert)
+        };
+        (self.sink)(match event {
+            Event::Queued { id: index, .. } => {
+                self.state.send_modify(|state| state.queued_count += 1);
+                convert_message_event(index, &|Message { id, to, bytes }| {
+                    let sha256 = hash_text(&generate_text(self.text_seed, id, bytes));
+                    Observation::Queued { id, from: self.index, to, bytes, sha256 }
+                })
+            }
+            Event::Resend { id } => convert_message_event(id, &|message| Observation::Resend { id: message.id }),
+            Event::Saved { id, submissions } => convert_message_event(id, &|message| Observation::Saved {
+                id: message.id,
+                submissions: submissions.clone(),
+            }),
+            Event::Read { from, text, .. } => {
+                Observation::Read { from: from.0 as usize, to: self.index, sha256: hash_text(&text) }
+            }
+            Event::Traffic { round, cells_sent, polls_sent, bytes_sent, bytes_received } => {
+                self.state.send_modify(|state| state.reported_round = round);
+                let bytes = ByteCounts { sent: bytes_sent, received: bytes_received };
+                Observation::Traffic { round, client: self.index, cells_sent, polls_sent, bytes }
+            }
+            // Delivery is taken from the ledger's commits, which also cover a sender that has left.
+            _ => return,
+        });
+    }
+}

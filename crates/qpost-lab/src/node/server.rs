@@ -1,0 +1,105 @@
+//! The lab's build of a server: an observer that reports, and that injects planned faults.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_protocol::{Round, ServerId};
+use qpost_runtime::Clock;
+use qpost_server::{Observer, Phase, ServerEvent, ServerStatus};
+use serde::{Deserialize, Serialize};
+
+use super::Sink;
+use crate::record::{Commit, Observation, Timeline, Usage};
+
+const ELEMENT_BYTES: usize = 4;
+
+/// The faults that a server process injects into itself. Times are Unix milliseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FaultPlan {
+    /// The process is killed when it first enters the phase at or after the time.
+    pub kill: Option<(u64, Phase)>,
+    /// From this time on, the process alters its payloads.
+    pub corruption_start: Option<u64>,
+}
+
+/// Observes one server process. The sink must stop the process on [`Observation::KilledAtPhase`].
+pub(crate) struct LabObserver {
+    server: usize,
+    genesis_timeline: Timeline,
+    clock: Clock,
+    sink: Sink,
+    plan: Arc<Mutex<FaultPlan>>,
+    /// The first round without a mid-round sample, or `None` before the first status.
+    next_sample_round: Mutex<Option<Round>>,
+}
+
+impl LabObserver {
+    /// Returns an observer that reads the current `plan`, and compares its times with `clock`.
+    pub fn new(
+        server: usize,
+        genesis_timeline: Timeline,
+        clock: Clock,
+        sink: Sink,
+        plan: Arc<Mutex<FaultPlan>>,
+    ) -> Self {
+        Self { server, genesis_timeline, clock, sink, plan, next_sample_round: Mutex::default() }
+    }
+}
+
+impl Observer for LabObserver {
+    fn observe_event(&self, event: &ServerEvent) {
+        let server = self.server;
+        (self.sink)(match event.clone() {
+            ServerEvent::PhaseStarted { phase, .. } => {
+                let is_due = |kill: &mut (u64, Phase)| kill.1 == phase && kill.0 <= self.clock.get_unix_millis();
+                if self.plan.lock().kill.take_if(is_due).is_none() {
+                    return;
+                }
+                Observation::KilledAtPhase { server, phase }
+            }
+            ServerEvent::AttemptAborted { round, phase, reason } => {
+                Observation::Aborted { server, round, phase, reason }
+            }
+            ServerEvent::RoundCommitted { round, attempt_count, live_count, threshold, delivered, .. } => {
+                Observation::Committed(Commit { server, round, attempt_count, live_count, threshold, delivered })
+            }
+        });
+    }
+
+    fn observe_status(&self, status: &ServerStatus) {
+        let is_past_middle = status.unix_millis >= self.genesis_timeline.to_unix_millis(status.round as f64 + 0.49);
+        let mut next_sample_round = self.next_sample_round.lock();
+        let is_process_start = next_sample_round.is_none();
+        if is_process_start {
+            *next_sample_round = Some(status.round);
+        } else if is_past_middle && *next_sample_round <= Some(status.round) {
+            *next_sample_round = Some(status.round + 1);
+        } else {
+            return;
+        }
+        tracing::debug!(?status);
+        (self.sink)(Observation::Usage(Usage {
+            server: self.server,
+            round: status.round,
+            is_process_start,
+            socket_bytes: status.socket_bytes,
+            sent_bytes_by_step: status.sent_bytes_by_step.clone(),
+            ..Usage::default()
+        }));
+    }
+
+    fn intercept_payload(&self, _to: ServerId, _step: &str, payload: &mut Vec<u8>) {
+        if self.plan.lock().corruption_start.is_some_and(|start| start <= self.clock.get_unix_millis()) {
+            corrupt_payload(payload);
+        }
+    }
+}
+
+/// Flips one bit in each field element of the second half of `payload`. Headers come first and
+/// shares last, so the payload usually still parses and only an integrity check can reject it.
+fn corrupt_payload(payload: &mut [u8]) {
+    let middle = payload.len() / 2;
+    for element in payload[middle..].rchunks_exact_mut(ELEMENT_BYTES) {
+        element[0] ^= 1;
+    }
+}

@@ -1,0 +1,112 @@
+//! The parent's handle of a child process.
+
+use std::fs::{self, OpenOptions};
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Sender;
+use std::thread::JoinHandle;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
+use nix::unistd::Pid;
+use qpost_runtime::Clock;
+use serde::Serialize;
+
+use super::child::ChildConfig;
+use crate::json_lines::write_line;
+use crate::record::{Observation, TimedObservation};
+
+/// A child process. Dropping it kills the child, and waits until all its observations are forwarded.
+pub(super) struct ChildHandle {
+    child: Child,
+    reader: Option<JoinHandle<()>>,
+    is_exit_expected: Arc<AtomicBool>,
+    is_paused: bool,
+}
+
+impl ChildHandle {
+    /// Starts a child of `executable`. Linux kills it when the calling thread ends.
+    pub fn spawn_child(
+        executable: &Path,
+        config: &ChildConfig,
+        log_path: PathBuf,
+        observations: Sender<TimedObservation>,
+    ) -> Result<Self> {
+        let log = OpenOptions::new().create(true).append(true).open(&log_path);
+        let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
+        let mut command = Command::new(executable);
+        command
+            .arg("child")
+            .arg(serde_json::to_string(config)?)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(log);
+        let child = command.spawn().with_context(|| format!("cannot start {}", executable.display()))?;
+        let mut handle = Self { child, reader: None, is_exit_expected: Arc::default(), is_paused: false };
+        let output = handle.child.stdout.take().context("the child has no standard output")?;
+        let is_exit_expected = handle.is_exit_expected.clone();
+        let forward = move || forward_observations(output, &observations, &is_exit_expected, &log_path);
+        handle.reader = Some(std::thread::Builder::new().spawn(forward).context("cannot start a reader thread")?);
+        Ok(handle)
+    }
+
+    pub fn send_command(&mut self, command: &impl Serialize) {
+        if let Some(input) = &mut self.child.stdin {
+            // The write fails only if the child has exited, which the reader thread reports.
+            _ = write_line(input, command);
+        }
+    }
+
+    /// Pauses or resumes the child, and returns whether it was paused. A pause returns once every
+    /// thread of the child has stopped.
+    pub fn set_paused(&mut self, is_paused: bool) -> Result<bool> {
+        if is_paused != self.is_paused {
+            // Only `drop` reaps the child, so the identifier cannot belong to another process.
+            let pid = Pid::from_raw(self.child.id().cast_signed());
+            kill(pid, if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT })?;
+            if is_paused {
+                waitid(Id::Pid(pid), WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT)?;
+            }
+        }
+        Ok(std::mem::replace(&mut self.is_paused, is_paused))
+    }
+
+    /// Sends SIGKILL without waiting.
+    pub fn kill_child(&mut self) {
+        self.is_exit_expected.store(true, Ordering::SeqCst);
+        _ = self.child.kill();
+    }
+}
+
+impl Drop for ChildHandle {
+    fn drop(&mut self) {
+        self.kill_child();
+        _ = self.child.wait();
+        _ = self.reader.take().map(JoinHandle::join);
+    }
+}
+
+fn forward_observations(
+    output: ChildStdout,
+    sender: &Sender<TimedObservation>,
+    is_exit_expected: &AtomicBool,
+    log_path: &Path,
+) {
+    // Only a kill during a write leaves a line that does not parse.
+    let lines = BufReader::new(output).lines().map_while(Result::ok);
+    for observation in lines.filter_map(|line| serde_json::from_str::<TimedObservation>(&line).ok()) {
+        if matches!(observation.1, Observation::KilledAtPhase { .. }) {
+            is_exit_expected.store(true, Ordering::SeqCst);
+        }
+        _ = sender.send(observation);
+    }
+    if !is_exit_expected.load(Ordering::SeqCst) {
+        let log = fs::read_to_string(log_path).unwrap_or_default();
+        let cause = format!("a process exited; {} ends with: {}", log_path.display(), log.lines().last().unwrap_or(""));
+        _ = sender.send((Clock::from_system().get_unix_millis(), Observation::Failure { cause }));
+    }
+}

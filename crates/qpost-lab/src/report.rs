@@ -1,0 +1,276 @@
+//! The measurements of a run. Costs and round figures exclude the warm-up and the drain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+
+use crate::check::{Verdict, check_history, match_messages};
+use crate::history::{Entry, History, Outcome};
+use crate::record::{Observation, Record, Usage};
+
+/// The median and maximum over servers or clients. Both are 0 without samples.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Spread {
+    /// The median.
+    pub median: f64,
+    /// The maximum.
+    pub max: f64,
+}
+
+/// Nearest-rank percentiles. All are 0 without samples.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Percentiles {
+    /// The median.
+    pub p50: f64,
+    /// The 99th percentile.
+    pub p99: f64,
+    /// The maximum.
+    pub max: f64,
+}
+
+impl Percentiles {
+    fn from_samples(samples: impl IntoIterator<Item = f64>) -> Self {
+        let mut samples = Vec::from_iter(samples);
+        samples.sort_by(f64::total_cmp);
+        let get_percentile = |percent: usize| {
+            samples.get((samples.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or(0.0)
+        };
+        Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
+    }
+}
+
+impl Spread {
+    fn from_samples(samples: impl IntoIterator<Item = f64>) -> Self {
+        let Percentiles { p50, max, .. } = Percentiles::from_samples(samples);
+        Self { median: p50, max }
+    }
+}
+
+/// The payload bytes that a server sends per round in one protocol step.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct StepBytes {
+    /// The mean over servers.
+    pub mean: f64,
+    /// On the server that has the maximum of `server_bytes_per_round`.
+    pub busiest: f64,
+}
+
+/// The report of a run.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    /// The workload's name.
+    pub name: String,
+    /// The founding servers.
+    pub servers: usize,
+    /// The clients.
+    pub clients: usize,
+    /// The workload's rounds.
+    pub rounds: u64,
+    /// The further rounds of the history.
+    pub drain_rounds: u64,
+    /// The length of a round.
+    pub period_seconds: f64,
+    /// All messages.
+    pub messages_queued: usize,
+    /// The messages that were read by the end of the drain.
+    pub messages_read: usize,
+    /// The rounds whose attempt the ledger committed.
+    pub rounds_committed: usize,
+    /// The other rounds.
+    pub rounds_aborted: usize,
+    /// The lowest threshold of any commit.
+    pub privacy_threshold: usize,
+    /// Each server's mean bytes sent or received at its sockets, whichever is larger.
+    pub server_bytes_per_round: Spread,
+    /// Each client's mean bytes sent plus received at its sockets.
+    pub client_bytes_per_round: Spread,
+    /// Each server's mean user plus system time.
+    pub server_cpu_seconds_per_round: Spread,
+    /// The largest resident set of any server process.
+    pub server_peak_rss_bytes: u64,
+    /// From the submission deadline until the median server has applied the commit.
+    pub round_seconds: Percentiles,
+    /// Over the messages that were saved and delivered.
+    pub saved_to_delivered_rounds: Percentiles,
+    /// Over the messages that were read, absences of sender and recipient included.
+    pub queued_to_read_rounds: Percentiles,
+    /// Payload bytes sent per server and round.
+    pub bytes_per_step: BTreeMap<String, StepBytes>,
+    /// The number of servers' reports of an aborted attempt, by phase and cause.
+    pub abort_reasons: BTreeMap<String, usize>,
+    /// The checker's result.
+    pub verdict: Verdict,
+}
+
+/// What one server used, over all its processes.
+#[derive(Default)]
+struct ServerCosts {
+    round_count: u64,
+    sent_bytes: u64,
+    received_bytes: u64,
+    cpu_seconds: f64,
+    peak_rss_bytes: u64,
+    bytes_by_step: BTreeMap<String, u64>,
+}
+
+impl ServerCosts {
+    fn add_interval(&mut self, start: &Usage, end: &Usage) {
+        self.round_count += end.round.saturating_sub(start.round);
+        self.sent_bytes += end.socket_bytes.sent.saturating_sub(start.socket_bytes.sent);
+        self.received_bytes += end.socket_bytes.received.saturating_sub(start.socket_bytes.received);
+        self.cpu_seconds += end.cpu_seconds - start.cpu_seconds;
+        self.peak_rss_bytes = self.peak_rss_bytes.max(end.peak_rss_bytes);
+        for (step, bytes) in &end.sent_bytes_by_step {
+            let start_bytes = start.sent_bytes_by_step.get(step).copied().unwrap_or(0);
+            *self.bytes_by_step.entry(step.clone()).or_default() += bytes.saturating_sub(start_bytes);
+        }
+    }
+
+    fn divide_by_rounds(&self, total: f64) -> f64 {
+        total / self.round_count.max(1) as f64
+    }
+
+    fn get_bytes_per_round(&self) -> f64 {
+        self.divide_by_rounds(self.sent_bytes.max(self.received_bytes) as f64).round()
+    }
+
+    fn get_step_bytes_per_round(&self, step: &str) -> f64 {
+        self.divide_by_rounds(self.bytes_by_step.get(step).copied().unwrap_or(0) as f64)
+    }
+}
+
+/// Sums each server's counters from the middle of round 0 to the middle of the round after the
+/// last. That interval holds the submissions and the computation of exactly the workload's rounds.
+fn sum_server_costs(record: &Record) -> Vec<ServerCosts> {
+    let measured_rounds = record.timeline.first_round..=record.timeline.first_round + record.header.rounds;
+    let mut previous_samples: BTreeMap<usize, Usage> = BTreeMap::new();
+    let mut costs: BTreeMap<usize, ServerCosts> = BTreeMap::new();
+    for (_, observation) in &record.observations {
+        let Observation::Usage(usage) = observation else { continue };
+        if !measured_rounds.contains(&usage.round) {
+            continue;
+        }
+        if usage.is_process_start {
+            // The interval starts at zero, so that catching up before the first status is counted.
+            previous_samples.insert(usage.server, Usage { round: usage.round, ..Usage::default() });
+        } else if let Some(previous) = previous_samples.insert(usage.server, usage.clone()) {
+            costs.entry(usage.server).or_default().add_interval(&previous, usage);
+        }
+    }
+    costs.into_values().collect()
+}
+
+fn compute_step_bytes(costs: &[ServerCosts]) -> BTreeMap<String, StepBytes> {
+    let busiest = costs.iter().max_by(|left, right| left.get_bytes_per_round().total_cmp(&right.get_bytes_per_round()));
+    let steps: BTreeSet<&String> = costs.iter().flat_map(|server| server.bytes_by_step.keys()).collect();
+    let compute_bytes = |step: &str| StepBytes {
+        mean: (costs.iter().map(|server| server.get_step_bytes_per_round(step)).sum::<f64>() / costs.len() as f64)
+            .round(),
+        busiest: busiest.map_or(0.0, |server| server.get_step_bytes_per_round(step).round()),
+    };
+    steps.into_iter().map(|step| (step.clone(), compute_bytes(step))).collect()
+}
+
+impl Report {
+    /// Measures and checks a run. `history` is that of `record`.
+    pub fn from_run(record: &Record, history: &History) -> Self {
+        let (timeline, rounds) = (record.timeline, record.header.rounds);
+        let measured_rounds = timeline.first_round..timeline.first_round + rounds;
+        let mut outcomes = Vec::new();
+        let mut client_totals: BTreeMap<usize, (u64, u64)> = BTreeMap::new();
+        for entry in history.entries.iter().filter(|entry| entry.get_round() < rounds) {
+            match *entry {
+                Entry::Round { outcome, .. } => outcomes.push(outcome),
+                Entry::Traffic { client, bytes_sent, bytes_received, .. } => {
+                    let (byte_count, round_count) = client_totals.entry(client).or_default();
+                    *byte_count += bytes_sent + bytes_received;
+                    *round_count += 1;
+                }
+                _ => {}
+            }
+        }
+        let mut abort_reasons = BTreeMap::new();
+        for (_, observation) in &record.observations {
+            if let Observation::Aborted { round, phase, reason, .. } = observation
+                && measured_rounds.contains(round)
+            {
+                *abort_reasons.entry(format!("{phase:?}: {reason}")).or_default() += 1;
+            }
+        }
+        let commits = record.group_commits();
+        let commits = commits.range(measured_rounds);
+        let round_seconds = commits.clone().map(|(round, reports)| {
+            let deadline = timeline.to_unix_millis((round - timeline.first_round + 1) as f64);
+            reports[reports.len() / 2].0.saturating_sub(deadline) as f64 / 1000.0
+        });
+        let conversations = match_messages(history, &mut Verdict::default());
+        let messages = conversations.values().flatten();
+        let costs = sum_server_costs(record);
+        let verdict = check_history(history);
+        Self {
+            name: record.header.name.clone(),
+            servers: record.header.servers,
+            clients: record.header.clients,
+            rounds,
+            drain_rounds: record.round_count.saturating_sub(rounds),
+            period_seconds: timeline.round_millis as f64 / 1000.0,
+            messages_queued: verdict.messages_queued,
+            messages_read: verdict.messages_read,
+            rounds_committed: outcomes.iter().filter(|&&outcome| outcome == Outcome::Committed).count(),
+            rounds_aborted: outcomes.iter().filter(|&&outcome| outcome == Outcome::Aborted).count(),
+            privacy_threshold: commits.map(|(_, reports)| reports[0].1.threshold).min().unwrap_or(0),
+            server_bytes_per_round: Spread::from_samples(costs.iter().map(ServerCosts::get_bytes_per_round)),
+            client_bytes_per_round: Spread::from_samples(
+                client_totals.values().map(|(byte_count, round_count)| (byte_count / round_count) as f64),
+            ),
+            server_cpu_seconds_per_round: Spread::from_samples(
+                costs.iter().map(|server| server.divide_by_rounds(server.cpu_seconds)),
+            ),
+            server_peak_rss_bytes: costs.iter().map(|server| server.peak_rss_bytes).max().unwrap_or(0),
+            round_seconds: Percentiles::from_samples(round_seconds),
+            saved_to_delivered_rounds: Percentiles::from_samples(
+                messages.clone().filter_map(|message| Some(message.delivered?.saturating_sub(message.saved?) as f64)),
+            ),
+            queued_to_read_rounds: Percentiles::from_samples(
+                messages.filter_map(|message| Some((message.read? - message.queued) as f64)),
+            ),
+            bytes_per_step: compute_step_bytes(&costs),
+            abort_reasons,
+            verdict,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_server::ByteCounts;
+
+    use super::*;
+    use crate::record::{Shard, Timeline};
+    use crate::workload::Header;
+
+    #[test]
+    fn percentiles_use_the_nearest_rank() {
+        let percentiles = Percentiles::from_samples((1..=200).rev().map(f64::from));
+        assert_eq!(percentiles, Percentiles { p50: 100.0, p99: 198.0, max: 200.0 });
+        assert_eq!(Percentiles::from_samples([]).max, 0.0);
+    }
+
+    #[test]
+    fn server_costs_exclude_warm_up_and_drain_and_span_a_restart() {
+        let header = Header { name: String::new(), servers: 10, clients: 2, rounds: 3 };
+        let timeline = Timeline { genesis_unix_millis: 0, round_millis: 1000, first_round: 2 };
+        let mut record = Record::new(header, timeline, Shard::WHOLE);
+        let samples = [(0, true, 0), (1, false, 5000), (2, false, 9000), (3, false, 9100)];
+        let restarted_samples = [(4, true, 20), (4, false, 50), (5, false, 300), (6, false, 7000)];
+        for (round, is_process_start, sent) in samples.into_iter().chain(restarted_samples) {
+            let socket_bytes = ByteCounts { sent, received: sent / 2 };
+            let sent_bytes_by_step = [("deal".to_owned(), sent / 10)].into();
+            let usage = Usage { round, is_process_start, socket_bytes, sent_bytes_by_step, ..Usage::default() };
+            record.observations.push((0, Observation::Usage(usage)));
+        }
+        let report = Report::from_run(&record, &record.assemble_history());
+        assert_eq!(report.server_bytes_per_round, Spread { median: 200.0, max: 200.0 });
+        assert_eq!(report.bytes_per_step["deal"], StepBytes { mean: 20.0, busiest: 20.0 });
+    }
+}

@@ -1,0 +1,261 @@
+//! The servers and clients of one simulation.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use qpost_admin::{Network, ProvisionOptions, ServerHost, StartTime, format_client_name, provision_network};
+use qpost_protocol::admission::Endpoint;
+use qpost_runtime::{Environment, MemoryDisk, Rng};
+use qpost_server::{ServerOptions, run_server};
+use qpost_simulation::{HostId, Options, Simulation};
+use rand::RngExt;
+
+use super::logging::set_log_time;
+use crate::disk;
+use crate::driver::Fleet;
+use crate::node::Sink;
+use crate::node::client::{ClientCommand, ClientNode};
+use crate::node::server::{FaultPlan, LabObserver};
+use crate::record::{Observation, TimedObservation, Timeline};
+use crate::workload::{Action, Header};
+
+const SERVER_PORT: u16 = 7400;
+const MAX_SERVER_SKEW_ROUNDS: f64 = 0.02;
+const MAX_CLIENT_SKEW_MILLIS: i64 = 180_000;
+const SKEWED_CLIENT_PROBABILITY: f64 = 0.25;
+/// The probability that a killed server's peers see silence instead of closed connections.
+const POWER_LOSS_PROBABILITY: f64 = 0.3;
+
+struct Server {
+    host: HostId,
+    plan: Arc<Mutex<FaultPlan>>,
+    /// The disk of the next start, if it is not the host's current one.
+    next_disk: Option<MemoryDisk>,
+}
+
+pub(super) struct SimulatedFleet {
+    pub genesis_timeline: Timeline,
+    simulation: Simulation,
+    rng: Rng,
+    has_clock_skew: bool,
+    network: Network,
+    /// All admitted servers, newest first.
+    endpoints: Arc<Mutex<Vec<Endpoint>>>,
+    servers: Vec<Server>,
+    clients: Vec<(HostId, Arc<ClientNode>)>,
+    disk_copies: BTreeMap<usize, MemoryDisk>,
+    /// The start of the current step.
+    unix_millis: Arc<Mutex<u64>>,
+    observations: Arc<Mutex<Vec<TimedObservation>>>,
+}
+
+fn add_server_host(simulation: &mut Simulation, server: usize) -> (HostId, ServerHost) {
+    let name = format!("server{server}");
+    let host = simulation.add_host(&name);
+    (host, ServerHost { environment: simulation.get_environment(host), address: format!("{name}:{SERVER_PORT}") })
+}
+
+impl SimulatedFleet {
+    /// Provisions the network, and starts the founding servers and the clients.
+    pub fn start_nodes(header: &Header, round_millis: u64, has_clock_skew: bool, seed: u64) -> Result<Self> {
+        let mut simulation = Simulation::new(seed);
+        let organizer = simulation.add_host("organizer");
+        let (server_hosts, servers): (Vec<_>, Vec<_>) =
+            (0..header.servers).map(|server| add_server_host(&mut simulation, server)).unzip();
+        let client_hosts =
+            Vec::from_iter((0..header.clients).map(|client| simulation.add_host(&format_client_name(client))));
+        let clients: Vec<Environment> = client_hosts.iter().map(|&host| simulation.get_environment(host)).collect();
+        let genesis_unix_millis = simulation.get_unix_millis();
+        let options = ProvisionOptions {
+            start: StartTime::At(genesis_unix_millis),
+            client_capacity: Some(header.clients),
+            seed: Some(seed),
+            thread_count: 1,
+            ..ProvisionOptions::new(Duration::from_millis(round_millis))
+        };
+        let network = provision_network(&simulation.get_environment(organizer), &servers, &clients, &options)?;
+        simulation.crash_host(organizer);
+
+        let endpoints = network.genesis.value.servers.iter().map(|server| server.keys.value.endpoint.clone());
+        let mut fleet = Self {
+            genesis_timeline: Timeline { genesis_unix_millis, round_millis, first_round: 0 },
+            rng: simulation.create_rng(),
+            simulation,
+            has_clock_skew,
+            endpoints: Arc::new(Mutex::new(endpoints.collect())),
+            network,
+            servers: Vec::new(),
+            clients: Vec::new(),
+            disk_copies: BTreeMap::new(),
+            unix_millis: Arc::new(Mutex::new(genesis_unix_millis)),
+            observations: Arc::default(),
+        };
+        server_hosts.into_iter().for_each(|host| fleet.install_server(host));
+        client_hosts.into_iter().for_each(|host| fleet.install_client(host, seed));
+        Ok(fleet)
+    }
+
+    fn create_sink(&self) -> Sink {
+        let (unix_millis, observations) = (self.unix_millis.clone(), self.observations.clone());
+        Arc::new(move |observation| {
+            tracing::trace!(?observation);
+            observations.lock().push((*unix_millis.lock(), observation));
+        })
+    }
+
+    /// Draws the host's clock skew, and returns it.
+    fn skew_clock(&mut self, host: HostId, limit_millis: i64) -> i64 {
+        let offset_millis = if self.has_clock_skew { self.rng.random_range(-limit_millis..=limit_millis) } else { 0 };
+        self.simulation.set_clock_offset(host, offset_millis);
+        offset_millis
+    }
+
+    fn install_server(&mut self, host: HostId) {
+        let (server, genesis_timeline) = (self.servers.len(), self.genesis_timeline);
+        let offset_millis =
+            self.skew_clock(host, (genesis_timeline.round_millis as f64 * MAX_SERVER_SKEW_ROUNDS) as i64);
+        let (sink, endpoints, plan) = (self.create_sink(), self.endpoints.clone(), Arc::<Mutex<FaultPlan>>::default());
+        self.servers.push(Server { host, plan: plan.clone(), next_disk: None });
+        self.simulation.start_program(host, move |environment| {
+            let clock = environment.clock.with_offset(-offset_millis);
+            let observer = Arc::new(LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone()));
+            let options = ServerOptions { listen_address: None, bootstrap: endpoints.lock().clone(), observer };
+            run_server(environment, options, std::future::pending())
+        });
+    }
+
+    fn install_client(&mut self, host: HostId, text_seed: u64) {
+        if self.rng.random_bool(SKEWED_CLIENT_PROBABILITY) {
+            self.skew_clock(host, MAX_CLIENT_SKEW_MILLIS);
+        }
+        let node = ClientNode::new(self.clients.len(), text_seed, self.create_sink());
+        self.clients.push((host, node.clone()));
+        self.simulation.start_program(host, move |environment| {
+            let run = node.clone().run_client(environment);
+            async move {
+                run.await;
+                Ok::<_, Infallible>(())
+            }
+        });
+    }
+
+    fn list_hosts(&self, select: impl Fn(usize) -> bool) -> Vec<HostId> {
+        (0..self.servers.len()).filter(|&server| select(server)).map(|server| self.servers[server].host).collect()
+    }
+}
+
+impl Fleet for SimulatedFleet {
+    fn get_unix_millis(&self) -> u64 {
+        self.simulation.get_unix_millis()
+    }
+
+    fn run_until(&mut self, unix_millis: u64) -> Result<Vec<TimedObservation>> {
+        let mut observations = Vec::new();
+        while let remaining_millis @ 1.. = unix_millis.saturating_sub(self.get_unix_millis()) {
+            set_log_time(self.genesis_timeline.to_workload_time(self.get_unix_millis()));
+            self.simulation.run_for(Options::default().min_latency.min(Duration::from_millis(remaining_millis)))?;
+            *self.unix_millis.lock() = self.get_unix_millis();
+            let step_observations = std::mem::take(&mut *self.observations.lock());
+            for (_, observation) in &step_observations {
+                if let Observation::KilledAtPhase { server, .. } = *observation {
+                    self.kill_server(server)?;
+                }
+            }
+            observations.extend(step_observations);
+        }
+        Ok(observations)
+    }
+
+    fn admit_server(&mut self, server: usize) -> Result<()> {
+        let (host, server_host) = add_server_host(&mut self.simulation, server);
+        let admission = self.network.add_server(&server_host)?;
+        self.endpoints.lock().insert(0, admission.keys.value.endpoint);
+        self.simulation.crash_host(host);
+        self.install_server(host);
+        Ok(())
+    }
+
+    fn start_server(&mut self, server: usize) -> Result<()> {
+        let Server { host, next_disk, .. } = &mut self.servers[server];
+        let disk = next_disk.take().unwrap_or_else(|| self.simulation.get_disk(*host));
+        self.simulation.restart_host_with_disk(*host, disk);
+        Ok(())
+    }
+
+    fn kill_server(&mut self, server: usize) -> Result<()> {
+        let host = self.servers[server].host;
+        if self.rng.random_bool(POWER_LOSS_PROBABILITY) {
+            self.simulation.power_off_host(host);
+        } else {
+            self.simulation.crash_host(host);
+        }
+        Ok(())
+    }
+
+    fn set_server_paused(&mut self, server: usize, is_paused: bool) -> Result<()> {
+        let host = self.servers[server].host;
+        if is_paused {
+            self.simulation.pause_host(host);
+        } else {
+            self.simulation.resume_host(host);
+        }
+        Ok(())
+    }
+
+    fn set_fault_plan(&mut self, server: usize, plan: FaultPlan) -> Result<()> {
+        *self.servers[server].plan.lock() = plan;
+        Ok(())
+    }
+
+    fn copy_disk(&mut self, server: usize, copy: usize) -> Result<()> {
+        self.disk_copies.insert(copy, self.simulation.get_disk(self.servers[server].host).copy_contents());
+        Ok(())
+    }
+
+    fn restore_disk(&mut self, server: usize, copy: usize) -> Result<()> {
+        self.servers[server].next_disk = Some(self.disk_copies.remove(&copy).context("the disk was never copied")?);
+        Ok(())
+    }
+
+    fn wipe_disk(&mut self, server: usize) -> Result<()> {
+        Ok(disk::wipe_disk(&self.simulation.get_disk(self.servers[server].host))?)
+    }
+
+    fn command_client(&mut self, client: usize, command: ClientCommand) -> Result<()> {
+        let (host, node) = &self.clients[client];
+        node.apply_command(command);
+        if matches!(command, ClientCommand::Start) && !self.simulation.is_running(*host) {
+            self.simulation.restart_host(*host);
+        }
+        Ok(())
+    }
+
+    fn apply_simulated_fault(&mut self, action: &Action) -> Result<()> {
+        match action {
+            Action::ClientCrash { client } => self.simulation.crash_host(self.clients[*client].0),
+            Action::NetworkPartition { servers, one_way } => {
+                let inside = self.list_hosts(|server| servers.contains(&server));
+                let outside = self.list_hosts(|server| !servers.contains(&server));
+                self.simulation.block_traffic(&inside, &outside);
+                if !one_way {
+                    self.simulation.block_traffic(&outside, &inside);
+                }
+            }
+            Action::NetworkDelay { servers, millis } => {
+                for host in self.list_hosts(|server| servers.contains(&server)) {
+                    self.simulation.set_host_delay(host, Duration::from_millis(*millis));
+                }
+            }
+            Action::NetworkHeal => {
+                self.simulation.heal_partitions();
+                self.servers.iter().for_each(|server| self.simulation.set_host_delay(server.host, Duration::ZERO));
+            }
+            _ => bail!("{action:?} is not a simulated fault"),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,138 @@
+//! Replays workloads on virtual time, under seeded random faults.
+
+mod faults;
+mod fleet;
+mod logging;
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub use self::faults::Fault;
+use self::fleet::SimulatedFleet;
+pub use self::logging::init_logging;
+use crate::driver::{DriverOptions, replay_workload};
+use crate::record::{Record, Shard};
+use crate::workload::{GeneratorOptions, Load, Workload, generate_workload};
+
+/// The rounds that run even if all mail is read, so that a late duplicate is observed.
+const MIN_DRAIN_ROUNDS: u64 = 2;
+const SATURATED_LOAD_PROBABILITY: f64 = 0.5;
+const THREAD_STACK_BYTES: usize = 16 << 20;
+
+/// The settings of a simulation.
+#[derive(Clone, Debug, clap::Args)]
+pub struct SimulationOptions {
+    /// The number of servers of a generated workload
+    #[arg(long, default_value_t = Self::default().servers)]
+    pub servers: usize,
+    /// The number of clients of a generated workload
+    #[arg(long, default_value_t = Self::default().clients)]
+    pub clients: usize,
+    /// The number of rounds of a generated workload
+    #[arg(long, default_value_t = Self::default().rounds)]
+    pub rounds: u64,
+    /// The virtual length of a round
+    #[arg(long, default_value_t = Self::default().round_seconds)]
+    pub round_seconds: u64,
+    /// The kinds of random faults; none if the list is empty [default: all, or none with --workload]
+    #[arg(long, value_enum, value_delimiter = ',', num_args = 0..)]
+    pub faults: Option<Vec<Fault>>,
+    /// The most rounds after the workload's last
+    #[arg(long, default_value_t = Self::default().max_drain_rounds)]
+    pub max_drain_rounds: u64,
+    /// The seeds that run concurrently [default: the number of cores]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+}
+
+impl Default for SimulationOptions {
+    fn default() -> Self {
+        Self {
+            servers: 10,
+            clients: 12,
+            rounds: 12,
+            round_seconds: 20,
+            faults: None,
+            max_drain_rounds: 40,
+            threads: None,
+        }
+    }
+}
+
+impl SimulationOptions {
+    fn get_faults(&self, base: Option<&Workload>) -> &[Fault] {
+        self.faults.as_deref().unwrap_or(if base.is_some() { &[] } else { Fault::value_variants() })
+    }
+}
+
+/// Returns the workload of `seed`: `base`, or else generated traffic, with random faults added.
+pub fn build_workload(base: Option<&Workload>, options: &SimulationOptions, seed: u64) -> Result<Workload> {
+    let SimulationOptions { servers, clients, rounds, round_seconds, .. } = *options;
+    ensure!((1..=3600).contains(&round_seconds), "--round-seconds is {round_seconds}, expected 1 to 3600");
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut workload = match base {
+        Some(workload) => workload.clone(),
+        None => generate_workload(&GeneratorOptions {
+            load: if rng.random_bool(SATURATED_LOAD_PROBABILITY) { Load::Saturated } else { Load::Typical },
+            burst_probability: 0.3,
+            absent_fraction: 0.3,
+            ..GeneratorOptions::from_sizes(servers, clients, rounds, seed)
+        })?,
+    };
+    workload.insert_events(faults::draw_faults(&workload, options.get_faults(base), round_seconds * 1000, &mut rng));
+    Ok(workload)
+}
+
+fn simulate_workload(
+    workload: &Workload,
+    options: &SimulationOptions,
+    has_clock_skew: bool,
+    seed: u64,
+) -> Result<Record> {
+    let mut fleet = SimulatedFleet::start_nodes(&workload.header, options.round_seconds * 1000, has_clock_skew, seed)?;
+    let driver_options = DriverOptions {
+        genesis_timeline: fleet.genesis_timeline,
+        shard: Shard::WHOLE,
+        warmup_rounds: None,
+        min_drain_rounds: MIN_DRAIN_ROUNDS,
+        max_drain_rounds: options.max_drain_rounds,
+        show_progress: |line| tracing::info!("{line}"),
+    };
+    replay_workload(&mut fleet, workload, &driver_options)
+}
+
+/// Simulates each seed on a pool of threads, and passes its workload and record to `evaluate`. A
+/// record is an error if a server failed or the warm-up did. Returns the results in seed order.
+pub fn simulate_seeds<T: Send>(
+    seeds: Range<u64>,
+    base: Option<&Workload>,
+    options: &SimulationOptions,
+    evaluate: impl Fn(u64, &Workload, Result<Record>) -> Result<T> + Sync,
+) -> Vec<(u64, Result<T>)> {
+    let thread_count = options.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let has_clock_skew = options.get_faults(base).contains(&Fault::ClockSkew);
+    let (seeds, results) = (Mutex::new(seeds), Mutex::new(Vec::new()));
+    let simulate_remaining_seeds = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let result = build_workload(base, options, seed).and_then(|workload| {
+                evaluate(seed, &workload, simulate_workload(&workload, options, has_clock_skew, seed))
+            });
+            results.lock().push((seed, result));
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..thread_count {
+            let builder = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
+            builder.spawn_scoped(scope, simulate_remaining_seeds).expect("the system starts a simulation thread");
+        }
+    });
+    let mut results = results.into_inner();
+    results.sort_by_key(|(seed, _)| *seed);
+    results
+}

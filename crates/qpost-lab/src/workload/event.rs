@@ -1,0 +1,120 @@
+//! The events of a workload.
+
+use qpost_server::Phase;
+use serde::{Deserialize, Serialize};
+
+/// What a restarted server finds on its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskState {
+    /// Everything that it had at the kill.
+    #[default]
+    Keep,
+    /// Only its identity key and the genesis.
+    Wipe,
+    /// A copy from some rounds before the kill.
+    Stale,
+}
+
+/// What happens at an [`Event`]. `server`, `client`, `from` and `to` are indices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum Action {
+    /// The client queues a random text of `bytes` bytes, whether it is online or not.
+    Send { from: usize, to: usize, bytes: usize },
+    /// The client shuts down.
+    ClientOffline { client: usize },
+    /// The client starts.
+    ClientOnline { client: usize },
+    /// SIGKILL: at once, or when the server next enters `phase`.
+    ServerKill {
+        server: usize,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        phase: Option<Phase>,
+    },
+    /// The server starts again. A server that still runs is killed first.
+    ServerRestart {
+        server: usize,
+        #[serde(default)]
+        disk: DiskState,
+    },
+    /// SIGSTOP.
+    ServerPause { server: usize },
+    /// SIGCONT.
+    ServerResume { server: usize },
+    /// A new server starts. Parsing sets `server` to the next index.
+    ServerJoin {
+        #[serde(default)]
+        server: usize,
+    },
+    /// The server alters its payloads from now on.
+    ServerCorrupt { server: usize },
+    /// Simulation only: the client stops and loses its unsynced writes.
+    ClientCrash { client: usize },
+    /// Simulation only: `servers` cannot send to the other servers, nor, unless `one_way`, receive from them.
+    NetworkPartition { servers: Vec<usize>, one_way: bool },
+    /// Simulation only: everything that `servers` send takes `millis` longer.
+    NetworkDelay { servers: Vec<usize>, millis: u64 },
+    /// Simulation only: ends every partition and delay.
+    NetworkHeal,
+}
+
+impl Action {
+    /// Returns the server to which the action applies, if it applies to exactly one.
+    pub fn get_server(&self) -> Option<usize> {
+        match *self {
+            Self::ServerKill { server, .. }
+            | Self::ServerRestart { server, .. }
+            | Self::ServerPause { server }
+            | Self::ServerResume { server }
+            | Self::ServerJoin { server }
+            | Self::ServerCorrupt { server } => Some(server),
+            _ => None,
+        }
+    }
+
+    /// Returns the client that performs the action.
+    pub fn get_client(&self) -> Option<usize> {
+        match *self {
+            Self::Send { from: client, .. }
+            | Self::ClientOffline { client }
+            | Self::ClientOnline { client }
+            | Self::ClientCrash { client } => Some(client),
+            _ => None,
+        }
+    }
+
+    /// Returns whether real processes cannot perform the action.
+    pub fn is_simulation_only(&self) -> bool {
+        matches!(
+            self,
+            Self::ClientCrash { .. } | Self::NetworkPartition { .. } | Self::NetworkDelay { .. } | Self::NetworkHeal
+        )
+    }
+}
+
+/// An action and its time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// What happens.
+    #[serde(flatten)]
+    pub action: Action,
+    /// The workload round, counted from 0.
+    pub round: u64,
+    /// The fraction of the round, from 0 to 1.
+    #[serde(default)]
+    pub offset: f64,
+}
+
+impl Event {
+    /// Returns an event at `time` rounds after the start of round 0.
+    pub fn from_time(time: f64, action: Action) -> Self {
+        Self { action, round: time as u64, offset: (time.fract() * 1000.0).floor() / 1000.0 }
+    }
+
+    /// Returns the time in rounds since the start of round 0.
+    pub fn get_time(&self) -> f64 {
+        self.round as f64 + self.offset
+    }
+}

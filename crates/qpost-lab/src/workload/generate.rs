@@ -1,0 +1,268 @@
+//! The seeded workload generator.
+
+use anyhow::{Result, ensure};
+use qpost_protocol::parameters::{CELL_TEXT_BYTES, FETCH_CELLS, MAX_TEXT_BYTES};
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Action, Event, Header, Workload};
+use crate::TYPICAL_REAL_FRACTION;
+
+/// The cells per round that a recipient is assumed to read. Receipts and equal columns use its other polls.
+const READ_RATE: usize = FETCH_CELLS - 2;
+/// The unread cells at which a recipient gets no further message, so that the workload drains.
+const MAX_BACKLOG_CELLS: usize = 4 * READ_RATE;
+const MULTI_CELL_PROBABILITY: f64 = 0.03;
+const RECIPIENT_DRAW_LIMIT: usize = 1000;
+
+/// The share of cells that are real.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Load {
+    /// 5% of all cells.
+    Typical,
+    /// The cell of every online client in every round.
+    Saturated,
+}
+
+/// The settings of [`generate_workload`].
+#[derive(Clone, Debug, clap::Args)]
+pub struct GeneratorOptions {
+    /// The number of founding servers
+    #[arg(long)]
+    pub servers: usize,
+    /// The number of clients
+    #[arg(long)]
+    pub clients: usize,
+    /// The number of rounds
+    #[arg(long)]
+    pub rounds: u64,
+    /// The same seed and options give the same workload
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// The share of cells that are real
+    #[arg(long, value_enum, default_value = "typical")]
+    pub load: Load,
+    /// The exponent of the recipients' Zipf distribution; 0 is uniform
+    #[arg(long, default_value_t = 1.0)]
+    pub zipf_exponent: f64,
+    /// The probability that a round has a burst of messages to one recipient
+    #[arg(long, default_value_t = 0.1)]
+    pub burst_probability: f64,
+    /// The fraction of clients that go offline once and return
+    #[arg(long, default_value_t = 0.1)]
+    pub absent_fraction: f64,
+    /// The fraction of servers that are killed and replaced per 60 rounds; above 1 speeds churn up
+    #[arg(long, default_value_t = 0.0)]
+    pub churn_per_hour: f64,
+    /// The fraction of servers that are killed together, permanently
+    #[arg(long, default_value_t = 0.0)]
+    pub kill_fraction: f64,
+    /// The fraction of servers that are paused together
+    #[arg(long, default_value_t = 0.0)]
+    pub pause_fraction: f64,
+    /// The length of that pause
+    #[arg(long, default_value_t = 3)]
+    pub pause_rounds: u64,
+    /// The round of the mass kill or pause [default: a third of the rounds]
+    #[arg(long)]
+    pub fault_round: Option<u64>,
+}
+
+impl GeneratorOptions {
+    /// Returns options for a typical load with bursts and absences, and without faults.
+    pub fn from_sizes(servers: usize, clients: usize, rounds: u64, seed: u64) -> Self {
+        Self {
+            servers,
+            clients,
+            rounds,
+            seed,
+            load: Load::Typical,
+            zipf_exponent: 1.0,
+            burst_probability: 0.1,
+            absent_fraction: 0.1,
+            churn_per_hour: 0.0,
+            kill_fraction: 0.0,
+            pause_fraction: 0.0,
+            pause_rounds: 3,
+            fault_round: None,
+        }
+    }
+
+    fn validate_ranges(&self) -> Result<()> {
+        for (name, value, limit) in [
+            ("--zipf-exponent", self.zipf_exponent, 10.0),
+            ("--burst-probability", self.burst_probability, 1.0),
+            ("--absent-fraction", self.absent_fraction, 1.0),
+            ("--churn-per-hour", self.churn_per_hour, 60.0),
+            ("--kill-fraction", self.kill_fraction, 1.0),
+            ("--pause-fraction", self.pause_fraction, 1.0),
+        ] {
+            ensure!((0.0..=limit).contains(&value), "{name} is {value}, expected 0 to {limit}");
+        }
+        ensure!(self.clients >= 2, "--clients is {}, expected at least 2", self.clients);
+        let fault_round = self.fault_round.unwrap_or(0);
+        ensure!(fault_round < self.rounds, "--fault-round is {fault_round}, but there are {} rounds", self.rounds);
+        Ok(())
+    }
+}
+
+/// Generates a workload. Every absent client returns, and every paused server resumes.
+pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload> {
+    let name = format!("{:?}-seed-{}", options.load, options.seed).to_lowercase();
+    let header = Header { name, servers: options.servers, clients: options.clients, rounds: options.rounds };
+    header.validate_sizes()?;
+    options.validate_ranges()?;
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let mut workload = Workload { header, events: generate_traffic(options, &mut rng)? };
+    workload.insert_events(generate_server_faults(options, &mut rng));
+    Ok(workload)
+}
+
+fn generate_traffic(options: &GeneratorOptions, rng: &mut ChaCha8Rng) -> Result<Vec<Event>> {
+    let mut recipients_by_rank: Vec<usize> = (0..options.clients).collect();
+    recipients_by_rank.shuffle(rng);
+    let ranks = WeightedIndex::new((1..=options.clients).map(|rank| (rank as f64).powf(-options.zipf_exponent)))?;
+    let absences: Vec<_> = (0..options.clients)
+        .map(|_| {
+            let start = rng.random_range(0..options.rounds);
+            let end = (start + rng.random_range(1..=options.rounds.div_ceil(2))).min(options.rounds - 1);
+            if start < end && rng.random_bool(options.absent_fraction) { start..end } else { 0..0 }
+        })
+        .collect();
+
+    let mut events = Vec::new();
+    let mut backlogs = vec![0_usize; options.clients];
+    let mut cell_budget = 0.0;
+    for round in 0..options.rounds {
+        let mut add_event = |action| events.push(Event { action, round, offset: 0.0 });
+        let mut senders = Vec::new();
+        for (client, absence) in absences.iter().enumerate() {
+            if absence.contains(&round) {
+                if absence.start == round {
+                    add_event(Action::ClientOffline { client });
+                }
+                continue;
+            }
+            if !absence.is_empty() && absence.end == round {
+                add_event(Action::ClientOnline { client });
+            }
+            backlogs[client] = backlogs[client].saturating_sub(READ_RATE);
+            senders.push(client);
+        }
+        senders.shuffle(rng);
+
+        let burst_recipient = rng.random_bool(options.burst_probability).then(|| recipients_by_rank[ranks.sample(rng)]);
+        let is_typical = options.load == Load::Typical;
+        cell_budget += TYPICAL_REAL_FRACTION * options.clients as f64;
+        for from in senders {
+            let has_capacity = |&to: &usize| to != from && backlogs[to] < MAX_BACKLOG_CELLS;
+            // A burst borrows cells from the budget of later rounds.
+            let burst_target = burst_recipient.filter(has_capacity);
+            if is_typical && cell_budget <= 0.0 && burst_target.is_none() {
+                continue;
+            }
+            let mut draws = (0..RECIPIENT_DRAW_LIMIT).map(|_| recipients_by_rank[ranks.sample(rng)]);
+            let target = burst_target.or_else(|| draws.find(has_capacity));
+            let Some(to) = target.or_else(|| (0..options.clients).find(has_capacity)) else { continue };
+            // The senders of a burst write several messages each, which tests the order within a pair.
+            let message_count = if is_typical && burst_target.is_some() { rng.random_range(1..=3) } else { 1 };
+            for _ in 0..message_count {
+                let cell_limit = if is_typical && rng.random_bool(MULTI_CELL_PROBABILITY) {
+                    (options.rounds - round) as usize
+                } else {
+                    1
+                };
+                let bytes = rng.random_range(1..=(cell_limit * CELL_TEXT_BYTES).min(MAX_TEXT_BYTES));
+                add_event(Action::Send { from, to, bytes });
+                backlogs[to] += bytes.div_ceil(CELL_TEXT_BYTES);
+                cell_budget -= bytes.div_ceil(CELL_TEXT_BYTES) as f64;
+            }
+        }
+    }
+    Ok(events)
+}
+
+fn generate_server_faults(options: &GeneratorOptions, rng: &mut ChaCha8Rng) -> Vec<Event> {
+    let mut events = Vec::new();
+    let mut live_servers: Vec<usize> = (0..options.servers).collect();
+    let mut next_server = options.servers;
+    let mut departure_budget = rng.random::<f64>();
+    for round in 0..options.rounds {
+        if round == options.fault_round.unwrap_or(options.rounds / 3) {
+            // The shuffle runs in the first part of a period.
+            let time = round as f64 + rng.random_range(0.02..0.2);
+            let count_servers = |fraction: f64| (fraction * options.servers as f64).round() as usize;
+            live_servers.shuffle(rng);
+            for server in live_servers.split_off(options.servers - count_servers(options.kill_fraction)) {
+                events.push(Event::from_time(time, Action::ServerKill { server, phase: None }));
+            }
+            let resume_time = (time + options.pause_rounds as f64).min(options.rounds as f64);
+            for &server in live_servers.sample(rng, count_servers(options.pause_fraction)) {
+                events.push(Event::from_time(time, Action::ServerPause { server }));
+                events.push(Event::from_time(resume_time, Action::ServerResume { server }));
+            }
+        }
+        departure_budget += options.churn_per_hour * options.servers as f64 / 60.0;
+        let departure_count = (departure_budget as usize).min(live_servers.len());
+        departure_budget = departure_budget.fract();
+        let mut times: Vec<f64> = (0..departure_count).map(|_| round as f64 + rng.random::<f64>()).collect();
+        times.sort_by(f64::total_cmp);
+        for time in times {
+            let index = rng.random_range(0..live_servers.len());
+            let server = std::mem::replace(&mut live_servers[index], next_server);
+            events.push(Event::from_time(time, Action::ServerKill { server, phase: None }));
+            events.push(Event::from_time(time, Action::ServerJoin { server: next_server }));
+            next_server += 1;
+        }
+    }
+    events
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_cells_by_recipient(options: &GeneratorOptions) -> Vec<usize> {
+        let mut counts = vec![0; options.clients];
+        for event in generate_workload(options).unwrap().events {
+            if let Action::Send { to, bytes, .. } = event.action {
+                counts[to] += bytes.div_ceil(CELL_TEXT_BYTES);
+            }
+        }
+        counts.sort_unstable_by(|left, right| right.cmp(left));
+        counts
+    }
+
+    #[test]
+    fn typical_load_fills_five_percent_of_the_cells_unevenly() {
+        let counts = count_cells_by_recipient(&GeneratorOptions::from_sizes(60, 1000, 40, 1));
+        assert!((2000..2050).contains(&counts.iter().sum::<usize>()));
+        assert!(counts[0] > 20 * counts[100]);
+    }
+
+    #[test]
+    fn saturated_load_fills_every_cell_and_drains() {
+        let base = GeneratorOptions::from_sizes(60, 300, 20, 2);
+        let counts =
+            count_cells_by_recipient(&GeneratorOptions { load: Load::Saturated, absent_fraction: 0.0, ..base });
+        assert_eq!(counts.iter().sum::<usize>(), 300 * 20);
+        assert!(counts[0] <= 20 * READ_RATE + MAX_BACKLOG_CELLS);
+    }
+
+    #[test]
+    fn workload_with_faults_is_deterministic_and_parses() {
+        for seed in 0..20 {
+            let base = GeneratorOptions::from_sizes(20, 50, 30, seed);
+            let options = GeneratorOptions { churn_per_hour: 3.0, kill_fraction: 0.1, pause_fraction: 0.1, ..base };
+            let workload = generate_workload(&options).unwrap();
+            assert_eq!(workload, generate_workload(&options).unwrap());
+            assert_eq!(workload.count_servers(), 20 + 30);
+            let mut bytes = Vec::new();
+            workload.write_lines(&mut bytes).unwrap();
+            assert_eq!(Workload::parse_bytes(&bytes).unwrap(), workload);
+        }
+    }
+}
