@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 /// A sleep rereads the system clock this often, because the clock can be set and the machine can be suspended.
@@ -10,7 +11,7 @@ const MAX_SYSTEM_SLEEP: Duration = Duration::from_secs(5);
 /// A source of Unix time.
 #[derive(Clone, Debug)]
 pub struct Clock {
-    virtual_origin: Option<(Instant, u64)>,
+    virtual_origin: Option<(Handle, Instant, u64)>,
     offset_millis: i64,
 }
 
@@ -20,20 +21,24 @@ impl Clock {
         Self { virtual_origin: None, offset_millis: 0 }
     }
 
-    /// Returns a clock that reads `unix_millis` now, and advances with `tokio::time` of the current runtime.
+    /// Returns a clock that reads `unix_millis` now, and advances with `tokio::time` of the current runtime. It can
+    /// then be read from outside that runtime.
     pub fn from_virtual_time(unix_millis: u64) -> Self {
-        Self { virtual_origin: Some((Instant::now(), unix_millis)), offset_millis: 0 }
+        Self { virtual_origin: Some((Handle::current(), Instant::now(), unix_millis)), offset_millis: 0 }
     }
 
     /// Returns a clock that is `offset_millis` ahead of this one.
     pub fn with_offset(&self, offset_millis: i64) -> Self {
-        Self { offset_millis: self.offset_millis.saturating_add(offset_millis), ..*self }
+        Self { offset_millis: self.offset_millis.saturating_add(offset_millis), ..self.clone() }
     }
 
     /// Returns the milliseconds since the Unix epoch.
     pub fn get_unix_millis(&self) -> u64 {
-        let (elapsed, origin_millis) = match self.virtual_origin {
-            Some((instant, unix_millis)) => (instant.elapsed(), unix_millis),
+        let (elapsed, origin_millis) = match &self.virtual_origin {
+            Some((runtime, instant, unix_millis)) => {
+                let _guard = runtime.enter();
+                (instant.elapsed(), *unix_millis)
+            }
             None => (SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(), 0),
         };
         origin_millis.saturating_add(elapsed.as_millis() as u64).saturating_add_signed(self.offset_millis)

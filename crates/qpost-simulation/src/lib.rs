@@ -1,1 +1,9 @@
 #![doc = include_str!("../README.md")]
+
+mod host;
+mod network;
+mod panics;
+mod simulation;
+mod sockets;
+
+pub use simulation::{HostId, Options, Simulation, SimulationError};

@@ -1,0 +1,61 @@
+//! One run of a host, from its start to its crash.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qpost_runtime::{Clock, Entropy, Environment, MemoryDisk, Rng};
+use rand::RngExt;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::HostId;
+use crate::network::Network;
+use crate::sockets::SimulatedSockets;
+
+pub(crate) struct Process {
+    pub(crate) runtime: Runtime,
+    pub(crate) is_paused: bool,
+    sockets: SimulatedSockets,
+    entropy: Entropy,
+}
+
+impl Process {
+    pub(crate) fn new(network: &Arc<Mutex<Network>>, host: HostId, rng: &mut Rng) -> Self {
+        let seed: u64 = rng.random();
+        let mut builder = Builder::new_current_thread();
+        #[cfg(tokio_unstable)]
+        builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+        let runtime = builder.enable_time().start_paused(true).build().expect("a runtime without I/O always builds");
+        let sockets = {
+            let (_guard, state) = (runtime.enter(), network.lock());
+            let (clock, crash_count) = (Clock::from_virtual_time(state.now), state.hosts[host.0].crash_count);
+            SimulatedSockets { network: network.clone(), host, clock, crash_count }
+        };
+        Self { runtime, is_paused: false, sockets, entropy: Entropy::from_seed(seed) }
+    }
+
+    pub(crate) fn create_environment(&self, disk: &MemoryDisk, clock_offset_millis: i64) -> Environment {
+        Environment {
+            sockets: Arc::new(self.sockets.clone()),
+            disk: Arc::new(disk.clone()),
+            clock: self.sockets.clock.with_offset(clock_offset_millis),
+            entropy: self.entropy.clone(),
+        }
+    }
+
+    /// Runs the tasks from time `start` to time `end`, and delivers each packet at its arrival time.
+    pub(crate) fn run_step(&self, start: u64, end: u64) {
+        let SimulatedSockets { network, host, clock, .. } = &self.sockets;
+        self.runtime.block_on(async {
+            if let paused_millis @ 1.. = start.saturating_sub(clock.get_unix_millis()) {
+                tokio::time::advance(Duration::from_millis(paused_millis)).await;
+            }
+            let get_next_arrival = || network.lock().get_next_arrival(*host).filter(|&arrival| arrival < end);
+            while let Some(arrival) = get_next_arrival() {
+                clock.sleep_until(arrival).await;
+                network.lock().deliver_packets(*host, arrival + 1);
+            }
+            clock.sleep_until(end).await;
+        });
+    }
+}
