@@ -1,0 +1,6 @@
+//! Tests of connections and the mesh, in the simulation and on loopback.
+#![allow(clippy::unwrap_used)]
+
+mod cluster;
+mod guests;
+mod mesh;
