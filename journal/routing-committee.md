@@ -13,8 +13,8 @@ Both were read in their source repositories (`tst-race/race-prism`, `tst-race/ra
 - **Prism** onion-routes a message over three mixes to a dropbox committee of 4, of which 2 reconstruct. The committee
   stores shares of the recipient's pseudonym, and answers a poll by testing a masked difference of pseudonyms for zero.
   Privacy against a captured committee rests on the onion route, which this project excludes.
-- **Carma** shuffles small batches inside a committee by opening power sums of the shared messages and finding the roots
-  of their polynomial. Its default sharing has degree 2, so 3 shares reconstruct. The mailbox is named in the clear after
+- **Carma** shuffles batches of 4 inside a committee by opening power sums of the shared messages and finding the roots
+  of their polynomial. Its default threshold is 2, so 3 shares reconstruct; the table assumes committees of 8. The mailbox is opened after
   the shuffle.
 
 ## Options

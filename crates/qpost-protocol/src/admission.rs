@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use crate::parameters::Parameters;
-use crate::{ClientId, ServerId};
+use crate::{ClientId, Round, ServerId};
 
 /// The size limit of a client name, an operator name and a server address.
 pub const MAX_NAME_BYTES: usize = 128;
@@ -79,6 +79,23 @@ pub struct ServerKeys {
 
 impl Signable for ServerKeys {
     const DOMAIN: &'static str = "server keys";
+}
+
+/// A server's next epoch key. It also shows that the server was running in `round`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyAnnouncement {
+    /// The server, whose signing key signs this.
+    pub server: ServerId,
+    /// The round of the announcement. The ledger accepts only recent ones, in increasing order.
+    pub round: Round,
+    /// The key for the epochs that start after the ledger records this.
+    pub epoch_key: ExchangeKey,
+    /// Whether the server lacks the private half of its key in the current epoch.
+    pub is_current_key_lost: bool,
+}
+
+impl Signable for KeyAnnouncement {
+    const DOMAIN: &'static str = "key announcement";
 }
 
 /// The public keys of a client.

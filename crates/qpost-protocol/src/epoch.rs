@@ -1,5 +1,7 @@
 //! A client's view of the membership, and the assignment of entry committees and gateways.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::admission::Endpoint;
@@ -71,7 +73,8 @@ impl Epoch {
     pub fn assign_committees(&self) -> Committees {
         let mut ring: Vec<ServerId> = self.holders.iter().map(|holder| holder.id).collect();
         ring.sort_by_cached_key(|id| hash_value("committee ring", &(self.committee_coin, id)));
-        Committees { ring, member_count: self.get_committee_sizes().member_count }
+        let ring_indexes = ring.iter().copied().zip(0..).collect();
+        Committees { ring, ring_indexes, member_count: self.get_committee_sizes().member_count }
     }
 }
 
@@ -80,18 +83,32 @@ impl Epoch {
 #[derive(Clone, Debug)]
 pub struct Committees {
     ring: Vec<ServerId>,
+    ring_indexes: BTreeMap<ServerId, usize>,
     member_count: usize,
 }
 
 impl Committees {
-    /// Returns the entry committee of `client` for `choice`, modulo [`COMMITTEE_CHOICES`].
-    pub fn get_committee(&self, client: ClientId, choice: u8) -> Vec<ServerId> {
+    fn get_start_index(&self, client: ClientId, choice: u8) -> usize {
         // The stride is a prime above every ring length, so consecutive clients get distinct starts.
         const STRIDE: u64 = 2_654_435_761;
         let length = self.ring.len() as u64;
         let offset = u64::from(choice % COMMITTEE_CHOICES) * length / u64::from(COMMITTEE_CHOICES);
-        let start = (u64::from(client.0) * STRIDE + offset) % length;
-        self.ring.iter().cycle().skip(start as usize).take(self.member_count).copied().collect()
+        ((u64::from(client.0) * STRIDE + offset) % length) as usize
+    }
+
+    /// Returns the entry committee of `client` for `choice`, modulo [`COMMITTEE_CHOICES`].
+    pub fn get_committee(&self, client: ClientId, choice: u8) -> Vec<ServerId> {
+        let start_index = self.get_start_index(client, choice);
+        (start_index..start_index + self.member_count).map(|index| self.ring[index % self.ring.len()]).collect()
+    }
+
+    /// Returns whether `server` is in any of the committees of `client`.
+    pub fn is_serving(&self, server: ServerId, client: ClientId) -> bool {
+        let length = self.ring.len();
+        self.ring_indexes.get(&server).is_some_and(|index| {
+            (0..COMMITTEE_CHOICES)
+                .any(|choice| (index + length - self.get_start_index(client, choice)) % length < self.member_count)
+        })
     }
 
     /// Returns the members of a committee in the order in which the client tries them as the gateway

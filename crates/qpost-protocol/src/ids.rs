@@ -230,6 +230,11 @@ impl SubmissionSet {
         self.0.iter().map(|(&round, clients)| (round, clients))
     }
 
+    /// Removes the submissions of rounds before `first_round`.
+    pub fn remove_rounds_before(&mut self, first_round: Round) {
+        self.0 = self.0.split_off(&first_round);
+    }
+
     fn combine_rounds(&self, other: &Self, combine: impl Fn(&ClientSet, &ClientSet) -> ClientSet) -> Self {
         let empty = ClientSet::default();
         let rounds =

@@ -17,5 +17,6 @@ pub mod position;
 pub mod reply;
 pub mod submission;
 pub mod window;
+pub mod wire;
 
 pub use ids::{ClientId, ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};

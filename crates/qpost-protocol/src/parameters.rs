@@ -215,6 +215,16 @@ pub fn get_holder_quorum(server_count: usize, threshold: usize, lanes: usize) ->
     get_dealer_quorum(threshold, get_degree(threshold, lanes)) + server_count / 5
 }
 
+/// Returns the fewest live servers with which a round starts. Bytes grow with the inverse square of
+/// the lanes, so this also refuses a round that would cost over 16 times a healthy one.
+pub fn get_round_quorum(server_count: usize, threshold: usize) -> usize {
+    let min_lanes = 3 * threshold / 16;
+    let affordable_count = if min_lanes > 1 { (20 * min_lanes + 30 * threshold).div_ceil(9) } else { 0 };
+    let consensus_quorum = 2 * server_count / 3 + 1;
+    let sharing_quorum = get_product_quorum(threshold, 1).max(get_holder_quorum(server_count, threshold, 1));
+    affordable_count.max(consensus_quorum).max(sharing_quorum)
+}
+
 /// Returns the degree of a poll's reply before it is reshared.
 pub fn get_reply_degree(threshold: usize, code_lanes: usize) -> usize {
     2 * get_degree(threshold, code_lanes) + code_lanes - 1

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::admission::{ClientAdmission, Order, ServerAdmission};
+use crate::admission::{ClientAdmission, KeyAnnouncement, Order, ServerAdmission};
 use crate::certificate::Attestation;
 use crate::epoch::Epoch;
 use crate::keys::Signed;
@@ -75,6 +75,9 @@ pub enum Request {
     },
     /// For joining servers only. The answer is [`Response::Snapshot`].
     GetSnapshot,
+    /// For joining servers only: proposes the guest for the membership. The answer is
+    /// [`Refusal::NotAdmitted`] if the proposal is valid, and otherwise the reason that it is not.
+    Join(Signed<KeyAnnouncement>),
 }
 
 /// A server's response.
