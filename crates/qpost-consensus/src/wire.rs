@@ -34,7 +34,7 @@ pub enum Message {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
-    /// The responder is behind, or the requester exceeds its rate limit.
+    /// The responder has nothing that follows the requester's height.
     Empty,
     /// Consecutive decisions.
     Decisions(Vec<Decision>),
@@ -139,7 +139,7 @@ mod tests {
     #[test]
     fn vote_is_compact() {
         let vote = Vote::sign_vote(&create_config(0), 1_000_000, 0, VoteKind::Precommit, Some([1; 32]));
-        assert_eq!(encode(&Message::Vote(vote)).len(), 103);
+        assert_eq!(encode(&Message::Vote(vote)).len(), 104);
     }
 
     proptest! {

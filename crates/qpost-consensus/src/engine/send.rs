@@ -90,7 +90,6 @@ impl<A: Application> Engine<A> {
         let previous = std::mem::replace(&mut self.connected, connected);
         if !self.connected.is_subset(&previous) {
             self.connected.difference(&previous).iter().for_each(|peer| self.greet_peer(peer));
-            self.instance.resend_timer = create_resend_timer(&self.config.timeouts);
         }
     }
 

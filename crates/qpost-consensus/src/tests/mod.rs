@@ -1,1 +1,7 @@
+//! Tests of whole networks in the seeded simulation.
+
+mod byzantine;
+mod cluster;
+mod faults;
 pub mod fixtures;
+mod scenarios;

@@ -166,12 +166,12 @@ impl Voter {
         self.block_request_time = None;
         let block = Bytes::from(application.build_block());
         if block.len() <= MAX_BLOCK_BYTES
-            && let Verdict::Valid { value_id, is_endorsed } = application.evaluate_block(&block)
-        {
             // The machine prevotes for the block at once, so an unendorsed one is not proposed.
-            return is_endorsed.then_some(Input::Block(block, value_id));
+            && let Verdict::Valid { value_id, is_endorsed: true } = application.evaluate_block(&block)
+        {
+            return Some(Input::Block(block, value_id));
         }
-        tracing::warn!(block_bytes = block.len(), "the application built an invalid or oversized block");
+        tracing::warn!(block_bytes = block.len(), "the application built an invalid, unendorsed or oversized block");
         None
     }
 

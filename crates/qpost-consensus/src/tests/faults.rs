@@ -1,0 +1,115 @@
+//! Random fault schedules. The applications assert agreement, and the interceptor asserts that no
+//! server equivocates.
+
+use qpost_protocol::ServerId;
+use qpost_runtime::{MemoryDisk, Rng};
+use rand::RngExt;
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use super::cluster::{Cluster, get_host, run_seeds};
+
+/// Applies a fault that keeps all synced data, or ends one.
+fn apply_random_fault(cluster: &mut Cluster, server_count: u16, rng: &mut Rng) {
+    let simulation = &mut cluster.simulation;
+    let mut hosts: Vec<_> = (0..server_count).map(get_host).collect();
+    hosts.shuffle(rng);
+    let (left, right) = hosts.split_at(rng.random_range(1..hosts.len()));
+    match rng.random_range(0..12) {
+        0 => simulation.crash_host(hosts[0]),
+        1 => simulation.power_off_host(hosts[0]),
+        2 => simulation.pause_host(hosts[0]),
+        3 => simulation.partition_hosts(left, right),
+        4 => simulation.block_traffic(left, right),
+        5 => simulation.set_host_delay(hosts[0], std::time::Duration::from_millis(rng.random_range(0..400))),
+        6 => simulation.restart_host(hosts[0]),
+        7 => hosts.iter().for_each(|&host| simulation.restart_host(host)),
+        _ => end_faults(cluster, server_count),
+    }
+}
+
+fn end_faults(cluster: &mut Cluster, server_count: u16) {
+    cluster.simulation.heal_partitions();
+    for host in (0..server_count).map(get_host) {
+        cluster.simulation.resume_host(host);
+        cluster.simulation.set_host_delay(host, std::time::Duration::ZERO);
+        if !cluster.simulation.is_running(host) {
+            cluster.simulation.restart_host(host);
+        }
+    }
+}
+
+/// Runs random faults and `extra_fault` under continuous load, then ends them and asserts progress.
+fn run_fault_schedule(cluster: &mut Cluster, server_count: u16, mut extra_fault: impl FnMut(&mut Cluster, &mut Rng)) {
+    let mut rng = cluster.simulation.create_rng();
+    for _ in 0..30 {
+        let target_height = cluster.get_decided_height() + 3;
+        cluster.update_world(|world| world.target_height = target_height);
+        let max_millis = if rng.random_bool(0.5) { 300 } else { 2500 };
+        cluster.run_for(rng.random_range(10..max_millis));
+        apply_random_fault(cluster, server_count, &mut rng);
+        extra_fault(cluster, &mut rng);
+    }
+    end_faults(cluster, server_count);
+    cluster.decide_blocks(3);
+}
+
+#[test]
+fn crashes_pauses_and_partitions() {
+    run_seeds(30, |seed| {
+        let server_count = 4 + (seed % 4) as u16;
+        run_fault_schedule(&mut Cluster::new(seed, server_count), server_count, |_, _| {});
+    });
+}
+
+#[test]
+fn message_loss_and_objections() {
+    run_seeds(15, |seed| {
+        let mut cluster = Cluster::new(seed, 5);
+        cluster.interceptor.lock().loss_probability = 0.15;
+        run_fault_schedule(&mut cluster, 5, |cluster, rng| {
+            let objecting_servers = (0..5).map(ServerId).sample(rng, 1).into_iter().collect();
+            cluster.update_world(|world| world.objecting_servers = objecting_servers);
+        });
+    });
+}
+
+/// Under partitions, the only witnesses of a lost vote may be unreachable. The two servers that lose
+/// their disks therefore count as the faulty ones of seven.
+#[test]
+fn empty_and_stale_disks() {
+    run_seeds(15, |seed| {
+        let mut cluster = Cluster::new(seed, 7);
+        cluster.interceptor.lock().exempt_servers = [0, 1].map(ServerId).into_iter().collect();
+        let mut backups = [MemoryDisk::new(), MemoryDisk::new()];
+        run_fault_schedule(&mut cluster, 7, |cluster, rng| {
+            let id = rng.random_range(0..2);
+            let (host, backup) = (get_host(id), &mut backups[usize::from(id)]);
+            match rng.random_range(0..4) {
+                0 => cluster.simulation.restart_host_with_disk(host, MemoryDisk::new()),
+                1 => cluster.simulation.restart_host_with_disk(host, backup.copy_contents()),
+                _ => *backup = cluster.simulation.get_disk(host).copy_contents(),
+            }
+        });
+    });
+}
+
+#[test]
+fn validator_changes() {
+    run_seeds(15, |seed| {
+        run_fault_schedule(&mut Cluster::with_roles(seed, 7, 4, &[]), 7, |cluster, rng| {
+            let member_count = rng.random_range(1..=7);
+            let members = (0..7).map(ServerId).sample(rng, member_count).into_iter().collect();
+            cluster.update_world(|world| world.next_members = Some(members));
+        });
+    });
+}
+
+#[test]
+fn byzantine_validators() {
+    run_seeds(16, |seed| {
+        let (server_count, byzantine_ids) = if seed % 2 == 0 { (4, &[1][..]) } else { (7, &[2, 5][..]) };
+        let mut cluster = Cluster::with_roles(seed, server_count, server_count, byzantine_ids);
+        cluster.decide_blocks(8);
+        run_fault_schedule(&mut cluster, server_count, |_, _| {});
+    });
+}
