@@ -1,1 +1,23 @@
 #![doc = include_str!("../README.md")]
+
+mod client;
+mod conversation;
+mod directory;
+mod envelope;
+mod error;
+mod identity;
+pub mod local;
+mod polling;
+mod report;
+mod session;
+mod store;
+#[cfg(test)]
+mod testing;
+
+pub use client::{Client, check_text_length};
+pub use directory::{DIRECTORY_FILE, encode_directory};
+pub use error::ClientError;
+pub use identity::{BOOTSTRAP_FILE, IDENTITY_FILE, init_client, read_admission, set_bootstrap};
+pub use report::{
+    ClientStatus, Event, InboxMessage, MailboxHealth, MessageState, NetworkStatus, Observer, OutboxMessage,
+};

@@ -1,0 +1,183 @@
+//! Reassembly and ordering of the messages from one peer, and the receipts for them.
+
+use std::collections::BTreeMap;
+
+use qpost_protocol::Round;
+use serde::{Deserialize, Serialize};
+
+use super::{Fragment, MessageHeader, MessageId, Payload, Receipt};
+
+/// The rounds for which a receipt waits for a reply that can carry it.
+const RECEIPT_DELAY_ROUNDS: u64 = 4;
+/// The least distance between two cells to one peer that carry only receipts.
+const RECEIPT_INTERVAL_ROUNDS: u64 = 16;
+
+/// When and where a cell was fetched.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub round: Round,
+    /// The dropbox row.
+    pub row: u64,
+}
+
+/// What decides whether a missing message can still arrive.
+#[derive(Clone, Copy)]
+pub struct Horizon {
+    pub round: Round,
+    pub retention_rounds: u64,
+    /// The lowest dropbox row in which a cell for this client is still to be polled.
+    pub lowest_pending_row: Option<u64>,
+}
+
+/// What the caller must do with the stored fragments of a message.
+pub enum Step {
+    /// Append the message to the inbox, and `receipt` to the history.
+    Read { header: MessageHeader, receipt: Receipt, missing_count: u64 },
+    /// Delete the fragments, because the rest of the message will not arrive.
+    Discard(MessageHeader),
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct BufferedMessage {
+    header: MessageHeader,
+    /// Bit i is set once fragment i is stored.
+    fragment_mask: u32,
+    last_arrival_round: Round,
+}
+
+impl BufferedMessage {
+    fn is_complete(&self) -> bool {
+        self.fragment_mask.count_ones() == u32::from(self.header.fragment_count)
+    }
+}
+
+/// The peer's latest statement of the lowest sequence number that it may still send.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Floor {
+    sequence: u64,
+    submission_round: Round,
+    /// The row of the first cell that stated `sequence`. Cells below the floor were published before it.
+    row: u64,
+}
+
+/// The receiving half of a conversation. The caller keeps the history: the [`Receipt`] of every
+/// message that has been read.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Incoming {
+    buffered: BTreeMap<(u64, MessageId), BufferedMessage>,
+    floor: Floor,
+    next_sequence: u64,
+    latest_receipt: Option<Receipt>,
+    duplicate_receipt: Option<Receipt>,
+    receipt_due_round: Option<Round>,
+    next_receipt_round: Round,
+}
+
+impl Incoming {
+    /// Returns whether a message waits for a fragment or a predecessor.
+    pub fn is_blocked(&self) -> bool {
+        !self.buffered.is_empty()
+    }
+
+    /// Returns the round from which the receipts may take a cell of their own.
+    pub fn get_receipt_due_round(&self) -> Option<Round> {
+        self.receipt_due_round
+    }
+
+    /// Records a well-formed `payload`, and returns its fragment if the caller must store it.
+    pub fn record_payload<'a, E>(
+        &mut self,
+        payload: &'a Payload,
+        arrival: Arrival,
+        find_in_history: impl Fn(MessageId) -> Result<Option<Receipt>, E>,
+    ) -> Result<Option<&'a Fragment>, E> {
+        if payload.round >= self.floor.submission_round {
+            let row = if payload.floor == self.floor.sequence { self.floor.row } else { arrival.row };
+            self.floor = Floor { sequence: payload.floor, submission_round: payload.round, row };
+        }
+        let Some(fragment @ Fragment { header, .. }) = &payload.fragment else { return Ok(None) };
+        if let Some(receipt) = find_in_history(header.id)? {
+            // The peer lacks the receipt. If it was restored, it does not know the latest message either.
+            self.duplicate_receipt = Some(receipt);
+            self.schedule_receipts(arrival.round);
+            return Ok(None);
+        }
+        let new_message = BufferedMessage { header: *header, fragment_mask: 0, last_arrival_round: arrival.round };
+        let message = self.buffered.entry((header.sequence, header.id)).or_insert(new_message);
+        if message.header != *header {
+            return Ok(None);
+        }
+        message.last_arrival_round = arrival.round;
+        let is_new = message.fragment_mask >> fragment.index & 1 == 0;
+        message.fragment_mask |= 1 << fragment.index;
+        Ok(is_new.then_some(fragment))
+    }
+
+    /// Removes the next message that is readable or can never be completed. The caller applies the
+    /// step, and calls again until the result is `None`.
+    pub fn take_step<E>(
+        &mut self,
+        horizon: Horizon,
+        find_in_history: impl Fn(MessageId) -> Result<Option<Receipt>, E>,
+    ) -> Result<Option<Step>, E> {
+        for &BufferedMessage { header, .. } in self.buffered.values().filter(|message| message.is_complete()) {
+            let first_sequence = match header.previous_id {
+                None => Some(header.sequence),
+                Some(id) if self.buffered.contains_key(&(header.sequence.wrapping_sub(1), id)) => None,
+                Some(id) => find_in_history(id)?.map(|receipt| receipt.first_sequence),
+            };
+            if let Some(first_sequence) = first_sequence {
+                return Ok(Some(self.read_message(header, first_sequence, 0, horizon.round)));
+            }
+        }
+        let Some(first) = self.buffered.values().next().filter(|first| self.is_gap_final(first, horizon)) else {
+            return Ok(None);
+        };
+        let header = first.header;
+        if !first.is_complete() {
+            self.buffered.remove(&(header.sequence, header.id));
+            return Ok(Some(Step::Discard(header)));
+        }
+        let missing_count = header.sequence.saturating_sub(self.next_sequence).max(1);
+        Ok(Some(self.read_message(header, header.sequence, missing_count, horizon.round)))
+    }
+
+    /// Returns whether the fragment or predecessor that `message` waits for will not arrive.
+    fn is_gap_final(&self, message: &BufferedMessage, horizon: Horizon) -> bool {
+        let missing_sequence = message.header.sequence.saturating_sub(message.is_complete().into());
+        let is_below_floor =
+            missing_sequence < self.floor.sequence && horizon.lowest_pending_row.is_none_or(|row| row > self.floor.row);
+        // A sender that is online resends after one retention period. A backlog may hold that resend.
+        let period_count = if horizon.lowest_pending_row.is_none() { 1 } else { 2 };
+        let timeout_rounds =
+            horizon.retention_rounds.saturating_mul(period_count).saturating_add(RECEIPT_INTERVAL_ROUNDS);
+        is_below_floor || horizon.round.saturating_sub(message.last_arrival_round) > timeout_rounds
+    }
+
+    fn read_message(&mut self, header: MessageHeader, first_sequence: u64, missing_count: u64, round: Round) -> Step {
+        self.buffered.remove(&(header.sequence, header.id));
+        self.next_sequence = header.sequence.saturating_add(1);
+        let receipt = Receipt { id: header.id, first_sequence };
+        self.latest_receipt = Some(receipt);
+        self.schedule_receipts(round);
+        Step::Read { header, receipt, missing_count }
+    }
+
+    fn schedule_receipts(&mut self, round: Round) {
+        self.receipt_due_round.get_or_insert(self.next_receipt_round.max(round.saturating_add(RECEIPT_DELAY_ROUNDS)));
+    }
+
+    /// Returns the receipts for a cell of `round`. `is_standalone` states that it has no fragment.
+    pub(super) fn take_receipts(&mut self, round: Round, is_standalone: bool) -> [Option<Receipt>; 2] {
+        self.receipt_due_round = None;
+        if is_standalone {
+            self.next_receipt_round = round.saturating_add(RECEIPT_INTERVAL_ROUNDS);
+        }
+        [self.latest_receipt, self.duplicate_receipt]
+    }
+
+    /// Makes the receipts due at once, because their submission in `round` failed.
+    pub(super) fn repeat_receipts(&mut self, round: Round) {
+        self.receipt_due_round = Some(round);
+    }
+}

@@ -1,0 +1,72 @@
+//! The errors of the client.
+
+use std::io;
+
+use qpost_protocol::codec::DecodeError;
+use qpost_protocol::parameters::MAX_TEXT_BYTES;
+
+/// The reason that a client operation fails.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The directory has no identity file.
+    #[error("the directory holds no client; create one with `qpost client init`")]
+    NotInitialized,
+    /// The directory already has an identity file.
+    #[error("the directory already holds a client, whose keys are never overwritten")]
+    AlreadyInitialized,
+    /// A signature of the invitation is invalid.
+    #[error("the invitation is not signed by the organizer of its network")]
+    InvalidInvitation,
+    /// The client's round loop is already running.
+    #[error("the client is already running in this directory")]
+    AlreadyRunning,
+    /// The directory of clients has no authentic entry with this name.
+    #[error("unknown recipient {0:?}: the list of admitted clients has no such name")]
+    UnknownRecipient(String),
+    /// The directory of clients is empty.
+    #[error("the list of admitted clients has not been downloaded yet; start `qpost client run` first")]
+    EmptyDirectory,
+    /// The organizer has revoked the recipient.
+    #[error("the organizer has revoked the recipient {0:?}")]
+    RevokedRecipient(String),
+    /// The text has no bytes.
+    #[error("the text is empty")]
+    EmptyText,
+    /// The text exceeds the size limit.
+    #[error("the text is longer than the limit of {MAX_TEXT_BYTES} bytes (64 KiB)")]
+    TextTooLong,
+    /// The outbox has no message with this identifier.
+    #[error("the outbox has no message with id {0}")]
+    UnknownMessage(u64),
+    /// A file or database record cannot be decoded.
+    #[error("cannot read {name}: {cause}")]
+    Damaged {
+        /// The name of the file.
+        name: &'static str,
+        /// The decoder's error.
+        cause: DecodeError,
+    },
+    /// The operating system reports an error.
+    #[error("I/O error: {0}")]
+    Io(io::Error),
+    /// The database reports an error.
+    #[error("message store error: {0}")]
+    Database(Box<redb::Error>),
+    /// The daemon refuses a request of the local API, or does not answer it.
+    #[error("{0}")]
+    Daemon(String),
+}
+
+impl From<io::Error> for ClientError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+impl ClientError {
+    pub(crate) fn from_database(error: impl Into<redb::Error>) -> Self {
+        Self::Database(Box::new(error.into()))
+    }
+}
+
+pub(crate) type Result<T, E = ClientError> = std::result::Result<T, E>;

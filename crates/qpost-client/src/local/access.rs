@@ -1,0 +1,137 @@
+//! Blocking access to a client directory, through the daemon if one runs and directly otherwise.
+
+use std::fs::File;
+use std::io::{self, BufReader};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
+
+use super::api::{ErrorResponse, SendRequest, SendResponse};
+use super::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file};
+use crate::error::{ClientError, Result};
+use crate::{Client, ClientStatus, InboxMessage, OutboxMessage, check_text_length};
+
+/// The longest wait for the store's lock or the daemon's answer.
+const ACCESS_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// A client directory that other processes may use at the same time. Do not call it from async code.
+pub struct LocalClient {
+    directory: PathBuf,
+    agent: ureq::Agent,
+}
+
+impl LocalClient {
+    /// Refers to the client in `directory`. Each call locks it only for its own duration.
+    pub fn new(directory: &Path) -> Self {
+        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
+        let config = config.max_idle_connections(0).timeout_global(Some(ACCESS_TIMEOUT));
+        Self { directory: directory.to_owned(), agent: config.build().into() }
+    }
+
+    /// See [`Client::queue_message`].
+    pub fn queue_message(&self, recipient: &str, text: &str) -> Result<u64> {
+        check_text_length(text.len())?;
+        let request = SendRequest { to: recipient.to_owned(), text: text.to_owned() };
+        let body = serde_json::to_vec(&request).map_err(io::Error::from)?;
+        let queue_directly =
+            async |client: &Client| client.queue_message(recipient, text).await.map(|id| SendResponse { id });
+        Ok(self.call("outbox", Some(&body), queue_directly)?.id)
+    }
+
+    /// See [`Client::list_inbox`].
+    pub fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
+        self.call(&format!("inbox?start_index={start_index}"), None, async |client| {
+            client.list_inbox(start_index).await
+        })
+    }
+
+    /// See [`Client::list_outbox`].
+    pub fn list_outbox(&self) -> Result<Vec<OutboxMessage>> {
+        self.call("outbox", None, Client::list_outbox)
+    }
+
+    /// See [`Client::get_outbox_message`].
+    pub fn get_outbox_message(&self, id: u64) -> Result<OutboxMessage> {
+        self.call(&format!("outbox/{id}"), None, async |client| client.get_outbox_message(id).await)
+    }
+
+    /// See [`Client::get_status`].
+    pub fn get_status(&self) -> Result<ClientStatus> {
+        self.call("status", None, Client::get_status)
+    }
+
+    /// Sends a request for `route` to the daemon, a POST if it has a `body`, or else runs `call_directly`.
+    fn call<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        body: Option<&[u8]>,
+        call_directly: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
+        let environment = open_environment(&self.directory)?;
+        let store_lock = open_private_file(&self.directory.join(STORE_LOCK_FILE))?;
+        let deadline = Instant::now() + ACCESS_TIMEOUT;
+        while !is_acquired(store_lock.try_lock())? {
+            if let Some(endpoint) = self.find_endpoint()?
+                && let Some(output) = self.send_request(&endpoint, route, body)?
+            {
+                return Ok(output);
+            }
+            if Instant::now() > deadline {
+                let message =
+                    format!("another process holds {STORE_LOCK_FILE}, and has not answered within {ACCESS_TIMEOUT:?}");
+                return Err(ClientError::Daemon(message));
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+        let client = Client::open(environment, Arc::new(()))?;
+        tokio::runtime::Builder::new_current_thread().build()?.block_on(call_directly(&client))
+    }
+
+    /// Returns the API's endpoint if a daemon is listening on it.
+    fn find_endpoint(&self) -> io::Result<Option<ApiEndpoint>> {
+        match File::open(self.directory.join(API_FILE)) {
+            Ok(file) if is_acquired(file.try_lock_shared())? => Ok(None),
+            Ok(file) => Ok(Some(serde_json::from_reader(BufReader::new(file))?)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns `None` if the daemon did not answer and the request is safe to repeat.
+    fn send_request<T: DeserializeOwned>(
+        &self,
+        endpoint: &ApiEndpoint,
+        route: &str,
+        body: Option<&[u8]>,
+    ) -> Result<Option<T>> {
+        let (url, authorization) =
+            (format!("http://{}/v1/{route}", endpoint.address), format!("Bearer {}", endpoint.token));
+        let response = match body {
+            Some(body) => {
+                self.agent.post(url).header("Authorization", authorization).content_type("application/json").send(body)
+            }
+            None => self.agent.get(url).header("Authorization", authorization).call(),
+        };
+        let response =
+            response.and_then(|mut response| Ok((response.status(), response.body_mut().with_config().read_to_vec()?)));
+        match response {
+            Ok((status, bytes)) if status.is_success() => {
+                Ok(Some(serde_json::from_slice(&bytes).map_err(io::Error::from)?))
+            }
+            Ok((status, bytes)) => {
+                let response = serde_json::from_slice::<ErrorResponse>(&bytes);
+                Err(ClientError::Daemon(
+                    response.map_or_else(|_| format!("the daemon answered {status}"), |body| body.error),
+                ))
+            }
+            Err(ureq::Error::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(None),
+            Err(_) if body.is_none() => Ok(None),
+            Err(error) => Err(ClientError::Daemon(format!(
+                "the daemon did not answer ({error}); `qpost outbox` shows whether the message was queued"
+            ))),
+        }
+    }
+}

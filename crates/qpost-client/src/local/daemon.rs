@@ -1,0 +1,66 @@
+//! The process that runs a client's rounds and serves its local API.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qpost_protocol::keys::Secret;
+use tokio::net::TcpListener;
+use tokio::sync::oneshot;
+
+use super::api::create_router;
+use super::{
+    API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file,
+};
+use crate::Client;
+use crate::error::{ClientError, Result};
+
+/// The time that requests in progress get to finish at shutdown.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Runs the client in `directory` and serves its API on loopback `port`, or any port if 0, until
+/// `shutdown` completes.
+pub async fn run_daemon(directory: &Path, port: u16, shutdown: impl Future<Output = ()> + Send) -> Result<()> {
+    let environment = open_environment(directory)?;
+    let daemon_lock = open_private_file(&directory.join(DAEMON_LOCK_FILE))?;
+    if !is_acquired(daemon_lock.try_lock())? {
+        return Err(ClientError::AlreadyRunning);
+    }
+    let store_lock = open_private_file(&directory.join(STORE_LOCK_FILE))?;
+    let _store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
+    let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
+    let client = Client::open(environment, Arc::new(()))?;
+
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+        .await
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on 127.0.0.1:{port}: {error}")))?;
+    let endpoint = ApiEndpoint { address: listener.local_addr()?, token };
+    tracing::info!(address = %endpoint.address, "serving the local API");
+    let api_file = publish_endpoint(directory, &endpoint)?;
+    let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+    let server = axum::serve(listener, create_router(client.clone(), endpoint));
+    let mut server = tokio::spawn(server.with_graceful_shutdown(async { drop(stop_receiver.await) }).into_future());
+
+    let result = client.run(shutdown).await;
+    drop(api_file);
+    drop(stop_sender);
+    if tokio::time::timeout(DRAIN_TIMEOUT, &mut server).await.is_err() {
+        server.abort();
+    }
+    result
+}
+
+/// Writes [`API_FILE`] atomically, and returns it locked. The lock ends with the process, so that no
+/// command sends the token or a text to a port that another program has taken since.
+fn publish_endpoint(directory: &Path, endpoint: &ApiEndpoint) -> io::Result<File> {
+    let temporary_path = directory.join(API_FILE).with_extension("tmp");
+    let mut file = open_private_file(&temporary_path)?;
+    file.lock()?;
+    file.set_len(0)?;
+    file.write_all(&serde_json::to_vec(endpoint)?)?;
+    std::fs::rename(temporary_path, directory.join(API_FILE))?;
+    Ok(file)
+}

@@ -1,0 +1,64 @@
+//! The daemon and its local API, for other processes on the same machine.
+//!
+//! This module uses the operating system directly, and is no part of a simulation. A client directory
+//! has three files for it:
+//!
+//! | file | locked by | purpose |
+//! |---|---|---|
+//! | `daemon.lock` | the daemon, from its start | refuses a second daemon |
+//! | `store.lock` | the daemon, or one command | guards the database |
+//! | `api.json` | the daemon, while it listens | names the API's address and token |
+
+mod access;
+mod api;
+mod daemon;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use qpost_runtime::Environment;
+use serde::{Deserialize, Serialize};
+
+pub use access::LocalClient;
+pub use daemon::run_daemon;
+
+use crate::IDENTITY_FILE;
+use crate::error::{ClientError, Result};
+
+const DAEMON_LOCK_FILE: &str = "daemon.lock";
+const STORE_LOCK_FILE: &str = "store.lock";
+const API_FILE: &str = "api.json";
+
+/// The content of [`API_FILE`].
+#[derive(Clone, Serialize, Deserialize)]
+struct ApiEndpoint {
+    address: SocketAddr,
+    token: String,
+}
+
+/// Returns the environment of an existing client, without creating `directory`.
+fn open_environment(directory: &Path) -> Result<Environment> {
+    if !directory.join(IDENTITY_FILE).try_exists()? {
+        return Err(ClientError::NotInitialized);
+    }
+    Ok(Environment::from_directory(directory)?)
+}
+
+/// Opens or creates a file that only its owner can read.
+fn open_private_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+/// Returns whether a `try_lock` call acquired the lock.
+fn is_acquired(result: Result<(), TryLockError>) -> io::Result<bool> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}

@@ -1,0 +1,97 @@
+use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use qpost_protocol::parameters::MAX_TEXT_BYTES;
+use tempfile::TempDir;
+use tokio::sync::oneshot;
+
+use super::*;
+use crate::testing::create_client;
+use crate::{DIRECTORY_FILE, encode_directory};
+
+fn create_directory() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let environment = Environment::from_directory(directory.path()).unwrap();
+    environment.disk.replace_file(DIRECTORY_FILE, &encode_directory(&[create_client(&environment, 0)])).unwrap();
+    directory
+}
+
+/// Starts a daemon that knows no server. It stops when the sender is dropped.
+fn start_daemon(directory: &Path) -> (oneshot::Sender<()>, thread::JoinHandle<Result<()>>) {
+    let ((sender, receiver), directory) = (oneshot::channel(), directory.to_owned());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    (sender, thread::spawn(move || runtime.block_on(run_daemon(&directory, 0, async { drop(receiver.await) }))))
+}
+
+fn wait_until_running(client: &LocalClient) {
+    let start = Instant::now();
+    while client.get_status().unwrap().network.is_none() {
+        assert!(start.elapsed() < Duration::from_secs(60), "the daemon did not start");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn assert_input_errors(client: &LocalClient) {
+    let get_error = |recipient, text: &str| client.queue_message(recipient, text).unwrap_err().to_string();
+    assert!(get_error("nobody", "text").contains("unknown recipient \"nobody\""));
+    assert!(get_error("client0", &"x".repeat(MAX_TEXT_BYTES + 1)).contains("65536"));
+    assert!(client.get_outbox_message(999).is_err());
+}
+
+#[test]
+fn commands_work_concurrently_before_during_and_after_the_daemon() {
+    let directory = create_directory();
+    let client = LocalClient::new(directory.path());
+    assert_input_errors(&client);
+    let (stop, daemon, ids) = thread::scope(|scope| {
+        let queue_messages = || (0..8).map(|_| client.queue_message("client0", "text").unwrap()).collect::<Vec<_>>();
+        let senders: Vec<_> = (0..4).map(|_| scope.spawn(queue_messages)).collect();
+        let (stop, daemon) = start_daemon(directory.path());
+        (stop, daemon, senders.into_iter().flat_map(|sender| sender.join().unwrap()).collect::<BTreeSet<_>>())
+    });
+    assert_eq!(ids, (0..32).collect());
+    wait_until_running(&client);
+    assert_input_errors(&client);
+    assert_eq!(client.queue_message("client0", &"\0".repeat(MAX_TEXT_BYTES)).unwrap(), 32);
+    assert!(matches!(start_daemon(directory.path()).1.join().unwrap(), Err(ClientError::AlreadyRunning)));
+
+    drop(stop);
+    daemon.join().unwrap().unwrap();
+    let status = client.get_status().unwrap();
+    assert!(status.network.is_none());
+    assert_eq!((client.list_outbox().unwrap().len(), status.unsent_message_count), (33, 33));
+}
+
+#[test]
+fn the_api_requires_its_token_host_and_origin() {
+    let directory = create_directory();
+    let (stop, daemon) = start_daemon(directory.path());
+    wait_until_running(&LocalClient::new(directory.path()));
+    let api_file = File::open(directory.path().join(API_FILE)).unwrap();
+    assert_eq!(api_file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    let ApiEndpoint { address, token } = serde_json::from_reader(api_file).unwrap();
+
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+    let get_status_code = |token: &str, name: &str, value: &str| {
+        let request =
+            agent.get(format!("http://{address}/v1/inbox")).header("Authorization", format!("Bearer {token}"));
+        request.header(name, value).call().unwrap().status().as_u16()
+    };
+    let own_origin = format!("http://{address}");
+    assert_eq!(get_status_code(&token, "Origin", &own_origin), 200);
+    assert_eq!(get_status_code(&token[1..], "Origin", &own_origin), 401);
+    assert_eq!(get_status_code(&token, "Origin", "http://other.invalid"), 403);
+    assert_eq!(get_status_code(&token, "Host", "other.invalid"), 403);
+    drop((agent, stop));
+    daemon.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_missing_client_is_named_and_not_created() {
+    let parent = TempDir::new().unwrap();
+    let directory = parent.path().join("absent");
+    assert!(matches!(LocalClient::new(&directory).list_outbox(), Err(ClientError::NotInitialized)));
+    assert!(!directory.exists());
+}

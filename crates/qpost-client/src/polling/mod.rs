@@ -1,0 +1,184 @@
+//! The choice of each round's polls. Nothing here does I/O.
+//!
+//! Windows and retries depend only on public state and on which replies arrived intact. The
+//! [`Mailbox`] decides only the secret rows and the uniformly distributed names of columns.
+
+mod columns;
+mod mailbox;
+#[cfg(test)]
+mod tests;
+mod windows;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use qpost_protocol::Round;
+use qpost_protocol::parameters::{FETCH_CELLS, Parameters};
+use qpost_protocol::poll::{PollTarget, Window};
+use qpost_runtime::Rng;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+pub use columns::CellAddress;
+use columns::{Slot, plan_rounds};
+pub use mailbox::Mailbox;
+pub use windows::Extent;
+use windows::WindowSchedule;
+
+/// The number of times that one poll is sent, real or dummy.
+const MAX_POLL_ATTEMPTS: u8 = 8;
+/// A reply counts as missing if it has not arrived when the fetch this many rounds later is built.
+const REPLY_TIMEOUT_ROUNDS: u64 = 2;
+/// The number of rows among which a dummy poll chooses.
+const DUMMY_ROWS: u64 = 16;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Poll {
+    slot: Slot,
+    attempt_count: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Fetch {
+    window: Window,
+    polls: Vec<Poll>,
+}
+
+/// The polls that are planned, unanswered or due for a retry.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Poller {
+    schedule: WindowSchedule,
+    plans: BTreeMap<Window, VecDeque<[Slot; FETCH_CELLS]>>,
+    unanswered: BTreeMap<Round, Fetch>,
+    retries: VecDeque<Fetch>,
+}
+
+impl Poller {
+    /// Records the rows that the entry committee reported in `round`.
+    pub fn record_status(&mut self, round: Round, extent: Extent, parameters: &Parameters) {
+        self.schedule.record_status(round, extent, parameters);
+    }
+
+    /// Returns the targets and secret rows of the polls of `round`, sorted by column.
+    pub fn choose_polls(
+        &mut self,
+        round: Round,
+        mailbox: &mut Mailbox,
+        column_count: usize,
+        rng: &mut Rng,
+    ) -> Vec<(PollTarget, u64)> {
+        let is_overdue = |fetch_round: &Round, _: &mut Fetch| fetch_round.abs_diff(round) >= REPLY_TIMEOUT_ROUNDS;
+        for (_, fetch) in self.unanswered.extract_if(.., is_overdue).collect::<Vec<_>>() {
+            self.schedule_retry(fetch, mailbox);
+        }
+        let Some(extent) = self.schedule.get_extent(round) else {
+            // No row is known to be stored, so the polls are dummies whose failure means nothing.
+            let polls = add_dummies(Vec::new(), column_count, rng);
+            return polls
+                .iter()
+                .map(|poll| (PollTarget { window: Window::Recent, column: poll.slot.column }, 0))
+                .collect();
+        };
+        mailbox.remove_rows_before(extent.get_first_safe_row());
+        self.plans.retain(|&window, _| !extent.get_rows(window).is_empty());
+        self.retries.retain(|fetch| !extent.get_rows(fetch.window).is_empty());
+
+        let Fetch { window, polls } =
+            self.retries.pop_front().unwrap_or_else(|| self.take_planned_fetch(extent, mailbox, column_count, rng));
+        let mut polls = add_dummies(polls, column_count, rng);
+        let (dummy_rows, real_rows) = (get_dummy_rows(extent, window, mailbox), get_real_rows(extent, window, mailbox));
+        let mut targets = Vec::new();
+        for Poll { slot, attempt_count } in &mut polls {
+            if let Some(row) =
+                slot.row.take_if(|row| !real_rows.contains(row) || !mailbox.is_pending((*row, slot.column)))
+            {
+                mailbox.record_unanswered_poll((row, slot.column));
+            }
+            slot.row = slot.row.or(mailbox.find_suspended_row(slot.column, real_rows.clone()));
+            *attempt_count += 1;
+            let dummy_row = rng.random_range(dummy_rows.clone());
+            targets.push((PollTarget { window, column: slot.column }, slot.row.unwrap_or(dummy_row)));
+        }
+        self.unanswered.insert(round, Fetch { window, polls });
+        targets
+    }
+
+    fn take_planned_fetch(
+        &mut self,
+        extent: Extent,
+        mailbox: &mut Mailbox,
+        column_count: usize,
+        rng: &mut Rng,
+    ) -> Fetch {
+        let window = self.schedule.choose_window(extent);
+        let plan = self.plans.entry(window).or_default();
+        if plan.is_empty() {
+            let rows = get_real_rows(extent, window, mailbox);
+            plan.extend(plan_rounds(mailbox.take_batch(rows), column_count, rng));
+        }
+        let polls = plan.pop_front().into_iter().flatten().map(|slot| Poll { slot, attempt_count: 0 });
+        Fetch { window, polls: polls.collect() }
+    }
+
+    /// Records the reply to the polls of `round`. `bodies` has, for each poll, the body if its
+    /// checksum matched. Returns the bodies of the real polls.
+    pub fn record_reply<Body>(
+        &mut self,
+        round: Round,
+        bodies: Vec<Option<Body>>,
+        mailbox: &mut Mailbox,
+    ) -> Vec<(CellAddress, Body)> {
+        let Some(mut fetch) = self.unanswered.remove(&round) else { return Vec::new() };
+        let (mut bodies, mut cells) = (bodies.into_iter(), Vec::new());
+        fetch.polls.retain(|Poll { slot, .. }| {
+            let Some(body) = bodies.next().flatten() else { return true };
+            cells.extend(slot.row.map(|row| ((row, slot.column), body)));
+            false
+        });
+        self.schedule_retry(fetch, mailbox);
+        cells
+    }
+
+    fn schedule_retry(&mut self, mut fetch: Fetch, mailbox: &mut Mailbox) {
+        for Poll { slot, .. } in fetch.polls.extract_if(.., |poll| poll.attempt_count >= MAX_POLL_ATTEMPTS) {
+            if let Some(row) = slot.row {
+                mailbox.record_unanswered_poll((row, slot.column));
+            }
+        }
+        if !fetch.polls.is_empty() {
+            self.retries.push_back(fetch);
+        }
+    }
+}
+
+/// Returns the rows that a real poll of `window` may name. The mailbox can be newer than `extent`.
+fn get_real_rows(extent: Extent, window: Window, mailbox: &Mailbox) -> Range<u64> {
+    Extent { row_count: extent.row_count.max(mailbox.get_version()), ..extent }.get_rows(window)
+}
+
+/// Returns the rows that a dummy poll of `window` may name.
+///
+/// An entry committee that overstates `extent` could make dummies fail while real polls succeed, and
+/// tell them apart by the retries. Dummies thus keep to the newest rows that the mailbox has confirmed.
+/// If the window has no such row, it has no real poll either.
+fn get_dummy_rows(extent: Extent, window: Window, mailbox: &Mailbox) -> Range<u64> {
+    let real_rows = get_real_rows(extent, window, mailbox);
+    let end = real_rows.end.min(mailbox.get_version());
+    if real_rows.start < end {
+        real_rows.start.max(end.saturating_sub(DUMMY_ROWS))..end
+    } else {
+        extent.get_rows(window)
+    }
+}
+
+/// Adds dummies on random unused columns until there are [`FETCH_CELLS`] polls, and sorts by column.
+fn add_dummies(mut polls: Vec<Poll>, column_count: usize, rng: &mut Rng) -> Vec<Poll> {
+    while polls.len() < FETCH_CELLS {
+        let column = rng.random_range(0..column_count);
+        if polls.iter().all(|poll| poll.slot.column != column) {
+            polls.push(Poll { slot: Slot { column, row: None }, attempt_count: 0 });
+        }
+    }
+    polls.sort_by_key(|poll| poll.slot.column);
+    polls
+}

@@ -1,0 +1,106 @@
+use proptest::prelude::{prop, prop_assert, prop_assert_eq, proptest};
+use qpost_protocol::mailbox::compute_power_sums;
+use qpost_protocol::parameters::MAILBOX_ELEMENTS;
+use qpost_protocol::position::Position;
+use rand::SeedableRng;
+
+use super::*;
+use crate::MailboxHealth;
+use crate::testing::{create_parameters, create_proptest_config};
+
+const COLUMN_COUNT: usize = 16;
+const ROW_COUNT: u64 = 100;
+
+fn choose_polls(poller: &mut Poller, mailbox: &mut Mailbox, round: Round, rng: &mut Rng) -> Vec<(PollTarget, u64)> {
+    poller.record_status(round, Extent { first_row: 0, row_count: ROW_COUNT }, &create_parameters());
+    poller.choose_polls(round, mailbox, COLUMN_COUNT, rng)
+}
+
+fn create_mailbox(addresses: impl IntoIterator<Item = CellAddress>) -> Mailbox {
+    let mut mailbox = Mailbox::default();
+    mailbox.add_cells(addresses, ROW_COUNT);
+    mailbox
+}
+
+proptest! {
+    #![proptest_config(create_proptest_config(32))]
+    #[test]
+    fn fetches_every_cell_despite_missing_and_damaged_replies(
+        addresses in prop::collection::btree_set((0..ROW_COUNT, 0..COLUMN_COUNT), 0..60),
+        seed: u64,
+    ) {
+        let (mut poller, mut mailbox) = (Poller::default(), create_mailbox(addresses));
+        let mut rng = Rng::seed_from_u64(seed);
+        for round in 0..300 {
+            let polls = choose_polls(&mut poller, &mut mailbox, round, &mut rng);
+            prop_assert!(polls.len() == FETCH_CELLS && polls.is_sorted_by(|left, right| left.0.column < right.0.column));
+            prop_assert!(polls.iter().all(|&(_, row)| row < ROW_COUNT));
+            if rng.random_bool(0.7) {
+                let bodies = polls.iter().map(|(target, row)| rng.random_bool(0.9).then_some((*row, target.column)));
+                for (address, body) in poller.record_reply(round, bodies.collect(), &mut mailbox) {
+                    prop_assert_eq!(address, body);
+                    mailbox.remove_cell(address);
+                }
+            }
+        }
+        prop_assert_eq!(mailbox.get_pending_count(), 0);
+    }
+}
+
+#[test]
+fn retries_real_and_dummy_polls_equally_often() {
+    for addresses in [vec![], vec![(3, 1), (3, 7), (4, 9)]] {
+        let (mut poller, mut mailbox, mut rng) = (Poller::default(), create_mailbox(addresses), Rng::seed_from_u64(1));
+        let targets: Vec<Vec<PollTarget>> = (0..18)
+            .map(|round| choose_polls(&mut poller, &mut mailbox, round, &mut rng).iter().map(|poll| poll.0).collect())
+            .collect();
+        let repeats: Vec<usize> = (0..18).filter(|&round| targets[round] == targets[0]).collect();
+        assert_eq!(repeats, [0, 2, 4, 6, 8, 10, 12, 14]);
+    }
+}
+
+#[test]
+fn an_undecryptable_cell_is_polled_again_only_in_place_of_a_dummy() {
+    let (mut idle_mailbox, mut mailbox) = (create_mailbox([]), create_mailbox([(3, 5)]));
+    mailbox.record_decryption_failure((3, 5));
+    let mut real_poll_count = 0;
+    for round in 0..40 {
+        let [idle_polls, polls] = [&mut idle_mailbox, &mut mailbox]
+            .map(|mailbox| choose_polls(&mut Poller::default(), mailbox, round, &mut Rng::seed_from_u64(round)));
+        assert!(idle_polls.iter().map(|poll| poll.0).eq(polls.iter().map(|poll| poll.0)));
+        real_poll_count += polls.iter().filter(|(target, row)| (*row, target.column) == (3, 5)).count();
+    }
+    assert!(real_poll_count > 0);
+    mailbox.record_decryption_failure((3, 5));
+    assert_eq!(mailbox.get_pending_count(), 0);
+}
+
+#[test]
+fn dummies_name_stored_rows_although_the_committee_overstates_the_row_count() {
+    let (mut poller, mut mailbox) = (Poller::default(), create_mailbox([]));
+    poller.record_status(0, Extent { first_row: 0, row_count: 5000 }, &create_parameters());
+    let polls = poller.choose_polls(0, &mut mailbox, COLUMN_COUNT, &mut Rng::seed_from_u64(2));
+    assert!(polls.iter().all(|&(_, row)| row < ROW_COUNT));
+}
+
+#[test]
+fn keeps_the_snapshot_after_an_overflow_or_a_corrupt_reply() {
+    let compute_sums = |count: usize| {
+        let positions =
+            (0..count).map(|index| Position { row: (index / COLUMN_COUNT) as u64, column: index % COLUMN_COUNT });
+        compute_power_sums(&positions.map(|position| position.to_element(COLUMN_COUNT)).collect::<Vec<_>>())
+    };
+    let mut corrupt_sums = compute_sums(3);
+    corrupt_sums.swap(0, 9);
+    let mut mailbox = Mailbox::default();
+    for (sums, version, health, pending_count) in [
+        (compute_sums(2), 1, MailboxHealth::Ok, 2),
+        (compute_sums(0), 0, MailboxHealth::Ok, 2),
+        (corrupt_sums, 2, MailboxHealth::Corrupt, 2),
+        (compute_sums(MAILBOX_ELEMENTS + 2), 40, MailboxHealth::Overflow, 2),
+        (compute_sums(MAILBOX_ELEMENTS + 1), 40, MailboxHealth::Ok, MAILBOX_ELEMENTS + 1),
+    ] {
+        mailbox.apply_reply(Some(sums), version, COLUMN_COUNT);
+        assert_eq!((mailbox.get_health(), mailbox.get_pending_count()), (health, pending_count));
+    }
+}

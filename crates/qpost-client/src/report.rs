@@ -1,0 +1,158 @@
+//! What the client reports to its user: messages, status and events.
+
+use std::fmt;
+
+use qpost_protocol::{ClientId, Round, SubmissionId};
+use serde::{Deserialize, Serialize};
+
+/// The progress of a sent message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MessageState {
+    /// A cell is not saved yet.
+    Queued,
+    /// A cell is not saved yet, and an earlier submission failed or passed retention.
+    Resending,
+    /// Every cell has its threshold of acknowledgements. The sender may go offline.
+    Saved,
+    /// Every cell is in a committed round.
+    Delivered,
+    /// The recipient's client has sent a receipt.
+    Read,
+    /// No receipt arrived within three retention periods. The message is not sent again.
+    Expired,
+}
+
+impl fmt::Display for MessageState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// A message in the outbox.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OutboxMessage {
+    /// Counts from 0, in send order.
+    pub id: u64,
+    /// The recipient's name.
+    pub to: String,
+    /// The recipient's identifier.
+    pub to_id: ClientId,
+    /// The message's progress.
+    pub state: MessageState,
+    /// The length of the text.
+    pub byte_count: usize,
+    /// The local time at which the message was queued.
+    pub queued_unix_millis: u64,
+}
+
+/// A message in the inbox.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct InboxMessage {
+    /// Counts from 0, in reading order.
+    pub index: u64,
+    /// The authenticated sender's name.
+    pub from: String,
+    /// The authenticated sender's identifier.
+    pub from_id: ClientId,
+    /// The text. It is untrusted, and may contain control characters.
+    pub text: String,
+    /// The number of unavailable messages from this sender directly before this one.
+    pub missing_count: u64,
+    /// Whether the sender was revoked when the message was read.
+    pub is_sender_revoked: bool,
+    /// The time at which the message was queued, as the sender states it.
+    pub sent_unix_millis: u64,
+}
+
+/// The result of the latest mailbox read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MailboxHealth {
+    /// The mailbox decoded, or has not been read yet.
+    #[default]
+    Ok,
+    /// The mailbox has more new cells than it can name. The old snapshot is kept.
+    Overflow,
+    /// The reply did not decode. The next round reads the mailbox again.
+    Corrupt,
+}
+
+/// The state of the round loop.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NetworkStatus {
+    /// The number of the accepted epoch.
+    pub epoch: Option<u64>,
+    /// The privacy threshold of the accepted epoch.
+    pub privacy_threshold: Option<usize>,
+    /// The local time of the next submission.
+    pub next_send_unix_millis: Option<u64>,
+    /// The latest round whose submission, real or dummy, was saved.
+    pub last_saved_round: Option<Round>,
+    /// The members of the entry committee that were connected at the latest submission.
+    pub connected_count: usize,
+    /// The servers' time minus the local time.
+    pub clock_offset_millis: i64,
+    /// The reason that the latest submission or epoch request failed.
+    pub problem: Option<String>,
+}
+
+/// The state of a client.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ClientStatus {
+    /// The client's name.
+    pub name: String,
+    /// The client's identifier.
+    pub id: ClientId,
+    /// The number of messages in the inbox.
+    pub inbox_count: u64,
+    /// The number of messages in the outbox.
+    pub outbox_count: u64,
+    /// The messages in state `queued` or `resending`. At 0 it is safe to go offline.
+    pub unsent_message_count: u64,
+    /// The cells that the mailbox named and that are not fetched yet.
+    pub pending_poll_count: usize,
+    /// The result of the latest mailbox read.
+    pub mailbox: MailboxHealth,
+    /// The number of admitted clients that this client knows.
+    pub directory_length: usize,
+    /// `None` unless the round loop is running.
+    pub network: Option<NetworkStatus>,
+}
+
+/// Something that the client observed. `id` is the identifier of an [`OutboxMessage`].
+#[allow(missing_docs)]
+pub enum Event {
+    /// A message is in the outbox.
+    Queued { id: u64, to: ClientId },
+    /// A cell of the message must be submitted again.
+    Resend { id: u64 },
+    /// Every cell of the message is saved. `submissions` has one entry per cell.
+    Saved { id: u64, submissions: Vec<SubmissionId> },
+    /// Every cell of the message is in a committed round.
+    Delivered { id: u64 },
+    /// The recipient has sent a receipt for the message.
+    Receipted { id: u64 },
+    /// The message is not sent again.
+    Expired { id: u64 },
+    /// A message is in the inbox.
+    Read { from: ClientId, text: String, missing_count: u64 },
+    /// `round` has ended, and the client ran since its first half. Bytes are counted at the sockets.
+    Traffic { round: Round, cells_sent: usize, polls_sent: usize, bytes_sent: u64, bytes_received: u64 },
+}
+
+/// Receives a client's events, each after the fsync that makes it durable.
+pub trait Observer: Send + Sync {
+    /// Records `event`. It must not block.
+    fn record_event(&self, event: Event);
+}
+
+impl Observer for () {
+    fn record_event(&self, _event: Event) {}
+}
+
+impl<F: Fn(Event) + Send + Sync> Observer for F {
+    fn record_event(&self, event: Event) {
+        self(event);
+    }
+}

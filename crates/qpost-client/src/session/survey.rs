@@ -1,0 +1,109 @@
+//! One request, sent to servers in random order over short-lived connections until the caller is satisfied.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Request, Response};
+use rand::seq::IndexedRandom;
+
+use super::Session;
+use super::tally::estimate_offset;
+use super::view::View;
+
+/// The servers that one survey contacts at most, from each list of candidates.
+const MAX_CANDIDATES: usize = 16;
+/// The refusals after which a survey ends, since the other servers would refuse as well.
+const MAX_REFUSALS: usize = 3;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The longest wait for a response before the next server is contacted as well.
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
+
+/// A response, and the local times of its request and its arrival.
+pub struct Exchange {
+    pub response: Response,
+    sent_unix_millis: u64,
+    received_unix_millis: u64,
+}
+
+impl Exchange {
+    /// Returns the clock offset that an epoch response implies.
+    pub fn estimate_offset(&self, current_offset: i64) -> Option<i64> {
+        let Response::Epoch { status, .. } = &self.response else { return None };
+        Some(estimate_offset(current_offset, status.unix_millis, self.sent_unix_millis, self.received_unix_millis))
+    }
+}
+
+pub struct Survey<'a> {
+    session: &'a Session,
+    request: Vec<u8>,
+    /// Contacted from the end.
+    candidates: Vec<Endpoint>,
+    hedge_delay: Duration,
+    running: FuturesUnordered<BoxFuture<'a, Result<Exchange, String>>>,
+    pub refusals: Vec<Refusal>,
+    pub last_error: Option<String>,
+}
+
+impl<'a> Survey<'a> {
+    /// Prepares to contact key holders of `view`, and after them servers of `bootstrap`.
+    pub fn new(session: &'a Session, view: Option<&View>, bootstrap: &[Endpoint], request: &Request) -> Self {
+        let mut rng = session.context.environment.entropy.create_rng();
+        let mut candidates: Vec<Endpoint> = bootstrap.sample(&mut rng, MAX_CANDIDATES).cloned().collect();
+        let holders = view.map_or(&[][..], |view| &view.epoch.holders);
+        candidates.extend(holders.sample(&mut rng, MAX_CANDIDATES).map(|holder| holder.endpoint.clone()));
+        let hedge_delay = view.map_or(MAX_HEDGE_DELAY, |view| view.get_parameters().get_round_duration() / 6);
+        let (running, refusals, last_error) = Default::default();
+        Self {
+            session,
+            request: encode(request),
+            candidates,
+            hedge_delay: hedge_delay.min(MAX_HEDGE_DELAY),
+            running,
+            refusals,
+            last_error,
+        }
+    }
+
+    /// Returns the next response that is not a refusal, or `None` at the end of the survey.
+    pub async fn receive_response(&mut self) -> Option<Exchange> {
+        while self.refusals.len() < MAX_REFUSALS {
+            if let Some(endpoint) = self.candidates.pop() {
+                self.running.push(Box::pin(send_request(self.session, endpoint, self.request.clone())));
+            }
+            let result = match self.candidates.is_empty() {
+                true => self.running.next().await,
+                false => match tokio::time::timeout(self.hedge_delay, self.running.next()).await {
+                    Ok(result) => result,
+                    Err(_) => continue,
+                },
+            };
+            match result? {
+                Ok(Exchange { response: Response::Refused(refusal), .. }) => self.refusals.push(refusal),
+                Ok(exchange) => return Some(exchange),
+                Err(error) => self.last_error = Some(error),
+            }
+        }
+        None
+    }
+}
+
+async fn send_request(session: &Session, endpoint: Endpoint, request: Vec<u8>) -> Result<Exchange, String> {
+    let exchange = async {
+        let (mut sender, mut receiver) = session.connect(&endpoint).await?.split();
+        let sent_unix_millis = session.get_local_time();
+        sender.send_frame(&request).await?;
+        let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await?;
+        let received_unix_millis = session.get_local_time();
+        Ok::<_, Box<dyn std::error::Error + Send + Sync>>(Exchange {
+            response: decode(&frame)?,
+            sent_unix_millis,
+            received_unix_millis,
+        })
+    };
+    let result = tokio::time::timeout(REQUEST_TIMEOUT, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    result.map_err(|error| format!("server {}: {error}", endpoint.address))
+}

@@ -1,0 +1,231 @@
+//! Downloads of the epoch and the directory, whenever the public status shows that they have changed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use qpost_protocol::ClientSet;
+use qpost_protocol::admission::{ClientAdmission, Endpoint};
+use qpost_protocol::certificate::Attestation;
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::wire::{PublicStatus, Request, Response};
+use tokio::sync::watch;
+
+use super::Session;
+use super::link::Backoff;
+use super::survey::Survey;
+use super::tally::{find_agreed_value, find_median};
+use super::view::{View, verify_epoch};
+use crate::client::Context;
+use crate::directory::Directory;
+use crate::error::Result;
+use crate::identity::{BOOTSTRAP_FILE, read_record_file, write_record_file};
+
+/// The accepted epoch. Its key holders are the first servers that a restarted client contacts.
+const EPOCH_FILE: &str = "epoch.bin";
+/// The longest delay between requests for the first epoch, while servers refuse them.
+const MAX_REFUSED_DELAY: Duration = Duration::from_secs(1);
+/// The same while no server answers.
+const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(15);
+
+struct Synchronizer<'a> {
+    session: &'a Session,
+    views: watch::Sender<Option<Arc<View>>>,
+}
+
+/// Publishes each accepted epoch in `views`. `statuses` carries the entry committee's status after
+/// each submission, or `None` if its members agreed on none.
+pub async fn run_sync(
+    session: &Session,
+    views: watch::Sender<Option<Arc<View>>>,
+    mut statuses: watch::Receiver<Option<PublicStatus>>,
+) -> Result<()> {
+    let synchronizer = Synchronizer { session, views };
+    let read_view = |context: &Context| {
+        let epoch = read_record_file(&context.environment, EPOCH_FILE);
+        epoch.map(|epoch| epoch.map(|epoch| View::new(&context.identity, epoch, None)))
+    };
+    if let Some(view) = session.context.run_blocking(read_view).await? {
+        synchronizer.publish_view(view);
+    }
+    let mut agreed_status: Option<PublicStatus> = None;
+    loop {
+        let epoch_number = synchronizer.get_view().map(|view| view.epoch.number);
+        let mut status = agreed_status;
+        if agreed_status.is_none_or(|status| Some(status.epoch) > epoch_number) {
+            status = synchronizer.refresh_epoch(agreed_status.map_or(0, |status| status.epoch)).await?.or(status);
+        }
+        if let Some((status, view)) = agreed_status.or(status).zip(synchronizer.get_view()) {
+            synchronizer.refresh_directory(&view, status).await?;
+        }
+        if statuses.changed().await.is_err() {
+            return Ok(());
+        }
+        agreed_status = *statuses.borrow_and_update();
+    }
+}
+
+impl Synchronizer<'_> {
+    fn get_view(&self) -> Option<Arc<View>> {
+        self.views.borrow().clone()
+    }
+
+    fn publish_view(&self, view: View) {
+        let (number, threshold) = (view.epoch.number, view.epoch.threshold);
+        tracing::info!(number, threshold, server_count = view.epoch.holders.len(), "using epoch");
+        self.session
+            .context
+            .update_status(|status| (status.epoch, status.privacy_threshold) = (Some(number), Some(threshold)));
+        self.views.send_replace(Some(Arc::new(view)));
+    }
+
+    /// Requests the current epoch until a server has `min_number` or later, and returns that
+    /// server's status. It gives up after one survey unless the client has no epoch at all.
+    async fn refresh_epoch(&self, min_number: u64) -> Result<Option<PublicStatus>> {
+        let mut backoff = Backoff::new(self.session);
+        loop {
+            let bootstrap = self.session.context.run_blocking(read_bootstrap).await?;
+            let mut survey = Survey::new(self.session, self.get_view().as_deref(), &bootstrap, &Request::GetEpoch);
+            drop(bootstrap);
+            while let Some(exchange) = survey.receive_response().await {
+                let offset = exchange.estimate_offset(self.session.get_clock_offset());
+                let (Response::Epoch { epoch, attestation, status }, Some(offset)) = (exchange.response, offset) else {
+                    continue;
+                };
+                let number = epoch.number;
+                if let Err(error) = self.accept_epoch(epoch, attestation).await? {
+                    survey.last_error = Some(format!("a server sent an unacceptable epoch: {error}"));
+                } else if number >= min_number {
+                    self.correct_clock(offset).await;
+                    return Ok(Some(status));
+                }
+            }
+            let cause = survey.refusals.last().map(ToString::to_string).or(survey.last_error.take());
+            let cause =
+                cause.unwrap_or_else(|| "no server address is known, or no server has a newer epoch".to_owned());
+            self.session.set_problem(Some(format!("cannot download the current epoch: {cause}")));
+            if self.get_view().is_some() {
+                return Ok(None);
+            }
+            backoff.sleep(if survey.refusals.is_empty() { MAX_UNREACHABLE_DELAY } else { MAX_REFUSED_DELAY }).await;
+        }
+    }
+
+    /// Stores and publishes `epoch` unless it is the accepted one. The inner error is the server's fault.
+    async fn accept_epoch(&self, epoch: Box<Epoch>, attestation: Box<Attestation>) -> Result<Result<(), String>> {
+        let current = self.get_view();
+        if current.as_ref().is_some_and(|view| view.epoch == *epoch) {
+            return Ok(Ok(()));
+        }
+        let create_view = move |Context { environment, identity, .. }: &Context| -> Result<_> {
+            if let Err(error) = verify_epoch(identity, current.as_ref().map(|view| &view.epoch), &epoch, &attestation) {
+                return Ok(Err(error.to_string()));
+            }
+            write_record_file(environment, EPOCH_FILE, &epoch)?;
+            Ok(Ok(View::new(identity, *epoch, current.as_deref())))
+        };
+        Ok(self.session.context.run_blocking(create_view).await?.map(|view| self.publish_view(view)))
+    }
+
+    /// Adopts the median time of several servers, if one server's `suggested_offset` is far from the
+    /// current one. Acknowledgements do this too, but a slow clock may not reach its first round for minutes.
+    async fn correct_clock(&self, suggested_offset: i64) {
+        let Some(view) = self.get_view() else { return };
+        let current_offset = self.session.get_clock_offset();
+        if suggested_offset.abs_diff(current_offset) < view.get_parameters().round_millis / 10 {
+            return;
+        }
+        let required_count = view.epoch.get_committee_sizes().reconstruct_count;
+        let (mut survey, mut offsets) = (Survey::new(self.session, Some(&view), &[], &Request::GetEpoch), Vec::new());
+        while offsets.len() < required_count
+            && let Some(exchange) = survey.receive_response().await
+        {
+            offsets.extend(exchange.estimate_offset(current_offset));
+        }
+        if let Some(offset) = find_median(offsets, required_count) {
+            self.session.set_clock_offset(offset);
+            // Wakes the round loop, which sleeps by the old offset.
+            self.views.send_modify(|_| {});
+        }
+    }
+
+    /// Downloads the admissions and revocations that `status` counts and the directory lacks.
+    async fn refresh_directory(&self, view: &View, status: PublicStatus) -> Result<()> {
+        let context = &self.session.context;
+        let directory = context.run_blocking(Context::open_directory).await?;
+        let target_length = (status.directory_length as usize).min(view.get_parameters().client_capacity);
+        let (old_length, mut revoked) = (directory.get_length(), directory.get_revoked().clone());
+        let old_revoked_count = revoked.len();
+        if old_length >= target_length && old_revoked_count >= status.revoked_count as usize {
+            return Ok(());
+        }
+        let mut admissions = context.run_blocking(move |_| directory.read_admissions()).await?;
+        // If a server once sent admissions out of order, the missing ones precede `old_length`.
+        if self.download_admissions(view, &mut admissions, old_length, target_length).await {
+            self.download_admissions(view, &mut admissions, 0, target_length).await;
+        }
+        if old_revoked_count < status.revoked_count as usize {
+            revoked = revoked.union(&self.download_revoked(view, admissions.len()).await.unwrap_or_default());
+        }
+        if (admissions.len(), revoked.len()) == (old_length, old_revoked_count) {
+            return Ok(());
+        }
+        context.run_blocking(move |context| Directory::replace(&context.environment, &admissions, revoked)).await
+    }
+
+    /// Appends the unknown admissions from `start_index` on. Returns whether the servers' list ended
+    /// while `admissions` is still shorter than `target_length`.
+    async fn download_admissions(
+        &self,
+        view: &View,
+        admissions: &mut Vec<ClientAdmission>,
+        mut start_index: usize,
+        target_length: usize,
+    ) -> bool {
+        let mut known_ids: ClientSet = admissions.iter().map(ClientAdmission::get_id).collect();
+        while start_index < target_length && admissions.len() < target_length {
+            let Some(page) = self.download_page(view, start_index).await else { return false };
+            start_index += page.len();
+            admissions.extend(page.into_iter().filter(|admission| known_ids.insert(admission.get_id())));
+        }
+        admissions.len() < target_length
+    }
+
+    /// Returns a non-empty page of authentic admissions. They are verified now as well as at first
+    /// use, because downloading a replacement at first use would reveal a recipient.
+    async fn download_page(&self, view: &View, start_index: usize) -> Option<Vec<ClientAdmission>> {
+        let request = Request::GetDirectory { start_index: start_index as u32 };
+        let mut survey = Survey::new(self.session, Some(view), &[], &request);
+        loop {
+            let Response::Directory { admissions, .. } = survey.receive_response().await?.response else { continue };
+            let capacity = view.get_parameters().client_capacity;
+            let verify_page = move |context: &Context| {
+                let is_valid = |admission: &ClientAdmission| {
+                    (admission.get_id().0 as usize) < capacity && admission.is_authentic(context.identity.network)
+                };
+                (!admissions.is_empty() && admissions.iter().all(is_valid)).then_some(admissions)
+            };
+            if let Some(page) = self.session.context.run_blocking(verify_page).await {
+                return Some(page);
+            }
+        }
+    }
+
+    /// Returns the set of revoked clients, which is unsigned, once enough servers report the same one.
+    async fn download_revoked(&self, view: &View, directory_length: usize) -> Option<ClientSet> {
+        let request = Request::GetDirectory { start_index: directory_length as u32 };
+        let (mut survey, mut sets) = (Survey::new(self.session, Some(view), &[], &request), Vec::new());
+        loop {
+            let Response::Directory { revoked, .. } = survey.receive_response().await?.response else { continue };
+            sets.push(revoked);
+            if let Some(set) = find_agreed_value(sets.iter(), view.epoch.get_committee_sizes().reconstruct_count) {
+                return Some(set.clone());
+            }
+        }
+    }
+}
+
+fn read_bootstrap(context: &Context) -> Result<Vec<Endpoint>> {
+    let mut endpoints: Vec<Endpoint> = read_record_file(&context.environment, BOOTSTRAP_FILE)?.unwrap_or_default();
+    endpoints.extend_from_slice(&context.identity.bootstrap);
+    Ok(endpoints)
+}

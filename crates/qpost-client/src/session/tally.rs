@@ -1,0 +1,208 @@
+//! What the members of an entry committee agree on. Nothing here does I/O.
+
+use std::collections::BTreeMap;
+
+use qpost_protocol::parameters::CommitteeSizes;
+use qpost_protocol::wire::{Outcome, PublicStatus, Refusal};
+use qpost_protocol::{Round, ServerId};
+
+/// The largest clock error that a client corrects: a century.
+const MAX_CLOCK_OFFSET_MILLIS: i64 = 100 * 366 * 24 * 3600 * 1000;
+
+/// Returns the clock offset nearest to `current_offset` with which `server_millis` lies between the
+/// local times at which the request was sent and the response received.
+pub fn estimate_offset(current_offset: i64, server_millis: u64, sent_millis: u64, received_millis: u64) -> i64 {
+    let subtract = |local_millis| server_millis.checked_signed_diff(local_millis).unwrap_or(i64::MAX);
+    let offset = current_offset.min(subtract(sent_millis)).max(subtract(received_millis));
+    offset.clamp(-MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS)
+}
+
+/// Returns the median of `offsets`, if there are at least `min_count`.
+pub fn find_median(mut offsets: Vec<i64>, min_count: usize) -> Option<i64> {
+    offsets.sort_unstable();
+    offsets.get(offsets.len() / 2).copied().filter(|_| offsets.len() >= min_count)
+}
+
+/// Returns the most frequent value, and the lowest among equals, if it occurs at least `min_count` times.
+pub fn find_agreed_value<T: Ord>(values: impl Iterator<Item = T>, min_count: usize) -> Option<T> {
+    let mut counts = BTreeMap::<T, usize>::new();
+    values.for_each(|value| *counts.entry(value).or_default() += 1);
+    counts
+        .into_iter()
+        .rev()
+        .max_by_key(|&(_, count)| count)
+        .filter(|&(_, count)| count >= min_count)
+        .map(|(value, _)| value)
+}
+
+/// One member's acknowledgement.
+pub struct Answer {
+    pub result: Result<(), Refusal>,
+    pub status: PublicStatus,
+    pub outcomes: Vec<Outcome>,
+    pub clock_offset: i64,
+}
+
+/// The acknowledgements of one submission.
+pub struct Tally {
+    pub round: Round,
+    pub sent_unix_millis: u64,
+    sizes: CommitteeSizes,
+    queries: Vec<Round>,
+    /// The members to which the submission was sent.
+    answers: BTreeMap<ServerId, Option<Answer>>,
+}
+
+impl Tally {
+    pub fn new(
+        round: Round,
+        sent_unix_millis: u64,
+        sizes: CommitteeSizes,
+        queries: Vec<Round>,
+        members: &[ServerId],
+    ) -> Self {
+        Self {
+            round,
+            sent_unix_millis,
+            sizes,
+            queries,
+            answers: members.iter().map(|&member| (member, None)).collect(),
+        }
+    }
+
+    /// Records the first answer of a member, and returns whether it makes the submission saved.
+    pub fn record_answer(&mut self, member: ServerId, answer: Answer) -> bool {
+        let was_saved = self.is_saved();
+        if let Some(entry @ None) = self.answers.get_mut(&member) {
+            *entry = Some(answer);
+        }
+        !was_saved && self.is_saved()
+    }
+
+    fn iter_answers(&self) -> impl Iterator<Item = &Answer> {
+        self.answers.values().flatten()
+    }
+
+    /// Iterates over the members, and whether each has answered.
+    pub fn iter_members(&self) -> impl Iterator<Item = (ServerId, bool)> {
+        self.answers.iter().map(|(&member, answer)| (member, answer.is_some()))
+    }
+
+    fn count_acknowledgements(&self) -> usize {
+        self.iter_answers().filter(|answer| answer.result.is_ok()).count()
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.count_acknowledgements() >= self.sizes.save_count
+    }
+
+    fn find_refusal(&self) -> Option<Refusal> {
+        find_agreed_value(self.iter_answers().filter_map(|answer| answer.result.err()), self.sizes.reconstruct_count)
+    }
+
+    /// Returns whether the client should move to its next committee.
+    pub fn is_committee_failing(&self) -> bool {
+        !self.is_saved() && !matches!(self.find_refusal(), Some(Refusal::Backlog | Refusal::StorageFull))
+    }
+
+    /// Returns the reason that the submission is not saved.
+    pub fn describe_problem(&self) -> Option<String> {
+        (!self.is_saved()).then(|| match self.find_refusal() {
+            Some(refusal) => format!("the entry committee refuses submissions: {refusal}"),
+            None => {
+                let (count, required) = (self.count_acknowledgements(), self.sizes.save_count);
+                format!(
+                    "{count} members of the entry committee acknowledged the submission, but {required} are required"
+                )
+            }
+        })
+    }
+
+    /// Returns the queried submissions that have an agreed outcome.
+    pub fn list_outcomes(&self) -> Vec<(Round, Outcome)> {
+        let find_outcome = |(index, &round): (usize, &Round)| {
+            let votes = self.iter_answers().filter_map(|answer| answer.outcomes.get(index).copied());
+            Some((round, find_agreed_value(votes, self.sizes.reconstruct_count)?))
+        };
+        self.queries.iter().enumerate().filter_map(find_outcome).collect()
+    }
+
+    /// Returns, for each counter, the highest value that `reconstruct_count` members have reached.
+    /// Counters only grow, so members that answer on either side of a commit still agree.
+    pub fn find_status(&self) -> Option<PublicStatus> {
+        Some(PublicStatus {
+            unix_millis: self.find_counter(|status| status.unix_millis)?,
+            epoch: self.find_counter(|status| status.epoch)?,
+            first_row: self.find_counter(|status| status.first_row)?,
+            row_count: self.find_counter(|status| status.row_count)?,
+            directory_length: self.find_counter(|status| status.directory_length)?,
+            revoked_count: self.find_counter(|status| status.revoked_count)?,
+        })
+    }
+
+    fn find_counter<T: Ord + Copy>(&self, get_counter: impl Fn(&PublicStatus) -> T) -> Option<T> {
+        let mut values: Vec<T> = self.iter_answers().map(|answer| get_counter(&answer.status)).collect();
+        values.sort_unstable();
+        values.get(values.len().checked_sub(self.sizes.reconstruct_count)?).copied()
+    }
+
+    pub fn find_clock_offset(&self) -> Option<i64> {
+        find_median(self.iter_answers().map(|answer| answer.clock_offset).collect(), self.sizes.reconstruct_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the tally of 15 members, of which each group gives the same result, value and outcome.
+    fn create_tally(groups: &[(usize, Result<(), Refusal>, u64, Outcome)]) -> Tally {
+        let members: Vec<_> = (0..15).map(ServerId).collect();
+        let mut tally = Tally::new(9, 0, CommitteeSizes::from_holder_count(15), vec![8], &members);
+        let answers = groups.iter().flat_map(|group| std::iter::repeat_n(group, group.0));
+        for (member, &(_, result, value, outcome)) in members.into_iter().zip(answers) {
+            let status = PublicStatus {
+                unix_millis: 0,
+                epoch: value,
+                first_row: 0,
+                row_count: value,
+                directory_length: 0,
+                revoked_count: 0,
+            };
+            // A repeated answer does not count twice.
+            for _ in 0..2 {
+                tally.record_answer(
+                    member,
+                    Answer { result, status, outcomes: vec![outcome], clock_offset: value as i64 },
+                );
+            }
+        }
+        tally
+    }
+
+    #[test]
+    fn six_false_answers_change_no_agreed_value() {
+        let tally = create_tally(&[(6, Err(Refusal::Backlog), 999, Outcome::Lost), (9, Ok(()), 5, Outcome::Delivered)]);
+        assert_eq!(tally.list_outcomes(), [(8, Outcome::Delivered)]);
+        assert_eq!((tally.find_status().unwrap().row_count, tally.find_clock_offset()), (5, Some(5)));
+        assert!(!tally.is_saved() && tally.is_committee_failing());
+    }
+
+    #[test]
+    fn applies_the_thresholds_exactly() {
+        assert!(create_tally(&[(11, Ok(()), 0, Outcome::Pending)]).is_saved());
+        assert!(!create_tally(&[(10, Ok(()), 0, Outcome::Pending)]).is_saved());
+        assert!(!create_tally(&[(7, Err(Refusal::StorageFull), 0, Outcome::Pending)]).is_committee_failing());
+        let tally = create_tally(&[(6, Ok(()), 0, Outcome::Lost)]);
+        assert!(
+            tally.list_outcomes().is_empty() && tally.find_status().is_none() && tally.find_clock_offset().is_none()
+        );
+    }
+
+    #[test]
+    fn latency_does_not_move_a_correct_clock() {
+        assert_eq!(estimate_offset(0, 1010, 1000, 9000), 0);
+        assert_eq!(estimate_offset(0, 301_000, 1000, 1100), 299_900);
+        assert_eq!(estimate_offset(0, u64::MAX, 1000, 1100), MAX_CLOCK_OFFSET_MILLIS);
+    }
+}

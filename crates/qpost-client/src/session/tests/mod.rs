@@ -1,0 +1,311 @@
+//! Whole clients on virtual time, against mock servers.
+
+mod servers;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qpost_protocol::parameters::{MAX_TEXT_BYTES, Parameters};
+use qpost_protocol::wire::{Outcome, Refusal};
+use qpost_protocol::{ClientId, Round};
+use qpost_simulation::{HostId, Options, Simulation};
+
+use super::view::{EpochError, verify_epoch};
+use super::*;
+use crate::identity::Identity;
+use crate::testing::{create_client, create_clients, create_parameters};
+use crate::{Client, ClientStatus, DIRECTORY_FILE, Event, MessageState, encode_directory, set_bootstrap};
+use servers::{Fault, Observation, Servers, attest_epoch, create_epoch, get_endpoint, run_servers};
+
+struct ClientHost {
+    host: HostId,
+    client: Arc<Mutex<Option<Client>>>,
+    events: Arc<Mutex<Vec<Event>>>,
+}
+
+struct Network {
+    simulation: Simulation,
+    servers: Arc<Mutex<Servers>>,
+    server_host: HostId,
+    clients: Vec<ClientHost>,
+}
+
+impl Network {
+    /// Starts `client_count` clients whose directories are preloaded.
+    fn new(client_count: usize) -> Self {
+        Self::with_parameters(client_count, create_parameters())
+    }
+
+    fn with_parameters(client_count: usize, parameters: Parameters) -> Self {
+        let latency = Duration::from_millis(20);
+        let mut simulation =
+            Simulation::with_options(1, Options { min_latency: latency, max_latency: latency, ..Options::default() });
+        let parameters = Parameters { start_unix_millis: simulation.get_unix_millis(), ..parameters };
+        let servers = Arc::new(Mutex::new(Servers::new(parameters, Vec::new())));
+        let (server_host, shared_servers) = (simulation.add_host("servers"), servers.clone());
+        simulation.start_program(server_host, move |environment| run_servers(environment, shared_servers.clone()));
+        let mut network = Self { simulation, servers, server_host, clients: Vec::new() };
+        let admissions: Vec<_> = (0..client_count).map(|_| network.add_client()).collect();
+        for ClientHost { host, .. } in &network.clients {
+            network
+                .simulation
+                .get_environment(*host)
+                .disk
+                .replace_file(DIRECTORY_FILE, &encode_directory(&admissions))
+                .unwrap();
+        }
+        network.servers.lock().directory = admissions;
+        network.run_rounds(0.1);
+        network
+    }
+
+    fn add_client(&mut self) -> qpost_protocol::admission::ClientAdmission {
+        let host = self.simulation.add_host(&format!("client{}", self.clients.len()));
+        let admission = create_client(&self.simulation.get_environment(host), self.clients.len());
+        set_bootstrap(&self.simulation.get_environment(host), &[get_endpoint(0)]).unwrap();
+        let client_host = ClientHost { host, client: Arc::default(), events: Arc::default() };
+        let (slot, events) = (client_host.client.clone(), client_host.events.clone());
+        self.simulation.start_program(host, move |environment| {
+            let (slot, events) = (slot.clone(), events.clone());
+            async move {
+                let client = Client::open(environment, Arc::new(move |event| events.lock().push(event)))?;
+                *slot.lock() = Some(client.clone());
+                client.run(std::future::pending()).await
+            }
+        });
+        self.clients.push(client_host);
+        admission
+    }
+
+    fn run_rounds(&mut self, round_count: f64) {
+        self.simulation.run_for(create_parameters().get_round_duration().mul_f64(round_count)).unwrap();
+    }
+
+    /// Calls the client without advancing time, which is possible because its blocking work runs inline.
+    fn call_client<T>(&self, index: usize, function: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+        let client = self.clients[index].client.lock().clone().unwrap();
+        futures::executor::block_on(function(&client))
+    }
+
+    fn queue_message(&self, from: usize, to: usize, text: &str) {
+        self.call_client(from, async |client| client.queue_message(&format!("client{to}"), text).await).unwrap();
+    }
+
+    /// Returns the inbox's texts, after checking that it has no gap.
+    fn list_texts(&self, index: usize) -> Vec<String> {
+        let inbox = self.call_client(index, async |client| client.list_inbox(0).await).unwrap();
+        assert!(inbox.iter().all(|message| message.missing_count == 0));
+        inbox.into_iter().map(|message| message.text).collect()
+    }
+
+    fn list_states(&self, index: usize) -> Vec<MessageState> {
+        self.call_client(index, Client::list_outbox).unwrap().iter().map(|message| message.state).collect()
+    }
+
+    fn get_status(&self, index: usize) -> ClientStatus {
+        self.call_client(index, Client::get_status).unwrap()
+    }
+
+    fn count_events(&self, index: usize, is_counted: impl Fn(&Event) -> bool) -> usize {
+        self.clients[index].events.lock().iter().filter(|event| is_counted(event)).count()
+    }
+
+    fn add_faults(&self, faults: &[(Round, Fault)]) {
+        self.servers.lock().faults.extend(faults.iter().copied());
+    }
+
+    fn start_epoch(&self) {
+        let mut servers = self.servers.lock();
+        let epoch = create_epoch(servers.epochs.len() as u64, servers.get_parameters());
+        servers.epochs.push(epoch);
+    }
+}
+
+#[test]
+fn delivers_long_texts_in_order_with_receipts_across_epochs() {
+    let mut network = Network::new(2);
+    let texts = ["first".to_owned(), "é".repeat(MAX_TEXT_BYTES / 2), "last".to_owned()];
+    texts.iter().for_each(|text| network.queue_message(0, 1, text));
+    network.queue_message(1, 1, "to myself");
+    network.run_rounds(1.0);
+    assert_eq!(network.list_states(0), [MessageState::Saved, MessageState::Queued, MessageState::Queued]);
+    network.run_rounds(1.0);
+    assert_eq!(network.list_states(0)[0], MessageState::Delivered);
+    for _ in 0..4 {
+        network.start_epoch();
+        network.run_rounds(8.0);
+    }
+    assert_eq!(network.list_texts(1).into_iter().filter(|text| text != "to myself").collect::<Vec<_>>(), texts);
+    assert_eq!(
+        (network.list_states(0), network.list_states(1)),
+        (vec![MessageState::Read; 3], vec![MessageState::Read])
+    );
+    assert_eq!(network.get_status(0).network.unwrap().epoch, Some(4));
+    assert_eq!(
+        network.count_events(0, |event| matches!(event, Event::Traffic { cells_sent: 1, polls_sent: 6, .. })),
+        34
+    );
+    assert_eq!(network.count_events(0, |event| matches!(event, Event::Resend { .. })), 0);
+    // The 18 cells of client 0, and one text and one receipt of client 1.
+    assert_eq!(network.servers.lock().mailboxes[&ClientId(1)].len(), 20);
+}
+
+#[test]
+fn resends_with_new_ciphertexts_after_refusals_and_losses() {
+    let mut network = Network::new(2);
+    network.add_faults(&[
+        (0, Fault::Refuse(Refusal::Backlog)),
+        (1, Fault::LoseSubmissions),
+        (4, Fault::Refuse(Refusal::Unavailable)),
+    ]);
+    network.add_faults(&[(5, Fault::DropPollReplies), (6, Fault::CorruptReplies), (7, Fault::DropPollReplies)]);
+    let texts = ["a", "b", "c", "d"];
+    texts.iter().for_each(|text| network.queue_message(0, 1, text));
+    network.run_rounds(1.0);
+    assert_eq!(network.list_states(0)[0], MessageState::Resending);
+    assert!(network.get_status(0).network.unwrap().problem.unwrap().contains("unsealed"));
+    network.run_rounds(15.0);
+    assert_eq!(network.list_texts(1), texts);
+    assert_eq!(network.count_events(0, |event| matches!(event, Event::Resend { .. })), 3);
+    let servers = network.servers.lock();
+    assert_eq!(servers.mailboxes[&ClientId(1)].len(), 4);
+    let was_sent =
+        |prefix| servers.observations[&ClientId(0)].iter().any(|request| request.description.starts_with(prefix));
+    assert!(was_sent("submit 0 1 0") && was_sent("submit 0 5 1"), "only the second refusal changes the committee");
+}
+
+#[test]
+fn resends_after_retention_and_the_recipient_shows_it_once() {
+    let mut network = Network::with_parameters(2, Parameters { retention_rounds: 8, ..create_parameters() });
+    network.simulation.crash_host(network.clients[1].host);
+    network.queue_message(0, 1, "text");
+    network.run_rounds(10.0);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(14.0);
+    assert_eq!((network.list_texts(1), network.list_states(0)), (vec!["text".to_owned()], vec![MessageState::Read]));
+    let servers = network.servers.lock();
+    assert!(servers.mailboxes[&ClientId(1)].len() >= 2);
+    let prefixes: BTreeSet<_> = servers.rows.iter().flatten().map(|body| (body[0], body[1])).collect();
+    assert_eq!(prefixes.len(), servers.rows.iter().flatten().count());
+}
+
+/// Returns what the servers observe of client 0 in a run with faults and a crash.
+fn observe_client(prepare: impl Fn(&Network)) -> Vec<Observation> {
+    let mut network = Network::new(3);
+    network.add_faults(&[(2, Fault::LoseSubmissions), (4, Fault::DropPollReplies), (5, Fault::CorruptReplies)]);
+    network.add_faults(&[(7, Fault::Refuse(Refusal::Unavailable))]);
+    prepare(&network);
+    network.run_rounds(9.8);
+    network.simulation.restart_host(network.clients[0].host);
+    network.start_epoch();
+    network.run_rounds(6.0);
+    let mut observations = network.servers.lock().observations[&ClientId(0)].clone();
+    observations.sort();
+    observations
+}
+
+#[test]
+fn traffic_is_the_same_when_idle_sending_reading_and_overflowing() {
+    let idle = observe_client(|_| {});
+    assert_eq!(idle.len(), 16 * 11);
+    let text = "x".repeat(MAX_TEXT_BYTES);
+    assert_eq!(idle, observe_client(|network| network.queue_message(0, 1, &text)));
+    assert_eq!(idle, observe_client(|network| (1..3).for_each(|from| network.queue_message(from, 0, &text))));
+    let overflow_mailbox = |network: &Network| {
+        network.servers.lock().mailboxes.insert(ClientId(0), (1..600).map(qpost_field::Fp::new).collect());
+    };
+    assert_eq!(idle, observe_client(overflow_mailbox));
+}
+
+#[test]
+fn crashes_at_any_time_lose_and_repeat_nothing() {
+    let mut network = Network::new(2);
+    let texts: Vec<String> = (0..12).map(|index| index.to_string().repeat(1 + index % 3 * 2000)).collect();
+    texts.iter().for_each(|text| network.queue_message(0, 1, text));
+    for step in 0..50 {
+        network.run_rounds(0.61);
+        network.simulation.restart_host(network.clients[step % 3 % 2].host);
+    }
+    network.run_rounds(30.0);
+    assert_eq!(network.list_texts(1), texts);
+    assert_eq!(network.count_events(1, |event| matches!(event, Event::Read { .. })), texts.len());
+    assert_eq!(network.list_states(0), [MessageState::Read; 12]);
+}
+
+#[test]
+fn clients_converse_after_both_are_restored_from_old_copies() {
+    let mut network = Network::new(2);
+    network.queue_message(0, 1, "first");
+    let hosts = [network.clients[0].host, network.clients[1].host];
+    let copies = hosts.map(|host| network.simulation.get_disk(host).copy_contents());
+    network.queue_message(0, 1, "second");
+    network.run_rounds(12.0);
+    for (host, copy) in hosts.into_iter().zip(copies) {
+        network.simulation.restart_host_with_disk(host, copy);
+        network.run_rounds(1.0);
+    }
+    network.queue_message(0, 1, "third");
+    network.queue_message(1, 0, "reply");
+    network.run_rounds(14.0);
+    assert_eq!(network.list_texts(1), ["first", "second", "third"]);
+    assert_eq!(network.list_texts(0), ["reply"]);
+}
+
+#[test]
+fn corrects_a_skew_of_minutes_in_both_directions() {
+    let mut network = Network::new(2);
+    for (index, offset_millis) in [(0, 300_000), (1, -300_000)] {
+        network.simulation.set_clock_offset(network.clients[index].host, offset_millis);
+        network.simulation.restart_host(network.clients[index].host);
+    }
+    network.run_rounds(0.1);
+    network.queue_message(0, 1, "ahead");
+    network.queue_message(1, 0, "behind");
+    network.run_rounds(6.0);
+    assert_eq!((network.list_texts(1), network.list_texts(0)), (vec!["ahead".to_owned()], vec!["behind".to_owned()]));
+    assert!(network.get_status(1).network.unwrap().clock_offset_millis.abs_diff(300_000) < 100);
+}
+
+#[test]
+fn a_joining_client_downloads_the_directory_and_is_revoked() {
+    let mut network = Network::new(3);
+    network.run_rounds(2.0);
+    network.add_client();
+    network.run_rounds(0.4);
+    network.queue_message(3, 2, "hello");
+    network.run_rounds(4.0);
+    assert_eq!(network.list_texts(2), ["hello"]);
+    network.servers.lock().revoked.insert(ClientId(3));
+    network.run_rounds(2.0);
+    let result = network.call_client(2, async |client| client.queue_message("client3", "reply").await);
+    assert!(matches!(result, Err(ClientError::RevokedRecipient(_))));
+}
+
+#[test]
+fn resumes_after_the_servers_lose_power() {
+    let mut network = Network::new(2);
+    network.run_rounds(2.0);
+    network.simulation.power_off_host(network.server_host);
+    network.queue_message(0, 1, "text");
+    network.run_rounds(8.0);
+    assert_eq!(network.list_states(0), [MessageState::Resending]);
+    network.simulation.restart_host(network.server_host);
+    network.run_rounds(12.0);
+    assert_eq!(network.list_texts(1), ["text"]);
+    assert!(network.servers.lock().outcomes.values().all(|&outcome| outcome != Outcome::Lost));
+}
+
+#[test]
+fn refuses_older_unattested_and_weaker_epochs() {
+    let mut identity = Identity::read(&create_clients(1).0[0]).unwrap();
+    let [old, new] = [1, 2].map(|number| create_epoch(number, create_parameters()));
+    assert!(verify_epoch(&identity, Some(&old), &new, &attest_epoch(&new, 3)).is_ok());
+    assert!(matches!(verify_epoch(&identity, Some(&new), &old, &attest_epoch(&old, 3)), Err(EpochError::Outdated)));
+    assert!(matches!(
+        verify_epoch(&identity, Some(&old), &new, &attest_epoch(&new, 2)),
+        Err(EpochError::Attestation(_))
+    ));
+    identity.min_threshold = 3;
+    assert!(matches!(verify_epoch(&identity, None, &new, &attest_epoch(&new, 10)), Err(EpochError::Attestation(_))));
+}

@@ -1,0 +1,331 @@
+//! Ten mock servers with shared state. They use the real connections and share encodings, and
+//! reconstruct each request in the clear where real servers compute on shares.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, get_lane_points, get_party_point};
+use qpost_net::{Credentials, Guest, Mesh, Traffic};
+use qpost_protocol::admission::{ClientAdmission, Endpoint, ServerKeys};
+use qpost_protocol::certificate::{Attestation, Header, VoteKind, encode_vote};
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::epoch::{Epoch, KeyHolder};
+use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret};
+use qpost_protocol::mailbox::compute_power_sums;
+use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, FETCH_CELLS, Parameters, WINDOW_SIDE, get_input_lanes};
+use qpost_protocol::poll::{DigitLayout, FetchShare, FetchUpload};
+use qpost_protocol::position::{Position, compute_checksum};
+use qpost_protocol::reply::{PaddedReply, ReplyFormat, ReplyKind, combine_reply, pad_reply_share};
+use qpost_protocol::submission::{EntryShare, join_pieces};
+use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Outcome, PublicStatus, Refusal, Request, Response};
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
+use qpost_runtime::Environment;
+use tokio::sync::mpsc;
+
+use crate::testing::{create_invitation, get_network, get_organizer_key};
+
+const SERVER_COUNT: u16 = 10;
+
+/// What goes wrong with the requests of one round.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fault {
+    Refuse(Refusal),
+    LoseSubmissions,
+    DropPollReplies,
+    CorruptReplies,
+}
+
+/// A request, as its server observes it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Observation {
+    pub unix_millis: u64,
+    pub server: ServerId,
+    pub byte_count: usize,
+    pub description: String,
+}
+
+type Outlet = mpsc::UnboundedSender<Response>;
+
+pub struct Servers {
+    pub epochs: Vec<Epoch>,
+    pub directory: Vec<ClientAdmission>,
+    pub revoked: ClientSet,
+    pub faults: BTreeMap<Round, Fault>,
+    pub observations: BTreeMap<ClientId, Vec<Observation>>,
+    pub outcomes: BTreeMap<SubmissionId, Outcome>,
+    pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
+    pub rows: Vec<Vec<Vec<Fp>>>,
+    submissions: BTreeMap<SubmissionId, (u64, Vec<(ServerId, EntryShare)>)>,
+    fetches: BTreeMap<SubmissionId, (u64, FetchUpload, Outlet)>,
+}
+
+fn get_seed(server: u16) -> IdentitySeed {
+    IdentitySeed(Secret::from_bytes([3; 32]).derive_secret("server", &server))
+}
+
+/// Odd servers keep their epoch key.
+fn get_epoch_secret(server: u16, epoch: u64) -> ExchangeSecret {
+    ExchangeSecret(get_seed(server).0.derive_secret("epoch", &if server % 2 == 1 { 0 } else { epoch }))
+}
+
+pub fn get_endpoint(server: u16) -> Endpoint {
+    Endpoint {
+        address: format!("servers:{}", 7000 + server),
+        transport_key: get_seed(server).get_transport_secret().get_public_key(),
+    }
+}
+
+pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
+    let create_holder = |id| KeyHolder {
+        id: ServerId(id),
+        endpoint: get_endpoint(id),
+        epoch_key: get_epoch_secret(id, number).get_public_key(),
+    };
+    Epoch {
+        number,
+        first_round: 0,
+        parameters: get_organizer_key().sign_value(get_network(), parameters),
+        threshold: 2,
+        input_lanes: get_input_lanes(SERVER_COUNT.into(), 2),
+        holders: (0..SERVER_COUNT).map(create_holder).collect(),
+        committee_coin: [number as u8; 32],
+    }
+}
+
+pub fn attest_epoch(epoch: &Epoch, signer_count: u16) -> Attestation {
+    let header = Header { block_digest: [0; 32], state_digest: [0; 32], epoch_digest: epoch.compute_digest() };
+    let vote = encode_vote(get_network(), VoteKind::Precommit, 1, 0, Some(header.compute_value_id()));
+    let signers = (0..signer_count).map(|id| {
+        let key = get_seed(id).get_signing_key();
+        let first_epoch_key = get_epoch_secret(id, 0).get_public_key();
+        let keys = ServerKeys { endpoint: get_endpoint(id), verifying_key: key.get_verifying_key(), first_epoch_key };
+        (create_invitation(ServerId(id), format!("operator{id}")).admit_keys(keys), key.sign_bytes(&vote))
+    });
+    Attestation { header, height: 1, consensus_round: 0, signers: signers.collect() }
+}
+
+/// Returns the secrets of one share per server, in element order.
+fn reconstruct_elements(shares: Vec<Vec<Fp>>, lanes: usize) -> Vec<Fp> {
+    let points: Vec<Fp> = (0..SERVER_COUNT).map(get_party_point).collect();
+    let shares = Matrix::from_vec(shares.len(), shares[0].len(), shares.concat());
+    compute_interpolation_matrix(&points, &get_lane_points(lanes)).multiply(&shares).transpose().into_vec()
+}
+
+fn find_digit(one_hot: &[Fp]) -> (usize, Fp) {
+    one_hot.iter().copied().enumerate().find(|&(_, element)| element != Fp::ZERO).unwrap()
+}
+
+fn pad_reply(key: &LinkKey, fetch: &FetchShare, id: SubmissionId, kind: ReplyKind, mut values: Vec<Fp>) -> PaddedReply {
+    let format = ReplyFormat { kind, degree: 0, lanes: 1 };
+    pad_reply_share(key, fetch, id, format, &mut values);
+    combine_reply(format, &[(ServerId(0), &values)]).unwrap()
+}
+
+impl Servers {
+    pub fn new(parameters: Parameters, directory: Vec<ClientAdmission>) -> Self {
+        let (revoked, faults, observations, outcomes, mailboxes, rows, submissions, fetches) = Default::default();
+        let epochs = vec![create_epoch(0, parameters)];
+        Self { epochs, directory, revoked, faults, observations, outcomes, mailboxes, rows, submissions, fetches }
+    }
+
+    pub fn get_parameters(&self) -> Parameters {
+        self.epochs[0].parameters.value.clone()
+    }
+
+    fn derive_link_keys(&self, client: ClientId, epoch: u64) -> Vec<LinkKey> {
+        let key = self.directory.iter().find(|admission| admission.get_id() == client).unwrap().keys.value.link_key;
+        (0..SERVER_COUNT)
+            .map(|id| LinkKey::derive_key(&get_epoch_secret(id, epoch), &key, client, ServerId(id)))
+            .collect()
+    }
+
+    fn handle_frame(&mut self, server: ServerId, client: ClientId, frame: &[u8], unix_millis: u64, outlet: &Outlet) {
+        let status = PublicStatus {
+            unix_millis,
+            epoch: self.epochs.len() as u64 - 1,
+            first_row: 0,
+            row_count: self.rows.len() as u64,
+            directory_length: self.directory.len() as u32,
+            revoked_count: self.revoked.len() as u32,
+        };
+        let mut observe = |description| {
+            self.observations.entry(client).or_default().push(Observation {
+                unix_millis,
+                server,
+                byte_count: frame.len(),
+                description,
+            });
+        };
+        let response = match decode(frame).unwrap() {
+            Request::Submit { epoch, round, choice, share, queries } => {
+                observe(format!("submit {epoch} {round} {choice} {queries:?}"));
+                let result = self.accept_submission(server, SubmissionId { round, client }, epoch, share, unix_millis);
+                let get_outcome =
+                    |round| *self.outcomes.get(&SubmissionId { round, client }).unwrap_or(&Outcome::Unknown);
+                Response::Acknowledgement {
+                    round,
+                    result,
+                    status,
+                    outcomes: queries.into_iter().map(get_outcome).collect(),
+                }
+            }
+            Request::Fetch { epoch, round, upload } => {
+                observe(format!("fetch {epoch} {round} {:?}", upload.get_targets().map(|target| target.window)));
+                assert!(upload.is_well_formed(&self.epochs[epoch as usize], SubmissionId { round, client }));
+                self.fetches.insert(SubmissionId { round, client }, (epoch, upload, outlet.clone()));
+                return;
+            }
+            Request::GetEpoch => {
+                let epoch = &self.epochs[status.epoch as usize];
+                Response::Epoch {
+                    epoch: Box::new(epoch.clone()),
+                    attestation: Box::new(attest_epoch(epoch, 3)),
+                    status,
+                }
+            }
+            Request::GetDirectory { start_index } => {
+                let admissions = self.directory.iter().skip(start_index as usize).take(2).cloned().collect();
+                Response::Directory { start_index, admissions, revoked: self.revoked.clone() }
+            }
+            _ => panic!("a client sent a server's request"),
+        };
+        let _ = outlet.send(response);
+    }
+
+    fn accept_submission(
+        &mut self,
+        server: ServerId,
+        id: SubmissionId,
+        epoch: u64,
+        share: EntryShare,
+        unix_millis: u64,
+    ) -> Result<(), Refusal> {
+        if let Some(&Fault::Refuse(refusal)) = self.faults.get(&id.round) {
+            return Err(refusal);
+        }
+        if id.round.abs_diff(self.get_parameters().get_round_at(unix_millis)) > 1 {
+            return Err(Refusal::WrongRound);
+        }
+        assert_eq!(*self.outcomes.entry(id).or_insert(Outcome::Pending), Outcome::Pending);
+        let (_, shares) = self.submissions.entry(id).or_insert((epoch, Vec::new()));
+        assert!(shares.iter().all(|(member, _)| *member != server), "a client submitted twice in a round");
+        shares.push((server, share));
+        Ok(())
+    }
+
+    fn reconstruct_cell(&self, id: SubmissionId, epoch: &Epoch, shares: &[(ServerId, EntryShare)]) -> Option<Vec<Fp>> {
+        let join_share = |(index, key): (usize, LinkKey)| {
+            let pieces: Vec<_> =
+                shares.iter().map(|(member, share)| (*member, share.get_piece(epoch, id, index))).collect();
+            join_pieces(
+                epoch,
+                id,
+                index,
+                &key,
+                &pieces.iter().map(|(member, piece)| (*member, &piece[..])).collect::<Vec<_>>(),
+            )
+        };
+        let shares = self.derive_link_keys(id.client, epoch.number).into_iter().enumerate().map(join_share);
+        Some(reconstruct_elements(shares.collect::<Option<_>>()?, epoch.input_lanes))
+    }
+
+    /// Publishes the cells of `round` and earlier in one row, and answers the fetches.
+    fn commit_round(&mut self, round: Round) {
+        let (parameters, row) = (self.get_parameters(), self.rows.len() as u64);
+        let (layout, column_count) = (parameters.get_cell_layout(), parameters.column_count);
+        let mut fillers = Prf::new(&[4; 32], &row.to_le_bytes());
+        let mut bodies: Vec<_> = (0..column_count).map(|_| fillers.take_elements(BODY_ELEMENTS)).collect();
+        for (id, (epoch, shares)) in self.submissions.extract_if(.., |id, _| id.round <= round).collect::<Vec<_>>() {
+            let cell = self.reconstruct_cell(id, &self.epochs[epoch as usize], &shares);
+            let cell = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::LoseSubmissions));
+            self.outcomes.insert(id, if cell.is_some() { Outcome::Delivered } else { Outcome::Lost });
+            let Some(cell) = cell.filter(|cell| cell[CellLayout::KEEP_INDEX] == Fp::ONE) else { continue };
+            let [(high, _), (low, _)] =
+                [CellLayout::HIGH_DIGIT_INDEX, layout.get_low_digit_index()].map(|start| find_digit(&cell[start..]));
+            let column = (id.client.0 as usize + 5 * row as usize) % column_count;
+            bodies[column] = cell[..BODY_ELEMENTS].to_vec();
+            let mailbox = self.mailboxes.entry(ClientId((high * layout.low_digit_base + low) as u32)).or_default();
+            mailbox.push(Position { row, column }.to_element(column_count));
+        }
+        self.rows.push(bodies);
+        for (id, (epoch, upload, outlet)) in self.fetches.extract_if(.., |id, _| id.round <= round).collect::<Vec<_>>()
+        {
+            self.answer_fetch(id, &self.epochs[epoch as usize], &upload, &outlet);
+        }
+    }
+
+    fn answer_fetch(&self, id: SubmissionId, epoch: &Epoch, upload: &FetchUpload, outlet: &Outlet) {
+        let keys = self.derive_link_keys(id.client, epoch.number);
+        let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key).unwrap();
+        let shares: Vec<FetchShare> = keys.iter().enumerate().map(open_part).collect();
+        let digit_shares = shares.iter().map(|share| share.digit_shares.clone()).collect();
+        let digits = reconstruct_elements(digit_shares, DigitLayout::from_epoch(epoch).lanes);
+        let mut cells = Vec::new();
+        for (target, digits) in upload.get_targets().iter().zip(digits.chunks(digits.len() / FETCH_CELLS)) {
+            let ((high, high_factor), (low, low_factor)) = (find_digit(digits), find_digit(&digits[WINDOW_SIDE..]));
+            let position = Position { row: (high * WINDOW_SIDE + low) as u64, column: target.column };
+            let body = &self.rows[position.row as usize][position.column];
+            let checksum = compute_checksum(position, self.get_parameters().column_count, body);
+            cells.extend(body.iter().chain(&checksum).map(|&element| element * high_factor * low_factor));
+        }
+        let mut sums = compute_power_sums(self.mailboxes.get(&id.client).map_or(&[], Vec::as_slice));
+        let fault = self.faults.get(&id.round);
+        if fault == Some(&Fault::CorruptReplies) {
+            cells[0] += Fp::ONE;
+            sums[1] += Fp::ONE;
+        }
+        let (round, kind) = (id.round, ReplyKind::Mailbox { version: self.rows.len() as u64 });
+        let _ = outlet.send(Response::Mailbox { round, reply: pad_reply(&keys[0], &shares[0], id, kind, sums) });
+        if fault != Some(&Fault::DropPollReplies) {
+            let _ = outlet
+                .send(Response::Polls { round, reply: pad_reply(&keys[0], &shares[0], id, ReplyKind::Polls, cells) });
+        }
+    }
+}
+
+/// Listens on every server's port, and commits each round at 0.3 of the next.
+pub async fn run_servers(environment: Environment, servers: Arc<Mutex<Servers>>) -> std::io::Result<()> {
+    for id in 0..SERVER_COUNT {
+        let credentials = Credentials { network: get_network(), secret: get_seed(id).get_transport_secret() };
+        let (address, handler) = (get_endpoint(id).address, Arc::new(|_, _, _| {}));
+        let (mesh, mut guests) =
+            Mesh::start(&environment, credentials, ServerId(id), &address, handler, Traffic::new()).await?;
+        let (environment, servers) = (environment.clone(), servers.clone());
+        tokio::spawn(async move {
+            let _mesh = mesh;
+            while let Some(guest) = guests.recv().await {
+                tokio::spawn(serve_guest(environment.clone(), servers.clone(), ServerId(id), guest));
+            }
+        });
+    }
+    let parameters = servers.lock().get_parameters();
+    for round in parameters.get_round_at(environment.clock.get_unix_millis()).. {
+        environment.clock.sleep_until(parameters.get_round_time(round + 1, 0.3)).await;
+        servers.lock().commit_round(round);
+    }
+    Ok(())
+}
+
+async fn serve_guest(environment: Environment, servers: Arc<Mutex<Servers>>, server: ServerId, guest: Guest) {
+    let client = match decode(&guest.hello).unwrap() {
+        Hello::Client(client) => client,
+        Hello::JoiningClient(admission) => {
+            let (id, directory) = (admission.get_id(), &mut servers.lock().directory);
+            if !directory.contains(&admission) {
+                directory.push(*admission);
+            }
+            id
+        }
+        _ => panic!("a client sent another guest's hello"),
+    };
+    let ((mut sender, mut receiver), (outlet, mut responses)) = (guest.connection.split(), mpsc::unbounded_channel());
+    tokio::spawn(async move {
+        while let Some(response) = responses.recv().await
+            && sender.send_frame(&encode(&response)).await.is_ok()
+        {}
+    });
+    while let Ok(frame) = receiver.receive_frame(MAX_REQUEST_BYTES).await {
+        servers.lock().handle_frame(server, client, &frame, environment.clock.get_unix_millis(), &outlet);
+    }
+}

@@ -1,0 +1,325 @@
+//! The private half of a round: building the requests, and applying results and replies to the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qpost_field::Fp;
+use qpost_protocol::cell::build_cell;
+use qpost_protocol::codec::encode;
+use qpost_protocol::poll::{FetchSecrets, split_fetch};
+use qpost_protocol::reply::{PaddedReply, ReplyKind};
+use qpost_protocol::submission::split_submission;
+use qpost_protocol::wire::{MAX_OUTCOME_QUERIES, Outcome, PublicStatus, Request};
+use qpost_protocol::{Round, ServerId, SubmissionId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::view::View;
+use crate::client::Context;
+use crate::conversation::{Arrival, CellResult, Horizon, Payload};
+use crate::directory::Contact;
+use crate::envelope::MessageSecret;
+use crate::error::Result;
+use crate::polling::{CellAddress, Extent, Mailbox, Poller};
+use crate::store::{ALL_KEYS, Cargo, DEFERRED_CELLS, DeferredCell, MAILBOX, SINGLE_KEY, Transaction, WIRE_STATE};
+
+/// The submissions without an outcome at which the oldest counts as failed.
+const MAX_UNRESOLVED_SUBMISSIONS: usize = 4 * MAX_OUTCOME_QUERIES;
+/// The rounds for which the secrets of a fetch are kept.
+const FETCH_SECRET_ROUNDS: u64 = 2;
+/// The rounds after which a complete directory must name the sender of a deferred cell.
+const DEFERRAL_ROUNDS: u64 = 8;
+/// The deferred cells that one round retries.
+const MAX_DEFERRED_RETRIES: usize = 64;
+
+/// The state that shapes future requests.
+///
+/// It is stored only once per round and at shutdown. Storing it together with mail would let the
+/// queries and retries after a crash reveal whether the last round had any.
+#[derive(Default, Serialize, Deserialize)]
+pub struct WireState {
+    pub is_admitted: bool,
+    last_round: Option<Round>,
+    /// The submissions without an outcome. A dummy has no cargo.
+    unresolved: BTreeMap<Round, Option<Cargo>>,
+    poller: Poller,
+}
+
+/// The encoded requests of one round.
+pub struct Requests {
+    pub submits: Vec<(ServerId, Vec<u8>)>,
+    pub fetch: Vec<u8>,
+    pub queries: Vec<Round>,
+}
+
+pub enum Job {
+    /// The response is `None` if the client has already submitted in `round`.
+    Prepare {
+        view: Arc<View>,
+        round: Round,
+        choice: u8,
+        response: oneshot::Sender<Option<Requests>>,
+    },
+    RecordSaved {
+        round: Round,
+    },
+    RecordTally {
+        view: Arc<View>,
+        round: Round,
+        is_saved: bool,
+        outcomes: Vec<(Round, Outcome)>,
+        status: Option<PublicStatus>,
+    },
+    OpenMailbox {
+        round: Round,
+        reply: PaddedReply,
+    },
+    OpenPolls {
+        round: Round,
+        reply: PaddedReply,
+    },
+    Flush,
+}
+
+#[derive(PartialEq, Eq)]
+enum CellVerdict {
+    Accepted,
+    UnknownSender,
+    Invalid,
+}
+
+pub struct Worker {
+    secret: MessageSecret,
+    state: WireState,
+    mailbox: Mailbox,
+    fetches: BTreeMap<Round, (Arc<View>, FetchSecrets)>,
+}
+
+impl Worker {
+    /// Runs `job` in one transaction. After a failure, the next job reloads the stored state.
+    pub(super) fn run_job(context: &Context, job: Job) -> Result<()> {
+        let mut slot = context.worker.lock();
+        let mut worker = slot.take().map_or_else(|| Self::load(context), Ok)?;
+        let store = &context.store;
+        match job {
+            Job::Prepare { view, round, choice, response } => {
+                let requests =
+                    store.update(|records| worker.prepare_requests(context, records, view, round, choice))?;
+                // If the round loop has ended, the submission's outcome will be `Unknown`.
+                let _ = response.send(requests);
+            }
+            Job::RecordSaved { round } => {
+                worker.state.is_admitted = true;
+                store.update(|records| worker.record_result(context, records, round, CellResult::Saved))?;
+            }
+            Job::RecordTally { view, round, is_saved, outcomes, status } => store.update(|records| {
+                worker.record_outcomes(context, records, (!is_saved).then_some(round), outcomes)?;
+                status.map_or(Ok(()), |status| worker.record_status(context, records, &view, round, status))
+            })?,
+            Job::OpenMailbox { round, reply } => {
+                store.update(|records| worker.open_mailbox(context, records, round, &reply))?
+            }
+            Job::OpenPolls { round, reply } => {
+                store.update(|records| worker.open_polls(context, records, round, &reply))?
+            }
+            Job::Flush => store.update(|records| worker.store_state(records))?,
+        }
+        *slot = Some(worker);
+        Ok(())
+    }
+
+    fn load(context: &Context) -> Result<Self> {
+        let (state, mailbox) =
+            context.store.read(|records| Ok((records.get_single(WIRE_STATE)?, records.get_single(MAILBOX)?)))?;
+        Ok(Self { secret: context.identity.derive_message_secret(), state, mailbox, fetches: BTreeMap::new() })
+    }
+
+    fn store_state(&self, records: &mut Transaction) -> Result<()> {
+        records.insert(WIRE_STATE, SINGLE_KEY, &self.state)?;
+        records.insert(MAILBOX, SINGLE_KEY, &self.mailbox)
+    }
+
+    /// Builds the requests of `round`. A dummy is encrypted, shared and recorded like a real cell.
+    fn prepare_requests(
+        &mut self,
+        context: &Context,
+        records: &mut Transaction,
+        view: Arc<View>,
+        round: Round,
+        choice: u8,
+    ) -> Result<Option<Requests>> {
+        if self.state.last_round.replace(round) == Some(round) || self.state.unresolved.contains_key(&round) {
+            return Ok(None);
+        }
+        let (client, parameters) = (context.identity.get_id(), view.get_parameters());
+        let (id, epoch) = (SubmissionId { round, client }, view.epoch.number);
+        let mut rng = context.environment.entropy.create_rng();
+        if let Some(last_expired_round) = round.checked_sub(parameters.retention_rounds) {
+            records.apply_retention(client, last_expired_round)?;
+        }
+        if self.state.unresolved.len() >= MAX_UNRESOLVED_SUBMISSIONS {
+            let oldest_round = self.state.unresolved.keys().next().copied();
+            self.record_outcomes(context, records, oldest_round, Vec::new())?;
+        }
+        let queries: Vec<Round> = self.state.unresolved.keys().copied().take(MAX_OUTCOME_QUERIES).collect();
+
+        let own_contact = Contact { id: client, name: String::new(), message_key: self.secret.get_public_key() };
+        let (recipient, payload, cargo) = match records.take_payload(round)? {
+            Some((recipient, payload, cargo)) => (recipient, payload, Some(cargo)),
+            None => (own_contact, Payload::default(), None),
+        };
+        let body = self.secret.seal_body(&recipient, round, &payload, &mut rng);
+        let cell = build_cell(parameters.get_cell_layout(), &body, cargo.map(|_| recipient.id));
+        let committee = view.committees.get_committee(client, choice);
+        let shares = split_submission(&view.epoch, id, &view.keys, &cell, &committee, &mut rng);
+        let encode_submit = |share| encode(&Request::Submit { epoch, round, choice, share, queries: queries.clone() });
+        let submits = committee.into_iter().zip(shares.into_iter().map(encode_submit)).collect();
+        self.state.unresolved.insert(round, cargo);
+
+        let polls = self.state.poller.choose_polls(round, &mut self.mailbox, parameters.column_count, &mut rng);
+        let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys, &polls, &mut rng);
+        self.fetches.retain(|fetch_round, _| fetch_round.abs_diff(round) <= FETCH_SECRET_ROUNDS);
+        self.fetches.insert(round, (view, secrets));
+        self.store_state(records)?;
+        Ok(Some(Requests { submits, fetch: encode(&Request::Fetch { epoch, round, upload }), queries }))
+    }
+
+    fn record_result(
+        &self,
+        context: &Context,
+        records: &mut Transaction,
+        round: Round,
+        result: CellResult,
+    ) -> Result<()> {
+        let Some(&Some(cargo)) = self.state.unresolved.get(&round) else { return Ok(()) };
+        records.record_result(SubmissionId { round, client: context.identity.get_id() }, cargo, result)
+    }
+
+    /// Resolves the submissions that have a final outcome, and the one of `failed_round`.
+    fn record_outcomes(
+        &mut self,
+        context: &Context,
+        records: &mut Transaction,
+        failed_round: Option<Round>,
+        outcomes: Vec<(Round, Outcome)>,
+    ) -> Result<()> {
+        for (round, outcome) in outcomes.into_iter().chain(failed_round.map(|round| (round, Outcome::Lost))) {
+            let result = match outcome {
+                Outcome::Pending => continue,
+                Outcome::Delivered => CellResult::Delivered,
+                Outcome::Lost | Outcome::Unknown => CellResult::Failed,
+            };
+            self.record_result(context, records, round, result)?;
+            self.state.unresolved.remove(&round);
+        }
+        Ok(())
+    }
+
+    /// Records the dropbox's extent, and retries the deferred cells if the directory is complete.
+    fn record_status(
+        &mut self,
+        context: &Context,
+        records: &mut Transaction,
+        view: &View,
+        round: Round,
+        status: PublicStatus,
+    ) -> Result<()> {
+        let extent = Extent { first_row: status.first_row, row_count: status.row_count };
+        self.state.poller.record_status(round, extent, view.get_parameters());
+        let cells = records.list_values(DEFERRED_CELLS, ALL_KEYS, MAX_DEFERRED_RETRIES)?;
+        if cells.is_empty() || context.open_directory()?.get_length() < status.directory_length as usize {
+            return Ok(());
+        }
+        for DeferredCell { address, round: arrival_round, body } in cells {
+            let verdict = self.receive_cell(context, records, Arrival { round, row: address.0 }, &body)?;
+            if verdict != CellVerdict::UnknownSender || round.abs_diff(arrival_round) > DEFERRAL_ROUNDS {
+                records.remove(DEFERRED_CELLS, (address.0, address.1 as u64, 0))?;
+            }
+        }
+        self.read_messages(context, records, view, round)
+    }
+
+    fn open_mailbox(
+        &mut self,
+        context: &Context,
+        records: &mut Transaction,
+        round: Round,
+        reply: &PaddedReply,
+    ) -> Result<()> {
+        let (Some((view, secrets)), ReplyKind::Mailbox { version }) = (self.fetches.get(&round), reply.format.kind)
+        else {
+            return Ok(());
+        };
+        let sums = secrets.open_mailbox(&view.epoch, &view.keys, reply);
+        if self.mailbox.apply_reply(sums, version, view.get_parameters().column_count) {
+            records.insert(MAILBOX, SINGLE_KEY, &self.mailbox)?;
+        }
+        self.read_messages(context, records, view, round)
+    }
+
+    fn open_polls(
+        &mut self,
+        context: &Context,
+        records: &mut Transaction,
+        round: Round,
+        reply: &PaddedReply,
+    ) -> Result<()> {
+        let Some((view, secrets)) = self.fetches.get(&round) else { return Ok(()) };
+        let (view, bodies) = (view.clone(), secrets.open_polls(&view.epoch, &view.keys, reply));
+        let cells = self.state.poller.record_reply(round, bodies, &mut self.mailbox);
+        if cells.is_empty() {
+            return Ok(());
+        }
+        for (address, body) in cells {
+            self.store_polled_cell(context, records, round, address, body)?;
+        }
+        records.insert(MAILBOX, SINGLE_KEY, &self.mailbox)?;
+        self.read_messages(context, records, &view, round)
+    }
+
+    fn store_polled_cell(
+        &mut self,
+        context: &Context,
+        records: &mut Transaction,
+        round: Round,
+        address: CellAddress,
+        body: Vec<Fp>,
+    ) -> Result<()> {
+        match self.receive_cell(context, records, Arrival { round, row: address.0 }, &body)? {
+            CellVerdict::Accepted => self.mailbox.remove_cell(address),
+            CellVerdict::Invalid => self.mailbox.record_decryption_failure(address),
+            CellVerdict::UnknownSender => {
+                let cell = DeferredCell { address, round, body: body.into() };
+                records.insert(DEFERRED_CELLS, (address.0, address.1 as u64, 0), &cell)?;
+                self.mailbox.remove_cell(address);
+            }
+        }
+        Ok(())
+    }
+
+    /// Decrypts and authenticates `body`, and passes its payload to the sender's conversation.
+    fn receive_cell(
+        &self,
+        context: &Context,
+        records: &mut Transaction,
+        arrival: Arrival,
+        body: &[Fp],
+    ) -> Result<CellVerdict> {
+        let Some(cell) = self.secret.decrypt_body(body) else { return Ok(CellVerdict::Invalid) };
+        let sender = match records.find_contact(cell.claimed_sender)? {
+            None => context.open_directory()?.find_by_id(cell.claimed_sender)?,
+            contact => contact,
+        };
+        let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
+        let Some(payload) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
+        records.record_payload(context.identity.get_id(), &sender, &payload, arrival)?;
+        Ok(CellVerdict::Accepted)
+    }
+
+    fn read_messages(&self, context: &Context, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
+        let (retention_rounds, lowest_pending_row) =
+            (view.get_parameters().retention_rounds, self.mailbox.find_lowest_pending_row());
+        let is_revoked = |id| Ok(context.open_directory()?.get_revoked().contains(id));
+        records.read_messages(Horizon { round, retention_rounds, lowest_pending_row }, is_revoked)
+    }
+}

@@ -1,0 +1,166 @@
+//! The durable state of a client: typed tables in one `redb` table, which keeps the file small.
+
+mod agenda;
+mod receiving;
+mod sending;
+
+use std::marker::PhantomData;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use qpost_protocol::ClientId;
+use qpost_protocol::codec::{decode_record, encode_record};
+use qpost_runtime::{Environment, open_database};
+use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use receiving::DeferredCell;
+pub use sending::{Cargo, Counters};
+
+use crate::conversation::Receipt;
+use crate::error::{ClientError, Result};
+use crate::polling::Mailbox;
+use crate::session::WireState;
+use crate::{Event, InboxMessage, Observer, OutboxMessage};
+use agenda::Peer;
+
+const DATABASE_FILE: &str = "messages.redb";
+const CACHE_BYTES: usize = 128 << 10;
+const RECORD_VERSION: u8 = 1;
+const RECORDS: TableDefinition<RawKey, &[u8]> = TableDefinition::new("records");
+
+/// A record's key within its table. Unused components are 0.
+pub type Key = (u64, u64, u64);
+type RawKey = (u8, u64, u64, u64);
+
+/// The key of the record of a table that has only one.
+pub const SINGLE_KEY: Key = (0, 0, 0);
+/// Every key.
+pub const ALL_KEYS: RangeInclusive<Key> = SINGLE_KEY..=(u64::MAX, u64::MAX, u64::MAX);
+
+/// The number of a table, and the type of its values.
+pub struct Table<Value>(u8, PhantomData<Value>);
+
+impl<Value> Table<Value> {
+    const fn new(number: u8) -> Self {
+        Self(number, PhantomData)
+    }
+
+    fn to_raw_key(&self, key: Key) -> RawKey {
+        (self.0, key.0, key.1, key.2)
+    }
+}
+
+pub const WIRE_STATE: Table<WireState> = Table::new(0);
+pub const MAILBOX: Table<Mailbox> = Table::new(1);
+pub const COUNTERS: Table<Counters> = Table::new(2);
+/// By task, due value and peer.
+const AGENDA: Table<ClientId> = Table::new(3);
+/// By peer.
+const PEERS: Table<Peer> = Table::new(4);
+/// By outbox identifier.
+pub const OUTBOX: Table<OutboxMessage> = Table::new(5);
+/// By outbox identifier, until the message is read or expired.
+const OUTBOX_TEXTS: Table<String> = Table::new(6);
+/// By inbox index.
+pub const INBOX: Table<InboxMessage> = Table::new(7);
+/// By peer and message identifier, for every message that has been read.
+const HISTORY: Table<Receipt> = Table::new(8);
+/// By peer, message identifier and fragment index, until the message is read.
+const FRAGMENTS: Table<Vec<u8>> = Table::new(9);
+/// By dropbox row and column.
+pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
+
+/// The tables, within one transaction.
+pub struct Records<Raw> {
+    raw: Raw,
+    is_modified: bool,
+    events: Vec<Event>,
+}
+
+/// The tables within a write transaction.
+pub type Transaction<'a> = Records<redb::Table<'a, RawKey, &'static [u8]>>;
+
+fn decode_value<Value: DeserializeOwned>(record: &[u8]) -> Result<Value> {
+    decode_record(RECORD_VERSION, record).map_err(|cause| ClientError::Damaged { name: DATABASE_FILE, cause })
+}
+
+impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+    fn new(raw: Raw) -> Self {
+        Self { raw, is_modified: false, events: Vec::new() }
+    }
+
+    pub fn get<Value: DeserializeOwned>(&self, table: Table<Value>, key: Key) -> Result<Option<Value>> {
+        let record = self.raw.get(table.to_raw_key(key)).map_err(ClientError::from_database)?;
+        record.map(|record| decode_value(record.value())).transpose()
+    }
+
+    /// Returns the only record of `table`, or the default.
+    pub fn get_single<Value: DeserializeOwned + Default>(&self, table: Table<Value>) -> Result<Value> {
+        Ok(self.get(table, SINGLE_KEY)?.unwrap_or_default())
+    }
+
+    /// Returns the first `limit` values in `keys`.
+    pub fn list_values<Value: DeserializeOwned>(
+        &self,
+        table: Table<Value>,
+        keys: RangeInclusive<Key>,
+        limit: usize,
+    ) -> Result<Vec<Value>> {
+        let keys = table.to_raw_key(*keys.start())..=table.to_raw_key(*keys.end());
+        let entries = self.raw.range(keys).map_err(ClientError::from_database)?;
+        entries.take(limit).map(|entry| decode_value(entry.map_err(ClientError::from_database)?.1.value())).collect()
+    }
+}
+
+impl Transaction<'_> {
+    pub fn insert<Value: Serialize>(&mut self, table: Table<Value>, key: Key, value: &Value) -> Result<()> {
+        self.is_modified = true;
+        let record = encode_record(RECORD_VERSION, value);
+        self.raw.insert(table.to_raw_key(key), &record[..]).map(drop).map_err(ClientError::from_database)
+    }
+
+    pub fn remove<Value>(&mut self, table: Table<Value>, key: Key) -> Result<()> {
+        self.is_modified = true;
+        self.raw.remove(table.to_raw_key(key)).map(drop).map_err(ClientError::from_database)
+    }
+}
+
+/// The database, and the observer of its commits.
+pub struct Store {
+    database: Database,
+    observer: Arc<dyn Observer>,
+}
+
+impl Store {
+    pub fn open(environment: &Environment, observer: Arc<dyn Observer>) -> Result<Self> {
+        Ok(Self { database: open_database(environment, DATABASE_FILE, CACHE_BYTES)?, observer })
+    }
+
+    /// Runs `function` on a snapshot, without blocking writers. An empty store gives the default.
+    pub fn read<T: Default>(
+        &self,
+        function: impl FnOnce(&Records<ReadOnlyTable<RawKey, &'static [u8]>>) -> Result<T>,
+    ) -> Result<T> {
+        match self.database.begin_read().map_err(ClientError::from_database)?.open_table(RECORDS) {
+            Ok(raw) => function(&Records::new(raw)),
+            Err(redb::TableError::TableDoesNotExist(_)) => Ok(T::default()),
+            Err(error) => Err(ClientError::from_database(error)),
+        }
+    }
+
+    /// Runs `function` atomically. If it modifies a record, commits durably and reports its events.
+    pub fn update<T>(&self, function: impl FnOnce(&mut Transaction) -> Result<T>) -> Result<T> {
+        let transaction = self.database.begin_write().map_err(ClientError::from_database)?;
+        let (output, is_modified, events) = {
+            let mut records = Records::new(transaction.open_table(RECORDS).map_err(ClientError::from_database)?);
+            (function(&mut records)?, records.is_modified, records.events)
+        };
+        if is_modified {
+            transaction.commit().map_err(ClientError::from_database)?;
+        }
+        events.into_iter().for_each(|event| self.observer.record_event(event));
+        Ok(output)
+    }
+}

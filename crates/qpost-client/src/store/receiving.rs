@@ -1,0 +1,89 @@
+//! The inbox: fragments, their assembly in send order, and the receipts that arrive with them.
+
+use qpost_field::Elements;
+use qpost_protocol::{ClientId, Round};
+use serde::{Deserialize, Serialize};
+
+use super::agenda::{Peer, Task};
+use super::{FRAGMENTS, HISTORY, INBOX, Transaction};
+use crate::conversation::{Arrival, Horizon, MessageHeader, Payload, Step};
+use crate::directory::Contact;
+use crate::error::Result;
+use crate::polling::CellAddress;
+use crate::{Event, InboxMessage};
+
+/// A cell whose claimed sender is not in the directory yet.
+#[derive(Serialize, Deserialize)]
+pub struct DeferredCell {
+    pub address: CellAddress,
+    pub round: Round,
+    pub body: Elements,
+}
+
+impl Transaction<'_> {
+    /// Applies the receipts of an authenticated `payload`, and stores its fragment unless it is a duplicate.
+    pub fn record_payload(
+        &mut self,
+        own_id: ClientId,
+        sender: &Contact,
+        payload: &Payload,
+        arrival: Arrival,
+    ) -> Result<()> {
+        let sender_key = u64::from(sender.id.0);
+        self.add_contact(sender)?;
+        self.update_peer(sender.id, |records, Peer { conversation, .. }| {
+            for &receipt in payload.receipts.iter().flatten() {
+                records.apply_transitions(own_id, conversation.outgoing.apply_receipt(receipt))?;
+            }
+            let find_in_history = |id| records.get(HISTORY, (sender_key, id, 0));
+            match conversation.incoming.record_payload(payload, arrival, find_in_history)? {
+                Some(new) => records.insert(FRAGMENTS, (sender_key, new.header.id, new.index.into()), &new.bytes),
+                None => Ok(()),
+            }
+        })?;
+        Ok(())
+    }
+
+    /// Moves every message that is complete, and whose predecessor is read or unavailable, to the inbox.
+    pub fn read_messages(&mut self, horizon: Horizon, is_revoked: impl Fn(ClientId) -> Result<bool>) -> Result<()> {
+        for id in self.list_due_peers(Task::CheckGaps, u64::MAX, usize::MAX)? {
+            self.update_peer(id, |records, Peer { contact, conversation }| {
+                let find_in_history = |records: &Self, message_id| records.get(HISTORY, (id.0.into(), message_id, 0));
+                while let Some(step) = conversation.incoming.take_step(horizon, |id| find_in_history(records, id))? {
+                    records.apply_step(contact, is_revoked(id)?, step)?;
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn apply_step(&mut self, sender: &Contact, is_sender_revoked: bool, step: Step) -> Result<()> {
+        let (header, receipt, missing_count) = match step {
+            Step::Read { header, receipt, missing_count } => (header, receipt, missing_count),
+            Step::Discard(header) => return self.take_text(sender.id, header).map(drop),
+        };
+        let text = self.take_text(sender.id, header)?;
+        let index = self.update_counters(|counters| {
+            counters.inbox_count += 1;
+            counters.inbox_count - 1
+        })?;
+        let (from, from_id, sent_unix_millis) = (sender.name.clone(), sender.id, header.sent_unix_millis);
+        let message = InboxMessage { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
+        self.insert(INBOX, (index, 0, 0), &message)?;
+        self.insert(HISTORY, (from_id.0.into(), header.id, 0), &receipt)?;
+        self.events.push(Event::Read { from: from_id, text: message.text, missing_count });
+        Ok(())
+    }
+
+    /// Removes the fragments of a message, and returns their concatenation with invalid UTF-8 replaced.
+    fn take_text(&mut self, sender: ClientId, header: MessageHeader) -> Result<String> {
+        let mut bytes = Vec::new();
+        for index in 0..header.fragment_count {
+            let key = (sender.0.into(), header.id, index.into());
+            bytes.extend(self.get(FRAGMENTS, key)?.unwrap_or_default());
+            self.remove(FRAGMENTS, key)?;
+        }
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
+    }
+}

@@ -1,0 +1,121 @@
+//! The outbox: queueing, the choice of each round's payload, and the states of messages.
+
+use qpost_protocol::{ClientId, Round, SubmissionId};
+use serde::{Deserialize, Serialize};
+
+use super::agenda::Task;
+use super::{COUNTERS, OUTBOX, OUTBOX_TEXTS, SINGLE_KEY, Transaction};
+use crate::conversation::{CellIndex, CellResult, MessageId, Payload, Transition};
+use crate::directory::Contact;
+use crate::error::{ClientError, Result};
+use crate::{Event, MessageState, OutboxMessage};
+
+/// The conversations whose retention is checked in one round, which bounds the work before a submission.
+const MAX_RETENTION_CHECKS: usize = 4;
+
+/// The sizes of the inbox and the outbox.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub inbox_count: u64,
+    pub outbox_count: u64,
+    pub unsent_count: u64,
+}
+
+/// What a real submission carries.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Cargo {
+    peer: ClientId,
+    /// `None` if the cell has only receipts.
+    cell: Option<CellIndex>,
+}
+
+fn is_unsent(state: MessageState) -> bool {
+    matches!(state, MessageState::Queued | MessageState::Resending)
+}
+
+impl Transaction<'_> {
+    /// Applies `function` to the counters, and returns its result.
+    pub(super) fn update_counters<T>(&mut self, function: impl FnOnce(&mut Counters) -> T) -> Result<T> {
+        let mut counters = self.get_single(COUNTERS)?;
+        let output = function(&mut counters);
+        self.insert(COUNTERS, SINGLE_KEY, &counters)?;
+        Ok(output)
+    }
+
+    /// Appends `text` to the outbox, and returns its outbox identifier.
+    pub fn queue_message(&mut self, to: Contact, text: String, message_id: MessageId, unix_millis: u64) -> Result<u64> {
+        let id = self.update_counters(|counters| {
+            counters.unsent_count += 1;
+            counters.outbox_count += 1;
+            counters.outbox_count - 1
+        })?;
+        self.add_contact(&to)?;
+        self.update_peer(to.id, |_, peer| {
+            peer.conversation.outgoing.queue_message(id, message_id, text.len(), unix_millis);
+            Ok(())
+        })?;
+        let (state, byte_count) = (MessageState::Queued, text.len());
+        let message =
+            OutboxMessage { id, to: to.name, to_id: to.id, state, byte_count, queued_unix_millis: unix_millis };
+        self.insert(OUTBOX, (id, 0, 0), &message)?;
+        self.insert(OUTBOX_TEXTS, (id, 0, 0), &text)?;
+        self.events.push(Event::Queued { id, to: to.id });
+        Ok(id)
+    }
+
+    /// Returns what to submit in `round`: the oldest queued fragment, else the oldest due receipts,
+    /// else `None` for a dummy.
+    pub fn take_payload(&mut self, round: Round) -> Result<Option<(Contact, Payload, Cargo)>> {
+        let sending_peer = self.list_due_peers(Task::SendFragment, u64::MAX, 1)?.pop();
+        let Some(id) = sending_peer.or(self.list_due_peers(Task::SendReceipts, round, 1)?.pop()) else {
+            return Ok(None);
+        };
+        self.update_peer(id, |records, peer| {
+            let read_text = |id| records.get(OUTBOX_TEXTS, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id));
+            let (payload, cell) = peer.conversation.take_payload(round, read_text)?;
+            Ok((peer.contact.clone(), payload, Cargo { peer: id, cell }))
+        })
+    }
+
+    /// Records what became of `submission`, which carried `cargo`.
+    pub fn record_result(&mut self, submission: SubmissionId, cargo: Cargo, result: CellResult) -> Result<()> {
+        let transitions = self.update_peer(cargo.peer, |_, peer| {
+            Ok(peer.conversation.record_result(cargo.cell, submission.round, result))
+        })?;
+        self.apply_transitions(submission.client, transitions.unwrap_or_default())
+    }
+
+    /// Resends or expires messages that have no receipt, and a cell of `last_expired_round` or earlier.
+    pub fn apply_retention(&mut self, own_id: ClientId, last_expired_round: Round) -> Result<()> {
+        for id in self.list_due_peers(Task::CheckRetention, last_expired_round, MAX_RETENTION_CHECKS)? {
+            let transitions =
+                self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.apply_retention(last_expired_round)))?;
+            self.apply_transitions(own_id, transitions.unwrap_or_default())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_transitions(&mut self, own_id: ClientId, transitions: Vec<Transition>) -> Result<()> {
+        for Transition { outbox_id: id, state, rounds } in transitions {
+            let mut message = self.get(OUTBOX, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id))?;
+            let was_unsent = is_unsent(std::mem::replace(&mut message.state, state));
+            self.insert(OUTBOX, (id, 0, 0), &message)?;
+            self.update_counters(|counters| {
+                counters.unsent_count =
+                    (counters.unsent_count + u64::from(is_unsent(state))).saturating_sub(was_unsent.into());
+            })?;
+            if matches!(state, MessageState::Read | MessageState::Expired) {
+                self.remove(OUTBOX_TEXTS, (id, 0, 0))?;
+            }
+            let submissions = rounds.into_iter().map(|round| SubmissionId { round, client: own_id }).collect();
+            self.events.push(match state {
+                MessageState::Queued | MessageState::Resending => Event::Resend { id },
+                MessageState::Saved => Event::Saved { id, submissions },
+                MessageState::Delivered => Event::Delivered { id },
+                MessageState::Read => Event::Receipted { id },
+                MessageState::Expired => Event::Expired { id },
+            });
+        }
+        Ok(())
+    }
+}
