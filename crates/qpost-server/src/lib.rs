@@ -1,1 +1,22 @@
 #![doc = include_str!("../README.md")]
+
+mod attempt;
+mod entry;
+mod error;
+mod gateway;
+mod guest;
+mod identity;
+mod ledger;
+mod membership;
+mod node;
+mod observer;
+mod round;
+mod routing;
+mod server;
+mod status;
+mod storage;
+
+pub use error::ServerError;
+pub use identity::{GENESIS_FILE, IDENTITY_FILE, init_server, install_genesis, prefill_dropbox, read_admission};
+pub use observer::{ByteCounts, Observer, Phase, ServerEvent, ServerStatus};
+pub use server::{ServerOptions, run_server};

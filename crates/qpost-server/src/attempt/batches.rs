@@ -1,0 +1,43 @@
+//! The clients' inputs that entry committees and gateways forward just before an attempt.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::{Round, ServerId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The bytes that all senders together may have stored. Each sender gets an equal part.
+const BATCH_BUDGET_BYTES: usize = 512 << 20;
+
+/// Encodes what a server forwards to one other server at the deadline of `round`.
+pub fn encode_batch<T: Serialize>(round: Round, batch: &T) -> Vec<u8> {
+    encode(&(round, batch))
+}
+
+/// The latest batch of each sender. A batch precedes its sender's entry into the attempt on the same
+/// connection, so a server that has seen the entry has the batch.
+#[derive(Default)]
+pub struct BatchInbox(Mutex<BTreeMap<ServerId, Bytes>>);
+
+impl BatchInbox {
+    pub fn deliver_batch(&self, from: ServerId, batch: Bytes) {
+        let mut batches = self.0.lock();
+        if batch.len() <= BATCH_BUDGET_BYTES / (batches.len() + 1) {
+            batches.insert(from, batch);
+        }
+    }
+
+    /// Decodes the batches of `round`, and drops older and malformed ones.
+    pub fn decode_batches<T: DeserializeOwned>(&self, round: Round) -> Vec<(ServerId, T)> {
+        let mut decoded = Vec::new();
+        self.0.lock().retain(|&from, bytes| {
+            let Ok((batch_round, batch)) = decode::<(Round, T)>(bytes) else { return false };
+            decoded.extend((batch_round == round).then_some((from, batch)));
+            batch_round >= round
+        });
+        decoded
+    }
+}

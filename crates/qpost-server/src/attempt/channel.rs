@@ -1,0 +1,63 @@
+//! The connection between the multi-party computation and the mesh.
+
+use qpost_mpc::{Channel, Event, Step};
+use qpost_protocol::{ServerId, ServerSet};
+use tokio::sync::watch;
+
+use super::Attempt;
+use super::inbox::MessageKind;
+
+/// Carries the computation messages of one attempt.
+pub struct AttemptChannel<'a> {
+    attempt: &'a Attempt<'a>,
+    connected: watch::Receiver<ServerSet>,
+    /// The participants that have not been reported as disconnected.
+    present: ServerSet,
+    /// The participants that have left and are not reported yet.
+    absent: Vec<ServerId>,
+    seen_attempt_change_count: Option<u64>,
+}
+
+impl<'a> AttemptChannel<'a> {
+    pub fn new(attempt: &'a Attempt<'a>, participants: ServerSet) -> Self {
+        let connected = attempt.node.mesh.watch_connected();
+        Self { attempt, connected, present: participants, absent: Vec::new(), seen_attempt_change_count: None }
+    }
+
+    /// Returns the next queued message. A departure follows all the messages of that server.
+    fn poll_event(&mut self) -> Option<Event> {
+        let mut state = self.attempt.inbox.state.lock();
+        if let Some((from, payload)) = state.pop_computation_message() {
+            return Some(Event::Message(from, payload));
+        }
+        if self.seen_attempt_change_count.replace(state.attempt_change_count) != Some(state.attempt_change_count) {
+            let moved_on = state.find_peers(|peer| peer.attempt > self.attempt.id);
+            let present = self.present.intersection(&self.connected.borrow_and_update()).difference(&moved_on);
+            self.absent.extend(self.present.difference(&present).iter());
+            self.present = present;
+        }
+        self.absent.pop().map(Event::Disconnected)
+    }
+}
+
+impl Channel for AttemptChannel<'_> {
+    fn send(&self, to: ServerId, step: Step, payload: Vec<u8>) {
+        self.attempt.send_message(to, step.get_name(), MessageKind::Computation, &payload);
+    }
+
+    async fn receive(&mut self) -> Event {
+        let inbox = self.attempt.inbox;
+        loop {
+            let (message_queued, peers_changed) = (inbox.message_queued.notified(), inbox.peers_changed.notified());
+            if let Some(event) = self.poll_event() {
+                return event;
+            }
+            tokio::select! {
+                biased;
+                () = message_queued => {}
+                () = peers_changed => {}
+                Ok(()) = self.connected.changed() => self.seen_attempt_change_count = None,
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Sorts one pipeline's incoming messages by sender and attempt, with a quota per sender.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qpost_protocol::codec::encode;
+use qpost_protocol::{Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+/// The unread bytes that all senders together may have queued. Each sender gets an equal part.
+const QUEUE_BUDGET_BYTES: usize = 1 << 30;
+/// What a queued message costs beyond its payload.
+const MESSAGE_OVERHEAD_BYTES: usize = 64;
+
+/// Labels every message of an attempt. Later attempts compare greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AttemptId {
+    /// The ledger's stage. It is always 0 for polls.
+    pub stage: u64,
+    /// The latest round whose deadline had passed when the attempt started.
+    pub round: Round,
+    /// The number of earlier attempts with the same stage and round.
+    pub index: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MessageKind {
+    /// To all: the sender has entered the attempt.
+    Ready,
+    /// To the leader: what the sender holds.
+    Report,
+    /// From the leader: the participants and the inputs.
+    Manifest,
+    /// A message of the multi-party computation.
+    Computation,
+}
+
+pub fn encode_message(attempt: AttemptId, kind: MessageKind, payload: &[u8]) -> Vec<u8> {
+    let mut message = encode(&(attempt, kind));
+    message.extend_from_slice(payload);
+    message
+}
+
+/// The messages of a sender's latest attempt.
+pub struct PeerMessages {
+    pub attempt: AttemptId,
+    pub report: Option<Bytes>,
+    pub manifest: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub struct InboxState {
+    pub peers: BTreeMap<ServerId, PeerMessages>,
+    /// The attempt that this server is in. Computation messages start only after a participant has
+    /// reported, so those of any other attempt are useless.
+    active_attempt: Option<AttemptId>,
+    computation_messages: VecDeque<(ServerId, Bytes)>,
+    queued_bytes: BTreeMap<ServerId, usize>,
+    /// Increases whenever a sender changes its attempt.
+    pub attempt_change_count: u64,
+}
+
+impl InboxState {
+    /// Returns the senders whose latest messages satisfy `predicate`.
+    pub fn find_peers(&self, predicate: impl Fn(&PeerMessages) -> bool) -> ServerSet {
+        self.peers.iter().filter(|(_, messages)| predicate(messages)).map(|(&id, _)| id).collect()
+    }
+
+    pub fn pop_computation_message(&mut self) -> Option<(ServerId, Bytes)> {
+        let (from, payload) = self.computation_messages.pop_front()?;
+        *self.queued_bytes.entry(from).or_default() -= payload.len() + MESSAGE_OVERHEAD_BYTES;
+        Some((from, payload))
+    }
+
+    fn push_computation_message(&mut self, from: ServerId, payload: Bytes) {
+        let quota = QUEUE_BUDGET_BYTES / self.peers.len();
+        let queued_bytes = self.queued_bytes.entry(from).or_default();
+        if *queued_bytes < quota {
+            *queued_bytes += payload.len() + MESSAGE_OVERHEAD_BYTES;
+            self.computation_messages.push_back((from, payload));
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct AttemptInbox {
+    pub state: Mutex<InboxState>,
+    /// Signals a change of `state.peers`.
+    pub peers_changed: Notify,
+    /// Signals a new computation message.
+    pub message_queued: Notify,
+}
+
+impl AttemptInbox {
+    pub fn deliver_message(&self, from: ServerId, message: &Bytes) {
+        let Ok(((attempt, kind), payload)) = postcard::take_from_bytes::<(AttemptId, MessageKind)>(message) else {
+            return;
+        };
+        let payload = message.slice_ref(payload);
+        let state = &mut *self.state.lock();
+        let is_new_attempt = state.peers.get(&from).is_none_or(|peer| peer.attempt != attempt);
+        if is_new_attempt {
+            state.peers.insert(from, PeerMessages { attempt, report: None, manifest: None });
+            state.attempt_change_count += 1;
+        }
+        match (kind, state.peers.get_mut(&from)) {
+            (MessageKind::Report, Some(peer)) => peer.report = Some(payload),
+            (MessageKind::Manifest, Some(peer)) => peer.manifest = Some(payload),
+            (MessageKind::Computation, _) if state.active_attempt == Some(attempt) => {
+                state.push_computation_message(from, payload);
+                self.message_queued.notify_waiters();
+            }
+            _ => {}
+        }
+        if is_new_attempt || kind != MessageKind::Computation {
+            self.peers_changed.notify_waiters();
+        }
+    }
+
+    /// Sets the attempt whose computation messages are queued, and drops those of the previous one.
+    pub fn set_active_attempt(&self, attempt: Option<AttemptId>) {
+        let state = &mut *self.state.lock();
+        state.active_attempt = attempt;
+        state.computation_messages.clear();
+        state.queued_bytes.clear();
+    }
+
+    /// Forgets the senders that have left the membership.
+    pub fn retain_peers(&self, members: &ServerSet) {
+        self.state.lock().peers.retain(|&id, _| members.contains(id));
+    }
+
+    /// Waits until `find` returns a value.
+    pub async fn wait_for_value<T>(&self, mut find: impl FnMut(&InboxState) -> Option<T>) -> T {
+        loop {
+            let notified = self.peers_changed.notified();
+            if let Some(value) = find(&self.state.lock()) {
+                return value;
+            }
+            notified.await;
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! The start of an attempt, which the shuffle, the publication and the polls have in common: the
+//! servers synchronize, a leader collects their reports, and its manifest fixes participants and inputs.
+
+mod batches;
+mod channel;
+mod inbox;
+mod schedule;
+mod selection;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qpost_mpc::{MpcError, Session, SessionConfig};
+use qpost_protocol::codec::{decode, encode, hash_value};
+use qpost_protocol::{Digest, ServerId, ServerSet};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+pub use self::batches::{BatchInbox, encode_batch};
+use self::channel::AttemptChannel;
+pub use self::inbox::{AttemptId, AttemptInbox};
+use self::inbox::{InboxState, MessageKind, encode_message};
+pub use self::schedule::wait_for_due_attempt;
+pub use self::selection::select_inputs;
+use crate::ServerError;
+use crate::ledger::LedgerState;
+use crate::node::Node;
+use crate::routing::Topic;
+
+/// The reason that this server left an attempt.
+#[derive(Debug, thiserror::Error)]
+pub enum AttemptError {
+    #[error("only {live_count} servers are ready, and {quorum} are needed")]
+    BelowQuorum { live_count: usize, quorum: usize },
+    #[error("only {holder_count} live servers hold the {shares}, and {quorum} are needed")]
+    TooFewHolders { shares: &'static str, holder_count: usize, quorum: usize },
+    #[error("the other servers started a later attempt")]
+    Superseded,
+    #[error("timeout while waiting for {0}")]
+    Timeout(&'static str),
+    #[error("leader {0} left the attempt")]
+    LeaderLeft(ServerId),
+    #[error("the manifest of leader {0} leaves this server out")]
+    LeftOut(ServerId),
+    #[error("the manifest of leader {leader} is refused: {reason}")]
+    ManifestRefused { leader: ServerId, reason: &'static str },
+    #[error(transparent)]
+    Computation(#[from] MpcError),
+    #[error(transparent)]
+    Local(#[from] ServerError),
+}
+
+/// The waiting times of a server, which scale with the round.
+#[derive(Clone, Copy)]
+pub struct Timeouts {
+    /// How long a step waits for the slowest servers once it has a quorum.
+    pub grace: Duration,
+    /// How long a step waits for its quorum or its leader.
+    pub step: Duration,
+    /// The deadline of a whole attempt.
+    pub attempt: Duration,
+}
+
+impl Timeouts {
+    pub fn from_round_duration(round_duration: Duration) -> Self {
+        let step = (round_duration / 4).max(Duration::from_secs(1));
+        Self { grace: (round_duration / 30).max(Duration::from_millis(200)), step, attempt: 8 * step }
+    }
+}
+
+/// A leader's decision.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest<Inputs> {
+    pub participants: ServerSet,
+    pub inputs: Inputs,
+}
+
+/// This server's part in one attempt of one pipeline.
+pub struct Attempt<'a> {
+    pub id: AttemptId,
+    pub node: &'a Node,
+    /// The ledger's state when the attempt started.
+    pub state: &'a LedgerState,
+    inbox: &'a AttemptInbox,
+    topic: Topic,
+    /// The fewest participants.
+    quorum: usize,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        self.inbox.set_active_attempt(None);
+    }
+}
+
+impl<'a> Attempt<'a> {
+    pub fn new(node: &'a Node, state: &'a LedgerState, topic: Topic, id: AttemptId, quorum: usize) -> Self {
+        let inbox = node.get_attempt_inbox(topic);
+        inbox.retain_peers(&state.get_member_set());
+        inbox.set_active_attempt(Some(id));
+        Self { id, node, state, inbox, topic, quorum }
+    }
+
+    /// Announces the attempt, and runs `work` with the leader once a quorum has entered. It returns
+    /// early if the other servers move on, or if the next deadline passes without a quorum.
+    pub async fn run_work<T, Work>(&self, work: impl FnOnce(ServerId) -> Work) -> Result<T, AttemptError>
+    where
+        Work: Future<Output = Result<T, AttemptError>>,
+    {
+        let run = async {
+            let leader = self.synchronize_servers().await?;
+            timeout(self.node.timeouts.attempt, work(leader)).await.or(Err(AttemptError::Timeout("the attempt")))?
+        };
+        tokio::select! {
+            biased;
+            result = run => result,
+            _ = schedule::wait_for_peer_attempt(self.node, self.inbox, self.id.get_successor()) => {
+                Err(AttemptError::Superseded)
+            }
+        }
+    }
+
+    fn send_message(&self, to: ServerId, step: &'static str, kind: MessageKind, payload: &[u8]) {
+        self.node.send_payload(to, self.topic, step, encode_message(self.id, kind, payload));
+    }
+
+    fn find_ready_servers(&self, state: &InboxState) -> ServerSet {
+        state.find_peers(|peer| peer.attempt == self.id).intersection(&self.node.mesh.get_connected())
+    }
+
+    /// Waits until `find` returns a value. It is evaluated after each change of a peer or a connection.
+    async fn wait_for_value<T>(&self, mut find: impl FnMut(&InboxState) -> Option<T>) -> T {
+        let mut connected = self.node.mesh.watch_connected();
+        loop {
+            tokio::select! {
+                biased;
+                value = self.inbox.wait_for_value(&mut find) => return value,
+                Ok(()) = connected.changed() => {}
+            }
+        }
+    }
+
+    /// Waits a bounded time for the rest of the servers. `count` returns how many have been heard, and
+    /// how many are expected. Each server that is left out costs lanes, so the first 90% get longer.
+    async fn wait_for_stragglers(&self, count: impl Fn(&InboxState) -> (usize, usize)) {
+        for (percent, duration) in [(90, 3 * self.node.timeouts.grace), (100, self.node.timeouts.grace)] {
+            let has_enough = |(heard_count, expected_count)| 100 * heard_count >= percent * expected_count;
+            _ = timeout(duration, self.wait_for_value(|state| has_enough(count(state)).then_some(()))).await;
+        }
+    }
+
+    /// Waits until the live servers have entered the attempt, and returns its leader.
+    async fn synchronize_servers(&self) -> Result<ServerId, AttemptError> {
+        let mut connected = self.node.mesh.watch_connected();
+        let announce_attempt = async {
+            let mut informed = ServerSet::default();
+            loop {
+                let current = connected.borrow_and_update().clone();
+                current
+                    .difference(&informed)
+                    .iter()
+                    .for_each(|to| self.send_message(to, "ready", MessageKind::Ready, &[]));
+                informed = current;
+                if connected.changed().await.is_err() {
+                    return;
+                }
+            }
+        };
+        let count_ready = |state: &InboxState| self.find_ready_servers(state).len();
+        let has_quorum = tokio::select! {
+            biased;
+            () = announce_attempt => false,
+            () = self.wait_for_value(|state| (count_ready(state) >= self.quorum).then_some(())) => true,
+            () = self.node.sleep_until_round_time(self.id.round + 1, 1.0) => false,
+        };
+        if !has_quorum {
+            let live_count = count_ready(&self.inbox.state.lock());
+            return Err(AttemptError::BelowQuorum { live_count, quorum: self.quorum });
+        }
+        self.wait_for_stragglers(|state| (count_ready(state), self.node.mesh.get_connected().len())).await;
+        // Servers whose ready sets differ slightly still pick the same leader, and never a dead one.
+        let ready = self.find_ready_servers(&self.inbox.state.lock());
+        let leader = ready.iter().min_by_key(|id| hash_value("leader", &(self.topic as u8, self.id, id)));
+        leader.ok_or(AttemptError::BelowQuorum { live_count: 0, quorum: self.quorum })
+    }
+
+    /// Sends `report` to `leader`, which derives the manifest from all reports with `build_manifest`.
+    /// Returns the manifest, which names a quorum of members including this server.
+    pub async fn agree_on_manifest<Report, Inputs>(
+        &self,
+        leader: ServerId,
+        report: &Report,
+        build_manifest: impl FnOnce(&BTreeMap<ServerId, Report>) -> Result<Manifest<Inputs>, AttemptError>,
+    ) -> Result<Manifest<Inputs>, AttemptError>
+    where
+        Report: Serialize + DeserializeOwned,
+        Inputs: Serialize + DeserializeOwned,
+    {
+        self.send_message(leader, "manifest", MessageKind::Report, &encode(report));
+        if leader == self.node.id {
+            let manifest = encode(&build_manifest(&self.collect_reports().await?)?);
+            for to in self.node.mesh.get_connected().iter() {
+                self.send_message(to, "manifest", MessageKind::Manifest, &manifest);
+            }
+        }
+        let manifest = self.wait_for_value(|state| match state.peers.get(&leader) {
+            Some(peer) if peer.attempt == self.id && peer.manifest.is_some() => peer.manifest.clone().map(Ok),
+            _ if self.find_ready_servers(state).contains(leader) => None,
+            _ => Some(Err(AttemptError::LeaderLeft(leader))),
+        });
+        let manifest =
+            timeout(2 * self.node.timeouts.step, manifest).await.or(Err(AttemptError::Timeout("the manifest")))??;
+        let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
+        let manifest: Manifest<Inputs> = decode(&manifest).or(Err(refuse("it is malformed")))?;
+        if !manifest.participants.contains(self.node.id) {
+            return Err(AttemptError::LeftOut(leader));
+        }
+        if manifest.participants.intersection(&self.state.get_member_set()).len() < self.quorum {
+            return Err(refuse("it names too few members"));
+        }
+        // A server that has just joined may be missing from `state`, but not from the latest state.
+        if !manifest
+            .participants
+            .is_subset(&self.state.get_member_set().union(&self.node.get_view().state.get_member_set()))
+        {
+            return Err(refuse("it names servers outside the membership"));
+        }
+        Ok(manifest)
+    }
+
+    async fn collect_reports<Report: DeserializeOwned>(&self) -> Result<BTreeMap<ServerId, Report>, AttemptError> {
+        let find_reporters =
+            |state: &InboxState| state.find_peers(|peer| peer.attempt == self.id && peer.report.is_some());
+        let has_quorum = self.wait_for_value(|state| (find_reporters(state).len() >= self.quorum).then_some(()));
+        timeout(self.node.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
+        self.wait_for_stragglers(|state| {
+            let ready = self.find_ready_servers(state);
+            (find_reporters(state).intersection(&ready).len(), ready.len())
+        })
+        .await;
+        let state = self.inbox.state.lock();
+        let ready = self.find_ready_servers(&state);
+        let reports = state.peers.iter().filter(|(id, _)| ready.contains(**id) && self.state.members.contains_key(id));
+        Ok(reports.filter_map(|(&id, peer)| Some((id, decode(peer.report.as_ref()?).ok()?))).collect())
+    }
+
+    /// Starts the computation. Only servers with equal `manifest` and `public_inputs` can take part in
+    /// the same one.
+    pub fn start_session<Inputs: Serialize>(
+        &self,
+        leader: ServerId,
+        manifest: &Manifest<Inputs>,
+        public_inputs: Digest,
+    ) -> Session<AttemptChannel<'_>> {
+        let threshold = self.state.threshold;
+        let label = (self.state.network, self.topic as u8, self.id, leader, threshold, manifest, public_inputs);
+        let config = SessionConfig {
+            own_id: self.node.id,
+            participants: manifest.participants.clone(),
+            leader,
+            threshold,
+            label: hash_value("attempt", &label),
+            grace: self.node.timeouts.grace,
+            step_timeout: self.node.timeouts.step,
+        };
+        let channel = AttemptChannel::new(self, manifest.participants.clone());
+        Session::new(channel, config, self.node.environment.entropy.create_rng())
+    }
+}

@@ -1,0 +1,50 @@
+//! Keeps the servers of a pipeline in the same attempt without a coordinator.
+//!
+//! A server enters an attempt at a round's deadline, after its previous attempt failed, or when more
+//! than t servers have entered it, since one of those is honest. No timeout runs until a quorum has
+//! entered, so a server that fails alone does not run ahead of the others.
+
+use qpost_protocol::Round;
+
+use super::inbox::{AttemptId, AttemptInbox};
+use crate::node::Node;
+
+/// The attempts after which a pipeline waits for the next deadline.
+const MAX_ATTEMPTS_PER_ROUND: u8 = 4;
+
+impl AttemptId {
+    pub fn from_round(stage: u64, round: Round) -> Self {
+        Self { stage, round, index: 0 }
+    }
+
+    /// Returns the attempt that follows a failure of this one.
+    pub fn get_successor(self) -> Self {
+        match self.index.saturating_add(1) {
+            index if index < MAX_ATTEMPTS_PER_ROUND => Self { index, ..self },
+            _ => Self::from_round(self.stage, self.round + 1),
+        }
+    }
+}
+
+/// Waits until more than t servers are in `earliest` or a later attempt of the same stage, and returns
+/// the latest attempt for which that holds.
+pub async fn wait_for_peer_attempt(node: &Node, inbox: &AttemptInbox, earliest: AttemptId) -> AttemptId {
+    let threshold = node.get_view().state.threshold;
+    inbox
+        .wait_for_value(|state| {
+            let attempts = state.peers.values().map(|peer| peer.attempt);
+            let mut attempts: Vec<_> = attempts.filter(|id| id.stage == earliest.stage && *id >= earliest).collect();
+            (attempts.len() > threshold).then(|| *attempts.select_nth_unstable_by(threshold, |a, b| b.cmp(a)).1)
+        })
+        .await
+}
+
+/// Waits until `earliest` or a later attempt is due, and returns the latest that is.
+pub async fn wait_for_due_attempt(node: &Node, inbox: &AttemptInbox, earliest: AttemptId) -> AttemptId {
+    let attempt = tokio::select! {
+        biased;
+        attempt = wait_for_peer_attempt(node, inbox, earliest) => attempt,
+        () = node.sleep_until_round_time(earliest.round, 1.0) => earliest,
+    };
+    attempt.max(AttemptId::from_round(earliest.stage, node.get_round().saturating_sub(1)))
+}

@@ -1,0 +1,9 @@
+//! This server's work as a member of entry committees.
+
+mod forward;
+mod store;
+mod submit;
+
+pub use self::forward::{HeldShares, forward_pieces, join_forwarded_pieces};
+pub use self::store::{EntryStore, SavedShare};
+pub use self::submit::{find_accepting_epoch, get_outcome, save_submission};

@@ -1,0 +1,77 @@
+//! Step 1, submit: a committee member saves its share of a client's cell.
+
+use std::sync::Arc;
+
+use qpost_protocol::codec::encode;
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::parameters::{MAX_PENDING_SUBMISSIONS, STORED_CELL_ELEMENTS};
+use qpost_protocol::wire::{Outcome, Refusal};
+use qpost_protocol::{Round, SubmissionId};
+
+use super::store::SavedShare;
+use crate::Phase;
+use crate::ledger::{EPOCH_OVERLAP_ROUNDS, LedgerState};
+use crate::node::Node;
+
+/// Returns the epoch `number` if clients may use it in `round`.
+pub fn find_accepting_epoch(state: &LedgerState, number: u64, round: Round) -> Result<&Arc<Epoch>, Refusal> {
+    let current = &state.epoch;
+    let is_overlapping =
+        current.number.checked_sub(1) == Some(number) && round <= current.first_round + EPOCH_OVERLAP_ROUNDS;
+    state.find_open_epoch(number).filter(|_| number == current.number || is_overlapping).ok_or(Refusal::WrongEpoch)
+}
+
+fn is_storage_full(state: &LedgerState) -> bool {
+    let parameters = state.get_parameters();
+    let row_bytes = (parameters.get_group_count() * STORED_CELL_ELEMENTS * size_of::<u32>()) as u64;
+    (state.rows.end - state.rows.start).saturating_mul(row_bytes) >= parameters.storage_budget_bytes
+}
+
+fn check_submission(node: &Node, id: SubmissionId, choice: u8, saved: &SavedShare) -> Result<(), Refusal> {
+    let view = node.get_view();
+    let state = &view.state;
+    if !node.ledger.is_caught_up() {
+        return Err(Refusal::Unavailable);
+    }
+    if id.round.abs_diff(node.get_round()) > 1 {
+        return Err(Refusal::WrongRound);
+    }
+    let epoch = find_accepting_epoch(state, saved.epoch, id.round)?;
+    let is_member = view.get_committees(epoch).get_committee(id.client, choice).contains(&node.id);
+    if !is_member || !saved.share.has_valid_length(epoch, id) {
+        return Err(Refusal::Malformed);
+    }
+    if let Some(earlier) = node.entry.find_share(id) {
+        return if encode(&earlier) == encode(saved) { Ok(()) } else { Err(Refusal::OverQuota) };
+    }
+    if !state.is_submission_pending(saved.epoch, id) {
+        return Err(Refusal::WrongRound);
+    }
+    if is_storage_full(state) {
+        return Err(Refusal::StorageFull);
+    }
+    // A share that a seal passed over was never saved by enough members, and must not block its client.
+    let first_unsealed_round = state.get_last_sealed_round().map_or(0, |round| round + 1);
+    if node.entry.count_shares(id.client, first_unsealed_round) >= MAX_PENDING_SUBMISSIONS {
+        return Err(Refusal::Backlog);
+    }
+    Ok(())
+}
+
+/// Saves a share. `Ok` is the acknowledgement, and follows the fsync.
+pub async fn save_submission(node: &Node, id: SubmissionId, choice: u8, saved: SavedShare) -> Result<(), Refusal> {
+    check_submission(node, id, choice, &saved)?;
+    if !node.entry.save_share(id, Arc::new(saved)).await {
+        return Err(Refusal::Unavailable);
+    }
+    if node.progress.lock().last_submit_round.replace(id.round) != Some(id.round) {
+        node.report_phase(id.round, Phase::Submit);
+    }
+    Ok(())
+}
+
+/// Returns what became of the submission `id`.
+pub fn get_outcome(node: &Node, state: &LedgerState, id: SubmissionId) -> Outcome {
+    let read_archive = || if node.entry.is_archived(id) { Outcome::Delivered } else { Outcome::Unknown };
+    state.find_outcome(id).unwrap_or_else(read_archive)
+}

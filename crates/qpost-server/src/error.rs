@@ -1,0 +1,52 @@
+//! Errors that stop a server, or a command on its directory.
+
+use std::io;
+
+use qpost_protocol::codec::DecodeError;
+use qpost_protocol::wire::Refusal;
+
+/// The reason that a server cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// A socket or file operation failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// A file of the server's directory is damaged, or has another format version.
+    #[error("cannot read {name}: {cause}")]
+    UnreadableFile {
+        /// The file, relative to the directory.
+        name: String,
+        /// What is wrong with it.
+        cause: DecodeError,
+    },
+    /// The directory has no identity.
+    #[error("the directory has no {}: run `qpost server init` first", crate::IDENTITY_FILE)]
+    NotInitialized,
+    /// The directory has an identity, which would be lost.
+    #[error("the directory already has an {}", crate::IDENTITY_FILE)]
+    AlreadyInitialized,
+    /// The address is not `host:port`.
+    #[error("address {0:?} is not host:port of at most 128 bytes")]
+    InvalidAddress(String),
+    /// The genesis belongs to another network.
+    #[error("the genesis is not signed by the organizer who issued this server's invitation")]
+    ForeignGenesis,
+    /// The server knows neither the first state of the ledger nor a server that has it.
+    #[error("the server has neither a genesis nor a bootstrap server: install the organizer's genesis file")]
+    NoGenesis,
+    /// Every bootstrap server that answered refused the admission.
+    #[error("the network refuses this server: {0}")]
+    Refused(Refusal),
+    /// The stored snapshot of the ledger does not verify.
+    #[error("cannot restore the ledger: {0}")]
+    InvalidSnapshot(String),
+    /// The database of saved submissions failed.
+    #[error("the submission database failed: {0}")]
+    Database(#[from] redb::Error),
+    /// The ledger's store failed.
+    #[error(transparent)]
+    Consensus(#[from] qpost_consensus::Error),
+    /// The dropbox's store failed.
+    #[error(transparent)]
+    Dropbox(#[from] qpost_dropbox::DropboxError),
+}

@@ -1,0 +1,78 @@
+//! Gateways forward each fetch to the key holders, which open their parts.
+
+use std::collections::BTreeMap;
+
+use qpost_protocol::keys::LinkKey;
+use qpost_protocol::poll::{FetchPart, FetchShare};
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
+
+use crate::attempt::encode_batch;
+use crate::ledger::{LedgerState, LedgerView};
+use crate::node::Node;
+use crate::routing::Topic;
+
+/// A client, the number of its epoch, and one key holder's part of its fetch.
+type ForwardedPart = (ClientId, u64, FetchPart);
+
+/// This server's share of a client's fetch.
+pub struct OpenedFetch {
+    pub epoch: u64,
+    pub gateway: ServerId,
+    pub link_key: LinkKey,
+    pub share: FetchShare,
+}
+
+/// The fetches of one round that this server holds.
+pub struct OpenedFetches {
+    pub round: Round,
+    pub fetches: BTreeMap<ClientId, OpenedFetch>,
+}
+
+/// Forwards the fetches of `round` for which this server is the gateway.
+pub fn forward_fetches(node: &Node, state: &LedgerState, round: Round) {
+    let batches: Vec<_> = {
+        let mut rounds = node.gateway.rounds.lock();
+        let relayed = rounds.entry(round).or_default();
+        relayed.is_forwarded = true;
+        let encode_parts = |holder| {
+            let parts = relayed.fetches.iter().filter_map(|(&client, fetch)| {
+                let epoch = state.find_open_epoch(fetch.epoch)?;
+                let part =
+                    fetch.upload.get_part(epoch, SubmissionId { round, client }, epoch.find_holder_index(holder)?);
+                Some((client, fetch.epoch, part))
+            });
+            (holder, encode_batch(round, &parts.collect::<Vec<ForwardedPart>>()))
+        };
+        let batches = node.mesh.get_connected().iter().map(encode_parts).collect();
+        rounds.retain(|&kept_round, _| kept_round + super::REPLY_ROUNDS >= round);
+        batches
+    };
+    for (holder, batch) in batches {
+        node.send_payload(holder, Topic::Fetch, "poll forward", batch);
+    }
+}
+
+/// Opens the parts that were forwarded at the deadline of `round`, at most one per client.
+pub fn open_fetches(node: &Node, view: &LedgerView, round: Round) -> OpenedFetches {
+    let state = &view.state;
+    let epochs: BTreeMap<_, _> = state
+        .iter_open_epochs()
+        .filter_map(|epoch| Some((epoch.number, (epoch, node.epoch_keys.find_epoch_key(epoch)?))))
+        .collect();
+    let mut fetches = BTreeMap::new();
+    for (gateway, parts) in node.forwarded_fetches.decode_batches::<Vec<ForwardedPart>>(round) {
+        for (client, number, part) in parts {
+            let open_part = || {
+                let (epoch, (holder_index, epoch_key)) = epochs.get(&number)?;
+                view.get_committees(epoch).is_serving(gateway, client).then_some(())?;
+                let link_key = epoch_key.get_link_key(state, client)?;
+                let share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
+                Some((client, OpenedFetch { epoch: number, gateway, link_key, share }))
+            };
+            if !fetches.contains_key(&client) {
+                fetches.extend(open_part());
+            }
+        }
+    }
+    OpenedFetches { round, fetches }
+}

@@ -1,0 +1,55 @@
+//! Step 9, read the mailbox: every client that fetched in a round gets its mailbox.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use qpost_protocol::reply::{ReplyFormat, ReplyKind};
+use tokio::sync::watch;
+
+use super::fetches::OpenedFetches;
+use super::replies::send_reply_shares;
+use crate::node::Node;
+use crate::round::CommittedMailboxes;
+use crate::{Phase, ServerError};
+
+/// The fraction of the next round at which clients get older mailboxes, if theirs has not committed.
+/// It precedes the time at which they choose their next polls.
+const FALLBACK_FRACTION: f64 = 0.5;
+
+fn send_mailboxes(node: &Node, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {
+    node.report_phase(opened.round, Phase::Mailbox);
+    let layout = mailboxes.shares.get_layout();
+    let kind = ReplyKind::Mailbox { version: mailboxes.version };
+    let format = ReplyFormat { kind, degree: layout.degree, lanes: layout.lanes };
+    let shares = opened.fetches.keys().map(|&client| (client, mailboxes.shares.get_share(client).to_vec()));
+    send_reply_shares(node, opened, format, shares);
+}
+
+/// Sends each version of the mailboxes at most once for each round's fetches.
+pub async fn run_mailbox_reads(
+    node: &Node,
+    mut mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
+    mut fetches: watch::Receiver<Option<Arc<OpenedFetches>>>,
+) -> Result<Infallible, ServerError> {
+    let mut last_sent = None;
+    loop {
+        let available = fetches.borrow_and_update().clone().zip(mailboxes.borrow_and_update().clone());
+        let unsent = available.filter(|(opened, committed)| last_sent != Some((opened.round, committed.version)));
+        let send_when_due = async {
+            let (opened, committed) = unsent?;
+            if committed.round < opened.round {
+                node.sleep_until_round_time(opened.round + 1, FALLBACK_FRACTION).await;
+            }
+            send_mailboxes(node, &opened, &committed);
+            Some((opened.round, committed.version))
+        };
+        tokio::select! {
+            biased;
+            Some(sent) = send_when_due => last_sent = Some(sent),
+            Ok(()) = mailboxes.changed() => {}
+            Ok(()) = fetches.changed() => {}
+            // The senders are dropped only while the server stops.
+            else => std::future::pending().await,
+        }
+    }
+}

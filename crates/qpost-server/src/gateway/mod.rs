@@ -1,0 +1,80 @@
+//! Steps 9 and 10: clients read their mailboxes and poll the dropbox, through a gateway.
+
+mod fetches;
+mod mailbox;
+mod poll_manifest;
+mod polls;
+mod replies;
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use qpost_protocol::poll::FetchUpload;
+use qpost_protocol::wire::{Refusal, Response};
+use qpost_protocol::{ClientId, Round, SubmissionId};
+use tokio::sync::mpsc;
+
+pub use self::mailbox::run_mailbox_reads;
+pub use self::polls::run_polls;
+use self::replies::ReplyCollector;
+use crate::entry::find_accepting_epoch;
+use crate::node::Node;
+
+/// The rounds after its own for which a fetch can still get replies.
+const REPLY_ROUNDS: Round = 2;
+
+/// A fetch that a client has given to this gateway.
+struct RelayedFetch {
+    epoch: u64,
+    upload: FetchUpload,
+    /// The connection on which the fetch arrived.
+    responses: mpsc::Sender<Response>,
+}
+
+/// The fetches of one round, and the shares of their replies.
+#[derive(Default)]
+struct RelayedRound {
+    fetches: BTreeMap<ClientId, RelayedFetch>,
+    is_forwarded: bool,
+    replies: ReplyCollector,
+}
+
+/// This server's work as the gateway of some clients.
+#[derive(Default)]
+pub struct Gateway {
+    rounds: Mutex<BTreeMap<Round, RelayedRound>>,
+}
+
+impl Gateway {
+    /// Keeps a fetch until its round's deadline. Its replies go to `responses`.
+    pub fn accept_fetch(
+        &self,
+        node: &Node,
+        id: SubmissionId,
+        epoch: u64,
+        upload: FetchUpload,
+        responses: mpsc::Sender<Response>,
+    ) -> Result<(), Refusal> {
+        let (view, current_round) = (node.get_view(), node.get_round());
+        if id.round.abs_diff(current_round) > 1 {
+            return Err(Refusal::WrongRound);
+        }
+        let accepting_epoch = find_accepting_epoch(&view.state, epoch, id.round)?;
+        if !view.get_committees(accepting_epoch).is_serving(node.id, id.client)
+            || !upload.is_well_formed(accepting_epoch, id)
+        {
+            return Err(Refusal::Malformed);
+        }
+        let mut rounds = self.rounds.lock();
+        rounds.retain(|&round, _| round + REPLY_ROUNDS >= current_round);
+        let relayed = rounds.entry(id.round).or_default();
+        if relayed.is_forwarded {
+            return Err(Refusal::WrongRound);
+        }
+        if relayed.fetches.contains_key(&id.client) {
+            return Err(Refusal::OverQuota);
+        }
+        relayed.fetches.insert(id.client, RelayedFetch { epoch, upload, responses });
+        Ok(())
+    }
+}

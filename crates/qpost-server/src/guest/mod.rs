@@ -1,0 +1,98 @@
+//! Connections from outside the mesh: clients, joining servers and bearers of the organizer's orders.
+
+mod client;
+mod quota;
+mod sponsor;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qpost_net::{FrameReceiver, FrameSender, Guest, NetError};
+use qpost_protocol::codec::{DecodeError, decode, encode};
+use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Request, Response};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use self::quota::Quotas;
+use crate::ServerError;
+use crate::node::Node;
+
+/// The time in which a guest must read a response.
+const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+/// The rounds without a request after which a guest is disconnected.
+const IDLE_ROUNDS: u32 = 4;
+
+/// The reason that a guest's connection ended. All are the guest's or the network's doing.
+#[derive(Debug, thiserror::Error)]
+enum GuestError {
+    #[error(transparent)]
+    Connection(#[from] NetError),
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("the guest is not admitted, or has another key")]
+    Stranger,
+    #[error("the guest is idle, or does not read")]
+    Timeout(#[from] tokio::time::error::Elapsed),
+    #[error("the guest exceeds its quota of connections or requests")]
+    OverQuota,
+}
+
+async fn send_response(sender: &mut FrameSender, response: &Response) -> Result<(), GuestError> {
+    Ok(timeout(SEND_TIMEOUT, sender.send_frame(&encode(response))).await??)
+}
+
+async fn receive_request(node: &Node, receiver: &mut FrameReceiver) -> Result<Request, GuestError> {
+    let idle_timeout = (IDLE_ROUNDS * node.parameters.get_round_duration()).max(SEND_TIMEOUT);
+    Ok(decode(&timeout(idle_timeout, receiver.receive_frame(MAX_REQUEST_BYTES)).await??)?)
+}
+
+async fn serve_guest(node: &Node, quotas: &Quotas, guest: Guest) -> Result<(), GuestError> {
+    let network = node.identity.network;
+    let Guest { remote_key, hello, connection } = guest;
+    match decode(&hello)? {
+        Hello::Client(id) => {
+            let admission = node.get_view().state.directory.find_client(id).cloned();
+            let admission = admission.filter(|client| client.keys.value.transport_key == remote_key);
+            client::serve_client(node, quotas, admission.ok_or(GuestError::Stranger)?, connection).await
+        }
+        Hello::JoiningClient(client) => {
+            let is_known = node.get_view().state.directory.find_client(client.get_id()) == Some(&client);
+            if client.keys.value.transport_key != remote_key || !(is_known || client.is_authentic(network)) {
+                return Err(GuestError::Stranger);
+            }
+            client::serve_client(node, quotas, *client, connection).await
+        }
+        Hello::JoiningServer(server) => {
+            if server.keys.value.endpoint.transport_key != remote_key || !server.is_authentic(network) {
+                return Err(GuestError::Stranger);
+            }
+            sponsor::serve_joining_server(node, quotas, *server, connection).await
+        }
+        Hello::Order(order) if order.is_signed_by(network, &network) => {
+            sponsor::serve_order(node, *order, connection).await
+        }
+        Hello::Order(_) => Err(GuestError::Stranger),
+    }
+}
+
+/// Serves each guest in a task of its own.
+pub async fn serve_guests(node: Arc<Node>, mut guests: mpsc::Receiver<Guest>) -> Result<Infallible, ServerError> {
+    let (quotas, mut tasks) = (Arc::new(Quotas::default()), JoinSet::new());
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = tasks.join_next() => match result {
+                Ok(Err(error)) => tracing::trace!(%error, "guest disconnected"),
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                _ => {}
+            },
+            guest = guests.recv() => {
+                let guest = guest.ok_or_else(|| std::io::Error::other("the listener has stopped"))?;
+                let (node, quotas) = (node.clone(), quotas.clone());
+                tasks.spawn(async move { serve_guest(&node, &quotas, guest).await });
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The two files that define a server: its identity, and the network's genesis.
+
+use qpost_dropbox::Dropbox;
+use qpost_field::Fp;
+use qpost_net::Credentials;
+use qpost_protocol::ServerId;
+use qpost_protocol::admission::{Endpoint, Genesis, Invitation, MAX_NAME_BYTES, ServerAdmission, ServerKeys};
+use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret, Signed};
+use qpost_runtime::Environment;
+use serde::{Deserialize, Serialize};
+
+use crate::ServerError;
+use crate::membership::store_new_epoch_key;
+use crate::storage::{read_record, write_record};
+
+/// The file with the server's long-term keys and admission.
+pub const IDENTITY_FILE: &str = "identity.key";
+/// The file with a founding server's copy of the genesis.
+pub const GENESIS_FILE: &str = "genesis.bin";
+/// The rows that `prefill_dropbox` writes at a time.
+const PREFILL_BATCH_ROWS: usize = 512;
+
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    pub network: NetworkId,
+    pub seed: IdentitySeed,
+    pub admission: ServerAdmission,
+    /// The privacy threshold below which the server accepts no snapshot.
+    pub min_threshold: usize,
+    pub bootstrap: Vec<Endpoint>,
+}
+
+impl Identity {
+    pub fn read_identity(environment: &Environment) -> Result<Self, ServerError> {
+        read_record(&*environment.disk, IDENTITY_FILE)?.ok_or(ServerError::NotInitialized)
+    }
+
+    pub fn get_credentials(&self) -> Credentials {
+        Credentials { network: self.network, secret: self.seed.get_transport_secret() }
+    }
+}
+
+/// Returns the port of a `host:port` address.
+pub fn parse_port(address: &str) -> Result<u16, ServerError> {
+    let port = address.rsplit_once(':').filter(|(host, _)| !host.is_empty()).and_then(|(_, port)| port.parse().ok());
+    let is_printable = address.len() <= MAX_NAME_BYTES && address.bytes().all(|byte| byte.is_ascii_graphic());
+    port.filter(|&port| port != 0 && is_printable).ok_or_else(|| ServerError::InvalidAddress(address.to_owned()))
+}
+
+/// Generates a server's keys, and binds them and its public `address` to `invitation`.
+pub fn init_server(
+    environment: &Environment,
+    invitation: &Invitation<ServerId>,
+    address: &str,
+) -> Result<ServerAdmission, ServerError> {
+    parse_port(address)?;
+    if environment.disk.read_file(IDENTITY_FILE)?.is_some() {
+        return Err(ServerError::AlreadyInitialized);
+    }
+    let seed = IdentitySeed(Secret::generate(&mut environment.entropy.create_rng()));
+    let admission = invitation.admit_keys(ServerKeys {
+        endpoint: Endpoint { address: address.to_owned(), transport_key: seed.get_transport_secret().get_public_key() },
+        verifying_key: seed.get_signing_key().get_verifying_key(),
+        first_epoch_key: store_new_epoch_key(environment)?.get_public_key(),
+    });
+    let Invitation { network, min_threshold, ref bootstrap, .. } = *invitation;
+    let identity = Identity { network, seed, admission, min_threshold, bootstrap: bootstrap.clone() };
+    write_record(&*environment.disk, IDENTITY_FILE, &identity)?;
+    Ok(identity.admission)
+}
+
+/// Returns the admission that [`init_server`] created.
+pub fn read_admission(environment: &Environment) -> Result<ServerAdmission, ServerError> {
+    Ok(Identity::read_identity(environment)?.admission)
+}
+
+/// Verifies and stores the genesis, from which a founding server starts.
+pub fn install_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), ServerError> {
+    let network = Identity::read_identity(environment)?.network;
+    if !genesis.is_signed_by(network, &network) {
+        return Err(ServerError::ForeignGenesis);
+    }
+    write_record(&*environment.disk, GENESIS_FILE, genesis)
+}
+
+pub fn read_genesis(environment: &Environment) -> Result<Option<Genesis>, ServerError> {
+    Ok(read_record::<Signed<Genesis>>(&*environment.disk, GENESIS_FILE)?.map(|genesis| genesis.value))
+}
+
+/// Stores this server's code shares of the rows that the genesis declares, starting at row 0.
+pub fn prefill_dropbox(environment: &Environment, mut rows: impl Iterator<Item = Vec<Fp>>) -> Result<(), ServerError> {
+    let genesis = read_genesis(environment)?.ok_or(ServerError::NoGenesis)?;
+    let dropbox = Dropbox::open(environment, &genesis.parameters.value)?;
+    for first_row in (0..genesis.row_count).step_by(PREFILL_BATCH_ROWS) {
+        dropbox.write_rows(first_row, &rows.by_ref().take(PREFILL_BATCH_ROWS).collect::<Vec<_>>())?;
+    }
+    Ok(())
+}

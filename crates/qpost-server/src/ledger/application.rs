@@ -1,0 +1,147 @@
+//! The ledger as the application of the consensus engine.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_consensus::{Application, Validators, Verdict};
+use qpost_protocol::certificate::{Certificate, Header};
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::{Digest, Round};
+use qpost_runtime::Clock;
+use tokio::sync::watch;
+
+use super::block::{Block, MAX_BLOCK_TRANSACTIONS};
+use super::proposals::Proposals;
+use super::state::LedgerState;
+use super::view::LedgerView;
+
+/// A valid block and its effect.
+struct Evaluation {
+    block: Block,
+    action_digest: Option<Digest>,
+    header: Header,
+    state: LedgerState,
+}
+
+pub struct LedgerApplication {
+    clock: Clock,
+    view: watch::Sender<Arc<LedgerView>>,
+    proposals: Arc<Mutex<Proposals>>,
+    /// The engine evaluates a proposal again whenever its endorsement may have changed.
+    last_evaluation: Option<Evaluation>,
+}
+
+impl LedgerApplication {
+    pub fn new(clock: Clock, view: LedgerView) -> Self {
+        Self { clock, view: watch::Sender::new(Arc::new(view)), proposals: Arc::default(), last_evaluation: None }
+    }
+
+    pub fn watch_view(&self) -> watch::Receiver<Arc<LedgerView>> {
+        self.view.subscribe()
+    }
+
+    pub fn get_proposals(&self) -> Arc<Mutex<Proposals>> {
+        self.proposals.clone()
+    }
+
+    fn get_view(&self) -> Arc<LedgerView> {
+        self.view.borrow().clone()
+    }
+
+    fn get_block_round(&self, state: &LedgerState) -> Round {
+        state.get_parameters().get_round_at(self.clock.get_unix_millis()).max(state.round)
+    }
+
+    /// Returns the effect of `bytes` on the current state, or `None` if they are not a valid block.
+    fn take_evaluation(&mut self, bytes: &[u8]) -> Option<Evaluation> {
+        let block_digest = blake3::hash(bytes).into();
+        if let Some(cached) = self.last_evaluation.take_if(|cached| cached.header.block_digest == block_digest) {
+            return Some(cached);
+        }
+        let block: Block = decode(bytes).ok()?;
+        let result = self.get_view().state.apply_block(&block);
+        let state = result.inspect_err(|error| tracing::warn!(%error, "invalid block")).ok()?;
+        let header =
+            Header { block_digest, state_digest: state.compute_digest(), epoch_digest: state.epoch.compute_digest() };
+        let action_digest = block.action.as_ref().map(|action| action.compute_digest());
+        Some(Evaluation { block, action_digest, header, state })
+    }
+
+    fn publish_view(&mut self, view: LedgerView) {
+        self.last_evaluation = None;
+        self.proposals.lock().remove_obsolete(&view.state);
+        self.view.send_replace(Arc::new(view));
+    }
+}
+
+impl Application for LedgerApplication {
+    fn get_height(&self) -> u64 {
+        self.view.borrow().state.height
+    }
+
+    fn get_validators(&self) -> Validators {
+        let state = &self.get_view().state;
+        let members = state.members.iter().map(|(&id, member)| (id, member.admission.keys.value.verifying_key));
+        Validators { members: members.collect(), proposers: state.get_active_members() }
+    }
+
+    fn has_work(&self) -> bool {
+        let (state, proposals) = (&self.get_view().state, self.proposals.lock());
+        // Clients accept the first epoch only with the signatures of a block.
+        state.height == 0
+            || proposals.find_ready_action(state).is_some()
+            || proposals.has_urgent_transaction(state, self.get_block_round(state))
+    }
+
+    fn build_block(&mut self) -> Vec<u8> {
+        let (state, proposals) = (&self.get_view().state, self.proposals.lock());
+        let (round, action) = (self.get_block_round(state), proposals.find_ready_action(state).cloned());
+        let mut block = Block { round, action, transactions: Vec::new() };
+        if let Ok(mut next_state) = state.start_block(&block) {
+            for transaction in proposals.iter_transactions() {
+                let has_room = block.transactions.len() < MAX_BLOCK_TRANSACTIONS;
+                if has_room && next_state.check_transaction(transaction, round).is_ok() {
+                    next_state.apply_transaction(transaction);
+                    block.transactions.push(transaction.clone());
+                }
+            }
+        }
+        encode(&block)
+    }
+
+    fn evaluate_block(&mut self, bytes: &[u8]) -> Verdict {
+        let Some(evaluation) = self.take_evaluation(bytes) else { return Verdict::Invalid };
+        let state = &self.get_view().state;
+        let is_timely = evaluation.block.round.abs_diff(self.get_block_round(state)) <= 1;
+        let is_held = (evaluation.block.action.as_ref().zip(evaluation.action_digest))
+            .is_none_or(|(action, digest)| self.proposals.lock().has_holder_quorum(state, action, &digest));
+        let value_id = evaluation.header.compute_value_id();
+        self.last_evaluation = Some(evaluation);
+        Verdict::Valid { value_id, is_endorsed: is_timely && is_held }
+    }
+
+    fn apply_block(&mut self, bytes: &[u8], certificate: &Certificate) {
+        let evaluation = self.take_evaluation(bytes).expect("the engine applies only blocks that evaluate as valid");
+        let view = LedgerView::from_decision(&self.get_view().state, evaluation.state, evaluation.header, certificate);
+        self.publish_view(view);
+    }
+
+    fn export_snapshot(&self) -> Vec<u8> {
+        self.get_view().encode_snapshot()
+    }
+
+    fn install_snapshot(&mut self, snapshot: &[u8]) -> Result<(), String> {
+        let current = &self.get_view().state;
+        let (threshold, serial) = (current.epoch.threshold, current.epoch.parameters.value.serial);
+        let view = LedgerView::decode_snapshot(snapshot, current.network, threshold, serial)
+            .map_err(|error| error.to_string())?;
+        if view.state.height < current.height {
+            return Err(format!(
+                "snapshot height {} is below the current height {}",
+                view.state.height, current.height
+            ));
+        }
+        self.publish_view(view);
+        Ok(())
+    }
+}

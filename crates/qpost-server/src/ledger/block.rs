@@ -1,0 +1,94 @@
+//! What the ledger records.
+
+use qpost_mpc::{MailboxLayout, ShuffledLayout};
+use qpost_protocol::admission::{ClientAdmission, KeyAnnouncement, Order, ServerAdmission};
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::keys::Signed;
+use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
+use serde::{Deserialize, Serialize};
+
+/// The most transactions in one block.
+pub const MAX_BLOCK_TRANSACTIONS: usize = 128;
+
+/// One decision of the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    /// The round by the proposer's clock.
+    pub round: Round,
+    /// The result of an attempt, if one has enough holders.
+    pub action: Option<Action>,
+    /// Changes of the membership, applied after `action`.
+    pub transactions: Vec<Transaction>,
+}
+
+/// A self-verifying change of the membership or the parameters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Transaction {
+    /// Adds a new or departed server.
+    JoinServer(Box<ServerAdmission>, Signed<KeyAnnouncement>),
+    /// Adds a client.
+    JoinClient(Box<ClientAdmission>),
+    /// Replaces a member's epoch key.
+    AnnounceKey(Signed<KeyAnnouncement>),
+    /// Applies an order of the organizer.
+    ApplyOrder(Box<Signed<Order>>),
+}
+
+/// The public result of an attempt. Its holders have fsynced their shares under its digest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Action {
+    /// The number of earlier actions on the ledger.
+    pub stage: u64,
+    /// The servers that took part.
+    pub participants: ServerSet,
+    /// The lanes of the resulting shares.
+    pub lanes: usize,
+    /// The hash of the attempt's manifest and dealer sets.
+    pub transcript: Digest,
+    /// The attempts that this stage needed.
+    pub attempt_count: u32,
+    /// What the attempt computed.
+    pub kind: ActionKind,
+}
+
+/// The two decisions of a round, which alternate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ActionKind {
+    /// Fixes the shuffled cells. Their submissions are never shuffled again.
+    Seal(Seal),
+    /// Makes the sealed cells retrievable.
+    Commit(Commit),
+}
+
+/// A finished shuffle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The round whose deadline started the attempt.
+    pub round: Round,
+    /// The epochs that had submissions in the input set.
+    pub epochs: Vec<u64>,
+    /// The valid submissions.
+    pub accepted: SubmissionSet,
+    /// The invalid submissions.
+    pub rejected: SubmissionSet,
+    /// The joint coin that orders the published cells.
+    pub coin: Digest,
+    /// The shape of the shuffled shares.
+    pub layout: ShuffledLayout,
+}
+
+/// A finished publication and delivery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The rows that the round adds to the dropbox.
+    pub added_row_count: u64,
+    /// The shape of the mailbox shares.
+    pub mailbox_layout: MailboxLayout,
+}
+
+impl Action {
+    /// Returns the hash that holders announce.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("action", self)
+    }
+}

@@ -1,0 +1,125 @@
+//! The replicated record of the membership, the epochs, and each round's seal and commit.
+
+mod application;
+mod block;
+mod directory;
+mod epochs;
+mod proposals;
+mod state;
+mod transactions;
+mod transition;
+mod view;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::wire::Refusal;
+use qpost_protocol::{Round, ServerId};
+use tokio::sync::watch;
+
+pub use self::application::LedgerApplication;
+pub use self::block::{Action, ActionKind, Commit, Seal, Transaction};
+pub use self::epochs::EPOCH_OVERLAP_ROUNDS;
+use self::proposals::Proposals;
+pub use self::state::{LedgerState, SealedRound};
+pub use self::transactions::ANNOUNCEMENT_ROUNDS;
+pub use self::view::LedgerView;
+use crate::node::Node;
+use crate::routing::Topic;
+
+/// The transactions with invalid signatures that one peer may send per round before it is ignored.
+const MAX_FORGERIES_PER_ROUND: usize = 4;
+
+/// The other tasks' access to the ledger.
+pub struct Ledger {
+    pub consensus: qpost_consensus::Handle,
+    view: watch::Receiver<Arc<LedgerView>>,
+    proposals: Arc<Mutex<Proposals>>,
+    forgery_counts: Mutex<BTreeMap<ServerId, (Round, usize)>>,
+}
+
+impl Ledger {
+    pub fn new(application: &LedgerApplication, consensus: qpost_consensus::Handle) -> Self {
+        let (view, proposals) = (application.watch_view(), application.get_proposals());
+        Self { consensus, view, proposals, forgery_counts: Mutex::default() }
+    }
+
+    pub fn get_view(&self) -> Arc<LedgerView> {
+        self.view.borrow().clone()
+    }
+
+    /// Waits until the state satisfies `predicate`.
+    pub async fn wait_for_state(&self, mut predicate: impl FnMut(&LedgerState) -> bool) -> Arc<LedgerView> {
+        let view = self.view.clone().wait_for(|view| predicate(&view.state)).await.map(|view| view.clone());
+        // The sender is dropped only when the consensus engine fails, which ends every task.
+        match view {
+            Ok(view) => view,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Waits for a state above `height`.
+    pub async fn wait_for_block(&self, height: u64) -> Arc<LedgerView> {
+        self.wait_for_state(|state| state.height > height).await
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.consensus.watch_status().borrow().is_caught_up
+    }
+
+    pub async fn wait_until_caught_up(&self) {
+        if self.consensus.watch_status().wait_for(|status| status.is_caught_up).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// Returns whether enough servers hold the shares of an action that this server has announced.
+    pub fn has_ready_action(&self) -> bool {
+        self.proposals.lock().find_ready_action(&self.get_view().state).is_some()
+    }
+
+    pub fn deliver_held_digest(&self, from: ServerId, message: &[u8]) {
+        if let Ok(digest) = decode(message) {
+            self.proposals.lock().add_holder(from, digest);
+            self.consensus.notify_change();
+        }
+    }
+
+    pub fn deliver_transaction(&self, from: ServerId, message: &[u8], round: Round) {
+        let Ok(transaction) = decode::<Transaction>(message) else { return };
+        let state = &self.get_view().state;
+        let mut forgery_counts = self.forgery_counts.lock();
+        forgery_counts.retain(|_, (counted_round, _)| *counted_round == round);
+        let is_ignored = forgery_counts.get(&from).is_some_and(|&(_, count)| count >= MAX_FORGERIES_PER_ROUND);
+        let is_known = self.proposals.lock().contains_valid_transaction(&transaction, state, round);
+        if is_ignored || is_known || state.check_transaction(&transaction, round).is_err() {
+            return;
+        }
+        if state.authenticate_transaction(&transaction).is_err() {
+            forgery_counts.entry(from).or_insert((round, 0)).1 += 1;
+            return;
+        }
+        self.proposals.lock().add_transaction(transaction);
+        self.consensus.notify_change();
+    }
+}
+
+/// Sends a valid `transaction` to all servers, unless it is already in the pool.
+pub fn propose_transaction(node: &Node, transaction: &Transaction) -> Result<(), Refusal> {
+    let (state, round) = (&node.get_view().state, node.get_round());
+    state.check_transaction(transaction, round)?;
+    if !node.ledger.proposals.lock().contains_valid_transaction(transaction, state, round) {
+        state.authenticate_transaction(transaction)?;
+        node.broadcast_payload(Topic::Transaction, "ledger", &encode(transaction));
+    }
+    Ok(())
+}
+
+/// Tells all servers that this one has fsynced its shares of `action`.
+pub fn announce_action(node: &Node, action: Action) {
+    let digest = action.compute_digest();
+    node.ledger.proposals.lock().add_own_action(action);
+    node.broadcast_payload(Topic::Held, "ledger", &encode(&digest));
+}

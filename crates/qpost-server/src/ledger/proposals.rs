@@ -1,0 +1,107 @@
+//! What this server knows that the ledger has not recorded yet.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use qpost_protocol::admission::Order;
+use qpost_protocol::{ClientId, Digest, Round, ServerId};
+
+use super::block::{Action, Transaction};
+use super::state::LedgerState;
+
+/// The announcements of held shares that are kept per server.
+const HELD_DIGESTS_PER_SERVER: usize = 8;
+
+/// Identifies the transactions that replace each other. It bounds the pool by the number of
+/// invitations and orders that the organizer has signed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum TransactionKey {
+    RevokeServer(ServerId),
+    RevokeClient(ClientId),
+    SetParameters(u32),
+    JoinServer(ServerId),
+    AnnounceKey(ServerId),
+    JoinClient(ClientId),
+}
+
+impl TransactionKey {
+    fn from_transaction(transaction: &Transaction) -> Self {
+        match transaction {
+            Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
+            Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),
+            Transaction::AnnounceKey(announcement) => Self::AnnounceKey(announcement.value.server),
+            Transaction::ApplyOrder(order) => match &order.value {
+                Order::RevokeServer(id) => Self::RevokeServer(*id),
+                Order::RevokeClient(id) => Self::RevokeClient(*id),
+                Order::SetParameters(parameters) => Self::SetParameters(parameters.value.serial),
+            },
+        }
+    }
+}
+
+/// Candidates for the next block.
+#[derive(Default)]
+pub struct Proposals {
+    transactions: BTreeMap<TransactionKey, Transaction>,
+    own_actions: Vec<(Digest, Action)>,
+    held_digests: BTreeMap<ServerId, VecDeque<Digest>>,
+}
+
+impl Proposals {
+    /// Returns whether the pool holds a transaction that has the effect of `transaction` and is still valid.
+    pub fn contains_valid_transaction(&self, transaction: &Transaction, state: &LedgerState, round: Round) -> bool {
+        let pooled = self.transactions.get(&TransactionKey::from_transaction(transaction));
+        pooled.is_some_and(|pooled| state.check_transaction(pooled, round).is_ok())
+    }
+
+    /// Adds an authentic transaction.
+    pub fn add_transaction(&mut self, transaction: Transaction) {
+        self.transactions.insert(TransactionKey::from_transaction(&transaction), transaction);
+    }
+
+    /// Iterates over the pool, orders first.
+    pub fn iter_transactions(&self) -> impl Iterator<Item = &Transaction> {
+        self.transactions.values()
+    }
+
+    /// Returns whether a transaction needs a block of its own. A routine key change waits for the
+    /// next seal or commit.
+    pub fn has_urgent_transaction(&self, state: &LedgerState, round: Round) -> bool {
+        self.iter_transactions().any(|transaction| {
+            let is_routine = matches!(transaction, Transaction::AnnounceKey(key) if !key.value.is_current_key_lost);
+            !is_routine && state.check_transaction(transaction, round).is_ok()
+        })
+    }
+
+    /// Records an action whose shares this server has fsynced.
+    pub fn add_own_action(&mut self, action: Action) {
+        self.own_actions.push((action.compute_digest(), action));
+    }
+
+    /// Records that `server` has fsynced its shares of the action with `digest`.
+    pub fn add_holder(&mut self, server: ServerId, digest: Digest) {
+        let digests = self.held_digests.entry(server).or_default();
+        digests.truncate(HELD_DIGESTS_PER_SERVER - 1);
+        digests.push_front(digest);
+    }
+
+    /// Returns whether enough members hold the shares of `action`, whose digest is `digest`.
+    pub fn has_holder_quorum(&self, state: &LedgerState, action: &Action, digest: &Digest) -> bool {
+        let holders = self.held_digests.iter().filter(|(_, digests)| digests.contains(digest));
+        let holder_count = holders.filter(|(id, _)| state.members.contains_key(id)).count();
+        action.lanes <= state.members.len() && holder_count >= state.get_holder_quorum(action.lanes)
+    }
+
+    /// Returns an action of the current stage that this server can propose.
+    pub fn find_ready_action(&self, state: &LedgerState) -> Option<&Action> {
+        (self.own_actions.iter())
+            .find(|(digest, action)| action.stage == state.stage && self.has_holder_quorum(state, action, digest))
+            .map(|(_, action)| action)
+    }
+
+    /// Removes what `state` has recorded or made impossible.
+    pub fn remove_obsolete(&mut self, state: &LedgerState) {
+        self.transactions.retain(|_, transaction| state.check_transaction(transaction, state.round).is_ok());
+        self.own_actions.retain(|(_, action)| action.stage >= state.stage);
+        self.held_digests.retain(|id, _| state.members.contains_key(id));
+    }
+}

@@ -1,0 +1,210 @@
+//! The replicated state, and the queries that the rest of the server makes of it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use qpost_mpc::MailboxLayout;
+use qpost_protocol::admission::{Genesis, ServerAdmission};
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::keys::{ExchangeKey, NetworkId, Signed, VerifyingKey};
+use qpost_protocol::parameters::{Parameters, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::wire::Outcome;
+use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
+use serde::{Deserialize, Serialize};
+
+use super::block::Seal;
+use super::directory::Directory;
+
+/// A server in the membership.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    pub admission: Arc<ServerAdmission>,
+    /// The key that the next epoch will use.
+    pub epoch_key: ExchangeKey,
+    /// The round of the latest key announcement.
+    pub announcement_round: Option<Round>,
+    /// Whether the server has lost its key of the current epoch.
+    pub is_current_key_lost: bool,
+    /// The consecutive commits that the server took no part in.
+    pub missed_commit_count: u32,
+}
+
+impl Member {
+    pub fn from_admission(admission: ServerAdmission) -> Self {
+        Self {
+            epoch_key: admission.keys.value.first_epoch_key,
+            admission: Arc::new(admission),
+            announcement_round: None,
+            is_current_key_lost: false,
+            missed_commit_count: 0,
+        }
+    }
+}
+
+/// An epoch whose submissions can still be shuffled.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OpenEpoch {
+    pub epoch: Arc<Epoch>,
+    /// The consecutive seals without a submission of this epoch, since a newer epoch started.
+    pub idle_seal_count: u32,
+}
+
+/// A round that is sealed but not committed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SealedRound {
+    /// The digest under which holders store their shuffled shares.
+    pub digest: Digest,
+    pub attempt_count: u32,
+    pub seal: Seal,
+}
+
+/// The latest committed round.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CommittedRound {
+    /// The digest under which holders store their mailbox shares.
+    pub digest: Digest,
+    pub round: Round,
+    pub attempt_count: u32,
+    pub participants: ServerSet,
+    pub delivered: SubmissionSet,
+    pub mailbox_layout: MailboxLayout,
+}
+
+/// The state after a block. It is a deterministic function of the genesis and the blocks.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LedgerState {
+    pub network: NetworkId,
+    pub height: u64,
+    /// The round of the latest block.
+    pub round: Round,
+    pub parameters: Signed<Parameters>,
+    /// t, the privacy threshold.
+    pub threshold: usize,
+    pub members: BTreeMap<ServerId, Member>,
+    /// The signing keys of former members, which may return.
+    pub departed_servers: BTreeMap<ServerId, VerifyingKey>,
+    pub revoked_servers: ServerSet,
+    pub revoked_clients: ClientSet,
+    /// Snapshots carry it separately, and `compute_digest` covers its running hash.
+    #[serde(skip)]
+    pub directory: Arc<Directory>,
+    /// The epochs before `epoch` that are still open, oldest first.
+    pub earlier_epochs: Vec<OpenEpoch>,
+    /// The current epoch.
+    pub epoch: Arc<Epoch>,
+    /// The latest joint coin.
+    pub coin: Digest,
+    /// The number of seals and commits so far.
+    pub stage: u64,
+    pub sealed: Option<SealedRound>,
+    pub committed: Option<CommittedRound>,
+    /// The committed submissions from `first_open_round` on.
+    pub delivered: SubmissionSet,
+    /// The invalid submissions from `first_open_round` on.
+    pub rejected: SubmissionSet,
+    /// No submission of an earlier round is shuffled any more.
+    pub first_open_round: Round,
+    /// The dropbox rows within retention.
+    pub rows: Range<u64>,
+    /// Pairs of a round and the row count at that time, from which retention is derived.
+    pub row_checkpoints: VecDeque<(Round, u64)>,
+}
+
+impl LedgerState {
+    /// Returns the state at height 0.
+    pub fn from_genesis(network: NetworkId, genesis: &Genesis) -> Self {
+        let members: BTreeMap<_, _> =
+            genesis.servers.iter().map(|server| (server.get_id(), Member::from_admission(server.clone()))).collect();
+        let threshold = get_threshold(members.len()).max(genesis.parameters.value.min_threshold);
+        let coin = hash_value("genesis", genesis);
+        let epoch = super::epochs::build_epoch(0, 0, &genesis.parameters, threshold, members.values(), coin);
+        Self {
+            network,
+            height: 0,
+            round: 0,
+            parameters: genesis.parameters.clone(),
+            threshold,
+            members,
+            departed_servers: BTreeMap::new(),
+            revoked_servers: ServerSet::default(),
+            revoked_clients: ClientSet::default(),
+            directory: Arc::new(genesis.clients.iter().cloned().collect()),
+            earlier_epochs: Vec::new(),
+            epoch: Arc::new(epoch),
+            coin,
+            stage: 0,
+            sealed: None,
+            committed: None,
+            delivered: SubmissionSet::default(),
+            rejected: SubmissionSet::default(),
+            first_open_round: 0,
+            rows: 0..genesis.row_count,
+            row_checkpoints: VecDeque::new(),
+        }
+    }
+
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("ledger state", &(self, self.directory.get_digest()))
+    }
+
+    pub fn get_parameters(&self) -> &Parameters {
+        &self.parameters.value
+    }
+
+    pub fn get_member_set(&self) -> ServerSet {
+        self.members.keys().copied().collect()
+    }
+
+    /// Returns the members that took part in the latest commit, or have joined since.
+    pub fn get_active_members(&self) -> Vec<ServerId> {
+        self.members.iter().filter(|(_, member)| member.missed_commit_count == 0).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the servers that must fsync shares with `lanes` lanes before the ledger records them.
+    pub fn get_holder_quorum(&self, lanes: usize) -> usize {
+        get_holder_quorum(self.members.len(), self.threshold, lanes)
+    }
+
+    /// Returns the fewest servers with which a round can commit.
+    pub fn get_round_quorum(&self) -> usize {
+        get_round_quorum(self.members.len(), self.threshold)
+    }
+
+    /// Returns the dealers that a client's sharing of `epoch` needs under the current threshold.
+    pub fn get_input_quorum(&self, epoch: &Epoch) -> usize {
+        get_dealer_quorum(self.threshold, epoch.get_input_degree())
+    }
+
+    /// Iterates over the open epochs, oldest first.
+    pub fn iter_open_epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {
+        self.earlier_epochs.iter().map(|open| &open.epoch).chain([&self.epoch])
+    }
+
+    pub fn find_open_epoch(&self, number: u64) -> Option<&Arc<Epoch>> {
+        self.iter_open_epochs().find(|epoch| epoch.number == number)
+    }
+
+    /// Returns the round of the latest seal.
+    pub fn get_last_sealed_round(&self) -> Option<Round> {
+        let committed_round = self.committed.as_ref().map(|committed| committed.round);
+        self.sealed.as_ref().map(|sealed| sealed.seal.round).or(committed_round)
+    }
+
+    /// Returns the outcome of a submission, or `None` if it is older than the ledger's record.
+    pub fn find_outcome(&self, id: SubmissionId) -> Option<Outcome> {
+        if self.delivered.contains(id) {
+            Some(Outcome::Delivered)
+        } else if self.rejected.contains(id) {
+            Some(Outcome::Lost)
+        } else {
+            (id.round >= self.first_open_round).then_some(Outcome::Pending)
+        }
+    }
+
+    /// Returns whether a submission of `epoch` is neither final nor too old to become final.
+    pub fn is_submission_pending(&self, epoch: u64, id: SubmissionId) -> bool {
+        self.find_open_epoch(epoch).is_some() && self.find_outcome(id) == Some(Outcome::Pending)
+    }
+}

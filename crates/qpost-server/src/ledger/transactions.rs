@@ -1,0 +1,181 @@
+//! The rules for joins, key announcements and the organizer's orders.
+
+use std::sync::Arc;
+
+use qpost_protocol::Round;
+use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAME_BYTES, Order, ServerAdmission};
+use qpost_protocol::keys::Signed;
+use qpost_protocol::parameters::{Parameters, get_product_quorum, get_threshold};
+use qpost_protocol::wire::Refusal;
+
+use super::block::Transaction;
+use super::state::{LedgerState, Member};
+
+/// The largest difference between the rounds of a key announcement and of the block that holds it.
+pub const ANNOUNCEMENT_ROUNDS: Round = 3;
+
+fn require_condition(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
+    condition.then_some(()).ok_or(refusal)
+}
+
+impl LedgerState {
+    /// Checks the signatures of `transaction`.
+    pub fn authenticate_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        let is_announced_by = |announcement: &Signed<KeyAnnouncement>, server: &ServerAdmission| {
+            announcement.value.server == server.get_id()
+                && announcement.is_signed_by(self.network, &server.keys.value.verifying_key)
+        };
+        let is_authentic = match transaction {
+            Transaction::JoinServer(server, announcement) => {
+                server.is_authentic(self.network) && is_announced_by(announcement, server)
+            }
+            Transaction::JoinClient(client) => client.is_authentic(self.network),
+            Transaction::AnnounceKey(announcement) => (self.members.get(&announcement.value.server))
+                .is_some_and(|member| is_announced_by(announcement, &member.admission)),
+            Transaction::ApplyOrder(order) => {
+                order.is_signed_by(self.network, &self.network)
+                    && match &order.value {
+                        Order::SetParameters(parameters) => parameters.is_signed_by(self.network, &self.network),
+                        Order::RevokeServer(_) | Order::RevokeClient(_) => true,
+                    }
+            }
+        };
+        require_condition(is_authentic, Refusal::Rejected)
+    }
+
+    /// Checks that an authentic `transaction` is allowed in a block of `round`, and has an effect.
+    pub fn check_transaction(&self, transaction: &Transaction, round: Round) -> Result<(), Refusal> {
+        let is_recent = |announcement: &KeyAnnouncement| announcement.round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS;
+        match transaction {
+            Transaction::JoinServer(server, announcement) => {
+                self.check_server_admission(server, round)?;
+                let is_new = !self.members.contains_key(&server.get_id());
+                require_condition(is_new && is_recent(&announcement.value), Refusal::Rejected)
+            }
+            Transaction::JoinClient(client) => {
+                self.check_client_admission(client, round)?;
+                require_condition(self.directory.find_client(client.get_id()).is_none(), Refusal::Rejected)
+            }
+            Transaction::AnnounceKey(Signed { value: announcement, .. }) => {
+                let member = self.members.get(&announcement.server).ok_or(Refusal::Rejected)?;
+                let is_newer = Some(announcement.round) > member.announcement_round;
+                require_condition(is_newer && is_recent(announcement), Refusal::Rejected)
+            }
+            Transaction::ApplyOrder(order) => {
+                require_condition(!self.is_order_applied(&order.value), Refusal::Rejected)?;
+                require_condition(self.is_order_allowed(&order.value), Refusal::Rejected)
+            }
+        }
+    }
+
+    /// Checks that the holder of an authentic admission is, or may become, a member.
+    pub fn check_server_admission(&self, server: &ServerAdmission, round: Round) -> Result<(), Refusal> {
+        let (id, keys) = (server.get_id(), &server.keys.value);
+        require_condition(!self.revoked_servers.contains(id), Refusal::Revoked)?;
+        require_condition(keys.endpoint.address.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
+        // The mesh identifies a peer by its transport key.
+        let has_same_transport_key =
+            |member: &Member| member.admission.keys.value.endpoint.transport_key == keys.endpoint.transport_key;
+        let is_key_taken = self.members.iter().any(|(&other, member)| other != id && has_same_transport_key(member));
+        require_condition(!is_key_taken, Refusal::Rejected)?;
+        let member_key = self.members.get(&id).map(|member| &member.admission.keys.value.verifying_key);
+        match member_key.or(self.departed_servers.get(&id)) {
+            Some(known_key) => require_condition(*known_key == keys.verifying_key, Refusal::InvitationUsed),
+            None => self.check_grant(&server.grant.value, round),
+        }
+    }
+
+    /// Checks that the holder of an authentic admission is in the directory, or may be added.
+    pub fn check_client_admission(&self, client: &ClientAdmission, round: Round) -> Result<(), Refusal> {
+        let id = client.get_id();
+        require_condition(!self.revoked_clients.contains(id), Refusal::Revoked)?;
+        if let Some(known) = self.directory.find_client(id) {
+            return require_condition(known.keys.value == client.keys.value, Refusal::InvitationUsed);
+        }
+        let has_mailbox = (id.0 as usize) < self.get_parameters().client_capacity;
+        require_condition(has_mailbox, Refusal::Rejected)?;
+        self.check_grant(&client.grant.value, round)
+    }
+
+    fn check_grant<Id>(&self, grant: &Grant<Id>, round: Round) -> Result<(), Refusal> {
+        require_condition(grant.name.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
+        let unix_millis = self.get_parameters().get_round_time(round, 0.0);
+        require_condition(unix_millis <= grant.expiry_unix_millis, Refusal::InvitationExpired)
+    }
+
+    /// Returns whether `order` is in effect.
+    pub fn is_order_applied(&self, order: &Order) -> bool {
+        match order {
+            Order::RevokeServer(id) => self.revoked_servers.contains(*id),
+            Order::RevokeClient(id) => self.revoked_clients.contains(*id),
+            Order::SetParameters(parameters) => parameters.value == self.parameters.value,
+        }
+    }
+
+    /// Refuses an order that changes the shape of stored data, or after which no round could commit.
+    fn is_order_allowed(&self, order: &Order) -> bool {
+        match order {
+            Order::RevokeServer(id) => {
+                !self.members.contains_key(id) || self.members.len() > get_product_quorum(self.threshold, 1)
+            }
+            Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
+            Order::SetParameters(Signed { value: new, .. }) => {
+                let old = self.get_parameters();
+                let expected = Parameters {
+                    serial: new.serial,
+                    min_threshold: new.min_threshold,
+                    epoch_rounds: new.epoch_rounds,
+                    retention_rounds: new.retention_rounds,
+                    storage_budget_bytes: new.storage_budget_bytes,
+                    ..old.clone()
+                };
+                *new == expected
+                    && new.serial > old.serial
+                    && new.min_threshold <= self.members.len()
+                    && get_product_quorum(new.min_threshold, 1) <= self.members.len()
+                    && (1..=u64::from(u32::MAX)).contains(&new.epoch_rounds)
+                    && new.retention_rounds > 0
+            }
+        }
+    }
+
+    /// Applies a transaction that passed both checks.
+    pub(super) fn apply_transaction(&mut self, transaction: &Transaction) {
+        match transaction {
+            Transaction::JoinServer(server, announcement) => {
+                self.departed_servers.remove(&server.get_id());
+                self.members.insert(server.get_id(), Member::from_admission((**server).clone()));
+                self.threshold = self.threshold.max(get_threshold(self.members.len()));
+                self.record_announcement(&announcement.value);
+            }
+            Transaction::JoinClient(client) => Arc::make_mut(&mut self.directory).append_client((**client).clone()),
+            Transaction::AnnounceKey(announcement) => self.record_announcement(&announcement.value),
+            Transaction::ApplyOrder(order) => self.apply_order(&order.value),
+        }
+    }
+
+    fn record_announcement(&mut self, announcement: &KeyAnnouncement) {
+        if let Some(member) = self.members.get_mut(&announcement.server) {
+            member.epoch_key = announcement.epoch_key;
+            member.announcement_round = Some(announcement.round);
+            member.is_current_key_lost |= announcement.is_current_key_lost;
+        }
+    }
+
+    fn apply_order(&mut self, order: &Order) {
+        match order {
+            Order::RevokeServer(id) => {
+                self.revoked_servers.insert(*id);
+                self.members.remove(id);
+                self.departed_servers.remove(id);
+            }
+            Order::RevokeClient(id) => {
+                self.revoked_clients.insert(*id);
+            }
+            Order::SetParameters(parameters) => {
+                self.threshold = parameters.value.min_threshold.max(get_threshold(self.members.len()));
+                self.parameters = parameters.clone();
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The state transition of one block.
+
+use qpost_protocol::ServerSet;
+use qpost_protocol::wire::Refusal;
+
+use super::block::{Action, ActionKind, Block, Commit, MAX_BLOCK_TRANSACTIONS, Seal};
+use super::state::{CommittedRound, LedgerState, SealedRound};
+
+/// The consecutive commits that a server may miss before it leaves the membership.
+const DEPARTURE_COMMITS: u32 = 5;
+/// The checkpoints per retention period. A row outlives retention by at most one interval.
+const RETENTION_CHECKPOINTS: u64 = 120;
+
+/// The reason that a block cannot follow a state. It is the proposer's fault.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidBlock {
+    #[error("the block's round precedes the previous block's")]
+    RoundDecreased,
+    #[error("the block has more than {MAX_BLOCK_TRANSACTIONS} transactions")]
+    TooManyTransactions,
+    #[error("the action does not belong to the ledger's stage")]
+    WrongStage,
+    #[error("a transaction is invalid: {0}")]
+    Transaction(#[from] Refusal),
+}
+
+impl LedgerState {
+    /// Returns the state after `block`. Whether enough servers hold the shares of the block's action
+    /// is not on the ledger: each validator checks it before it votes.
+    pub fn apply_block(&self, block: &Block) -> Result<Self, InvalidBlock> {
+        if block.transactions.len() > MAX_BLOCK_TRANSACTIONS {
+            return Err(InvalidBlock::TooManyTransactions);
+        }
+        let mut state = self.start_block(block)?;
+        for transaction in &block.transactions {
+            state.check_transaction(transaction, block.round)?;
+            state.authenticate_transaction(transaction)?;
+            state.apply_transaction(transaction);
+        }
+        state.renew_epoch();
+        Ok(state)
+    }
+
+    /// Returns the state to which the transactions of `block` apply.
+    pub(super) fn start_block(&self, block: &Block) -> Result<Self, InvalidBlock> {
+        if block.round < self.round {
+            return Err(InvalidBlock::RoundDecreased);
+        }
+        let mut state = Self { height: self.height + 1, round: block.round, ..self.clone() };
+        if let Some(action) = &block.action {
+            match (&action.kind, state.sealed.take()) {
+                _ if action.stage != state.stage => return Err(InvalidBlock::WrongStage),
+                (ActionKind::Seal(seal), None) => state.apply_seal(action, seal),
+                (ActionKind::Commit(commit), Some(sealed)) => state.apply_commit(action, commit, sealed),
+                _ => return Err(InvalidBlock::WrongStage),
+            }
+            state.stage += 1;
+        }
+        Ok(state)
+    }
+
+    fn apply_seal(&mut self, action: &Action, seal: &Seal) {
+        self.coin = seal.coin;
+        self.rejected = self.rejected.union(&seal.rejected);
+        self.close_idle_epochs(seal);
+        let (digest, attempt_count) = (action.compute_digest(), action.attempt_count);
+        self.sealed = Some(SealedRound { digest, attempt_count, seal: seal.clone() });
+    }
+
+    fn apply_commit(&mut self, action: &Action, commit: &Commit, sealed: SealedRound) {
+        self.delivered = self.delivered.union(&sealed.seal.accepted);
+        self.rows.end = self.rows.end.saturating_add(commit.added_row_count);
+        self.expire_rows();
+        self.record_participation(&action.participants);
+        self.committed = Some(CommittedRound {
+            digest: action.compute_digest(),
+            round: sealed.seal.round,
+            attempt_count: sealed.attempt_count.saturating_add(action.attempt_count).saturating_sub(1),
+            participants: action.participants.clone(),
+            delivered: sealed.seal.accepted,
+            mailbox_layout: commit.mailbox_layout,
+        });
+    }
+
+    fn expire_rows(&mut self) {
+        let retention_rounds = self.get_parameters().retention_rounds;
+        let interval = retention_rounds.div_ceil(RETENTION_CHECKPOINTS);
+        if self.row_checkpoints.back().is_none_or(|&(round, _)| self.round - round >= interval) {
+            self.row_checkpoints.push_back((self.round, self.rows.end));
+        }
+        let current_round = self.round;
+        while let Some((_, row_count)) =
+            self.row_checkpoints.pop_front_if(|(round, _)| current_round - *round > retention_rounds)
+        {
+            self.rows.start = row_count;
+        }
+    }
+
+    /// Removes the members that have been silent for too long. The threshold stays.
+    fn record_participation(&mut self, participants: &ServerSet) {
+        self.members.retain(|&id, member| {
+            member.missed_commit_count = if participants.contains(id) { 0 } else { member.missed_commit_count + 1 };
+            let has_departed = member.missed_commit_count >= DEPARTURE_COMMITS;
+            if has_departed {
+                self.departed_servers.insert(id, member.admission.keys.value.verifying_key);
+            }
+            !has_departed
+        });
+    }
+}

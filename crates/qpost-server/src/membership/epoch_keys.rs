@@ -1,0 +1,105 @@
+//! This server's epoch keys, and the link keys that it derives from them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, LinkKey, Secret};
+use qpost_protocol::{ClientId, ServerId};
+use qpost_runtime::Environment;
+
+use crate::ServerError;
+use crate::ledger::{LedgerState, LedgerView};
+use crate::storage::{get_file_name, read_record, write_record};
+
+const KEY_DIRECTORY: &str = "epoch-keys/";
+
+/// Generates an epoch key and fsyncs it.
+pub fn store_new_epoch_key(environment: &Environment) -> Result<ExchangeSecret, ServerError> {
+    let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
+    write_record(&*environment.disk, &get_file_name(KEY_DIRECTORY, &secret.get_public_key().0), &secret)?;
+    Ok(secret)
+}
+
+/// One epoch key, with a cache of its link keys.
+pub struct EpochKey {
+    own_id: ServerId,
+    secret: ExchangeSecret,
+    link_keys: Mutex<BTreeMap<ClientId, LinkKey>>,
+}
+
+impl EpochKey {
+    /// Returns the link key with an admitted client that is not revoked.
+    pub fn get_link_key(&self, state: &LedgerState, client: ClientId) -> Option<LinkKey> {
+        let admission = state.directory.find_client(client).filter(|_| !state.revoked_clients.contains(client))?;
+        let derive_key = || LinkKey::derive_key(&self.secret, &admission.keys.value.link_key, client, self.own_id);
+        Some(self.link_keys.lock().entry(client).or_insert_with(derive_key).clone())
+    }
+}
+
+/// The epoch keys that have not been erased.
+pub struct EpochKeys {
+    own_id: ServerId,
+    environment: Environment,
+    keys: Mutex<BTreeMap<ExchangeKey, Arc<EpochKey>>>,
+}
+
+impl EpochKeys {
+    /// Loads the stored keys. A damaged key counts as lost, and the server announces a new one.
+    pub fn open(environment: &Environment, own_id: ServerId) -> Result<Self, ServerError> {
+        let keys = Self { own_id, environment: environment.clone(), keys: Mutex::default() };
+        for name in environment.disk.list_files(KEY_DIRECTORY)? {
+            match read_record(&*environment.disk, &name) {
+                Ok(secret) => secret.into_iter().for_each(|secret| _ = keys.insert_key(secret)),
+                Err(error) => tracing::warn!(%error, "an epoch key is lost"),
+            }
+        }
+        Ok(keys)
+    }
+
+    fn insert_key(&self, secret: ExchangeSecret) -> ExchangeKey {
+        let public_key = secret.get_public_key();
+        let key = EpochKey { own_id: self.own_id, secret, link_keys: Mutex::default() };
+        self.keys.lock().insert(public_key, Arc::new(key));
+        public_key
+    }
+
+    /// Generates and fsyncs a key.
+    pub async fn create_key(&self) -> Result<ExchangeKey, ServerError> {
+        let environment = self.environment.clone();
+        Ok(self.insert_key(self.environment.run_blocking(move || store_new_epoch_key(&environment)).await?))
+    }
+
+    pub fn contains_key(&self, public_key: &ExchangeKey) -> bool {
+        self.keys.lock().contains_key(public_key)
+    }
+
+    /// Returns this server's index among the key holders of `epoch` and its key, if it still has it.
+    pub fn find_epoch_key(&self, epoch: &Epoch) -> Option<(usize, Arc<EpochKey>)> {
+        let holder_index = epoch.find_holder_index(self.own_id)?;
+        Some((holder_index, self.keys.lock().get(&epoch.holders[holder_index].epoch_key)?.clone()))
+    }
+
+    /// Derives the link keys of `public_key` ahead of the round that first needs them.
+    pub async fn prepare_link_keys(&self, public_key: &ExchangeKey, view: Arc<LedgerView>) {
+        let Some(key) = self.keys.lock().get(public_key).cloned() else { return };
+        if key.link_keys.lock().is_empty() {
+            let derive_keys = move || {
+                let clients = view.state.directory.get_admissions();
+                clients.iter().for_each(|client| _ = key.get_link_key(&view.state, client.get_id()));
+            };
+            self.environment.run_blocking(derive_keys).await;
+        }
+    }
+
+    /// Overwrites and removes every key that is not in `needed`.
+    pub async fn erase_other_keys(&self, needed: &[ExchangeKey]) -> Result<(), ServerError> {
+        let obsolete: Vec<_> = self.keys.lock().extract_if(.., |key, _| !needed.contains(key)).collect();
+        for (public_key, _) in obsolete {
+            let (disk, name) = (self.environment.disk.clone(), get_file_name(KEY_DIRECTORY, &public_key.0));
+            self.environment.run_blocking(move || disk.erase_file(&name)).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! The state that all tasks of a running server share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_dropbox::{Dropbox, RepairHandle};
+use qpost_net::{Mesh, Traffic};
+use qpost_protocol::parameters::Parameters;
+use qpost_protocol::{Round, ServerId};
+use qpost_runtime::Environment;
+
+use crate::attempt::{AttemptError, AttemptInbox, BatchInbox, Timeouts};
+use crate::entry::EntryStore;
+use crate::gateway::Gateway;
+use crate::identity::Identity;
+use crate::ledger::{Ledger, LedgerView};
+use crate::membership::EpochKeys;
+use crate::round::ResultStore;
+use crate::routing::Topic;
+use crate::{Observer, Phase, ServerEvent};
+
+/// Counters for the status.
+#[derive(Default)]
+pub struct Progress {
+    pub rounds_served: u64,
+    pub last_submit_round: Option<Round>,
+    pub waiting_reason: Option<String>,
+    pub sent_bytes_by_step: BTreeMap<&'static str, u64>,
+}
+
+pub struct Node {
+    pub id: ServerId,
+    pub identity: Identity,
+    pub environment: Environment,
+    /// The parameters at start-up. Use it only for those that never change.
+    pub parameters: Parameters,
+    pub timeouts: Timeouts,
+    pub observer: Arc<dyn Observer>,
+    pub mesh: Mesh,
+    pub traffic: Traffic,
+    pub ledger: Ledger,
+    pub epoch_keys: EpochKeys,
+    pub entry: EntryStore,
+    pub gateway: Gateway,
+    pub results: ResultStore,
+    pub dropbox: Dropbox,
+    pub repair: RepairHandle,
+    pub forwarded_pieces: BatchInbox,
+    pub forwarded_fetches: BatchInbox,
+    pub round_inbox: AttemptInbox,
+    pub poll_inbox: AttemptInbox,
+    pub progress: Mutex<Progress>,
+}
+
+impl Node {
+    /// Returns the ledger's latest state.
+    pub fn get_view(&self) -> Arc<LedgerView> {
+        self.ledger.get_view()
+    }
+
+    /// Returns the current round by this server's clock.
+    pub fn get_round(&self) -> Round {
+        self.parameters.get_round_at(self.environment.clock.get_unix_millis())
+    }
+
+    pub async fn sleep_until_round_time(&self, round: Round, fraction: f64) {
+        self.environment.clock.sleep_until(self.parameters.get_round_time(round, fraction)).await;
+    }
+
+    /// Waits until this server has caught up with the ledger and is in its membership.
+    pub async fn wait_for_membership(&self) -> Arc<LedgerView> {
+        self.ledger.wait_until_caught_up().await;
+        self.ledger.wait_for_state(|state| state.members.contains_key(&self.id)).await
+    }
+
+    pub fn get_attempt_inbox(&self, topic: Topic) -> &AttemptInbox {
+        if topic == Topic::Poll { &self.poll_inbox } else { &self.round_inbox }
+    }
+
+    /// Sends `payload`, and counts its bytes under `step`.
+    pub fn send_payload(&self, to: ServerId, topic: Topic, step: &'static str, mut payload: Vec<u8>) {
+        if to != self.id {
+            self.observer.intercept_payload(to, step, &mut payload);
+            *self.progress.lock().sent_bytes_by_step.entry(step).or_default() += payload.len() as u64;
+        }
+        self.mesh.send(to, topic as u8, payload.into());
+    }
+
+    /// Sends `payload` to every connected server, including this one.
+    pub fn broadcast_payload(&self, topic: Topic, step: &'static str, payload: &[u8]) {
+        self.mesh.get_connected().iter().for_each(|to| self.send_payload(to, topic, step, payload.to_vec()));
+    }
+
+    pub fn report_phase(&self, round: Round, phase: Phase) {
+        tracing::debug!(round, ?phase, "phase started");
+        self.observer.observe_event(&ServerEvent::PhaseStarted { round, phase });
+    }
+
+    pub fn report_abort(&self, round: Round, phase: Phase, error: &AttemptError) {
+        tracing::warn!(round, ?phase, %error, "attempt aborted");
+        self.observer.observe_event(&ServerEvent::AttemptAborted { round, phase, reason: error.to_string() });
+    }
+}

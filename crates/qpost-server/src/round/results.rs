@@ -1,0 +1,98 @@
+//! This server's durable shares of each attempt's result, stored under the digest of its action.
+//!
+//! Several attempts can finish before the ledger records one. Looking shares up by the recorded digest
+//! means that a stale disk or a losing attempt can never supply wrong ones.
+
+use qpost_field::Elements;
+use qpost_mpc::MailboxShares;
+use qpost_protocol::Digest;
+use qpost_runtime::Environment;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::ServerError;
+use crate::ledger::{Action, LedgerState};
+use crate::storage::{get_file_name, read_record, write_record};
+
+const RESULT_DIRECTORY: &str = "results/";
+
+/// The shares of a commit. The rows move into the dropbox once the ledger has recorded it.
+#[derive(Serialize, Deserialize)]
+pub struct PublishedShares {
+    pub first_row: u64,
+    pub rows: Vec<Elements>,
+    pub mailboxes: MailboxShares,
+}
+
+pub struct ResultStore {
+    environment: Environment,
+    /// Signals a new result. A slow server stores its shares after the ledger has recorded them.
+    pub result_saved: Notify,
+}
+
+fn get_stage_prefix(stage: u64) -> String {
+    format!("{RESULT_DIRECTORY}{stage:020}-")
+}
+
+fn get_result_name(stage: u64, digest: &Digest) -> String {
+    get_file_name(&get_stage_prefix(stage), digest)
+}
+
+/// Returns the file of the sealed round's shuffled shares.
+fn find_sealed_name(state: &LedgerState) -> Option<String> {
+    state.sealed.as_ref().map(|sealed| get_result_name(state.stage - 1, &sealed.digest))
+}
+
+/// Returns the file of the latest commit's shares.
+fn find_committed_name(state: &LedgerState) -> Option<String> {
+    let later_action_count = u64::from(state.sealed.is_some());
+    state.committed.as_ref().map(|committed| get_result_name(state.stage - 1 - later_action_count, &committed.digest))
+}
+
+impl ResultStore {
+    pub fn new(environment: &Environment) -> Self {
+        Self { environment: environment.clone(), result_saved: Notify::new() }
+    }
+
+    /// Stores `shares`, and returns once they are fsynced.
+    pub async fn save_shares<T: Serialize + Send + 'static>(
+        &self,
+        action: &Action,
+        shares: T,
+    ) -> Result<(), ServerError> {
+        let (disk, name) = (self.environment.disk.clone(), get_result_name(action.stage, &action.compute_digest()));
+        self.environment.run_blocking(move || write_record(&*disk, &name, &shares)).await?;
+        self.result_saved.notify_one();
+        Ok(())
+    }
+
+    /// Unreadable shares count as not held: the next resharing replaces them.
+    async fn load_shares<T: DeserializeOwned + Send + 'static>(&self, name: Option<String>) -> Option<T> {
+        let (disk, name) = (self.environment.disk.clone(), name?);
+        let shares = self.environment.run_blocking(move || read_record(&*disk, &name)).await;
+        shares.inspect_err(|error| tracing::warn!(%error, "stored shares are unreadable")).ok()?
+    }
+
+    pub async fn load_shuffled_shares(&self, state: &LedgerState) -> Option<qpost_mpc::ShuffledShares> {
+        self.load_shares(find_sealed_name(state)).await
+    }
+
+    pub async fn load_published_shares(&self, state: &LedgerState) -> Option<PublishedShares> {
+        self.load_shares(find_committed_name(state)).await
+    }
+
+    /// Erases the shares of earlier stages that `state` no longer refers to.
+    pub async fn erase_obsolete_shares(&self, state: &LedgerState) -> Result<(), ServerError> {
+        let (disk, current_prefix) = (self.environment.disk.clone(), get_stage_prefix(state.stage));
+        let needed: Vec<_> = find_sealed_name(state).into_iter().chain(find_committed_name(state)).collect();
+        let erase_files = move || {
+            let names = disk.list_files(RESULT_DIRECTORY)?;
+            names
+                .iter()
+                .filter(|&name| *name < current_prefix && !needed.contains(name))
+                .try_for_each(|name| disk.erase_file(name))
+        };
+        Ok(self.environment.run_blocking(erase_files).await?)
+    }
+}

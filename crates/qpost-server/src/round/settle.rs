@@ -1,0 +1,93 @@
+//! Applies each commit of the ledger to this server's stores.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use qpost_dropbox::RepairView;
+use qpost_mpc::MailboxShares;
+use qpost_protocol::{Digest, Round};
+use tokio::sync::watch;
+
+use crate::ledger::LedgerState;
+use crate::node::Node;
+use crate::status::report_status;
+use crate::{ServerError, ServerEvent};
+
+/// This server's shares of all mailboxes after a commit.
+pub struct CommittedMailboxes {
+    pub round: Round,
+    /// The dropbox's row count, which identifies the commit.
+    pub version: u64,
+    pub shares: MailboxShares,
+}
+
+pub fn build_repair_view(state: &LedgerState) -> RepairView {
+    RepairView { rows: state.rows.clone(), members: state.get_member_set(), threshold: state.threshold }
+}
+
+fn report_commit(node: &Node, state: &LedgerState) {
+    let Some(committed) = &state.committed else { return };
+    let (round, attempt_count, live_count) = (committed.round, committed.attempt_count, committed.participants.len());
+    tracing::info!(round, attempt_count, live_count, "round committed");
+    node.observer.observe_event(&ServerEvent::RoundCommitted {
+        round,
+        unix_millis: node.environment.clock.get_unix_millis(),
+        attempt_count,
+        live_count,
+        threshold: state.threshold,
+        delivered: committed.delivered.clone(),
+    });
+    node.progress.lock().waiting_reason = None;
+}
+
+/// Moves the latest commit's rows into the dropbox, and returns its mailboxes if this server holds them.
+async fn store_commit(node: &Node, state: &LedgerState) -> Result<Option<CommittedMailboxes>, ServerError> {
+    let (Some(committed), Some(published)) = (&state.committed, node.results.load_published_shares(state).await) else {
+        return Ok(None);
+    };
+    let (dropbox, first_retained_row) = (node.dropbox.clone(), state.rows.start);
+    let rows: Vec<_> = published.rows.into_iter().map(|row| row.0).collect();
+    let write_rows = move || {
+        dropbox.remove_rows_before(first_retained_row)?;
+        dropbox.write_rows(published.first_row, &rows)
+    };
+    node.environment.run_blocking(write_rows).await?;
+    Ok(Some(CommittedMailboxes { round: committed.round, version: state.rows.end, shares: published.mailboxes }))
+}
+
+/// Follows the ledger. It publishes the mailboxes for reading, and the rows for repair.
+pub async fn run_settlement(
+    node: &Node,
+    mailboxes: watch::Sender<Option<Arc<CommittedMailboxes>>>,
+    repair_view: watch::Sender<RepairView>,
+) -> Result<Infallible, ServerError> {
+    let get_commit_digest = |state: &LedgerState| state.committed.as_ref().map(|committed| committed.digest);
+    // A commit from before this process started was reported by an earlier one.
+    let initial_digest = get_commit_digest(&node.get_view().state);
+    let (mut reported_digest, mut stored_digest): (Option<Digest>, Option<Digest>) = (initial_digest, None);
+    loop {
+        let view = node.get_view();
+        let (state, digest) = (&view.state, get_commit_digest(&view.state));
+        if digest != reported_digest {
+            reported_digest = digest;
+            report_commit(node, state);
+        }
+        if digest != stored_digest {
+            let committed = store_commit(node, state).await?;
+            if committed.is_some() {
+                stored_digest = digest;
+                node.progress.lock().rounds_served += u64::from(digest != initial_digest);
+            }
+            mailboxes.send_replace(committed.map(Arc::new));
+            report_status(node);
+        }
+        repair_view.send_if_modified(|current| std::mem::replace(current, build_repair_view(state)) != *current);
+        node.entry.settle_submissions(state);
+        node.results.erase_obsolete_shares(state).await?;
+        tokio::select! {
+            biased;
+            _ = node.ledger.wait_for_block(state.height) => {}
+            () = node.results.result_saved.notified() => {}
+        }
+    }
+}

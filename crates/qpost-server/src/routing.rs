@@ -1,0 +1,56 @@
+//! Passes each message from the mesh to the part of the server that handles its topic.
+
+use bytes::Bytes;
+use qpost_protocol::ServerId;
+
+use crate::node::Node;
+
+/// The kinds of message between servers. The values are part of the wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Topic {
+    Consensus = 0,
+    Transaction = 1,
+    /// Entry committees' pieces of submissions.
+    Forward = 2,
+    /// Attempts to shuffle and to publish.
+    Round = 3,
+    /// Announcements of fsynced shares.
+    Held = 4,
+    /// Gateways' parts of fetches.
+    Fetch = 5,
+    /// Attempts to answer polls.
+    Poll = 6,
+    /// Padded shares of replies, to gateways.
+    Reply = 7,
+    Repair = 8,
+}
+
+impl Topic {
+    const ALL: [Self; 9] = [
+        Self::Consensus,
+        Self::Transaction,
+        Self::Forward,
+        Self::Round,
+        Self::Held,
+        Self::Fetch,
+        Self::Poll,
+        Self::Reply,
+        Self::Repair,
+    ];
+}
+
+/// Handles one message without blocking. Malformed messages are dropped.
+pub fn route_message(node: &Node, from: ServerId, topic: u8, message: Bytes) {
+    match Topic::ALL.into_iter().find(|&known| known as u8 == topic) {
+        Some(Topic::Consensus) => node.ledger.consensus.deliver_message(from, message),
+        Some(Topic::Transaction) => node.ledger.deliver_transaction(from, &message, node.get_round()),
+        Some(Topic::Held) => node.ledger.deliver_held_digest(from, &message),
+        Some(Topic::Forward) => node.forwarded_pieces.deliver_batch(from, message),
+        Some(Topic::Fetch) => node.forwarded_fetches.deliver_batch(from, message),
+        Some(topic @ (Topic::Round | Topic::Poll)) => node.get_attempt_inbox(topic).deliver_message(from, &message),
+        Some(Topic::Reply) => node.gateway.deliver_reply_shares(from, &message),
+        Some(Topic::Repair) => node.repair.deliver_message(from, message),
+        None => {}
+    }
+}

@@ -1,0 +1,63 @@
+//! Summarizes the server's state for its observer.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use crate::node::Node;
+use crate::routing::Topic;
+use crate::{ByteCounts, ServerError, ServerStatus};
+
+fn count_sent_bytes_by_step(node: &Node) -> BTreeMap<String, u64> {
+    let mut sent_bytes = node.progress.lock().sent_bytes_by_step.clone();
+    // Consensus and repair send through the mesh directly.
+    for (topic, totals) in node.traffic.get_topic_totals() {
+        for (direct_topic, step) in [(Topic::Consensus, "ledger"), (Topic::Repair, "repair")] {
+            if topic == direct_topic as u8 {
+                *sent_bytes.entry(step).or_default() += totals.bytes_sent;
+            }
+        }
+    }
+    sent_bytes.into_iter().map(|(step, byte_count)| (step.to_owned(), byte_count)).collect()
+}
+
+pub fn report_status(node: &Node) {
+    let state = &node.get_view().state;
+    let totals = node.traffic.get_totals();
+    let sent_bytes_by_step = count_sent_bytes_by_step(node);
+    let (rounds_served, waiting_reason) = {
+        let progress = node.progress.lock();
+        (progress.rounds_served, progress.waiting_reason.clone())
+    };
+    node.observer.observe_status(&ServerStatus {
+        id: node.id,
+        unix_millis: node.environment.clock.get_unix_millis(),
+        round: node.get_round(),
+        round_millis: node.parameters.round_millis,
+        last_committed_round: state.committed.as_ref().map(|committed| committed.round),
+        rounds_served,
+        ledger_height: state.height,
+        is_caught_up: node.ledger.is_caught_up(),
+        is_member: state.members.contains_key(&node.id),
+        epoch: state.epoch.number,
+        is_key_holder: node.epoch_keys.find_epoch_key(&state.epoch).is_some(),
+        member_count: state.members.len(),
+        connected_count: node.mesh.get_connected().len(),
+        quorum: state.get_round_quorum(),
+        threshold: state.threshold,
+        retained_row_count: state.rows.end - state.rows.start,
+        missing_row_count: node.dropbox.count_missing_rows(state.rows.clone()),
+        waiting_reason,
+        socket_bytes: ByteCounts { sent: totals.bytes_sent, received: totals.bytes_received },
+        sent_bytes_by_step,
+    });
+}
+
+/// Reports the status at start-up and at the middle of each round.
+pub async fn run_status_reports(node: &Node) -> Result<Infallible, ServerError> {
+    loop {
+        report_status(node);
+        let round = node.get_round();
+        let is_past_middle = node.environment.clock.get_unix_millis() >= node.parameters.get_round_time(round, 0.5);
+        node.sleep_until_round_time(round + u64::from(is_past_middle), 0.5).await;
+    }
+}
