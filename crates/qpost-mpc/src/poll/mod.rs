@@ -1,0 +1,24 @@
+//! Private retrieval from the dropbox: the servers' side of a poll.
+//!
+//! | step | function | result |
+//! |---|---|---|
+//! | Batch polls on distinct columns of one codeword | [`PollPlan::new`] | public |
+//! | Reshare the row digits | [`share_digits`] | `[batch, digit; column]`, degree t + k - 1 |
+//! | Sum `high[a] * low[b] * cell[a, b]` over the window | [`scan_windows`] | `[batch, element; column]`, degree 2t + 3k - 3 |
+//! | Reshare to one poll per row | [`reshare_replies`] | `[batch, column; element]` |
+//!
+//! No step checks syndromes, so a client's malformed digits affect only their own lane, and
+//! `2t + 3k - 2` servers suffice. A dealer can add an error to a reply. The secret factors of the
+//! digits, the filler rows and the form of the checksum make the effect independent of the polled row.
+
+mod digits;
+mod plan;
+mod replies;
+mod scan;
+#[cfg(test)]
+mod tests;
+
+pub use digits::{DigitShares, share_digits};
+pub use plan::{FetchHeader, PollPlan};
+pub use replies::reshare_replies;
+pub use scan::{ScanError, ScannedReplies, scan_windows};

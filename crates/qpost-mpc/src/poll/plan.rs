@@ -1,0 +1,119 @@
+//! The public assignment of polls to batches.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use qpost_protocol::ServerSet;
+use qpost_protocol::parameters::{FETCH_CELLS, Parameters, get_reply_degree};
+use qpost_protocol::poll::{DigitLayout, PollTarget, Window};
+use serde::{Deserialize, Serialize};
+
+/// The public part of a fetch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchHeader {
+    /// The digit layout of the fetch's epoch.
+    pub layout: DigitLayout,
+    /// The window and column of each poll.
+    pub targets: [PollTarget; FETCH_CELLS],
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct PollIndex {
+    pub fetch: usize,
+    pub poll: usize,
+}
+
+/// Polls of one window and digit layout, at most one for each column of a group.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct Batch {
+    pub group: usize,
+    pub layout: DigitLayout,
+    /// One entry per lane of the dropbox code.
+    pub polls: Vec<Option<PollIndex>>,
+}
+
+/// A window that is polled and can be answered.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct WindowPlan {
+    pub rows: Range<u64>,
+    pub holders: ServerSet,
+    /// A range of the plan's batches, in ascending order of group.
+    pub batches: Range<usize>,
+}
+
+/// The batches of one session. Every participant derives the same plan from public data.
+#[derive(Clone, Debug, Serialize)]
+pub struct PollPlan {
+    pub(super) threshold: usize,
+    pub(super) code_lanes: usize,
+    pub(super) group_count: usize,
+    /// The digit layout of each fetch.
+    pub(super) layouts: Vec<DigitLayout>,
+    pub(super) batches: Vec<Batch>,
+    pub(super) windows: Vec<WindowPlan>,
+}
+
+impl PollPlan {
+    /// Batches the polls of `fetches` on a dropbox that has `stored_rows`. `window_holders` has the
+    /// participants that store all rows of each window.
+    ///
+    /// A poll is left out if its column is out of range, or its window is empty or has too few
+    /// holders. Its reply is zero, which fails the client's check.
+    pub fn new(
+        parameters: &Parameters,
+        threshold: usize,
+        fetches: &[FetchHeader],
+        stored_rows: Range<u64>,
+        window_holders: &BTreeMap<Window, ServerSet>,
+    ) -> Self {
+        let mut plan = Self {
+            threshold,
+            code_lanes: parameters.code_lanes,
+            group_count: parameters.get_group_count(),
+            layouts: fetches.iter().map(|fetch| fetch.layout).collect(),
+            batches: Vec::new(),
+            windows: Vec::new(),
+        };
+        for (&window, holders) in window_holders {
+            let rows = window.get_rows(stored_rows.start, stored_rows.end);
+            if rows.is_empty() || holders.len() <= plan.get_reply_degree() {
+                continue;
+            }
+            let first_batch = plan.batches.len();
+            plan.append_batches(fetches, window);
+            if plan.batches.len() > first_batch {
+                let batches = first_batch..plan.batches.len();
+                plan.windows.push(WindowPlan { rows, holders: holders.clone(), batches });
+            }
+        }
+        plan
+    }
+
+    /// Returns the number of batches, to which the traffic of a session is proportional.
+    pub fn get_batch_count(&self) -> usize {
+        self.batches.len()
+    }
+
+    pub(super) fn get_reply_degree(&self) -> usize {
+        get_reply_degree(self.threshold, self.code_lanes)
+    }
+
+    fn append_batches(&mut self, fetches: &[FetchHeader], window: Window) {
+        let mut queues: BTreeMap<(usize, DigitLayout), Vec<Vec<PollIndex>>> = BTreeMap::new();
+        for (fetch, header) in fetches.iter().enumerate() {
+            for (poll, target) in header.targets.iter().enumerate() {
+                let (group, lane) = (target.column / self.code_lanes, target.column % self.code_lanes);
+                if target.window == window && group < self.group_count {
+                    let lanes = queues.entry((group, header.layout));
+                    lanes.or_insert_with(|| vec![Vec::new(); self.code_lanes])[lane].push(PollIndex { fetch, poll });
+                }
+            }
+        }
+        for ((group, layout), lanes) in queues {
+            for depth in 0..lanes.iter().map(Vec::len).max().unwrap_or(0) {
+                let polls = lanes.iter().map(|queue| queue.get(depth).copied()).collect();
+                self.batches.push(Batch { group, layout, polls });
+            }
+        }
+    }
+}

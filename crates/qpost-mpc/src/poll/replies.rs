@@ -1,0 +1,70 @@
+//! Resharing of the polled cells, so that each sharing belongs to one client.
+
+use qpost_field::Fp;
+use qpost_protocol::parameters::{FETCH_CELLS, STORED_CELL_ELEMENTS, get_degree};
+use qpost_protocol::reply::{ReplyFormat, ReplyKind};
+
+use super::digits::DigitShares;
+use super::plan::{PollIndex, PollPlan, WindowPlan};
+use super::scan::ScannedReplies;
+use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes, reshare_all};
+
+/// Returns the most compact format that a gateway can still open after the loss of 10% of
+/// `live_count` servers, or of 2 if that is more.
+fn select_format(live_count: usize, threshold: usize) -> ReplyFormat {
+    let max_lanes = live_count.saturating_sub(live_count.div_ceil(10).max(2) + threshold);
+    let lanes = balance_lanes(STORED_CELL_ELEMENTS, max_lanes);
+    ReplyFormat { kind: ReplyKind::Polls, degree: get_degree(threshold, lanes), lanes }
+}
+
+/// Reshares the polled cells. Returns their format, and this server's unpadded share of the reply to
+/// each fetch of `plan`.
+///
+/// The holders of each window deal, and `2t + 3k - 2` of them suffice. A participant that passes
+/// `None` for `scanned` deals nothing, but receives as usual.
+pub async fn reshare_replies<C: Channel>(
+    session: &mut Session<C>,
+    plan: &PollPlan,
+    digits: &DigitShares,
+    scanned: Option<ScannedReplies>,
+) -> Result<(ReplyFormat, Vec<Vec<Fp>>), MpcError> {
+    let format = select_format(digits.dealer_count, plan.threshold);
+    let mut sources = scanned.into_iter().flat_map(|scanned| scanned.windows);
+    let request_window = |window: &WindowPlan| {
+        let shape = [window.batches.len(), STORED_CELL_ELEMENTS, plan.code_lanes];
+        let layout = Layout::new(shape, plan.code_lanes, plan.get_reply_degree());
+        let source = sources.next().flatten().and_then(|shares| Tensor::from_shares(layout, shares));
+        Request::transpose_from(window.holders.clone(), layout, source, format.lanes).without_checks()
+    };
+    let requests: Vec<Request> = plan.windows.iter().map(request_window).collect();
+    let tensors =
+        if requests.is_empty() { Vec::new() } else { reshare_all(session, Step::PollReplies, requests).await? };
+
+    let rows_per_cell = STORED_CELL_ELEMENTS.div_ceil(format.lanes);
+    let mut replies = vec![vec![Fp::ZERO; FETCH_CELLS * rows_per_cell]; plan.layouts.len()];
+    for (window, tensor) in plan.windows.iter().zip(tensors) {
+        for (plane, batch) in plan.batches[window.batches.clone()].iter().enumerate() {
+            for (lane, &entry) in batch.polls.iter().enumerate() {
+                let Some(PollIndex { fetch, poll }) = entry else { continue };
+                for (tile, share) in replies[fetch][poll * rows_per_cell..][..rows_per_cell].iter_mut().enumerate() {
+                    *share = tensor.get_share(tile, plane, lane);
+                }
+            }
+        }
+    }
+    Ok((format, replies))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn format_leaves_slack_at_every_size() {
+        for server_count in 10..=1000 {
+            let live_count = server_count * 6 / 10;
+            assert!(select_format(live_count, server_count / 5).degree + 1 + live_count / 10 <= live_count);
+        }
+        assert_eq!(select_format(500, 100), ReplyFormat { kind: ReplyKind::Polls, degree: 380, lanes: 281 });
+    }
+}

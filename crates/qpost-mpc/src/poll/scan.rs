@@ -1,0 +1,129 @@
+//! The local product of the digit shares and the stored code shares.
+
+use std::ops::Range;
+
+use qpost_field::{Fp, Matrix, add_scaled, get_party_point, multiply_matrices};
+use qpost_protocol::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS, STORED_CELL_ELEMENTS, WINDOW_SIDE};
+use qpost_protocol::position::{Position, compute_body_checksum, compute_position_checksum};
+use qpost_protocol::window::{LINE_ROWS, get_row_digits, open_filler_stream};
+
+use super::digits::DigitShares;
+use super::plan::{PollPlan, WindowPlan};
+use crate::tensor::compute_lane_weights;
+
+/// One server's shares of the polled cells, before they are reshared.
+pub struct ScannedReplies {
+    /// For each window of the plan that this server holds, one cell per batch.
+    pub(super) windows: Vec<Option<Vec<Fp>>>,
+}
+
+/// The reason that a scan failed.
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+pub enum ScanError<E> {
+    /// `read_rows` returned an error.
+    #[error("cannot read the dropbox: {0}")]
+    Read(E),
+    /// `read_rows` succeeded, but did not pass exactly the requested rows in ascending order.
+    #[error("the dropbox did not return exactly the rows {0:?}")]
+    WrongRows(Range<u64>),
+}
+
+/// Multiplies the digits by every window of `plan` that this server holds. It blocks.
+///
+/// `read_rows(range, consume)` must pass the rows of `range` in ascending order to
+/// `consume(first_row, rows)`, whole rows at a time. A row is one stored cell per group. Each stored
+/// row is read once per window, and at most [`LINE_ROWS`] rows are in memory.
+pub fn scan_windows<E>(
+    plan: &PollPlan,
+    digits: &DigitShares,
+    mut read_rows: impl FnMut(Range<u64>, &mut dyn FnMut(u64, &[Fp])) -> Result<(), E>,
+) -> Result<ScannedReplies, ScanError<E>> {
+    let mut line = Line {
+        groups: vec![Matrix::zeros(WINDOW_SIDE, STORED_CELL_ELEMENTS); plan.group_count],
+        lane_weights: compute_lane_weights(plan.code_lanes, get_party_point(digits.own_id.0)),
+    };
+    let scan_window = |window: &WindowPlan| {
+        if !window.holders.contains(digits.own_id) {
+            return Ok(None);
+        }
+        let mut replies = vec![Fp::ZERO; window.batches.len() * STORED_CELL_ELEMENTS];
+        for line_index in window.rows.start / LINE_ROWS..window.rows.end.div_ceil(LINE_ROWS) {
+            let rows = line_index * LINE_ROWS..(line_index + 1) * LINE_ROWS;
+            line.load_rows(rows.start.max(window.rows.start)..rows.end.min(window.rows.end), &mut read_rows)?;
+            rows.clone().filter(|row| !window.rows.contains(row)).for_each(|row| line.write_filler(row));
+            line.add_products(plan, window, &digits.shares, get_row_digits(rows.start)[0], &mut replies);
+        }
+        Ok(Some(replies))
+    };
+    Ok(ScannedReplies { windows: plan.windows.iter().map(scan_window).collect::<Result<_, _>>()? })
+}
+
+/// This server's code shares of the rows that have one high digit.
+struct Line {
+    /// For each group, one cell per low digit.
+    groups: Vec<Matrix>,
+    /// Turns one public value per column of a group into this server's code share.
+    lane_weights: Vec<Fp>,
+}
+
+impl Line {
+    fn load_rows<E>(
+        &mut self,
+        rows: Range<u64>,
+        read_rows: &mut impl FnMut(Range<u64>, &mut dyn FnMut(u64, &[Fp])) -> Result<(), E>,
+    ) -> Result<(), ScanError<E>> {
+        let row_length = self.groups.len() * STORED_CELL_ELEMENTS;
+        let (mut next_row, mut is_in_order) = (rows.start, true);
+        let mut consume = |first_row: u64, elements: &[Fp]| {
+            is_in_order &= first_row == next_row && elements.len().is_multiple_of(row_length);
+            for row in elements.chunks_exact(row_length) {
+                for (group, cell) in self.groups.iter_mut().zip(row.chunks_exact(STORED_CELL_ELEMENTS)) {
+                    group.row_mut(get_row_digits(next_row)[1]).copy_from_slice(cell);
+                }
+                next_row += 1;
+            }
+        };
+        read_rows(rows.clone(), &mut consume).map_err(ScanError::Read)?;
+        if is_in_order && next_row == rows.end { Ok(()) } else { Err(ScanError::WrongRows(rows)) }
+    }
+
+    /// Writes the code shares of `row` as if each of its cells held the row's filler body.
+    fn write_filler(&mut self, row: u64) {
+        // All columns have the same body, so its codeword is constant.
+        let body = open_filler_stream(row).take_elements(BODY_ELEMENTS);
+        let body_checksum = compute_body_checksum(&body);
+        for (group_index, group) in self.groups.iter_mut().enumerate() {
+            let mut checksum: [Fp; CHECKSUM_ELEMENTS] = body_checksum;
+            for (lane, &weight) in self.lane_weights.iter().enumerate() {
+                let column = group_index * self.lane_weights.len() + lane;
+                add_scaled(&mut checksum, weight, &compute_position_checksum(Position { row, column }));
+            }
+            let (body_output, checksum_output) = group.row_mut(get_row_digits(row)[1]).split_at_mut(BODY_ELEMENTS);
+            body_output.copy_from_slice(&body);
+            checksum_output.copy_from_slice(&checksum);
+        }
+    }
+
+    /// Adds this line's terms to `replies`, with one matrix product per group.
+    fn add_products(
+        &self,
+        plan: &PollPlan,
+        window: &WindowPlan,
+        digits: &Matrix,
+        high_digit: usize,
+        replies: &mut [Fp],
+    ) {
+        let mut offset = 0;
+        for batches in plan.batches[window.batches.clone()].chunk_by(|left, right| left.group == right.group) {
+            let mut selectors = Matrix::zeros(batches.len(), WINDOW_SIDE);
+            for index in 0..batches.len() {
+                let (high, low) = digits.row(window.batches.start + offset + index).split_at(WINDOW_SIDE);
+                add_scaled(selectors.row_mut(index), high[high_digit], low);
+            }
+            let cells = self.groups[batches[0].group].as_slice();
+            let output = &mut replies[offset * STORED_CELL_ELEMENTS..][..batches.len() * STORED_CELL_ELEMENTS];
+            multiply_matrices(selectors.as_slice(), cells, output, batches.len(), WINDOW_SIDE, STORED_CELL_ELEMENTS);
+            offset += batches.len();
+        }
+    }
+}

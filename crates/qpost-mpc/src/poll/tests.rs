@@ -1,0 +1,325 @@
+//! End-to-end tests, from `split_fetch` to `open_polls`.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::time::Duration;
+
+use qpost_field::{Fp, Prf, add_scaled, get_party_point};
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::codec::encode;
+use qpost_protocol::epoch::{Epoch, KeyHolder};
+use qpost_protocol::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
+use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS, Parameters, STORED_CELL_ELEMENTS, get_reply_degree};
+use qpost_protocol::poll::{DigitLayout, FetchSecrets, FetchShare, PollTarget, Window, split_fetch};
+use qpost_protocol::position::{Position, compute_checksum, compute_position_checksum};
+use qpost_protocol::reply::{combine_reply, pad_reply_share};
+use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use super::*;
+use crate::memory::{Action, MemoryNetwork};
+use crate::tensor::compute_lane_weights;
+use crate::{MpcError, Step};
+
+type Bodies = Vec<Option<Vec<Fp>>>;
+
+struct Fetch {
+    id: SubmissionId,
+    epoch: Epoch,
+    keys: Vec<LinkKey>,
+    secrets: FetchSecrets,
+    /// One per server.
+    shares: Vec<FetchShare>,
+    expected: Bodies,
+}
+
+struct Scenario {
+    parameters: Parameters,
+    servers: ServerSet,
+    participants: ServerSet,
+    stored_rows: Range<u64>,
+    window_holders: BTreeMap<Window, ServerSet>,
+    fetches: Vec<Fetch>,
+    /// Participants that have neither digit shares nor a readable dropbox.
+    abstaining: ServerSet,
+    network: MemoryNetwork,
+    rng: ChaCha20Rng,
+}
+
+fn collect_servers(ids: Range<usize>) -> ServerSet {
+    ids.map(|id| ServerId(id as u16)).collect()
+}
+
+fn generate_body(row: u64, column: usize) -> Vec<Fp> {
+    Prf::new(&[1; 32], &encode(&(row, column))).take_elements(BODY_ELEMENTS)
+}
+
+impl Scenario {
+    fn new(server_count: usize, stored_rows: Range<u64>) -> Self {
+        let servers = collect_servers(0..server_count);
+        Self {
+            parameters: Parameters::derive_defaults(server_count, 100, Duration::from_secs(60), 0),
+            participants: servers.clone(),
+            stored_rows,
+            window_holders: BTreeMap::from([(Window::Recent, servers.clone())]),
+            servers,
+            fetches: Vec::new(),
+            abstaining: ServerSet::default(),
+            network: MemoryNetwork::new(server_count as u64),
+            rng: ChaCha20Rng::seed_from_u64(server_count as u64),
+        }
+    }
+
+    fn get_dealer_minimum(&self) -> usize {
+        get_reply_degree(self.parameters.min_threshold, self.parameters.code_lanes) + 1
+    }
+
+    /// Adds a fetch in an epoch with `threshold`, and expects the stored body at each position.
+    fn add_fetch(&mut self, threshold: usize, polls: [(Window, u64, usize); FETCH_CELLS]) -> &mut Fetch {
+        let organizer = SigningKey::from_seed(&Secret::generate(&mut self.rng));
+        let endpoint = Endpoint { address: String::new(), transport_key: ExchangeKey([0; 32]) };
+        let create_holder = |id| KeyHolder { id, endpoint: endpoint.clone(), epoch_key: ExchangeKey([0; 32]) };
+        let epoch = Epoch {
+            number: threshold as u64,
+            first_round: 0,
+            parameters: organizer.sign_value(organizer.get_verifying_key(), self.parameters.clone()),
+            threshold,
+            input_lanes: 1,
+            holders: self.servers.iter().map(create_holder).collect(),
+            committee_coin: [0; 32],
+        };
+        let id = SubmissionId { round: 5, client: ClientId(self.fetches.len() as u32) };
+        let keys: Vec<LinkKey> = self.servers.iter().map(|_| LinkKey(Secret::generate(&mut self.rng))).collect();
+        let expected = polls.iter().map(|&(_, row, column)| Some(generate_body(row, column))).collect();
+        let polls = polls.map(|(window, row, column)| (PollTarget { window, column }, row));
+        let (upload, secrets) = split_fetch(&epoch, id, &keys, &polls, &mut self.rng);
+        let open_share = |(index, key)| upload.get_part(&epoch, id, index).open_part(&epoch, id, index, key).unwrap();
+        let shares = keys.iter().enumerate().map(open_share).collect();
+        self.fetches.push_mut(Fetch { id, epoch, keys, secrets, shares, expected })
+    }
+
+    /// Adds a fetch of `rows` in the recent window, on columns 0 to 5.
+    fn add_recent_fetch(&mut self, rows: [u64; FETCH_CELLS]) -> &mut Fetch {
+        self.add_fetch(self.parameters.min_threshold, std::array::from_fn(|index| (Window::Recent, rows[index], index)))
+    }
+
+    fn add_random_fetches(&mut self, count: usize) {
+        let rows = Window::Recent.get_rows(self.stored_rows.start, self.stored_rows.end);
+        for _ in 0..count {
+            let columns: [usize; FETCH_CELLS] =
+                rand::seq::index::sample_array(&mut self.rng, self.parameters.column_count).unwrap();
+            let polls = columns.map(|column| (Window::Recent, self.rng.random_range(rows.clone()), column));
+            self.add_fetch(self.parameters.min_threshold, polls);
+        }
+    }
+
+    /// Returns the code shares of `row`, given a server's lane weights.
+    fn encode_row(parameters: &Parameters, weights: &[Fp], row: u64) -> Vec<Fp> {
+        let mut shares = vec![Fp::ZERO; parameters.get_group_count() * STORED_CELL_ELEMENTS];
+        for column in 0..parameters.column_count {
+            let mut cell = generate_body(row, column);
+            cell.extend(compute_checksum(Position { row, column }, parameters.column_count, &cell));
+            let group = &mut shares[column / weights.len() * STORED_CELL_ELEMENTS..][..STORED_CELL_ELEMENTS];
+            add_scaled(group, weights[column % weights.len()], &cell);
+        }
+        shares
+    }
+
+    fn create_plan(&self) -> PollPlan {
+        let describe = |fetch: &Fetch| FetchHeader {
+            layout: DigitLayout::from_epoch(&fetch.epoch),
+            targets: fetch.shares[0].targets,
+        };
+        let headers: Vec<FetchHeader> = self.fetches.iter().map(describe).collect();
+        let threshold = self.parameters.min_threshold;
+        PollPlan::new(&self.parameters, threshold, &headers, self.stored_rows.clone(), &self.window_holders)
+    }
+
+    /// Runs a session in which every server passes its digit shares through `alter_digits`. Returns
+    /// each server's error, and the bodies that each client opens.
+    async fn run_session(
+        &mut self,
+        alter_digits: impl Fn(&mut DigitShares),
+    ) -> (Vec<(ServerId, MpcError)>, Vec<Bodies>) {
+        let plan = self.create_plan();
+        let Self { parameters, fetches, abstaining, participants, network, .. } = self;
+        let results = network.run_attempt(participants, ServerId(0), parameters.min_threshold, async |session| {
+            let own_id = session.get_config().own_id;
+            let (index, is_dealer) = (usize::from(own_id.0), !abstaining.contains(own_id));
+            let shares: Vec<&[Fp]> = fetches.iter().map(|fetch| &fetch.shares[index].digit_shares[..]).collect();
+            let mut digits = share_digits(session, &plan, is_dealer.then_some(&shares)).await?;
+            alter_digits(&mut digits);
+            let weights = compute_lane_weights(parameters.code_lanes, get_party_point(own_id.0));
+            let scanned = scan_windows::<Infallible>(&plan, &digits, |rows, consume| {
+                rows.for_each(|row| consume(row, &Self::encode_row(parameters, &weights, row)));
+                Ok(())
+            });
+            let (format, mut replies) =
+                reshare_replies(session, &plan, &digits, is_dealer.then_some(scanned.unwrap())).await?;
+            for (fetch, reply) in fetches.iter().zip(&mut replies) {
+                pad_reply_share(&fetch.keys[index], &fetch.shares[index], fetch.id, format, reply);
+            }
+            Ok((format, replies))
+        });
+        let results = results.await;
+        let outputs: Vec<_> = results.iter().filter_map(|(&id, result)| Some((id, result.as_ref().ok()?))).collect();
+        let open_fetch = |(index, fetch): (usize, &Fetch)| {
+            let shares: Vec<_> = outputs.iter().map(|(id, (_, replies))| (*id, &replies[index][..])).collect();
+            let reply = outputs.first().and_then(|(_, (format, _))| combine_reply(*format, &shares));
+            reply.map_or_else(Vec::new, |reply| fetch.secrets.open_polls(&fetch.epoch, &fetch.keys, &reply))
+        };
+        let errors = results.iter().filter_map(|(&id, result)| Some((id, result.as_ref().err()?.clone()))).collect();
+        (errors, fetches.iter().enumerate().map(open_fetch).collect())
+    }
+
+    /// Asserts that every client gets its expected bodies, and returns each server's error.
+    async fn assert_replies(&mut self) -> Vec<(ServerId, MpcError)> {
+        let (errors, replies) = self.run_session(|_| {}).await;
+        for (index, (fetch, bodies)) in self.fetches.iter().zip(replies).enumerate() {
+            assert!(bodies == fetch.expected, "fetch {index} has a wrong reply; errors: {errors:?}");
+        }
+        errors
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_read_their_cells_although_servers_fail_in_each_step() {
+    for server_count in [10, 20, 60] {
+        let mut scenario = Scenario::new(server_count, 70..160);
+        scenario.add_random_fetches(12);
+        scenario.participants.remove(ServerId(4));
+        scenario.network.set_interceptor(|envelope| match (envelope.sender.0, envelope.step) {
+            (1, Step::PollDigits) | (2, Step::DegreeCheck) => Action::Crash,
+            (3, Step::PollReplies) if envelope.receiver.0 > 5 => Action::Silence,
+            _ => Action::Deliver,
+        });
+        assert_eq!(scenario.assert_replies().await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_degree_plus_one_servers_suffice() {
+    for server_count in [10, 20, 60] {
+        let mut scenario = Scenario::new(server_count, 0..3);
+        scenario.add_random_fetches(3);
+        let minimum = collect_servers(0..scenario.get_dealer_minimum());
+        scenario.window_holders.insert(Window::Recent, minimum.clone());
+        assert_eq!(scenario.assert_replies().await, []);
+        scenario.participants = minimum;
+        assert_eq!(scenario.assert_replies().await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn abstaining_servers_still_receive_reply_shares() {
+    let mut scenario = Scenario::new(20, 0..3);
+    scenario.add_random_fetches(3);
+    scenario.abstaining = collect_servers(0..3);
+    assert_eq!(scenario.assert_replies().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_recent_window_wraps_around_the_archive_boundary() {
+    let mut scenario = Scenario::new(10, 0..5710);
+    scenario.participants = collect_servers(0..scenario.get_dealer_minimum());
+    scenario.add_recent_fetch([150, 151, 5624, 5625, 5700, 5709]);
+    scenario.add_recent_fetch([0, 149, 5710, 5774, 5775, 11_000]).expected.fill(None);
+    assert_eq!(scenario.assert_replies().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn windows_and_epochs_mix_and_unanswerable_polls_fail_alone() {
+    let mut scenario = Scenario::new(20, 5600..5640);
+    let minimum = scenario.get_dealer_minimum();
+    scenario.window_holders.extend([
+        (Window::Archive(0), collect_servers(20 - minimum..20)),
+        (Window::Archive(1), collect_servers(1..minimum)),
+        (Window::Archive(2), collect_servers(0..20)),
+    ]);
+    let polls = [
+        (Window::Recent, 5639, 3),
+        (Window::Archive(0), 5600, 2),
+        (Window::Archive(0), 5599, 9),
+        (Window::Archive(1), 5630, 4),
+        (Window::Archive(2), 11_250, 5),
+        (Window::Archive(u64::MAX), 5630, 6),
+    ];
+    for threshold in [4, 3, 4] {
+        scenario.add_fetch(threshold, polls).expected[2..].fill(None);
+    }
+    assert_eq!(scenario.assert_replies().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_dropbox_and_empty_manifest_complete() {
+    let mut scenario = Scenario::new(10, 0..0);
+    assert_eq!(scenario.assert_replies().await, []);
+    scenario.add_recent_fetch([0; FETCH_CELLS]).expected.fill(None);
+    assert_eq!(scenario.assert_replies().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn inconsistent_client_sharing_fails_only_its_own_reply() {
+    let mut scenario = Scenario::new(60, 0..4);
+    scenario.add_random_fetches(10);
+    let fetch = &mut scenario.fetches[4];
+    fetch.shares.iter_mut().for_each(|share| share.digit_shares.fill_with(|| Fp::random(&mut scenario.rng)));
+    fetch.expected.fill(None);
+    assert_eq!(scenario.assert_replies().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_with_an_inconsistent_digit_share_leaves_the_session() {
+    let mut scenario = Scenario::new(20, 0..4);
+    scenario.add_random_fetches(3);
+    scenario.network.set_interceptor(|envelope| {
+        if (envelope.sender.0, envelope.receiver.0, envelope.step) == (1, 10, Step::PollDigits) {
+            // The last element of a dealing belongs to the mask, and the one before it to the digits.
+            let index = envelope.payload.len() - 8;
+            envelope.payload[index] ^= 1;
+        }
+        Action::Deliver
+    });
+    assert_eq!(scenario.assert_replies().await, [(ServerId(10), MpcError::InconsistentShares(Step::DegreeCheck))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn error_in_a_digit_has_the_same_effect_on_every_row() {
+    // Line 0 is full, and line 1 has 5 stored rows.
+    let mut scenario = Scenario::new(10, 0..80);
+    scenario.add_recent_fetch([0, 4, 5, 74, 75, 79]);
+    // The indices are the high digit of the partly stored line, and a low digit that is absent from it.
+    for index in [1, 75 + 40] {
+        let (_, replies) = scenario.run_session(|digits| add_digit_errors(digits, &[(index, Fp::ONE)])).await;
+        assert!(replies[0] == vec![None; FETCH_CELLS]);
+    }
+
+    // This error is chosen to cancel in the checksum of row 0. It cancels for all rows alike.
+    let [first, second, third] = [0, 1, 2].map(|row| compute_position_checksum(Position { row, column: 0 }));
+    let cross = |left: [Fp; 2], right: [Fp; 2]| left[0] * right[1] - left[1] * right[0];
+    let errors = [(75, cross(second, third)), (76, cross(third, first)), (77, cross(first, second))];
+    let (_, replies) = scenario.run_session(|digits| add_digit_errors(digits, &errors)).await;
+    for (body, expected) in replies[0].iter().zip(&scenario.fetches[0].expected) {
+        assert!(body.is_some() && body != expected);
+    }
+}
+
+/// Adds each error to one digit element of every lane of every batch.
+fn add_digit_errors(digits: &mut DigitShares, errors: &[(usize, Fp)]) {
+    for batch in 0..digits.shares.row_count() {
+        errors.iter().for_each(|&(index, error)| digits.shares[(batch, index)] += error);
+    }
+}
+
+#[test]
+fn scan_reports_read_errors_and_missing_rows() {
+    let mut scenario = Scenario::new(10, 2..5);
+    scenario.add_random_fetches(1);
+    let plan = scenario.create_plan();
+    let shares = qpost_field::Matrix::zeros(plan.get_batch_count(), 150);
+    let digits = DigitShares { own_id: ServerId(0), dealer_count: 10, shares };
+    assert_eq!(scan_windows(&plan, &digits, |_, _| Err("disk")).err(), Some(ScanError::Read("disk")));
+    assert_eq!(scan_windows::<()>(&plan, &digits, |_, _| Ok(())).err(), Some(ScanError::WrongRows(2..5)));
+}
