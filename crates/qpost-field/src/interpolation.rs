@@ -1,6 +1,6 @@
 //! Evaluation points, Lagrange interpolation and packed Shamir sharing.
 
-use crate::kernels::multiply_by_differences;
+use crate::kernels::{apply_and_extend_products, multiply_by_differences};
 use crate::polynomial::multiply_linear_factors;
 use crate::{Fp, Matrix, add_products, add_scaled, batch_invert, multiply_matrices};
 
@@ -42,24 +42,13 @@ pub fn compute_interpolation_matrix(from: &[Fp], to: &[Fp]) -> Matrix {
     // Element (i, j) is weights[j] * prod(to[i] - from[k], k != j). Prefix and suffix products
     // need no division, so overlapping points are no special case, and they vectorize over i.
     let mut transposed = Matrix::zeros(from.len(), to.len());
-    let mut differences = vec![Fp::ZERO; to.len()];
-    let mut extend_products = |products: &[Fp], point: Fp| {
-        differences.iter_mut().zip(to).for_each(|(difference, &target)| *difference = target - point);
-        let mut extended = vec![Fp::ZERO; to.len()];
-        add_products(&mut extended, products, &differences);
-        extended
-    };
-    let mut prefix = vec![Fp::ONE; to.len()];
+    let (mut prefix, mut suffix) = (vec![Fp::ONE; to.len()], vec![Fp::ONE; to.len()]);
     for (index, (&point, weight)) in from.iter().zip(compute_weights(from)).enumerate() {
-        add_scaled(transposed.row_mut(index), weight, &prefix);
-        prefix = extend_products(&prefix, point);
+        transposed.row_mut(index).fill(weight);
+        apply_and_extend_products(transposed.row_mut(index), &mut prefix, to, point);
     }
-    let mut suffix = vec![Fp::ONE; to.len()];
     for (index, &point) in from.iter().enumerate().rev() {
-        prefix.copy_from_slice(transposed.row(index));
-        transposed.row_mut(index).fill(Fp::ZERO);
-        add_products(transposed.row_mut(index), &prefix, &suffix);
-        suffix = extend_products(&suffix, point);
+        apply_and_extend_products(transposed.row_mut(index), &mut suffix, to, point);
     }
     transposed.transpose()
 }

@@ -6,7 +6,7 @@ mod tile_x86;
 mod vector;
 
 pub use product::multiply_matrices;
-pub(crate) use vector::{WINDOW_CHUNK_LENGTH, combine_windows, multiply_by_differences};
+pub(crate) use vector::{WINDOW_CHUNK_LENGTH, apply_and_extend_products, combine_windows, multiply_by_differences};
 pub use vector::{add_assign, add_products, add_scaled, dot_product};
 
 /// The products that can be added to a result of [`fold_bits`](crate::element::fold_bits) without

@@ -57,6 +57,9 @@ pub fn add_assign(output: &mut [Fp], input: &[Fp]) {
 /// `stride` is the row length, and a correlation if it is 1.
 #[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
 pub(crate) fn combine_windows(output: &mut [Fp], factors: &[Fp], source: &[Fp], stride: usize) {
+    if factors.is_empty() {
+        return;
+    }
     let (chunks, remainder) = output.as_chunks_mut::<WINDOW_CHUNK_LENGTH>();
     for (chunk_index, chunk) in chunks.iter_mut().enumerate() {
         combine_chunk(chunk, factors, &source[chunk_index * WINDOW_CHUNK_LENGTH..], stride);
@@ -70,19 +73,37 @@ pub(crate) fn combine_windows(output: &mut [Fp], factors: &[Fp], source: &[Fp], 
 #[inline(always)]
 fn combine_chunk<const WIDTH: usize>(output: &mut [Fp; WIDTH], factors: &[Fp], source: &[Fp], stride: usize) {
     let mut sums = [0u64; WIDTH];
-    for (index, factor) in factors.iter().enumerate() {
-        let window = &source[index * stride..][..WIDTH];
-        for lane in 0..WIDTH {
-            sums[lane] = sums[lane].wrapping_add(u64::from(factor.0) * u64::from(window[lane].0));
+    let get_window = |index: usize| &source[index * stride..][..WIDTH];
+    let (groups, remainder) = factors.as_chunks::<PRODUCTS_PER_FOLD>();
+    for (group_index, group) in groups.iter().enumerate() {
+        for (offset, &factor) in group.iter().enumerate() {
+            add_wide_products(&mut sums, factor, get_window(group_index * PRODUCTS_PER_FOLD + offset));
         }
-        if index % PRODUCTS_PER_FOLD == PRODUCTS_PER_FOLD - 1 {
-            for sum in &mut sums {
-                *sum = fold_bits(*sum);
-            }
+        for sum in &mut sums {
+            *sum = fold_bits(*sum);
         }
+    }
+    for (offset, &factor) in remainder.iter().enumerate() {
+        add_wide_products(&mut sums, factor, get_window(factors.len() - remainder.len() + offset));
     }
     for lane in 0..WIDTH {
         output[lane] += Fp::from_u64(sums[lane]);
+    }
+}
+
+#[inline(always)]
+fn add_wide_products<const WIDTH: usize>(sums: &mut [u64; WIDTH], factor: Fp, window: &[Fp]) {
+    for lane in 0..WIDTH {
+        sums[lane] = sums[lane].wrapping_add(u64::from(factor.0) * u64::from(window[lane].0));
+    }
+}
+
+/// Computes `output[i] *= products[i]`, and then `products[i] *= points[i] - origin`.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub(crate) fn apply_and_extend_products(output: &mut [Fp], products: &mut [Fp], points: &[Fp], origin: Fp) {
+    for ((output, product), &point) in output.iter_mut().zip(products).zip(points) {
+        *output *= *product;
+        *product *= point - origin;
     }
 }
 
@@ -98,6 +119,22 @@ pub(crate) fn multiply_by_differences(products: &mut [Fp], points: &[Fp], origin
 mod tests {
     use super::*;
     use crate::generate_elements;
+
+    #[test]
+    fn window_combination_matches_scalar_arithmetic() {
+        for (length, factor_count, stride) in (0..200).map(|index| (index % 37, index % 11, [1, 40][index % 2])) {
+            let lengths = [length, factor_count, factor_count * stride + length];
+            let random_inputs = lengths.map(|length| generate_elements(length, length));
+            for [initial, factors, source] in [random_inputs, lengths.map(|length| vec![-Fp::ONE; length])] {
+                let mut output = initial.clone();
+                combine_windows(&mut output, &factors, &source, stride);
+                for j in 0..length {
+                    let sum: Fp = (0..factor_count).map(|i| factors[i] * source[i * stride + j]).sum();
+                    assert_eq!(output[j], initial[j] + sum);
+                }
+            }
+        }
+    }
 
     #[test]
     fn kernels_match_scalar_arithmetic() {
