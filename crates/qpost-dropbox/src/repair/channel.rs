@@ -18,6 +18,8 @@ use super::message::{
 
 /// The quota of a peer's queued requests, each weighted by one more than its row count.
 const MAX_QUEUE_WEIGHT: usize = 4 * MAX_BATCH_ROWS;
+/// Responses to a peer with a longer send queue are dropped, so that a peer that does not read costs little memory.
+const MAX_UNSENT_BYTES: usize = 16 << 20;
 
 /// Creates the link between the mesh's message handler and [`run_repair`](super::run_repair).
 pub fn create_repair_channel() -> (RepairHandle, RepairInbox) {
@@ -137,6 +139,9 @@ impl Channel {
 
     /// Sends a share at bulk priority, and any other response at normal priority.
     pub fn send_response(&self, key: RequestKey, response: &Response) {
+        if self.mesh.get_queued_bytes(key.peer) > MAX_UNSENT_BYTES {
+            return;
+        }
         let payload = encode_response(key.id, response);
         match response {
             Response::Share(_) => self.mesh.send_bulk(key.peer, self.topic, payload),

@@ -108,6 +108,7 @@ async fn decode_row(context: &Context, row: u64) -> Option<Codeword> {
         if shares.is_empty() {
             return None;
         }
+        context.charge_download(senders.iter().filter(|&&sender| sender != context.config.own_id).count() as f64);
         let correct_shares = verify_shares(context, &[row], &holders, shares).await;
         let usable_servers = context.get_usable_servers();
         if correct_shares.is_empty() && senders.iter().all(|&sender| usable_servers.contains(sender)) {

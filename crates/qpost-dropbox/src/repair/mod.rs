@@ -31,6 +31,7 @@ use tokio::time::Instant;
 
 use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
+use self::limits::{RateLimiter, get_download_rate};
 use crate::{Dropbox, DropboxError};
 
 /// The number of rounds for which a server that sent wrong data is not asked again.
@@ -74,7 +75,16 @@ pub async fn run_repair(
 ) -> Result<Infallible, DropboxError> {
     let mut rng = environment.entropy.create_rng();
     let channel = Channel::new(inbox, mesh, config.topic, rng.random());
-    let context = Context { environment, config, dropbox, channel, view, rng: rng.into(), excluded: Mutex::default() };
+    let context = Context {
+        environment,
+        config,
+        dropbox,
+        channel,
+        view,
+        rng: rng.into(),
+        excluded: Mutex::default(),
+        download_limiter: Mutex::default(),
+    };
     let (decoder_sender, decoder_receiver) = mpsc::channel(MAX_DECODER_REQUESTS);
     tokio::select! {
         biased;
@@ -95,6 +105,8 @@ struct Context {
     rng: Mutex<Rng>,
     /// The servers that sent wrong data, with the end of their exclusion.
     excluded: Mutex<BTreeMap<ServerId, Instant>>,
+    /// Counts the downloads of the requester and the decoder. Only the requester waits for it.
+    download_limiter: Mutex<RateLimiter>,
 }
 
 impl Context {
@@ -124,6 +136,11 @@ impl Context {
         if self.excluded.lock().insert(server, end).is_none() {
             tracing::warn!(%server, reason, "a peer misbehaved, and is excluded from dropbox repair");
         }
+    }
+
+    fn charge_download(&self, row_count: f64) {
+        let round_count = row_count / get_download_rate(&self.view.borrow());
+        self.download_limiter.lock().charge_cost(self.config.round_duration.mul_f64(round_count));
     }
 
     /// Returns the time after which a peer that has not answered a small request counts as slow.

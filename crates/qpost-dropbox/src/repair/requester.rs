@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cache::select_decoders;
 use super::fetch::{Download, fetch_shares};
-use super::limits::{RateLimiter, URGENT_RATE_FACTOR, get_download_rate};
+use super::limits::{URGENT_RATE_FACTOR, get_download_rate};
 use super::message::{MAX_BATCH_ROWS, Request};
 use super::survey::{Inventory, UnverifiedShare, find_holders, verify_shares};
 use super::{Context, RepairView};
@@ -34,13 +34,14 @@ struct Backoff {
 
 struct Requester<'a> {
     context: &'a Context,
-    limiter: RateLimiter,
     backoffs: RangeMap<u64, Backoff>,
+    /// Set for every other batch while rows fail, so that retries cannot use up the whole rate.
+    prefers_first_attempts: bool,
 }
 
 /// Repairs one batch of rows at a time. Returns only if the disk fails.
 pub(super) async fn repair_missing_rows(context: &Context) -> Result<Infallible, DropboxError> {
-    let mut requester = Requester { context, limiter: RateLimiter::default(), backoffs: RangeMap::new() };
+    let mut requester = Requester { context, backoffs: RangeMap::new(), prefers_first_attempts: false };
     let mut view_changes = context.view.clone();
     loop {
         let view = view_changes.borrow_and_update().clone();
@@ -70,7 +71,7 @@ impl Requester<'_> {
     fn select_batch(&self, view: &RepairView) -> Vec<u64> {
         let context = self.context;
         // The burst makes up for the polling interval and the inventory, which precede each charge.
-        let is_limited = self.limiter.get_delay(context.get_hedge_delay() * 2) > Duration::ZERO;
+        let is_limited = context.download_limiter.lock().get_delay(context.get_hedge_delay() * 2) > Duration::ZERO;
         let first_row = if is_limited { get_first_recent_row(view) } else { view.rows.start };
         let gaps = context.dropbox.find_missing_rows(first_row..view.rows.end);
         if gaps.is_empty() || context.get_usable_servers().len() < context.get_quorum() {
@@ -80,14 +81,19 @@ impl Requester<'_> {
         let batch_rows = ((get_download_rate(view) / 2.0) as usize).min(max_rows).clamp(1, MAX_BATCH_ROWS);
         let now = Instant::now();
         let is_due = |row: &u64| self.backoffs.get(row).is_none_or(|backoff| backoff.retry_time <= now);
-        gaps.into_iter().flatten().rev().filter(is_due).take(batch_rows).collect()
+        let is_first_attempt = |row: &u64| !self.backoffs.contains_key(row);
+        let missing_rows = gaps.into_iter().flatten().rev();
+        if self.prefers_first_attempts && missing_rows.clone().any(|row| is_first_attempt(&row)) {
+            missing_rows.filter(is_first_attempt).take(batch_rows).collect()
+        } else {
+            missing_rows.filter(is_due).take(batch_rows).collect()
+        }
     }
 
-    async fn repair_batch(&mut self, view: &RepairView, rows: &[u64]) -> Result<(), DropboxError> {
+    async fn repair_batch(&self, view: &RepairView, rows: &[u64]) -> Result<(), DropboxError> {
         let context = self.context;
         let inventory = find_holders(context, rows).await;
-        let cost = compute_batch_cost(context, &inventory) / get_download_rate(view);
-        self.limiter.charge_cost(context.config.round_duration.mul_f64(cost));
+        context.charge_download(compute_batch_cost(context, &inventory));
 
         let quorum = context.get_quorum();
         let available = rows.iter().zip(&inventory.holders).filter(|(_, holders)| holders.len() >= quorum);
@@ -125,11 +131,13 @@ impl Requester<'_> {
         if view.rows.start > 0 {
             self.backoffs.remove(0..view.rows.start);
         }
+        let was_preferring = std::mem::take(&mut self.prefers_first_attempts);
         for &row in attempted_rows {
             if context.dropbox.has_row(row) {
                 self.backoffs.remove(row..row + 1);
                 continue;
             }
+            self.prefers_first_attempts = !was_preferring;
             let is_recent = row >= get_first_recent_row(view);
             let max_delay = if is_recent { round_duration / 2 } else { round_duration * MAX_BACKOFF_ROUNDS };
             let delay =

@@ -1,0 +1,293 @@
+//! A simulated fleet that runs the real repair code over the real mesh.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, get_lane_points, get_party_point};
+use qpost_net::{Credentials, Mesh, Topic, Traffic, TrafficTotals};
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, Secret, VerifyingKey};
+use qpost_protocol::parameters::{Parameters, STORED_CELL_ELEMENTS};
+use qpost_protocol::{ServerId, ServerSet};
+use qpost_runtime::{Disk, Environment, MemoryDisk};
+use qpost_simulation::{HostId, Options, Simulation};
+use tokio::sync::watch;
+
+use crate::repair::message::{Message, Response, encode_response, parse_message, parse_response};
+use crate::{Dropbox, RepairConfig, RepairView, create_repair_channel, run_repair};
+
+pub const TOPIC: Topic = 9;
+
+/// A change to the responses of a server.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// Adds one to one element of each share.
+    WrongShares,
+    /// Claims to hold every row, and alters shares and fingerprints.
+    WrongResponses,
+    /// Truncates each response.
+    MalformedResponses,
+    /// Answers only the small requests.
+    DroppedShares,
+    DroppedResponses,
+}
+
+/// Returns what the receiver gets in place of `payload`.
+fn apply_fault(fault: Fault, payload: Bytes) -> Option<Bytes> {
+    let Some(Message::Response { id, body }) = parse_message(&payload) else { return Some(payload) };
+    let mut response = parse_response(&body, body.len()).unwrap();
+    match (fault, &mut response) {
+        (Fault::DroppedResponses, _) | (Fault::DroppedShares, Response::Share(_)) => return None,
+        (Fault::MalformedResponses, _) => return Some(payload.slice(..payload.len() - 1)),
+        (Fault::WrongShares | Fault::WrongResponses, Response::Share(share)) => {
+            let index = id as usize % share.len();
+            share[index] += Fp::ONE;
+        }
+        (Fault::WrongResponses, Response::Inventory(is_held)) => is_held.fill(true),
+        (Fault::WrongResponses, Response::Fingerprints(values)) => values.fill(Some([Fp::from_u64(id); _])),
+        _ => {}
+    }
+    Some(encode_response(id, &response))
+}
+
+struct Server {
+    view: watch::Sender<RepairView>,
+    traffic: Traffic,
+    transport_key: ExchangeKey,
+}
+
+/// What the test shares with the servers' programs.
+#[derive(Default)]
+struct SharedState {
+    faults: BTreeMap<ServerId, Fault>,
+    processes: BTreeMap<ServerId, (Dropbox, Mesh)>,
+    peers: Vec<(ServerId, Endpoint)>,
+}
+
+/// Server i runs on host i.
+pub struct Fleet {
+    pub simulation: Simulation,
+    pub parameters: Parameters,
+    pub view: RepairView,
+    servers: Vec<Server>,
+    state: Arc<Mutex<SharedState>>,
+}
+
+pub fn get_host(server: ServerId) -> HostId {
+    HostId(server.0.into())
+}
+
+pub fn create_set(ids: Range<u16>) -> ServerSet {
+    ids.map(ServerId).collect()
+}
+
+impl Fleet {
+    /// Starts `server_count` servers with 2 s rounds and rows of two groups, which all hold `row_count` rows.
+    pub fn start(seed: u64, server_count: usize, row_count: u64) -> Self {
+        let mut parameters = Parameters::derive_defaults(server_count, 1, Duration::from_secs(2), 0);
+        parameters.column_count = 2 * parameters.code_lanes;
+        Self::start_with_parameters(seed, server_count, row_count, parameters)
+    }
+
+    pub fn start_with_parameters(seed: u64, server_count: usize, row_count: u64, parameters: Parameters) -> Self {
+        let (min_latency, max_latency) = (Duration::from_millis(20), Duration::from_millis(50));
+        let simulation = Simulation::with_options(seed, Options { min_latency, max_latency, ..Options::default() });
+        let view = RepairView { threshold: parameters.min_threshold, ..RepairView::default() };
+        let mut fleet = Self { simulation, parameters, view, servers: Vec::new(), state: Arc::default() };
+        (0..server_count).for_each(|_| _ = fleet.add_server());
+        fleet.run_rounds(3);
+        fleet.commit_rows(row_count, &fleet.view.members.clone());
+        fleet
+    }
+
+    /// Starts a member with an empty disk.
+    pub fn add_server(&mut self) -> ServerId {
+        let own_id = ServerId(self.servers.len() as u16);
+        let host = self.simulation.add_host(&format!("server{own_id}"));
+        let secret = ExchangeSecret(Secret::generate(&mut self.simulation.create_rng()));
+        let (view, traffic) = (watch::Sender::new(RepairView::default()), Traffic::new());
+        self.servers.push(Server {
+            view: view.clone(),
+            traffic: traffic.clone(),
+            transport_key: secret.get_public_key(),
+        });
+        let (state, parameters) = (self.state.clone(), self.parameters.clone());
+        self.simulation.start_program(host, move |environment| {
+            let credentials = Credentials { network: VerifyingKey([0; 32]), secret: secret.clone() };
+            run_server(
+                environment,
+                own_id,
+                credentials,
+                parameters.clone(),
+                view.subscribe(),
+                traffic.clone(),
+                state.clone(),
+            )
+        });
+        self.view.members.insert(own_id);
+        self.publish_view();
+        own_id
+    }
+
+    /// Destroys a member and its disk.
+    pub fn remove_server(&mut self, server: ServerId) {
+        self.simulation.crash_host(get_host(server));
+        let disk = self.get_disk(server);
+        disk.list_files("").unwrap().iter().for_each(|name| disk.remove_file(name).unwrap());
+        self.state.lock().processes.remove(&server);
+        self.view.members.remove(server);
+        self.publish_view();
+    }
+
+    /// Crashes `server`, and returns once it runs again on `disk`.
+    pub fn restart_server(&mut self, server: ServerId, disk: MemoryDisk) {
+        self.simulation.restart_host_with_disk(get_host(server), disk);
+        self.simulation.run_for(Duration::from_millis(20)).unwrap();
+    }
+
+    pub fn publish_view(&self) {
+        let get_peer = |server: ServerId| {
+            let transport_key = self.servers[usize::from(server.0)].transport_key;
+            (server, Endpoint { address: format!("server{server}:7000"), transport_key })
+        };
+        let mut state = self.state.lock();
+        state.peers = self.view.members.iter().map(get_peer).collect();
+        state.processes.values().for_each(|(_, mesh)| mesh.set_peers(state.peers.clone()));
+        self.servers.iter().for_each(|server| _ = server.view.send_replace(self.view.clone()));
+    }
+
+    /// Commits `row_count` further rows, which only `holders` store.
+    pub fn commit_rows(&mut self, row_count: u64, holders: &ServerSet) {
+        let rows = self.view.rows.end..self.view.rows.end + row_count;
+        self.write_rows(rows.clone(), holders, 0);
+        self.view.rows.end = rows.end;
+        self.publish_view();
+    }
+
+    /// Stores shares of the `variant` of `rows` on `holders`. Variant 0 is the committed one.
+    pub fn write_rows(&self, rows: Range<u64>, holders: &ServerSet, variant: u8) {
+        let weights = self.compute_weights(holders);
+        for row in rows {
+            let shares = weights.multiply(&self.generate_lanes(row, variant));
+            for (server, share) in holders.iter().zip(shares.iter_rows()) {
+                self.get_dropbox(server).write_rows(row, &[share.to_vec()]).unwrap();
+            }
+        }
+    }
+
+    fn compute_weights(&self, servers: &ServerSet) -> Matrix {
+        let points: Vec<Fp> = servers.iter().map(|server| get_party_point(server.0)).collect();
+        compute_interpolation_matrix(&get_lane_points(self.parameters.code_lanes), &points)
+    }
+
+    fn generate_lanes(&self, row: u64, variant: u8) -> Matrix {
+        let (lanes, length) = (self.parameters.code_lanes, self.get_row_bytes() as usize / 4);
+        Matrix::from_vec(lanes, length, Prf::new(&[variant; 32], &row.to_le_bytes()).take_elements(lanes * length))
+    }
+
+    pub fn get_row_bytes(&self) -> u64 {
+        (4 * self.parameters.get_group_count() * STORED_CELL_ELEMENTS) as u64
+    }
+
+    pub fn set_fault(&self, server: ServerId, fault: Fault) {
+        self.state.lock().faults.insert(server, fault);
+    }
+
+    pub fn get_dropbox(&self, server: ServerId) -> Dropbox {
+        self.state.lock().processes[&server].0.clone()
+    }
+
+    pub fn get_mesh(&self, server: ServerId) -> Mesh {
+        self.state.lock().processes[&server].1.clone()
+    }
+
+    pub fn get_disk(&self, server: ServerId) -> MemoryDisk {
+        self.simulation.get_disk(get_host(server))
+    }
+
+    /// Returns the bytes at the sockets of `server` since it was added.
+    pub fn get_traffic(&self, server: ServerId) -> TrafficTotals {
+        self.servers[usize::from(server.0)].traffic.get_totals()
+    }
+
+    pub fn sum_bytes_sent(&self) -> u64 {
+        self.servers.iter().map(|server| server.traffic.get_totals().bytes_sent).sum()
+    }
+
+    /// Unlike [`Self::sum_bytes_sent`], excludes the mesh's framing, handshakes and keep-alives.
+    pub fn sum_payload_bytes_sent(&self) -> u64 {
+        self.servers
+            .iter()
+            .flat_map(|server| server.traffic.get_topic_totals())
+            .map(|(_, totals)| totals.bytes_sent)
+            .sum()
+    }
+
+    pub fn count_missing_rows(&self, server: ServerId) -> u64 {
+        self.get_dropbox(server).count_missing_rows(self.view.rows.clone())
+    }
+
+    pub fn run_rounds(&mut self, round_count: u32) {
+        self.simulation.run_for(self.parameters.get_round_duration() * round_count).unwrap();
+    }
+
+    /// Runs until `servers` hold all rows, checks their shares, and returns the elapsed virtual rounds.
+    pub fn wait_for_repair(&mut self, servers: &ServerSet, max_rounds: f64) -> f64 {
+        let (state, rows, start_time) = (self.state.clone(), self.view.rows.clone(), self.simulation.get_elapsed());
+        let is_complete = |server| {
+            state
+                .lock()
+                .processes
+                .get(&server)
+                .is_some_and(|(dropbox, _)| dropbox.count_missing_rows(rows.clone()) == 0)
+        };
+        let round_duration = self.parameters.get_round_duration();
+        self.simulation.run_until(round_duration.mul_f64(max_rounds), || servers.iter().all(is_complete)).unwrap();
+        self.check_held_rows(servers);
+        (self.simulation.get_elapsed() - start_time).div_duration_f64(round_duration)
+    }
+
+    /// Asserts that every row that one of `servers` holds is its share of the committed row.
+    pub fn check_held_rows(&self, servers: &ServerSet) {
+        let weights = self.compute_weights(servers);
+        for row in self.view.rows.clone() {
+            let shares = weights.multiply(&self.generate_lanes(row, 0));
+            for (server, expected) in servers.iter().zip(shares.iter_rows()) {
+                let dropbox = self.get_dropbox(server);
+                let is_correct = !dropbox.has_row(row) || dropbox.read_row(row).is_some_and(|share| share == expected);
+                assert!(is_correct, "server {server} holds a wrong share of row {row}");
+            }
+        }
+    }
+}
+
+async fn run_server(
+    environment: Environment,
+    own_id: ServerId,
+    credentials: Credentials,
+    parameters: Parameters,
+    view: watch::Receiver<RepairView>,
+    traffic: Traffic,
+    state: Arc<Mutex<SharedState>>,
+) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let dropbox = Dropbox::open(&environment, &parameters)?;
+    let ((handle, inbox), weak_state) = (create_repair_channel(), Arc::downgrade(&state));
+    let handler = Arc::new(move |from, _topic, payload| {
+        let fault = weak_state.upgrade().and_then(|state| state.lock().faults.get(&from).copied());
+        let payload = match fault {
+            Some(fault) if from != own_id => apply_fault(fault, payload),
+            _ => Some(payload),
+        };
+        payload.into_iter().for_each(|payload| handle.deliver_message(from, payload));
+    });
+    let (mesh, _guests) = Mesh::start(&environment, credentials, own_id, "0.0.0.0:7000", handler, traffic).await?;
+    mesh.set_peers(state.lock().peers.clone());
+    state.lock().processes.insert(own_id, (dropbox.clone(), mesh.clone()));
+    let config = RepairConfig { own_id, topic: TOPIC, round_duration: parameters.get_round_duration() };
+    match run_repair(environment, config, dropbox, mesh, inbox, view).await? {}
+}
