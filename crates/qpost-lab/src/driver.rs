@@ -26,8 +26,10 @@ pub(crate) trait Fleet {
     /// Admits and initializes the next server. Every machine calls this for every join.
     fn admit_server(&mut self, server: usize) -> Result<()>;
     fn start_server(&mut self, server: usize) -> Result<()>;
-    /// Stops the server if it runs. Afterwards the process adds no observation.
+    /// Kills the server if it runs. It does not wait, so that the kills of one instant stay together.
     fn kill_server(&mut self, server: usize) -> Result<()>;
+    /// Waits until a killed server adds no further observation, and no longer uses its disk.
+    fn wait_for_exit(&mut self, _server: usize) {}
     fn set_server_paused(&mut self, server: usize, is_paused: bool) -> Result<()>;
     fn set_fault_plan(&mut self, server: usize, plan: FaultPlan) -> Result<()>;
     /// Copies the server's disk at one instant, as copy number `copy`.
@@ -97,6 +99,7 @@ pub(crate) fn replay_workload(fleet: &mut impl Fleet, workload: &Workload, optio
         }
     }
     driver.wait_for_drain()?;
+    driver.report_unapplied_events();
     Ok(driver.record)
 }
 
@@ -201,13 +204,44 @@ impl<F: Fleet> Driver<'_, F> {
         verdict.messages_queued as u64 == self.next_message_id && !verdict.violations.contains_key(&Promise::NoLoss)
     }
 
+    /// A send that no client queued is a failure, which the history would otherwise not show. A kill
+    /// at a phase that never came breaks no promise, but weakens the test.
+    fn report_unapplied_events(&mut self) {
+        let (mut send_count, mut kill_count) = (0_usize, 0_usize);
+        for event in &self.workload.events {
+            match event.action {
+                Action::Send { from, .. } if self.options.shard.contains_node(from) => send_count += 1,
+                Action::ServerKill { server, phase: Some(_) } if self.options.shard.contains_node(server) => {
+                    kill_count += 1
+                }
+                _ => {}
+            }
+        }
+        for (_, observation) in &self.record.observations {
+            match observation {
+                Observation::Queued { .. } => send_count = send_count.saturating_sub(1),
+                Observation::KilledAtPhase { .. } => kill_count = kill_count.saturating_sub(1),
+                _ => {}
+            }
+        }
+        if kill_count > 0 {
+            (self.options.show_progress)(&format!(
+                "warning: {kill_count} servers never entered the phase of their kill"
+            ));
+        }
+        if send_count > 0 {
+            let cause = format!("clients did not queue {send_count} messages of the workload");
+            self.record.observations.push((self.fleet.get_unix_millis(), Observation::Failure { cause }));
+        }
+    }
+
     fn show_progress(&self, round: u64) {
         let (mut queued, mut saved, mut read, mut last_commit) = (0, BTreeSet::new(), 0, None);
         let timeline = self.record.timeline;
         for (unix_millis, observation) in &self.record.observations {
             match observation {
                 Observation::Queued { .. } => queued += 1,
-                Observation::Saved { id } => _ = saved.insert(id),
+                Observation::Saved { id, .. } => _ = saved.insert(id),
                 Observation::Read { .. } => read += 1,
                 Observation::Committed(commit)
                     if last_commit.is_none_or(|(last_round, _)| last_round < commit.round) =>
@@ -249,15 +283,12 @@ impl<F: Fleet> Driver<'_, F> {
         self.record.observations.push((self.fleet.get_unix_millis(), Observation::Applied(event)));
     }
 
-    /// Kills `server` at the time of `event`, and records that unless the server was already dead.
-    fn kill_server(&mut self, server: usize, event: &Event) -> Result<()> {
-        self.fleet.kill_server(server)?;
-        self.run_until(event.get_time())?;
+    /// Records a kill of `server` at the time of `event`, unless the server was already dead.
+    fn record_kill(&mut self, server: usize, event: &Event) {
         self.paused_servers.remove(&server);
         if self.running_servers.remove(&server) {
             self.record_event(Event { action: Action::ServerKill { server, phase: None }, ..*event });
         }
-        Ok(())
     }
 
     fn start_server(&mut self, server: usize, event_index: usize) -> Result<()> {
@@ -294,9 +325,16 @@ impl<F: Fleet> Driver<'_, F> {
             Action::ClientCrash { client } if self.offline_clients.insert(client) => {
                 self.fleet.apply_simulated_fault(&event.action)?;
             }
-            Action::ServerKill { server, phase: None } => return self.kill_server(server, event),
+            Action::ServerKill { server, phase: None } => {
+                self.record_kill(server, event);
+                return self.fleet.kill_server(server);
+            }
             Action::ServerRestart { server, disk } => {
-                self.kill_server(server, event)?;
+                self.fleet.kill_server(server)?;
+                self.fleet.wait_for_exit(server);
+                // Collects the report of a kill at a phase before the next process starts.
+                self.run_until(event.get_time())?;
+                self.record_kill(server, event);
                 match disk {
                     DiskState::Keep => {}
                     DiskState::Wipe => self.fleet.wipe_disk(server)?,

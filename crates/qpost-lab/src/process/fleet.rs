@@ -40,6 +40,8 @@ pub(super) struct ProcessFleet<'a> {
     /// All admitted servers, newest first.
     endpoints: Vec<Endpoint>,
     servers: BTreeMap<usize, ChildHandle>,
+    /// The killed processes that are not reaped yet.
+    killed_servers: BTreeMap<usize, ChildHandle>,
     client_processes: Vec<ChildHandle>,
     sender: mpsc::Sender<TimedObservation>,
     receiver: mpsc::Receiver<TimedObservation>,
@@ -96,6 +98,7 @@ impl<'a> ProcessFleet<'a> {
             base_port,
             network,
             servers: BTreeMap::new(),
+            killed_servers: BTreeMap::new(),
             client_processes: Vec::new(),
             sender,
             receiver,
@@ -148,6 +151,9 @@ impl Fleet for ProcessFleet<'_> {
     }
 
     fn run_until(&mut self, unix_millis: u64) -> Result<Vec<TimedObservation>> {
+        if unix_millis > self.get_unix_millis() {
+            self.killed_servers.clear();
+        }
         std::thread::sleep(Duration::from_millis(unix_millis.saturating_sub(self.get_unix_millis())));
         Ok(self.receiver.try_iter().collect())
     }
@@ -174,12 +180,19 @@ impl Fleet for ProcessFleet<'_> {
     }
 
     fn kill_server(&mut self, server: usize) -> Result<()> {
-        self.servers.remove(&server);
+        if let Some(mut child) = self.servers.remove(&server) {
+            child.kill_child();
+            self.killed_servers.insert(server, child);
+        }
         Ok(())
     }
 
+    fn wait_for_exit(&mut self, server: usize) {
+        self.killed_servers.remove(&server);
+    }
+
     fn set_server_paused(&mut self, server: usize, is_paused: bool) -> Result<()> {
-        self.servers.get_mut(&server).map(|child| child.set_paused(is_paused)).transpose().map(drop)
+        self.servers.get_mut(&server).map_or(Ok(()), |child| child.set_paused(is_paused))
     }
 
     fn set_fault_plan(&mut self, server: usize, plan: FaultPlan) -> Result<()> {
@@ -188,10 +201,14 @@ impl Fleet for ProcessFleet<'_> {
     }
 
     fn copy_disk(&mut self, server: usize, copy: usize) -> Result<()> {
-        // The pause makes the copy a state that a crash could have left.
-        let was_paused = self.servers.get_mut(&server).map(|child| child.set_paused(true)).transpose()?;
-        disk::copy_disk(&self.open_server_disk(server)?, &DirectoryDisk::open(&self.get_copy_directory(copy))?)?;
-        self.set_server_paused(server, was_paused == Some(true))
+        let (source, target) = (self.open_server_disk(server)?, DirectoryDisk::open(&self.get_copy_directory(copy))?);
+        let copy_files = || Ok(disk::copy_disk(&source, &target)?);
+        self.wait_for_exit(server);
+        match self.servers.get_mut(&server) {
+            // The pause makes the copy a state that a crash could have left.
+            Some(child) => child.run_while_paused(copy_files),
+            None => copy_files(),
+        }
     }
 
     fn restore_disk(&mut self, server: usize, copy: usize) -> Result<()> {

@@ -61,18 +61,24 @@ impl ChildHandle {
         }
     }
 
-    /// Pauses or resumes the child, and returns whether it was paused. A pause returns once every
-    /// thread of the child has stopped.
-    pub fn set_paused(&mut self, is_paused: bool) -> Result<bool> {
-        if is_paused != self.is_paused {
-            // Only `drop` reaps the child, so the identifier cannot belong to another process.
-            let pid = Pid::from_raw(self.child.id().cast_signed());
-            kill(pid, if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT })?;
-            if is_paused {
-                waitid(Id::Pid(pid), WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT)?;
-            }
-        }
-        Ok(std::mem::replace(&mut self.is_paused, is_paused))
+    /// Only `drop` reaps the child, so the identifier cannot belong to another process.
+    fn get_pid(&self) -> Pid {
+        Pid::from_raw(self.child.id().cast_signed())
+    }
+
+    /// Sends SIGSTOP or SIGCONT without waiting.
+    pub fn set_paused(&mut self, is_paused: bool) -> Result<()> {
+        self.is_paused = is_paused;
+        Ok(kill(self.get_pid(), if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT })?)
+    }
+
+    /// Calls `function` while every thread of the child is stopped.
+    pub fn run_while_paused(&mut self, function: impl FnOnce() -> Result<()>) -> Result<()> {
+        let was_paused = self.is_paused;
+        self.set_paused(true)?;
+        waitid(Id::Pid(self.get_pid()), WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT)?;
+        function()?;
+        self.set_paused(was_paused)
     }
 
     /// Sends SIGKILL without waiting.

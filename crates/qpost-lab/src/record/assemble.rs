@@ -29,7 +29,7 @@ impl Record {
         let presence = Presence::from_events(events.iter());
         entries.retain(|(_, entry)| match *entry {
             Entry::Traffic { round, client, .. } => {
-                round < self.round_count && presence.is_online_throughout(client, round)
+                round <= self.round_count && presence.is_online_throughout(client, round)
             }
             _ => true,
         });

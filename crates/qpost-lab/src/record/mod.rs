@@ -143,7 +143,7 @@ pub struct Record {
     pub(crate) header: Header,
     pub(crate) timeline: Timeline,
     pub(crate) shard: Shard,
-    /// The rounds, drain included, whose outcome and traffic are known.
+    /// The rounds, drain included, whose outcome is known. Traffic is known for one more.
     pub(crate) round_count: u64,
     pub(crate) observations: Vec<TimedObservation>,
 }
