@@ -32,6 +32,14 @@ impl Coin {
     pub fn create_stream(&self, purpose: &str) -> Prf {
         Prf::new(&self.0, purpose.as_bytes())
     }
+
+    /// Permutes `items` pseudorandomly. Unlike a library's shuffle, the order is the same in every release.
+    pub fn shuffle_items<T>(&self, purpose: &str, items: &mut [T]) {
+        let mut stream = self.create_stream(purpose);
+        for index in 1..items.len() {
+            items.swap(index, stream.next_element().value() as usize % (index + 1));
+        }
+    }
 }
 
 /// Returns [`CHALLENGE_COUNT`] rows of `length` challenges.

@@ -1,0 +1,106 @@
+//! The mailboxes, as servers store them between rounds.
+
+use qpost_field::{Elements, Fp};
+use qpost_protocol::ClientId;
+use qpost_protocol::parameters::MAILBOX_ELEMENTS;
+use serde::{Deserialize, Serialize};
+
+/// The public layout of [`MailboxShares`], which the ledger records with the commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MailboxLayout {
+    /// The number of mailboxes.
+    pub client_count: usize,
+    /// Element e of a mailbox is lane `e % lanes` of row `e / lanes`.
+    pub lanes: usize,
+    /// The degree of each sharing.
+    pub degree: usize,
+}
+
+impl MailboxLayout {
+    /// Returns whether a deserialized layout has dimensions that a round can produce.
+    pub fn is_valid(&self) -> bool {
+        u32::try_from(self.client_count).is_ok()
+            && (1..=MAILBOX_ELEMENTS).contains(&self.lanes)
+            && (self.lanes - 1..=usize::from(u16::MAX)).contains(&self.degree)
+    }
+
+    /// Returns the number of shares of one mailbox. The layout must be valid.
+    pub fn get_row_count(&self) -> usize {
+        MAILBOX_ELEMENTS.div_ceil(self.lanes)
+    }
+}
+
+/// One server's shares of all mailboxes.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(try_from = "UncheckedShares")]
+pub struct MailboxShares {
+    layout: MailboxLayout,
+    shares: Elements,
+}
+
+#[derive(Deserialize)]
+struct UncheckedShares {
+    layout: MailboxLayout,
+    shares: Elements,
+}
+
+impl TryFrom<UncheckedShares> for MailboxShares {
+    type Error = &'static str;
+
+    fn try_from(UncheckedShares { layout, shares }: UncheckedShares) -> Result<Self, Self::Error> {
+        let is_valid =
+            layout.is_valid() && layout.client_count.checked_mul(layout.get_row_count()) == Some(shares.len());
+        is_valid.then_some(Self { layout, shares }).ok_or("the number of mailbox shares does not match their layout")
+    }
+}
+
+impl MailboxShares {
+    pub(super) fn from_fn(layout: MailboxLayout, get_share: impl Fn(usize, usize) -> Fp) -> Self {
+        let row_count = layout.get_row_count();
+        let shares: Vec<Fp> =
+            (0..layout.client_count * row_count).map(|index| get_share(index / row_count, index % row_count)).collect();
+        Self { layout, shares: shares.into() }
+    }
+
+    /// Returns the layout.
+    pub fn get_layout(&self) -> MailboxLayout {
+        self.layout
+    }
+
+    /// Returns one share for each row of the mailbox of `client`, or none if it has no mailbox.
+    pub fn get_share(&self, client: ClientId) -> &[Fp] {
+        self.get_share_at(client.0 as usize)
+    }
+
+    pub(super) fn get_share_at(&self, index: usize) -> &[Fp] {
+        self.shares.chunks_exact(self.layout.get_row_count()).nth(index).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+    use qpost_protocol::codec::{decode, encode};
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn decodes_only_shares_that_match_their_layout(
+            client_count in prop::sample::select(vec![0, 1, 2, 3, usize::MAX]),
+            lanes in prop::sample::select(vec![0, 256, 512, 513, usize::MAX]),
+            share_count in 0..5usize,
+        ) {
+            let layout = MailboxLayout { client_count, lanes, degree: 600 };
+            let decoded = decode::<MailboxShares>(&encode(&(layout, Elements(vec![Fp::ONE; share_count]))));
+            let is_valid = [256, 512].contains(&lanes) && client_count < 4 && client_count * 512 / lanes == share_count;
+            prop_assert_eq!(decoded.is_ok(), is_valid);
+            if let Ok(shares) = decoded {
+                prop_assert!(shares.get_share(ClientId(client_count as u32)).is_empty());
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The steps of a round after the seal: publish the kept bodies, and deliver their positions.
+
+mod deliver;
+mod mailbox;
+
+use qpost_field::{Fp, dot_product};
+use qpost_protocol::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS, Parameters, STORED_CELL_ELEMENTS};
+use qpost_protocol::position::{Position, compute_body_checksum, compute_position_checksum};
+use qpost_protocol::{Digest, ServerSet};
+
+use self::deliver::Delivery;
+pub use self::mailbox::{MailboxLayout, MailboxShares};
+use crate::coin::Coin;
+use crate::error::require_argument;
+use crate::open::{OpenedTensor, open_from};
+use crate::quorum::Quorum;
+use crate::reshare::take_array;
+use crate::tensor::compute_lane_weights;
+use crate::{
+    Channel, Layout, MpcError, Request, Session, ShuffledLayout, ShuffledShares, Step, Tensor, balance_lanes, open,
+    reshare, reshare_all, reshare_and_verify,
+};
+
+/// The sealed round and the previous mailboxes. Everything but the shares is public, and the same on all
+/// participants. A participant without shares, or whose shares do not match the layout, only receives.
+pub struct PublishInput {
+    /// This server's shares of the sealed round.
+    pub shuffled: Option<ShuffledShares>,
+    /// The layout in the seal.
+    pub shuffled_layout: ShuffledLayout,
+    /// The servers that may hold shares of the sealed round.
+    pub shuffled_holders: ServerSet,
+    /// This server's shares of the previous mailboxes.
+    pub mailboxes: Option<MailboxShares>,
+    /// The layout of the previous mailboxes, or `None` if they are all zero.
+    pub mailbox_layout: Option<MailboxLayout>,
+    /// The servers that may hold shares of the previous mailboxes.
+    pub mailbox_holders: ServerSet,
+    /// The coin in the seal, which orders the kept cells.
+    pub coin: Digest,
+    /// The number of the first new dropbox row.
+    pub first_row: u64,
+}
+
+/// The verified outcome of [`publish_cells`].
+pub struct Published {
+    /// This server's code shares of each new row: [`STORED_CELL_ELEMENTS`] for each group in turn.
+    pub rows: Vec<Vec<Fp>>,
+    /// The tag of each column of each new row.
+    pub tags: Vec<Vec<Fp>>,
+    /// This server's shares of the updated mailboxes.
+    pub mailboxes: MailboxShares,
+    /// The hash of the attempt's dealer sets, coins and opened values.
+    pub transcript: Digest,
+}
+
+/// Publishes the kept cells of a sealed round and adds their positions to the mailboxes, with at most
+/// `lanes` lanes. Call it only once the ledger has sealed the round.
+///
+/// Repeating it gives the same rows and mailbox contents, whatever the participants and `lanes`. It needs
+/// the product quorum of `lanes` or `code_lanes`, whichever is larger.
+pub async fn publish_cells<C: Channel>(
+    session: &mut Session<C>,
+    parameters: &Parameters,
+    lanes: usize,
+    input: PublishInput,
+) -> Result<Published, MpcError> {
+    let result = run_publish(session, parameters, lanes, input).await;
+    session.abort_on_error(result)
+}
+
+async fn run_publish<C: Channel>(
+    session: &mut Session<C>,
+    parameters: &Parameters,
+    max_lanes: usize,
+    input: PublishInput,
+) -> Result<Published, MpcError> {
+    let PublishInput { shuffled_layout, shuffled_holders: holders, mailbox_layout, mailbox_holders, first_row, .. } =
+        input;
+    let Parameters { column_count, code_lanes, client_capacity, .. } = *parameters;
+    require_argument(max_lanes > 0, "lanes must be positive")?;
+    require_argument(
+        column_count > 0 && column_count.is_multiple_of(code_lanes),
+        "code_lanes must divide column_count",
+    )?;
+    require_argument(shuffled_layout.is_valid(), "shuffled_layout is out of range")?;
+    require_argument(mailbox_layout.is_none_or(|layout| layout.is_valid()), "mailbox_layout is out of range")?;
+    session.extend_transcript(&(
+        "publish",
+        column_count,
+        code_lanes,
+        client_capacity,
+        max_lanes,
+        input.coin,
+        first_row,
+    ));
+    session.extend_transcript(&(shuffled_layout, &holders, mailbox_layout, &mailbox_holders));
+
+    let [keep_layout, body_layout, address_layout] = shuffled_layout.get_tensor_layouts();
+    let tensors = input.shuffled.filter(|_| holders.contains(session.config.own_id));
+    let [keep_bits, bodies, addresses] = tensors
+        .and_then(|shares| shares.into_tensors(shuffled_layout))
+        .map_or([None, None, None], |tensors| tensors.map(Some));
+    let own_shares = keep_bits.as_ref().map(Tensor::get_shares);
+    let [keep_bits] = take_array(
+        &mut open_from(session, Step::KeepBits, &holders, &[keep_layout], own_shares, Quorum::default()).await?,
+    );
+    let kept = order_kept_cells(&keep_bits, keep_layout, Coin(input.coin), column_count)?;
+    let positions: Vec<Position> = (0..kept.len())
+        .map(|index| Position { row: first_row + (index / column_count) as u64, column: index % column_count })
+        .collect();
+
+    // Moves the kept cells of `source` into `lanes` lanes, `row_count` cells to a plane.
+    let request_kept = |source: Option<Tensor>, layout: Layout, row_count: usize, lanes: usize| {
+        let plane_count = kept.len() / row_count;
+        let source = source
+            .map(|source| source.gather_rows(plane_count, row_count, |plane, row| Some(kept[plane * row_count + row])));
+        Request::transpose_from(holders.clone(), Layout { plane_count, row_count, ..layout }, source, lanes)
+    };
+    let requests = [
+        request_kept(bodies, body_layout, code_lanes, code_lanes).without_privacy(),
+        request_kept(addresses, address_layout, kept.len(), balance_lanes(kept.len(), max_lanes)),
+    ];
+    let [codewords, addresses] = reshare(session, Step::KeptCells, requests).await?;
+
+    let delivery = Delivery::choose(shuffled_layout.get_cell_layout(), client_capacity, kept.len(), max_lanes);
+    let previous = mailbox_layout.map(|layout| delivery.request_previous(mailbox_holders, layout, input.mailboxes));
+    let requests = previous.into_iter().chain([delivery.request_digits(&addresses)]).collect();
+    let mut results = reshare_all(session, Step::Addresses, requests).await?;
+    let [digits] = take_array(&mut results);
+    let elements: Vec<Fp> = positions.iter().map(|position| position.to_element(column_count)).collect();
+    let request = delivery.request_updated(&digits, &elements, results.pop());
+    let [mailboxes] = reshare_and_verify(session, Step::Mailboxes, [request]).await?;
+
+    let [tags] = open(session, Step::Tags, [&codewords.slice_rows(0..1)]).await?;
+    let tags: Vec<Fp> = (0..kept.len() / code_lanes).flat_map(|group| tags.get_row(group, 0)).collect();
+    Ok(Published {
+        rows: build_rows(&codewords, &positions, parameters.get_group_count(), session.get_own_point()),
+        tags: tags.chunks(column_count).map(<[Fp]>::to_vec).collect(),
+        mailboxes: delivery.extract_mailboxes(&mailboxes),
+        transcript: session.get_transcript(),
+    })
+}
+
+/// Returns the plane and row of each kept cell, in the order of their dropbox positions.
+fn order_kept_cells(
+    keep_bits: &OpenedTensor,
+    layout: Layout,
+    coin: Coin,
+    column_count: usize,
+) -> Result<Vec<(usize, usize)>, MpcError> {
+    let cells = (0..layout.column_count).flat_map(|plane| (0..layout.row_count).map(move |row| (plane, row)));
+    let get_bit = |&(plane, row): &(usize, usize)| keep_bits.get_value(0, row, plane);
+    let mut kept: Vec<_> = cells.filter(|cell| get_bit(cell) != Fp::ZERO).collect();
+    let is_valid =
+        kept.iter().all(|cell| get_bit(cell) == Fp::ONE) && !kept.is_empty() && kept.len().is_multiple_of(column_count);
+    require_argument(is_valid, "the sealed keep bits do not fill whole rows of column_count cells")?;
+    coin.shuffle_items("dropbox order", &mut kept);
+    Ok(kept)
+}
+
+/// Appends the code shares of the checksums to `codewords`, `[group, w; column]`, and splits them into rows.
+fn build_rows(codewords: &Tensor, positions: &[Position], group_count: usize, point: Fp) -> Vec<Vec<Fp>> {
+    let Layout { plane_count, lanes, .. } = codewords.get_layout();
+    let lane_weights = compute_lane_weights(lanes, point);
+    let mut rows = vec![Vec::new(); plane_count / group_count];
+    for (group, positions) in positions.chunks(lanes).enumerate() {
+        let (body, row) = (codewords.get_plane(0, group), &mut rows[group / group_count]);
+        let position_checksums: Vec<_> = positions.iter().copied().map(compute_position_checksum).collect();
+        let mut stored_cell = [Fp::ZERO; STORED_CELL_ELEMENTS];
+        stored_cell[..BODY_ELEMENTS].copy_from_slice(body);
+        stored_cell[BODY_ELEMENTS..].copy_from_slice(&compute_body_checksum(body));
+        for index in 0..CHECKSUM_ELEMENTS {
+            let values: Vec<Fp> = position_checksums.iter().map(|checksum| checksum[index]).collect();
+            stored_cell[BODY_ELEMENTS + index] += dot_product(&lane_weights, &values);
+        }
+        row.extend(stored_cell);
+    }
+    rows
+}

@@ -1,0 +1,138 @@
+//! The steps of a round before the seal: validate, pad, shuffle and verify.
+
+mod grid;
+mod input;
+mod pad;
+mod permutation;
+mod shares;
+mod validate;
+
+use qpost_field::Fp;
+use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, Parameters};
+use qpost_protocol::{Digest, ServerSet};
+
+use self::grid::Grid;
+use self::input::Inputs;
+use self::pad::PaddingMask;
+use self::permutation::PowerTable;
+pub use self::shares::{ShuffledLayout, ShuffledShares};
+use self::validate::validate_cells;
+use crate::error::require_argument;
+use crate::reshare::{deal_requests, run_pipelines, take_array};
+use crate::verify::reshare_and_verify_degrees;
+use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare};
+
+/// The submissions of one epoch. Everything but `shares` is public, and the same on all participants.
+pub struct InputGroup {
+    /// The servers that hold a share of every submission of the group.
+    pub dealers: ServerSet,
+    /// l_in. Each client's sharing has degree `threshold + lanes - 1`, with the session's threshold.
+    pub lanes: usize,
+    /// The number of submissions.
+    pub submission_count: usize,
+    /// This server's shares of each submission, or `None` unless it is a dealer.
+    pub shares: Option<Vec<Vec<Fp>>>,
+}
+
+/// The verified outcome of [`shuffle_cells`]. Servers with the same `transcript` agree on every public field.
+pub struct Shuffled {
+    /// The invalid submissions, as ascending indices into the concatenated groups.
+    pub rejected: Vec<usize>,
+    /// The hash of the attempt's dealer sets, coins and opened values.
+    pub transcript: Digest,
+    /// A public coin, drawn after the shuffle was fixed. The leader can choose among several.
+    pub coin: Digest,
+    /// The most lanes that any sharing of `shares` has.
+    pub lanes: usize,
+    /// This server's shares of the shuffled cells.
+    pub shares: ShuffledShares,
+}
+
+/// Validates, pads and shuffles the submissions of `groups`, with at most `lanes` lanes.
+///
+/// Nothing about a valid cell is opened, nor the number of real cells. The attempt needs the product
+/// quorum of `lanes` throughout, and a dealer quorum of each group.
+pub async fn shuffle_cells<C: Channel>(
+    session: &mut Session<C>,
+    parameters: &Parameters,
+    lanes: usize,
+    groups: Vec<InputGroup>,
+) -> Result<Shuffled, MpcError> {
+    let result = run_shuffle(session, parameters, lanes, groups).await;
+    session.abort_on_error(result)
+}
+
+async fn run_shuffle<C: Channel>(
+    session: &mut Session<C>,
+    parameters: &Parameters,
+    max_lanes: usize,
+    groups: Vec<InputGroup>,
+) -> Result<Shuffled, MpcError> {
+    let (threshold, cell_layout) = (session.config.threshold, parameters.get_cell_layout());
+    let filler_count = parameters.column_count;
+    require_argument(max_lanes > 0, "lanes must be positive")?;
+    require_argument(
+        filler_count >= 4 && filler_count.is_power_of_two(),
+        "column_count must be a power of two above 2",
+    )?;
+    let descriptions: Vec<_> =
+        groups.iter().map(|group| (&group.dealers, group.lanes, group.submission_count)).collect();
+    session.extend_transcript(&("shuffle", cell_layout, filler_count, max_lanes, descriptions));
+
+    let submission_count = groups.iter().map(|group| group.submission_count).sum();
+    let grid = Grid::choose(submission_count, filler_count, max_lanes);
+    let slots = grid.assign_slots(submission_count, session.get_transcript());
+    let mut requests = input::create_requests(groups, grid, &slots, cell_layout, threshold)?;
+    requests.extend([
+        PowerTable::request_keys(grid.block_size, grid.block_count, grid.lanes),
+        PowerTable::request_keys(grid.block_count, grid.block_size, grid.lanes),
+        Request::randomize([grid.filler_plane_count, BODY_ELEMENTS, grid.block_count], grid.lanes),
+        PaddingMask::request_seeds(),
+        validate::request_masks(grid, threshold),
+    ]);
+    let mut dealings = deal_requests(session, Step::Input, requests).await?;
+    let [first_keys, second_keys, filler_bodies, seeds, masks] =
+        take_array(&mut dealings).map(|part| part.combine_all());
+
+    let inputs = Inputs::new(grid, cell_layout, threshold, slots, dealings);
+    let seed_squares = PaddingMask::request_squares(&seeds, grid.lanes);
+    let (valid, seed_squares) = validate_cells(session, inputs, &masks, seed_squares).await?;
+
+    let mut padding = PaddingMask::new(&seeds, &seed_squares, filler_count)?;
+    let mut first_powers = PowerTable::new(first_keys, grid.block_size);
+    let mut second_powers = PowerTable::new(second_keys, grid.block_count);
+    run_pipelines(session, Step::Powers, &mut [&mut first_powers, &mut second_powers, &mut padding]).await?;
+    let tensors =
+        [first_powers.get_power_sums(), second_powers.get_power_sums(), &padding.mask_count(valid.kept_count)];
+    let [first_sums, second_sums, masked_count] = open(session, Step::PowerSums, tensors).await?;
+    let requests = [
+        first_powers.request_permutations(&first_sums)?,
+        second_powers.request_permutations(&second_sums)?,
+        padding.request_keep_bits(&masked_count, grid),
+    ];
+    let [first_permutations, second_permutations, filler_bits] = reshare(session, Step::Permutations, requests).await?;
+
+    // `[i, w; b]`: element w of the cell at position i of block b.
+    let mut cells = Tensor::zeros(grid.get_layout(grid.block_size, cell_layout.get_element_count(), threshold));
+    cells.write_block(0, 0, &valid.cells);
+    cells.write_block(grid.input_plane_count, 0, &filler_bodies);
+    cells.write_block(grid.input_plane_count, CellLayout::KEEP_INDEX, &filler_bits);
+    // `[j, w; b]` becomes `[w, b; j]`: the cells at position j of all blocks form block j of the second stage.
+    let request = Request::transpose(first_permutations.multiply_columns(&cells).swap_planes_and_rows(), grid.lanes);
+    drop((cells, valid.cells, first_permutations));
+    let [cells] = reshare(session, Step::FirstStage, [request]).await?;
+
+    let layout = ShuffledLayout::new(grid.block_size, grid.block_count, cell_layout, max_lanes, threshold);
+    let requests = layout.create_requests(&second_permutations.multiply_columns(&cells.swap_planes_and_rows()));
+    drop((cells, second_permutations));
+    let (mut results, check) = reshare_and_verify_degrees(session, Step::SecondStage, requests.into()).await?;
+    let coin = check.coin.0;
+    check.finish(session, &[]).await?;
+    Ok(Shuffled {
+        rejected: valid.rejected,
+        transcript: session.get_transcript(),
+        coin,
+        lanes: layout.get_lanes(),
+        shares: ShuffledShares::new(layout, take_array(&mut results)),
+    })
+}

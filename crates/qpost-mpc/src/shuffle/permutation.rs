@@ -1,0 +1,88 @@
+//! Shared, uniformly random permutation matrices, one for each block.
+//!
+//! Each position i of a block gets a jointly random key x_i. Opening the power sums reveals the set of
+//! keys, but not their order. With V the Vandermonde matrix of the sorted keys and X[e][i] = x_i^e, the
+//! matrix V^-1 X is the permutation that sorts the keys.
+
+use qpost_field::{Fp, Matrix, dot_product, find_roots_from_power_sums, invert_vandermonde};
+
+use crate::open::OpenedTensor;
+use crate::reshare::{Pipeline, take_array};
+use crate::{Layout, MpcError, Request, Step, Tensor};
+
+/// The powers of the keys of one stage, which double in number with each exchange.
+pub(super) struct PowerTable {
+    /// Plane e - 1 holds the e-th powers. Each exchange transposes it, and it ends as `[e, b; i]`.
+    powers: Tensor,
+    /// The number of powers after each remaining exchange, last first.
+    remaining_counts: Vec<usize>,
+    /// `[1, b; e]` once the pipeline is complete, and empty until then.
+    power_sums: Tensor,
+}
+
+fn list_power_counts(block_size: usize) -> Vec<usize> {
+    std::iter::successors(Some(block_size), |count| Some(count.div_ceil(2))).take_while(|&count| count > 1).collect()
+}
+
+impl PowerTable {
+    /// Requests the keys of `block_count` blocks of `block_size` positions. `block_size` is at least 2.
+    pub fn request_keys(block_size: usize, block_count: usize, lanes: usize) -> Request {
+        let is_transposed = list_power_counts(block_size).len().is_multiple_of(2);
+        Request::randomize(
+            if is_transposed { [1, block_count, block_size] } else { [1, block_size, block_count] },
+            lanes,
+        )
+    }
+
+    /// Starts from the result of [`Self::request_keys`].
+    pub fn new(keys: Tensor, block_size: usize) -> Self {
+        Self { power_sums: keys.slice_rows(0..0), powers: keys, remaining_counts: list_power_counts(block_size) }
+    }
+
+    /// Returns the power sums of each block. The pipeline must be complete.
+    pub fn get_power_sums(&self) -> &Tensor {
+        &self.power_sums
+    }
+
+    /// Requests the permutation matrices, `[j, i; b]`, given the opened power sums.
+    pub fn request_permutations(self, power_sums: &OpenedTensor) -> Result<Request, MpcError> {
+        let layout = self.powers.get_layout();
+        let invert_block =
+            |block| Some(invert_vandermonde(&find_roots_from_power_sums(&power_sums.get_row(0, block))?));
+        let inverses: Option<Vec<Matrix>> = (0..layout.row_count).map(invert_block).collect();
+        let inverses = inverses.ok_or(MpcError::DegenerateRandomness(Step::PowerSums))?;
+        // `[b, e; i]` for e from 0. The constant polynomial 1 shares the zeroth powers.
+        let transposed_layout = Layout { plane_count: layout.row_count, row_count: layout.plane_count, ..layout };
+        let powers = Tensor::from_fn(transposed_layout, |tile, block, exponent| {
+            exponent.checked_sub(1).map_or(Fp::ONE, |plane| self.powers.get_share(tile, plane, block))
+        });
+        let permutations = Tensor::from_fn(layout, |tile, output_position, block| {
+            dot_product(inverses[block].row(output_position), powers.get_plane(tile, block))
+        });
+        Ok(Request::transpose(permutations, layout.lanes))
+    }
+}
+
+impl Pipeline for PowerTable {
+    fn create_requests(&mut self) -> Vec<Request> {
+        let Some(power_count) = self.remaining_counts.pop() else { return Vec::new() };
+        let source = self.powers.get_layout();
+        let layout = Layout { plane_count: power_count, degree: 2 * source.degree, ..source };
+        let products = Tensor::from_fn(layout, |tile, plane, row| {
+            let get_power = |exponent: usize| {
+                exponent.checked_sub(1).map_or(Fp::ONE, |plane| self.powers.get_share(tile, plane, row))
+            };
+            let exponent = plane + 1;
+            get_power(exponent / 2) * get_power(exponent.div_ceil(2))
+        });
+        let sums = self.remaining_counts.is_empty().then(|| products.sum_rows().swap_planes_and_rows());
+        [products].into_iter().chain(sums).map(|tensor| Request::transpose(tensor, layout.lanes)).collect()
+    }
+
+    fn accept_results(&mut self, mut results: Vec<Tensor>) {
+        if self.remaining_counts.is_empty() {
+            [self.power_sums] = take_array(&mut results);
+        }
+        [self.powers] = take_array(&mut results);
+    }
+}

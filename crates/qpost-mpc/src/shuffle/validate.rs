@@ -1,0 +1,132 @@
+//! Validation of the submissions. An invalid one is discarded, and costs the others extra exchanges only.
+//!
+//! Each test first opens one combination over all planes, and opens one per slot only if that is nonzero.
+
+use std::collections::BTreeSet;
+
+use qpost_field::{Fp, dot_product};
+use qpost_protocol::parameters::CellLayout;
+
+use super::grid::{Grid, Slot};
+use super::input::Inputs;
+use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges};
+use crate::open::{OpenedTensor, open};
+use crate::reshare::take_array;
+use crate::tensor::compute_lane_weights;
+use crate::verify::{build_zero_mask, request_zero_mask, reshare_and_verify_degrees};
+use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes, reshare};
+
+/// The verified input planes.
+pub(super) struct ValidCells {
+    /// `[i, w; b]`. The keep bit and the address of a rejected cell are zero.
+    pub cells: Tensor,
+    /// The sum of the keep bits, `[1, 1; 1]`.
+    pub kept_count: Tensor,
+    pub rejected: Vec<usize>,
+}
+
+/// Requests the masks of [`validate_cells`]: one for each input plane, and one for their combination.
+pub(super) fn request_masks(grid: Grid, threshold: usize) -> Request {
+    request_zero_mask([CHALLENGE_COUNT, grid.input_plane_count + 1, grid.block_count], grid.lanes, threshold)
+}
+
+/// Verifies all dealings so far and validates `inputs`. `side_request` shares these exchanges: its result
+/// is verified and opened.
+pub(super) async fn validate_cells<C: Channel>(
+    session: &mut Session<C>,
+    mut inputs: Inputs,
+    masks: &Tensor,
+    side_request: Request,
+) -> Result<(ValidCells, OpenedTensor), MpcError> {
+    let mut cells = inputs.combine_cells();
+    let requests = vec![request_block_counts(&cells), side_request];
+    let (mut results, check) = reshare_and_verify_degrees(session, Step::Count, requests).await?;
+    let [mut block_counts, side_result] = take_array(&mut results);
+    let mut coin = check.coin;
+    let syndromes = combine_rows(&inputs.compute_syndromes(coin), coin, "syndrome planes");
+    let [syndromes] = take_array(&mut check.finish(session, &[&syndromes]).await?);
+
+    let mut rejected_slots = BTreeSet::new();
+    if !syndromes.is_zero() {
+        rejected_slots = inputs.resolve_inconsistencies(session, coin).await?;
+        cells = inputs.combine_cells();
+        // The constraints of a cell that a dealer has altered would reveal its address.
+        (block_counts, coin) = discard_cells(session, &mut cells, &rejected_slots).await?;
+    }
+
+    let plane_count = inputs.grid.input_plane_count;
+    let masks = build_zero_mask(masks, session.config.threshold, session.get_own_point());
+    let mut constraints = compute_constraints(&cells, inputs.cell_layout, coin);
+    let mut combined = combine_rows(&constraints, coin, "constraint planes");
+    combined.add_tensor(&masks.slice_rows(plane_count..plane_count + 1));
+    let [combined, side_result] = open(session, Step::Validation, [&combined, &side_result]).await?;
+    if !combined.is_zero() {
+        constraints.add_tensor(&masks.slice_rows(0..plane_count));
+        let [constraints] = open(session, Step::Validation, [&constraints]).await?;
+        rejected_slots.extend(inputs.find_nonzero_slots(&constraints));
+        (block_counts, _) = discard_cells(session, &mut cells, &rejected_slots).await?;
+    }
+    let rejected = inputs.list_rejected(&rejected_slots)?;
+    Ok((ValidCells { cells, kept_count: block_counts.sum_rows(), rejected }, side_result))
+}
+
+/// Requests the number of kept cells of each block, `[1, b; 1]`.
+fn request_block_counts(cells: &Tensor) -> Request {
+    let keep_bits = cells.slice_rows(CellLayout::KEEP_INDEX..CellLayout::KEEP_INDEX + 1);
+    Request::transpose(keep_bits.swap_planes_and_rows().sum_rows(), 1)
+}
+
+/// Turns `[challenge, i; b]` into the random combination `[challenge, 1; b]`.
+fn combine_rows(tensor: &Tensor, coin: Coin, purpose: &str) -> Tensor {
+    let weights = draw_challenges(&mut coin.create_stream(purpose), tensor.get_layout().row_count);
+    Tensor::from_fn(Layout { row_count: 1, ..tensor.get_layout() }, |tile, challenge, _| {
+        dot_product(weights.row(challenge), tensor.get_plane(tile, challenge))
+    })
+}
+
+/// Returns the product `[challenge, i; b]`. It is zero where the keep bit and every element of the address
+/// are bits, and the elements of each digit add up to the keep bit.
+fn compute_constraints(cells: &Tensor, cell_layout: CellLayout, coin: Coin) -> Tensor {
+    let source = cells.get_layout();
+    let constraint_count = cell_layout.get_element_count() - CellLayout::KEEP_INDEX + 2;
+    let weights = draw_challenges(&mut coin.create_stream("constraints"), constraint_count);
+    let layout =
+        Layout { plane_count: CHALLENGE_COUNT, row_count: source.plane_count, degree: 2 * source.degree, ..source };
+    Tensor::from_fn(layout, |tile, challenge, plane| {
+        let cell = cells.get_plane(tile, plane);
+        let (high_digit, low_digit) = cell[CellLayout::HIGH_DIGIT_INDEX..].split_at(cell_layout.high_digit_base);
+        let sum_errors =
+            [high_digit, low_digit].map(|digit| digit.iter().copied().sum::<Fp>() - cell[CellLayout::KEEP_INDEX]);
+        let bit_errors = cell[CellLayout::KEEP_INDEX..].iter().map(|&bit| bit * bit - bit);
+        bit_errors.chain(sum_errors).zip(weights.row(challenge)).map(|(error, &weight)| error * weight).sum()
+    })
+}
+
+/// Zeroes the keep bits and addresses in `slots`, and verifies that. Returns the new block counts and a coin.
+/// The bodies stay, since a body whose keep bit is zero is never opened.
+async fn discard_cells<C: Channel>(
+    session: &mut Session<C>,
+    cells: &mut Tensor,
+    slots: &BTreeSet<Slot>,
+) -> Result<(Tensor, Coin), MpcError> {
+    let controls = cells.slice_rows(CellLayout::KEEP_INDEX..cells.get_layout().row_count);
+    let layout @ Layout { lanes, plane_count, row_count, .. } = controls.get_layout();
+    let lane_weights = compute_lane_weights(lanes, session.get_own_point());
+    let selectors = Tensor::from_fn(Layout { row_count: 1, degree: lanes - 1, ..layout }, |tile, plane, _| {
+        let is_retained = |lane: &usize| !slots.contains(&Slot { plane, block: tile * lanes + lane });
+        (0..lanes).filter(is_retained).map(|lane| lane_weights[lane]).sum()
+    });
+    let controls =
+        controls.multiply_elements(&selectors.gather_rows(plane_count, row_count, |plane, _| Some((plane, 0))));
+
+    // The first transposition reduces the degree, and the second restores the layout.
+    let [controls] =
+        reshare(session, Step::Discard, [Request::transpose(controls, balance_lanes(row_count, lanes))]).await?;
+    let [controls] = reshare(session, Step::Discard, [Request::transpose(controls, lanes)]).await?;
+    cells.write_block(0, CellLayout::KEEP_INDEX, &controls);
+    let (mut results, check) =
+        reshare_and_verify_degrees(session, Step::Count, vec![request_block_counts(cells)]).await?;
+    let ([block_counts], coin) = (take_array(&mut results), check.coin);
+    check.finish(session, &[]).await?;
+    Ok((block_counts, coin))
+}
