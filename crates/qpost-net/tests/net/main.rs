@@ -3,4 +3,5 @@
 
 mod cluster;
 mod guests;
+mod listener;
 mod mesh;

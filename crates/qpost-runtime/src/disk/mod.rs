@@ -77,6 +77,7 @@ mod tests {
         let file = disk.open_file("a/b").unwrap();
         file.write_at(2, b"xyz").unwrap();
         file.set_length(4).unwrap();
+        file.write_at(9, b"").unwrap();
         file.sync().unwrap();
         assert_eq!(file.get_length().unwrap(), 4);
         assert_eq!(disk.read_file("a/b").unwrap().unwrap(), b"\0\0xy");

@@ -1,0 +1,37 @@
+# Simulation
+
+## Problem
+
+Fault tests need thousands of repeatable runs of the real server and client code, with crashes, pauses and partitions
+that behave like TCP.
+
+## Options
+
+| option | finding |
+|---|---|
+| `turmoil` 0.7 | It has no call that pauses a host, and partitions drop packets (`hold` delays them, but only in both directions). 16 idle hosts for 100 virtual seconds take 4.4 to 4.9 s at its default 1 ms tick, and 0.38 to 0.50 s at 10 ms. |
+| One paused runtime for all hosts | It would skip idle time entirely, but stable tokio cannot stop or end the tasks of one host. Not built. |
+| One runtime per host, each jumping to its next timer | Tokio does not expose the next deadline, and a clock that has jumped past a packet's arrival cannot go back. Not built. |
+| One runtime per host, in steps of the minimum latency | Chosen. |
+
+No packet arrives in the step in which it was sent, so each host runs a whole step alone, and timers and arrivals keep
+their exact millisecond. A pause skips the host's steps. A crash drops its runtime.
+
+10 servers in a mesh and 6 clients, with random faults, handshakes and a broadcast per server per second, take 0.38 s of one core
+for 100 virtual seconds (mean of 40 runs on a busy AMD EPYC machine). About a quarter is Diffie-Hellman, and most of the
+rest is tokio's timer and the stepping. A larger `min_latency` means fewer steps.
+
+## Sources of nondeterminism
+
+- `tokio::sync::watch` assigns each waiter to one of eight lists with the runtime's random number generator. Seeding it
+  needs `--cfg tokio_unstable`, which `.cargo/config.toml` sets. A `RUSTFLAGS` variable overrides that file.
+- A runtime's drop order of tasks is unspecified. A crash therefore closes sockets and invalidates open files first,
+  which also stops `redb` from shutting down cleanly in its destructor.
+- The order in which a database flushes pages is unspecified, so `MemoryDisk` sorts unsynced sectors before it draws the
+  ones that survive.
+- `snow` draws ephemeral keys from the operating system by default. Its resolver now uses `Entropy`.
+
+## Not modelled
+
+Computation takes no virtual time, so a crash never falls between a write and a sync inside one blocking call. There is
+no bandwidth limit, and a partition never makes TCP itself give up.
