@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qpost_field::{Elements, Fp};
+use qpost_protocol::Round;
 use qpost_protocol::mailbox::{MailboxDelta, decode_mailbox};
 use qpost_protocol::parameters::MAILBOX_ELEMENTS;
 use qpost_protocol::position::Position;
 use serde::{Deserialize, Serialize};
 
-use super::columns::CellAddress;
+use super::columns::{CellAddress, Slot};
 use crate::MailboxHealth;
 
 /// The backlog at which the snapshot stops advancing, which bounds the record's size.
@@ -38,12 +39,23 @@ pub struct Mailbox {
     version: u64,
     pending: BTreeMap<CellAddress, CellState>,
     health: MailboxHealth,
+    /// The oldest row within retention, as the entry committee claims. Older cells are ignored.
+    first_row: u64,
+    /// A round and the version at that time. One retention period later, all of its rows have expired.
+    checkpoint: (Round, u64),
 }
 
 impl Default for Mailbox {
     fn default() -> Self {
         let snapshot = vec![Fp::ZERO; MAILBOX_ELEMENTS].into();
-        Self { snapshot, version: 0, pending: BTreeMap::new(), health: MailboxHealth::Ok }
+        Self {
+            snapshot,
+            version: 0,
+            pending: BTreeMap::new(),
+            health: MailboxHealth::Ok,
+            first_row: 0,
+            checkpoint: (0, 0),
+        }
     }
 }
 
@@ -57,7 +69,7 @@ impl Mailbox {
     }
 
     pub fn get_pending_count(&self) -> usize {
-        self.pending.len()
+        self.pending.range((self.first_row, 0)..).count()
     }
 
     pub fn is_pending(&self, address: CellAddress) -> bool {
@@ -66,7 +78,7 @@ impl Mailbox {
 
     /// Returns the lowest row that has a cell to be read, or may have one that the snapshot lacks.
     pub fn find_lowest_pending_row(&self) -> Option<u64> {
-        let cell = self.pending.iter().find(|(_, state)| **state != CellState::Undecryptable);
+        let cell = self.pending.range((self.first_row, 0)..).find(|(_, state)| **state != CellState::Undecryptable);
         cell.map(|(&(row, _), _)| row).or((self.health != MailboxHealth::Ok).then_some(self.version))
     }
 
@@ -117,14 +129,20 @@ impl Mailbox {
         }
     }
 
-    pub(super) fn record_unanswered_poll(&mut self, address: CellAddress) {
-        if let Some(state @ CellState::Planned) = self.pending.get_mut(&address) {
+    pub(super) fn record_unanswered_poll(&mut self, slot: Slot) {
+        if let Some(state @ CellState::Planned) = slot.row.and_then(|row| self.pending.get_mut(&(row, slot.column))) {
             *state = CellState::Unanswered;
         }
     }
 
-    pub(super) fn remove_rows_before(&mut self, first_row: u64) {
-        self.pending = self.pending.split_off(&(first_row, 0));
+    /// Records the claim that rows before `first_row` have expired. Their cells are deleted only when
+    /// the client's own record confirms it, so that a false claim cannot destroy mail.
+    pub(super) fn expire_rows(&mut self, first_row: u64, round: Round, retention_rounds: u64) {
+        self.first_row = first_row;
+        if round.saturating_sub(self.checkpoint.0) > retention_rounds {
+            self.pending = self.pending.split_off(&(first_row.min(self.checkpoint.1), 0));
+            self.checkpoint = (round, self.version);
+        }
     }
 
     /// Marks the new cells of the lowest of `rows` as planned, and returns them.

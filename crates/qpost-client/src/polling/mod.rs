@@ -64,9 +64,10 @@ impl Poller {
         &mut self,
         round: Round,
         mailbox: &mut Mailbox,
-        column_count: usize,
+        parameters: &Parameters,
         rng: &mut Rng,
     ) -> Vec<(PollTarget, u64)> {
+        let column_count = parameters.column_count;
         let is_overdue = |fetch_round: &Round, _: &mut Fetch| fetch_round.abs_diff(round) >= REPLY_TIMEOUT_ROUNDS;
         for (_, fetch) in self.unanswered.extract_if(.., is_overdue).collect::<Vec<_>>() {
             self.schedule_retry(fetch, mailbox);
@@ -79,9 +80,8 @@ impl Poller {
                 .map(|poll| (PollTarget { window: Window::Recent, column: poll.slot.column }, 0))
                 .collect();
         };
-        mailbox.remove_rows_before(extent.get_first_safe_row());
-        self.plans.retain(|&window, _| !extent.get_rows(window).is_empty());
-        self.retries.retain(|fetch| !extent.get_rows(fetch.window).is_empty());
+        mailbox.expire_rows(extent.get_first_safe_row(), round, parameters.retention_rounds);
+        self.cancel_empty_windows(extent, mailbox);
 
         let Fetch { window, polls } =
             self.retries.pop_front().unwrap_or_else(|| self.take_planned_fetch(extent, mailbox, column_count, rng));
@@ -89,10 +89,9 @@ impl Poller {
         let (dummy_rows, real_rows) = (get_dummy_rows(extent, window, mailbox), get_real_rows(extent, window, mailbox));
         let mut targets = Vec::new();
         for Poll { slot, attempt_count } in &mut polls {
-            if let Some(row) =
-                slot.row.take_if(|row| !real_rows.contains(row) || !mailbox.is_pending((*row, slot.column)))
-            {
-                mailbox.record_unanswered_poll((row, slot.column));
+            if slot.row.is_some_and(|row| !real_rows.contains(&row) || !mailbox.is_pending((row, slot.column))) {
+                mailbox.record_unanswered_poll(*slot);
+                slot.row = None;
             }
             slot.row = slot.row.or(mailbox.find_suspended_row(slot.column, real_rows.clone()));
             *attempt_count += 1;
@@ -101,6 +100,15 @@ impl Poller {
         }
         self.unanswered.insert(round, Fetch { window, polls });
         targets
+    }
+
+    /// Removes the plans and retries of windows that have no rows.
+    fn cancel_empty_windows(&mut self, extent: Extent, mailbox: &mut Mailbox) {
+        let is_empty = |window| extent.get_rows(window).is_empty();
+        let planned = self.plans.extract_if(.., |&window, _| is_empty(window)).flat_map(|(_, plan)| plan).flatten();
+        let retried = self.retries.iter().filter(|fetch| is_empty(fetch.window)).flat_map(|fetch| &fetch.polls);
+        planned.chain(retried.map(|poll| poll.slot)).for_each(|slot| mailbox.record_unanswered_poll(slot));
+        self.retries.retain(|fetch| !is_empty(fetch.window));
     }
 
     fn take_planned_fetch(
@@ -141,9 +149,7 @@ impl Poller {
 
     fn schedule_retry(&mut self, mut fetch: Fetch, mailbox: &mut Mailbox) {
         for Poll { slot, .. } in fetch.polls.extract_if(.., |poll| poll.attempt_count >= MAX_POLL_ATTEMPTS) {
-            if let Some(row) = slot.row {
-                mailbox.record_unanswered_poll((row, slot.column));
-            }
+            mailbox.record_unanswered_poll(slot);
         }
         if !fetch.polls.is_empty() {
             self.retries.push_back(fetch);

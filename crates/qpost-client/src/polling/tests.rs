@@ -13,7 +13,7 @@ const ROW_COUNT: u64 = 100;
 
 fn choose_polls(poller: &mut Poller, mailbox: &mut Mailbox, round: Round, rng: &mut Rng) -> Vec<(PollTarget, u64)> {
     poller.record_status(round, Extent { first_row: 0, row_count: ROW_COUNT }, &create_parameters());
-    poller.choose_polls(round, mailbox, COLUMN_COUNT, rng)
+    poller.choose_polls(round, mailbox, &create_parameters(), rng)
 }
 
 fn create_mailbox(addresses: impl IntoIterator<Item = CellAddress>) -> Mailbox {
@@ -79,7 +79,7 @@ fn an_undecryptable_cell_is_polled_again_only_in_place_of_a_dummy() {
 fn dummies_name_stored_rows_although_the_committee_overstates_the_row_count() {
     let (mut poller, mut mailbox) = (Poller::default(), create_mailbox([]));
     poller.record_status(0, Extent { first_row: 0, row_count: 5000 }, &create_parameters());
-    let polls = poller.choose_polls(0, &mut mailbox, COLUMN_COUNT, &mut Rng::seed_from_u64(2));
+    let polls = poller.choose_polls(0, &mut mailbox, &create_parameters(), &mut Rng::seed_from_u64(2));
     assert!(polls.iter().all(|&(_, row)| row < ROW_COUNT));
 }
 
@@ -102,5 +102,15 @@ fn keeps_the_snapshot_after_an_overflow_or_a_corrupt_reply() {
     ] {
         mailbox.apply_reply(Some(sums), version, COLUMN_COUNT);
         assert_eq!((mailbox.get_health(), mailbox.get_pending_count()), (health, pending_count));
+    }
+}
+
+#[test]
+fn a_false_claim_of_expiry_destroys_no_pending_cell() {
+    let mut mailbox = create_mailbox([(3, 5)]);
+    // The claim is withdrawn in round 12, and confirmed by the client's own record in round 22.
+    for (first_row, round, pending_count) in [(50, 11, 0), (0, 12, 1), (50, 22, 0), (0, 23, 0)] {
+        mailbox.expire_rows(first_row, round, 10);
+        assert_eq!(mailbox.get_pending_count(), pending_count);
     }
 }

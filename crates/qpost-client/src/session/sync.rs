@@ -51,7 +51,7 @@ pub async fn run_sync(
     loop {
         let epoch_number = synchronizer.get_view().map(|view| view.epoch.number);
         let mut status = agreed_status;
-        if agreed_status.is_none_or(|status| Some(status.epoch) > epoch_number) {
+        if agreed_status.is_none_or(|status| Some(status.epoch) > epoch_number) || synchronizer.is_epoch_overdue() {
             status = synchronizer.refresh_epoch(agreed_status.map_or(0, |status| status.epoch)).await?.or(status);
         }
         if let Some((status, view)) = agreed_status.or(status).zip(synchronizer.get_view()) {
@@ -67,6 +67,14 @@ pub async fn run_sync(
 impl Synchronizer<'_> {
     fn get_view(&self) -> Option<Arc<View>> {
         self.views.borrow().clone()
+    }
+
+    /// Returns whether the epoch has outlived its longest lifetime, which an entry committee could conceal.
+    fn is_epoch_overdue(&self) -> bool {
+        self.get_view().is_some_and(|view| {
+            let round = view.get_parameters().get_round_at(self.session.get_network_clock().get_unix_millis());
+            round.saturating_sub(view.epoch.first_round) > view.get_parameters().epoch_rounds.saturating_add(2)
+        })
     }
 
     fn publish_view(&self, view: View) {

@@ -176,7 +176,7 @@ impl Worker {
         let submits = committee.into_iter().zip(shares.into_iter().map(encode_submit)).collect();
         self.state.unresolved.insert(round, cargo);
 
-        let polls = self.state.poller.choose_polls(round, &mut self.mailbox, parameters.column_count, &mut rng);
+        let polls = self.state.poller.choose_polls(round, &mut self.mailbox, parameters, &mut rng);
         let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys, &polls, &mut rng);
         self.fetches.retain(|fetch_round, _| fetch_round.abs_diff(round) <= FETCH_SECRET_ROUNDS);
         self.fetches.insert(round, (view, secrets));

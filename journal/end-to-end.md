@@ -1,0 +1,82 @@
+# End-to-end encryption, order and receipts
+
+## Problem
+
+Every kept body is published beside fillers, which are uniformly random field elements. A body that can be told from a
+filler reveals the exact number of real cells, and any structure in it may reveal more. The body must also carry 4,096
+bytes of text, authenticate its sender, name the sender to nobody but the recipient, and decrypt in constant time
+although the recipient has 5,000 possible senders. A client can crash at any point, or be restored from an old copy,
+and cannot detect the restore.
+
+Only the chosen designs were built. The others were rejected on paper, for the reasons given.
+
+## The envelope
+
+| option | verdict |
+|---|---|
+| Pair keys only, found by trial decryption or by the tag | 5,000 key agreements at start-up, and 5,000 trials per cell. |
+| An X25519 ephemeral key in the clear | Half of all 255-bit strings are not on the curve, so one test identifies half of the fillers. |
+| Elligator 2 on X25519 | The key must also cover the cofactor, and `x25519-dalek` has no inverse map. |
+| Elligator Squared on ristretto255 | Uniform, but 64 bytes. |
+| **One ristretto255 Elligator preimage, by rejection** | 32 bytes, prime order, and `curve25519-dalek` has the map and its inverse. |
+
+The inverse map returns 16 candidates, of which 8 exist on average. Choosing among the existing ones is wrong: it
+favors strings whose point has few preimages, which anyone can count. The sender instead draws a key and one of the 16
+indices, and starts again if that candidate is absent: 2 attempts on average. A test compares the preimage counts with
+those of random strings.
+
+Packing has two more pitfalls. 1,121 elements hold 4,343 bytes and 7 bits, and zero padding would mark the last element,
+so the ciphertext fills 1,120 elements exactly and the last is random. A 31-bit chunk equals the modulus in 1 body of 2
+million; the whole body is then drawn again, since reducing the chunk would lose data.
+
+| bytes | content |
+|---|---|
+| 32 | representative of the ephemeral key |
+| 16 | authenticator: keyed BLAKE3 of the representative and the content, under the static key of that direction of the pair |
+| 114 at most | version, sender, round, floor, two receipts, fragment header |
+| 4,096 | text |
+| 66 at least | zeros, free for a ratchet's header |
+| 16 | ChaCha20-Poly1305 tag, under the ephemeral-static key |
+
+The ephemeral key alone opens the envelope, which names the sender; one more key agreement verifies it. Each cell has a
+new key from the entropy source, so no counter can be reused after a restore, and a resend shares nothing with the
+original. A signature would cost 48 more bytes and let a seized phone prove to others who wrote what. The price is that
+whoever steals a client's key can impersonate others to that client, and can decrypt its past cells. A ratchet inside
+the envelope is the remedy. A dummy is sealed to the client itself by the same code.
+
+Sealing took 1.4 ms and opening 0.14 ms (mean of 1,000, test profile, one run on a machine with three runnable
+threads per core).
+
+## Order and deduplication
+
+| option | verdict |
+|---|---|
+| Sequence numbers alone | A restored sender reuses them, and its new message is dropped as a duplicate. |
+| A new stream identifier at each start | Loses the order across ordinary restarts. |
+| Sequence numbers from the clock | Fails when a restore meets a wrong clock, and cannot show a gap. |
+| **A random identifier, and the predecessor's** | A restore forks the chain. Both branches are read, and nothing collides. |
+
+The recipient keeps one small record per message read. Sequence numbers remain, to count missing messages and for the
+*floor*: the lowest number that the sender may still send. A gap is final when the floor has passed it and no older cell
+is waiting to be polled, or after one retention period (two, while any cell is waiting). The next message then shows how
+many are missing. If a missing one arrives after all, it is shown late.
+
+## Receipts
+
+A receipt names a message and the first sequence number of the unbroken run that ends in it. A plain "everything up to
+n" would mark a message as read that the recipient had skipped as a gap, and the sender would never resend it.
+
+Each cell to a peer repeats two receipts: for the latest message read, and for the latest duplicate. The second is for a
+restored sender, which does not know the latest message and would otherwise resend until expiry.
+
+A receipt takes a cell of its own only if no text is queued, 4 rounds after the message, and at most once in 16 rounds
+per peer. Only a fragment causes one, so receipts are never answered. An editor sends at most one cell per round, and thus
+receives on average at most one such cell per round, against 6 polls. The delays are a judgment, not a measurement.
+
+A receipt that arrives tells the sender that the recipient was online. A lost receipt costs one resend after retention.
+
+## Crashes
+
+State that shapes requests (outcome queries, poll retries) is stored once per round, before sending. The first design
+stored it in every transaction. But only rounds with mail have extra transactions, so after a crash an idle client
+would have repeated a query that a busy client did not. Results are now idempotent, and both repeat it.
