@@ -1,0 +1,129 @@
+//! Servers that send wrong values. They may abort an attempt, but never change its result.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_field::Fp;
+use qpost_mpc::memory::{Action, MemoryNetwork, share_tensor};
+use qpost_mpc::{Layout, MpcError, Request, Step, Tensor, open, reshare, reshare_and_verify};
+use qpost_protocol::parameters::CellLayout;
+use qpost_protocol::{ServerId, ServerSet};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::world::*;
+
+/// Runs a round that has an inconsistent and an invalid submission, so that it uses every step. Returns
+/// whether it committed, in which case the result was verified.
+async fn run_round_with_rejections(world: &mut World) -> bool {
+    let mut messages = world.create_messages(6, 6);
+    let mut cells = world.build_cells(&messages);
+    cells[0][CellLayout::KEEP_INDEX] = Fp::new(2);
+    let mut group = world.share_with_all(&cells);
+    group.shares.values_mut().for_each(|shares| shares[1][0] = Fp::random(&mut world.rng));
+    (messages[0].recipient, messages[1].recipient) = (None, None);
+
+    let sealed = get_successes(world.run_shuffle(&[group]).await);
+    assert!(sealed.values().all(|own| own.rejected == [0, 1]));
+    if sealed.is_empty() {
+        return false;
+    }
+    let published = get_successes(world.run_publish(&sealed, &ServerSet::default()).await);
+    // Fewer servers cannot reconstruct the mailboxes, and the ledger would not commit.
+    let is_committed = published.len() > world.threshold + world.lanes;
+    if is_committed {
+        world.commit_round(published, &messages);
+    }
+    is_committed
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupting_any_step_never_yields_a_wrong_result() {
+    let mut world = World::new(15, 4, 1);
+    assert!(run_round_with_rejections(&mut world).await);
+    let steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
+    let unused_steps: Vec<Step> = Step::ALL.iter().copied().filter(|step| !steps.contains(step)).collect();
+    assert_eq!(unused_steps, [Step::PollDigits, Step::PollReplies, Step::Abort]);
+
+    let mut outcomes = BTreeSet::new();
+    for step in steps {
+        // The cheaters include the leader. They corrupt the messages to one, to some, or to all servers.
+        for victims in [create_servers([9]), create_servers(7..11), create_servers(0..15)] {
+            world.network.set_interceptor(move |envelope| {
+                let is_cheater = create_servers(0..3).contains(envelope.sender);
+                if envelope.step == step && is_cheater && victims.contains(envelope.receiver) {
+                    corrupt_payload(envelope);
+                }
+                Action::Deliver
+            });
+            outcomes.insert(run_round_with_rejections(&mut world).await);
+        }
+    }
+    assert_eq!(outcomes.len(), 2, "some corruptions abort the round, and others are corrected");
+}
+
+fn create_shares(servers: &ServerSet, layout: Layout) -> BTreeMap<ServerId, Tensor> {
+    share_tensor(layout, servers, &mut ChaCha20Rng::seed_from_u64(1), |plane, row, column| {
+        Fp::new((100 * plane + 10 * row + column) as u32)
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn detects_a_well_formed_dealing_of_a_wrong_product() {
+    let (servers, layout) = (create_servers(0..15), Layout::new([2, 3, 5], 2, 4));
+    let shares = create_shares(&servers, layout);
+    for cheater_count in 0..=3 {
+        let results = MemoryNetwork::new(1)
+            .run_attempt(&servers, get_server(0), 3, async |session| {
+                let own_id = session.get_config().own_id;
+                let mut squares = shares[&own_id].multiply_elements(&shares[&own_id]);
+                if create_servers(0..cheater_count).contains(own_id) {
+                    squares.get_plane_mut(1, 1)[2] += Fp::ONE;
+                }
+                // The verification is deferred, and covers results with different lanes.
+                let [squares] = reshare(session, Step::Powers, [Request::transpose(squares, 1)]).await?;
+                let [squares] = reshare_and_verify(session, Step::Powers, [Request::transpose(squares, 3)]).await?;
+                let [squares] = open(session, Step::PowerSums, [&squares]).await?;
+                Ok(squares.get_value(1, 2, 3))
+            })
+            .await;
+        let expected = if cheater_count == 0 { Ok(Fp::new(123 * 123)) } else { Err(MpcError::NonzeroSyndrome) };
+        assert!(results.values().all(|result| *result == expected), "{results:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_opening_corrects_wrong_shares() {
+    let (servers, layout) = (create_servers(0..15), Layout::new([2, 3, 5], 2, 4));
+    let (shares, mut network) = (create_shares(&servers, layout), MemoryNetwork::new(2));
+    network.set_interceptor(|envelope| {
+        if create_servers(0..3).contains(envelope.sender) {
+            corrupt_payload(envelope);
+        }
+        Action::Deliver
+    });
+    let results = network
+        .run_attempt(&servers, get_server(0), 3, async |session| {
+            let own_shares = &shares[&session.get_config().own_id];
+            let [opened] = open(session, Step::Tags, [own_shares]).await?;
+            Ok(opened.get_value(1, 2, 4))
+        })
+        .await;
+    assert!(results.values().all(|result| *result == Ok(Fp::new(124))), "{results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_with_a_wrong_share_does_not_return_it() {
+    let mut world = World::new(20, 4, 3);
+    world.network.set_interceptor(|envelope| {
+        if (envelope.step, envelope.sender, envelope.receiver) == (Step::KeptCells, get_server(1), get_server(12)) {
+            // The first share is of a body, which nothing but the degree check covers.
+            let first_share_index = 15;
+            envelope.payload[first_share_index] ^= 1;
+        }
+        Action::Deliver
+    });
+    let sealed = unwrap_results(world.run_shuffle(&[]).await);
+    let mut results = world.run_publish(&sealed, &ServerSet::default()).await;
+    assert_eq!(results.remove(&get_server(12)).unwrap().err(), Some(MpcError::InconsistentShares(Step::DegreeCheck)));
+    world.commit_round(unwrap_results(results), &[]);
+}

@@ -1,0 +1,9 @@
+//! Whole rounds on the in-memory network, compared with a plaintext model.
+
+mod cheating;
+mod delivery;
+mod failures;
+mod privacy;
+mod scale;
+mod validation;
+mod world;

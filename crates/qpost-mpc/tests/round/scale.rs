@@ -1,0 +1,53 @@
+//! The cost of a round on the reference network.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use qpost_mpc::Step;
+use qpost_protocol::{ServerId, ServerSet};
+
+use crate::world::*;
+
+/// Runs `cargo test --release -p qpost-mpc --test round -- --ignored --nocapture` on one thread, so the
+/// elapsed time is the CPU time of all servers.
+async fn measure_round(server_count: u16, client_count: usize, real_count: usize) {
+    let mut world = World::new(server_count, client_count, 1);
+    // An empty round creates the mailboxes that the measured round reshares.
+    world.run_round(0, 0).await;
+    let initial_bytes = world.network.get_sent_bytes();
+    let messages = world.create_messages(client_count, real_count);
+    let group = world.share_messages(&messages);
+
+    let start = Instant::now();
+    let sealed = unwrap_results(world.run_shuffle(&[group]).await);
+    let shuffle_time = start.elapsed() / server_count.into();
+    let published = unwrap_results(world.run_publish(&sealed, &ServerSet::default()).await);
+    let publish_time = start.elapsed() / server_count.into() - shuffle_time;
+    world.commit_round(published, &messages);
+
+    let (mut step_maximums, mut totals) = (BTreeMap::<Step, u64>::new(), BTreeMap::<ServerId, u64>::new());
+    for (key @ (server, step), bytes) in world.network.get_sent_bytes() {
+        let bytes = bytes - initial_bytes.get(&key).unwrap_or(&0);
+        step_maximums.entry(step).and_modify(|maximum| *maximum = bytes.max(*maximum)).or_insert(bytes);
+        *totals.entry(server).or_default() += bytes;
+    }
+    println!(
+        "{server_count} servers, {client_count} cells, {real_count} real\n\
+         CPU per server: shuffle {shuffle_time:?}, publish {publish_time:?}\n\
+         bytes sent per server: {:?} to {:?}\n{step_maximums:#?}",
+        totals.values().min(),
+        totals.values().max(),
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes minutes and gigabytes"]
+async fn measures_the_reference_network_at_typical_load() {
+    measure_round(500, 5000, 250).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes minutes and gigabytes"]
+async fn measures_the_reference_network_at_saturated_load() {
+    measure_round(500, 5000, 5000).await;
+}

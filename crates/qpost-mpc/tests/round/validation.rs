@@ -1,0 +1,82 @@
+//! Invalid submissions, and dealers that lie about valid ones.
+
+use qpost_field::Fp;
+use qpost_mpc::MpcError;
+use qpost_protocol::parameters::CellLayout;
+
+use crate::world::*;
+
+/// Asserts that exactly the submissions `expected` are rejected, and that all others are delivered.
+async fn assert_rejections(world: &mut World, groups: &[SharedGroup], mut messages: Vec<Message>, expected: &[usize]) {
+    let sealed = unwrap_results(world.run_shuffle(groups).await);
+    assert!(sealed.values().all(|own| own.rejected == expected));
+    expected.iter().for_each(|&index| messages[index].recipient = None);
+    world.finish_round(&sealed, &messages).await;
+}
+
+fn randomize_sharing(world: &mut World, group: &mut SharedGroup, submission: usize, row: usize) {
+    group.shares.values_mut().for_each(|shares| shares[submission][row] = Fp::random(&mut world.rng));
+}
+
+fn corrupt_shares(group: &mut SharedGroup, server_index: u16, submissions: impl IntoIterator<Item = usize>) {
+    let shares = group.shares.get_mut(&get_server(server_index)).expect("the server is a dealer");
+    submissions.into_iter().for_each(|index| *shares[index].last_mut().expect("a cell has rows") += Fp::ONE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejects_each_kind_of_invalid_cell() {
+    let mut world = World::new(20, 4, 1);
+    let messages = world.create_messages(90, 50);
+    let mut cells = world.build_cells(&messages);
+    // The keep bit, then u and v of two elements each.
+    let invalid_controls = [
+        [2, 1, 1, 1, 1],
+        [1, 0, 0, 0, 0],
+        [0, 1, 0, 1, 0],
+        [1, 1, 1, 0, 1],
+        [1, 0, 1, 0, 0],
+        [1, 2, Fp::MODULUS - 1, 1, 0],
+        [0, 0, 0, 1, Fp::MODULUS - 1],
+    ];
+    for (index, controls) in invalid_controls.into_iter().enumerate() {
+        cells[10 * index][CellLayout::KEEP_INDEX..].copy_from_slice(&controls.map(Fp::new));
+    }
+    let mut group = world.share_with_all(&cells);
+    randomize_sharing(&mut world, &mut group, 5, 0);
+    randomize_sharing(&mut world, &mut group, 89, 100);
+    assert_rejections(&mut world, &[group], messages, &[0, 5, 10, 20, 30, 40, 50, 60, 89]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn drops_lying_dealers_instead_of_clients() {
+    let mut world = World::new(20, 9, 2);
+    let messages = world.create_messages(40, 30);
+    let cells = world.build_cells(&messages);
+    let mut groups = [world.share_with_all(&cells[..30]), world.share_with_all(&cells[30..])];
+    corrupt_shares(&mut groups[0], 0, 0..30);
+    corrupt_shares(&mut groups[0], 7, [3]);
+    corrupt_shares(&mut groups[0], 19, [3, 29]);
+    corrupt_shares(&mut groups[1], 2, [9]);
+    randomize_sharing(&mut world, &mut groups[1], 1, 0);
+    assert_rejections(&mut world, &groups, messages, &[31]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejects_the_cell_when_no_dealer_can_be_dropped() {
+    let mut world = World::new(20, 9, 3);
+    let messages = world.create_messages(10, 10);
+    let mut group = world.share_cells(&world.build_cells(&messages), &create_servers(0..14), 6);
+    corrupt_shares(&mut group, 4, [6]);
+    assert_rejections(&mut world, &[group], messages, &[6]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn aborts_instead_of_rejecting_many_cells() {
+    let mut world = World::new(20, 9, 4);
+    let messages = world.create_messages(30, 30);
+    let mut group = world.share_cells(&world.build_cells(&messages), &create_servers(0..14), 6);
+    corrupt_shares(&mut group, 4, 0..4);
+    for result in world.run_shuffle(&[group]).await.into_values() {
+        assert_eq!(result.err(), Some(MpcError::TooManyRejections { rejected_count: 4, limit: 3 }));
+    }
+}
