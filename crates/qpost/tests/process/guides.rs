@@ -160,7 +160,7 @@ fn guides_build_a_network_that_admits_and_revokes() {
 
     for (sender, recipient) in [("ana", "ben"), ("ben", "ana")] {
         wait_until("the client knows its contact", || {
-            query_json(&deployment.get_directory(sender), "client status --dir client")["contact_count"] == 2
+            query_json(&deployment.get_directory(sender), "client status --dir client")["directory_length"] == 2
         });
         deployment.run_command(sender, "qpost send", &[("ben", recipient), ("600", "60")]);
     }

@@ -145,9 +145,12 @@ pub struct TargetArgs {
     /// The id of a server, as `network list` shows it
     #[arg(long, value_name = "ID")]
     pub server: Option<u16>,
-    /// The name of a client
+    /// The name of a client; it selects the latest client that was invited under this name
     #[arg(long, value_name = "NAME")]
     pub client: Option<String>,
+    /// The id of a client, as `network list` shows it
+    #[arg(long, value_name = "ID")]
+    pub client_id: Option<u32>,
 }
 
 #[derive(Args)]

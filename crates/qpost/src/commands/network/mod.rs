@@ -102,9 +102,10 @@ enum Target {
 }
 
 fn find_target(organizer: &Organizer, target: &TargetArgs) -> Result<Target> {
-    Ok(match target.server {
-        Some(id) => Target::Server(ServerId(id)),
-        None => Target::Client(organizer.get_registry().find_client(target.client.as_deref().unwrap_or_default())?),
+    Ok(match (target.server, target.client_id) {
+        (Some(id), _) => Target::Server(ServerId(id)),
+        (_, Some(id)) => Target::Client(ClientId(id)),
+        _ => Target::Client(organizer.get_registry().find_client(target.client.as_deref().unwrap_or_default())?),
     })
 }
 
