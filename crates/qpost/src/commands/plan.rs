@@ -79,7 +79,13 @@ fn print_plan(plan: &Plan) -> Result<()> {
         &typical.client_bytes_per_round,
         &saturated.client_bytes_per_round,
     )?;
-    print_byte_row("storage per server", typical.server_storage_bytes, saturated.server_storage_bytes)
+    print_byte_row("storage per server", typical.server_storage_bytes, saturated.server_storage_bytes)?;
+    if saturated.server_storage_bytes > plan.storage_budget_bytes {
+        print_line(
+            "\nStorage can exceed the budget. At the budget, the network refuses submissions until rows expire.",
+        )?;
+    }
+    Ok(())
 }
 
 fn print_breakdown(label: &str, typical: &ByteBreakdown, saturated: &ByteBreakdown) -> Result<()> {
