@@ -37,7 +37,9 @@ fn main() -> ExitCode {
 /// Joins the messages of an error's chain, and omits a source that its parent already displays.
 fn format_error(error: &anyhow::Error) -> String {
     let messages = error.chain().map(ToString::to_string);
-    messages.reduce(|text, source| if text.contains(&source) { text } else { format!("{text}: {source}") }).unwrap_or_default()
+    messages
+        .reduce(|text, source| if text.contains(&source) { text } else { format!("{text}: {source}") })
+        .unwrap_or_default()
 }
 
 fn join_lines<'a>(lines: impl Iterator<Item = &'a str>) -> String {
