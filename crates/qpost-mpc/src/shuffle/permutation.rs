@@ -86,3 +86,48 @@ impl Pipeline for PowerTable {
         [self.powers] = take_array(&mut results);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use qpost_protocol::{ServerId, ServerSet};
+
+    use super::*;
+    use crate::memory::MemoryNetwork;
+    use crate::reshare::run_pipelines;
+    use crate::{open, reshare, reshare_and_verify};
+
+    #[tokio::test(start_paused = true)]
+    async fn generates_every_permutation_equally_often() {
+        let (servers, block_size, block_count, lanes): (ServerSet, _, _, _) =
+            ((0..10).map(ServerId).collect(), 4, 2400, 2);
+        let mut results = MemoryNetwork::new(1)
+            .run_attempt(&servers, ServerId(0), 2, async |session| {
+                let request = PowerTable::request_keys(block_size, block_count, lanes);
+                let [keys] = reshare(session, Step::Input, [request]).await?;
+                let mut powers = PowerTable::new(keys, block_size);
+                run_pipelines(session, Step::Powers, &mut [&mut powers]).await?;
+                let [sums] = open(session, Step::PowerSums, [powers.get_power_sums()]).await?;
+                let request = powers.request_permutations(&sums)?;
+                let [matrices] = reshare_and_verify(session, Step::Permutations, [request]).await?;
+                open(session, Step::Tags, [&matrices]).await
+            })
+            .await;
+        let [matrices] = results.pop_first().unwrap().1.unwrap();
+
+        let mut counts: BTreeMap<Vec<Vec<u32>>, u32> = BTreeMap::new();
+        for block in 0..block_count {
+            let get_row =
+                |output| (0..block_size).map(|input| matrices.get_value(output, input, block).value()).collect();
+            *counts.entry((0..block_size).map(get_row).collect()).or_default() += 1;
+        }
+        for mut rows in counts.keys().cloned() {
+            rows.sort();
+            assert_eq!(rows, [[0, 0, 0, 1], [0, 0, 1, 0], [0, 1, 0, 0], [1, 0, 0, 0]]);
+        }
+        assert_eq!(counts.len(), 24);
+        let chi_square: f64 = counts.values().map(|&count| (f64::from(count) - 100.0).powi(2) / 100.0).sum();
+        assert!(chi_square < 49.7, "chi_square {chi_square} exceeds the 0.999 quantile for 23 degrees of freedom");
+    }
+}

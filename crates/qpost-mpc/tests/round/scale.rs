@@ -8,8 +8,7 @@ use qpost_protocol::{ServerId, ServerSet};
 
 use crate::world::*;
 
-/// Runs `cargo test --release -p qpost-mpc --test round -- --ignored --nocapture` on one thread, so the
-/// elapsed time is the CPU time of all servers.
+/// All servers run on one thread, so the elapsed time bounds their CPU time, the network's included.
 async fn measure_round(server_count: u16, client_count: usize, real_count: usize) {
     let mut world = World::new(server_count, client_count, 1);
     // An empty round creates the mailboxes that the measured round reshares.
