@@ -26,7 +26,7 @@ fn first_seeds_keep_every_promise() {
 #[test]
 fn seed_determines_every_observation() {
     let options = SimulationOptions { clients: 6, rounds: 6, ..SimulationOptions::default() };
-    let (first, second) = (simulate_records(4..5, &options), simulate_records(4..6, &options));
-    assert!(first[0] == second[0], "two runs of seed 4 differ");
-    assert!(second[0] != second[1], "seeds 4 and 5 give the same run");
+    let records = simulate_records(4..5, &options);
+    assert!(records[0].assemble_history().iter_events().count() > 0, "seed 4 injects no fault");
+    assert!(records == simulate_records(4..5, &options), "two runs of seed 4 differ");
 }

@@ -18,6 +18,8 @@ pub(super) fn set_log_time(time: f64) {
 /// genesis, warm-up included.
 pub fn init_logging(filter: EnvFilter) {
     let format_time: fn(&mut Writer) -> std::fmt::Result = |writer| write!(writer, "{:8.3}", NETWORK_TIME.get());
+    // The span of that crate names the host in each line.
+    let filter = filter.add_directive("qpost_simulation=error".parse().expect("the directive is valid"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_timer(format_time)

@@ -1,14 +1,16 @@
 //! Replays a workload on a fleet of real or simulated nodes: warm-up, events, drain.
 
+mod events;
+mod fleet;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 
+pub(crate) use self::fleet::Fleet;
 use crate::check::{Promise, check_history};
-use crate::node::client::ClientCommand;
-use crate::node::server::FaultPlan;
-use crate::record::{Observation, Record, Shard, TimedObservation, Timeline};
-use crate::workload::{Action, DiskState, Event, Workload};
+use crate::record::{Observation, Record, Shard, Timeline};
+use crate::workload::{Action, DiskState, Workload};
 
 /// The age of a stale disk at the kill.
 const STALE_DISK_ROUNDS: f64 = 3.0;
@@ -17,29 +19,6 @@ const MAX_WARMUP_ROUNDS: u64 = 20;
 const WARMUP_CHECK_OFFSET: f64 = 0.92;
 /// The fraction of a round at which the drain is evaluated: after the mid-round samples.
 const DRAIN_CHECK_OFFSET: f64 = 0.58;
-
-/// The nodes of one machine or simulation. Founding servers and clients are already started.
-pub(crate) trait Fleet {
-    fn get_unix_millis(&self) -> u64;
-    /// Lets the nodes run until `unix_millis`, and returns all new observations.
-    fn run_until(&mut self, unix_millis: u64) -> Result<Vec<TimedObservation>>;
-    /// Admits and initializes the next server. Every machine calls this for every join.
-    fn admit_server(&mut self, server: usize) -> Result<()>;
-    fn start_server(&mut self, server: usize) -> Result<()>;
-    /// Kills the server if it runs. It does not wait, so that the kills of one instant stay together.
-    fn kill_server(&mut self, server: usize) -> Result<()>;
-    /// Waits until a killed server adds no further observation, and no longer uses its disk.
-    fn wait_for_exit(&mut self, _server: usize) {}
-    fn set_server_paused(&mut self, server: usize, is_paused: bool) -> Result<()>;
-    fn set_fault_plan(&mut self, server: usize, plan: FaultPlan) -> Result<()>;
-    /// Copies the server's disk at one instant, as copy number `copy`.
-    fn copy_disk(&mut self, server: usize, copy: usize) -> Result<()>;
-    fn restore_disk(&mut self, server: usize, copy: usize) -> Result<()>;
-    fn wipe_disk(&mut self, server: usize) -> Result<()>;
-    fn command_client(&mut self, client: usize, command: ClientCommand) -> Result<()>;
-    /// Applies an action for which [`Action::is_simulation_only`] holds.
-    fn apply_simulated_fault(&mut self, action: &Action) -> Result<()>;
-}
 
 pub(crate) struct DriverOptions {
     /// The timeline without a warm-up.
@@ -261,107 +240,5 @@ impl<F: Fleet> Driver<'_, F> {
         (self.options.show_progress)(&format!(
             "round {round} {stage}: {server_count} servers, {queued} queued, {saved} saved, {read} read{commit}"
         ));
-    }
-
-    /// Plans the faults of the process of `server` that runs from the event with index `first_index` on.
-    fn send_fault_plan(&mut self, server: usize, first_index: usize) -> Result<()> {
-        let get_time = |event: &Event| self.record.timeline.to_unix_millis(event.get_time());
-        let corruption = self.workload.events.iter().find(|event| event.action == Action::ServerCorrupt { server });
-        let mut later_events = self.workload.events[first_index..].iter();
-        let end = later_events.find_map(|event| match event.action {
-            Action::ServerKill { server: target, phase } if target == server => {
-                Some(phase.map(|phase| (get_time(event), phase)))
-            }
-            Action::ServerRestart { server: target, .. } if target == server => Some(None),
-            _ => None,
-        });
-        self.fleet.set_fault_plan(server, FaultPlan { kill: end.flatten(), corruption_start: corruption.map(get_time) })
-    }
-
-    fn record_event(&mut self, event: Event) {
-        tracing::info!(?event, "applied");
-        self.record.observations.push((self.fleet.get_unix_millis(), Observation::Applied(event)));
-    }
-
-    /// Records a kill of `server` at the time of `event`, unless the server was already dead.
-    fn record_kill(&mut self, server: usize, event: &Event) {
-        self.paused_servers.remove(&server);
-        if self.running_servers.remove(&server) {
-            self.record_event(Event { action: Action::ServerKill { server, phase: None }, ..*event });
-        }
-    }
-
-    fn start_server(&mut self, server: usize, event_index: usize) -> Result<()> {
-        self.fleet.start_server(server)?;
-        self.running_servers.insert(server);
-        self.send_fault_plan(server, event_index + 1)
-    }
-
-    /// Applies and records an event, unless it is another machine's or changes nothing.
-    fn apply_event(&mut self, index: usize) -> Result<()> {
-        let event = &self.workload.events[index];
-        let id = self.next_message_id;
-        match event.action {
-            Action::Send { .. } => self.next_message_id += 1,
-            Action::ServerJoin { server } => self.fleet.admit_server(server)?,
-            _ => {}
-        }
-        let node = event.action.get_server().or(event.action.get_client());
-        if node.is_some_and(|node| !self.options.shard.contains_node(node)) {
-            return Ok(());
-        }
-        match event.action {
-            Action::Send { from, to, bytes } => {
-                return self.fleet.command_client(from, ClientCommand::Send { id, to, bytes });
-            }
-            Action::ClientOffline { client } if self.offline_clients.insert(client) => {
-                let previous_round = self.record.timeline.first_round + event.get_time() as u64 - 1;
-                let timeout_millis = self.record.timeline.round_millis / 10;
-                self.fleet.command_client(client, ClientCommand::Stop { previous_round, timeout_millis })?;
-            }
-            Action::ClientOnline { client } if self.offline_clients.remove(&client) => {
-                self.fleet.command_client(client, ClientCommand::Start)?;
-            }
-            Action::ClientCrash { client } if self.offline_clients.insert(client) => {
-                self.fleet.apply_simulated_fault(&event.action)?;
-            }
-            Action::ServerKill { server, phase: None } => {
-                self.record_kill(server, event);
-                return self.fleet.kill_server(server);
-            }
-            Action::ServerRestart { server, disk } => {
-                self.fleet.kill_server(server)?;
-                self.fleet.wait_for_exit(server);
-                // Collects the report of a kill at a phase before the next process starts.
-                self.run_until(event.get_time())?;
-                self.record_kill(server, event);
-                match disk {
-                    DiskState::Keep => {}
-                    DiskState::Wipe => self.fleet.wipe_disk(server)?,
-                    DiskState::Stale => self.fleet.restore_disk(server, index)?,
-                }
-                self.start_server(server, index)?;
-            }
-            Action::ServerPause { server }
-                if self.running_servers.contains(&server) && self.paused_servers.insert(server) =>
-            {
-                self.fleet.set_server_paused(server, true)?;
-            }
-            Action::ServerResume { server }
-                if self.paused_servers.remove(&server) && self.running_servers.contains(&server) =>
-            {
-                self.fleet.set_server_paused(server, false)?;
-            }
-            Action::ServerJoin { server } => self.start_server(server, index)?,
-            // The server's fault plan applies the corruption.
-            Action::ServerCorrupt { .. } => {}
-            Action::NetworkPartition { .. } | Action::NetworkDelay { .. } | Action::NetworkHeal => {
-                self.fleet.apply_simulated_fault(&event.action)?;
-            }
-            // The server reports a kill at a phase itself, and the other events change nothing.
-            _ => return Ok(()),
-        }
-        self.record_event(event.clone());
-        Ok(())
     }
 }

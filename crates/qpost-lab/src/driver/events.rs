@@ -1,0 +1,113 @@
+//! Applies and records the events of a workload.
+
+use anyhow::Result;
+
+use super::{Driver, Fleet};
+use crate::node::client::ClientCommand;
+use crate::node::server::FaultPlan;
+use crate::record::Observation;
+use crate::workload::{Action, DiskState, Event};
+
+impl<F: Fleet> Driver<'_, F> {
+    /// Plans the faults of the process of `server` that runs from the event with index `first_index` on.
+    pub(super) fn send_fault_plan(&mut self, server: usize, first_index: usize) -> Result<()> {
+        let get_time = |event: &Event| self.record.timeline.to_unix_millis(event.get_time());
+        let corruption = self.workload.events.iter().find(|event| event.action == Action::ServerCorrupt { server });
+        let mut later_events = self.workload.events[first_index..].iter();
+        let end = later_events.find_map(|event| match event.action {
+            Action::ServerKill { server: target, phase } if target == server => {
+                Some(phase.map(|phase| (get_time(event), phase)))
+            }
+            Action::ServerRestart { server: target, .. } if target == server => Some(None),
+            _ => None,
+        });
+        self.fleet.set_fault_plan(server, FaultPlan { kill: end.flatten(), corruption_start: corruption.map(get_time) })
+    }
+
+    fn record_event(&mut self, event: Event) {
+        tracing::info!(?event, "applied");
+        self.record.observations.push((self.fleet.get_unix_millis(), Observation::Applied(event)));
+    }
+
+    /// Records a kill of `server` at the time of `event`, unless the server was already dead.
+    fn record_kill(&mut self, server: usize, event: &Event) {
+        self.paused_servers.remove(&server);
+        if self.running_servers.remove(&server) {
+            self.record_event(Event { action: Action::ServerKill { server, phase: None }, ..*event });
+        }
+    }
+
+    fn start_server(&mut self, server: usize, event_index: usize) -> Result<()> {
+        self.fleet.start_server(server)?;
+        self.running_servers.insert(server);
+        self.send_fault_plan(server, event_index + 1)
+    }
+
+    /// Applies and records an event, unless it is another machine's or changes nothing.
+    pub(super) fn apply_event(&mut self, index: usize) -> Result<()> {
+        let event = &self.workload.events[index];
+        let id = self.next_message_id;
+        match event.action {
+            Action::Send { .. } => self.next_message_id += 1,
+            Action::ServerJoin { server } => self.fleet.admit_server(server)?,
+            _ => {}
+        }
+        let node = event.action.get_server().or(event.action.get_client());
+        if node.is_some_and(|node| !self.options.shard.contains_node(node)) {
+            return Ok(());
+        }
+        match event.action {
+            Action::Send { from, to, bytes } => {
+                return self.fleet.command_client(from, ClientCommand::Send { id, to, bytes });
+            }
+            Action::ClientOffline { client } if self.offline_clients.insert(client) => {
+                let previous_round = self.record.timeline.first_round + event.get_time() as u64 - 1;
+                let timeout_millis = self.record.timeline.round_millis / 10;
+                self.fleet.command_client(client, ClientCommand::Stop { previous_round, timeout_millis })?;
+            }
+            Action::ClientOnline { client } if self.offline_clients.remove(&client) => {
+                self.fleet.command_client(client, ClientCommand::Start)?;
+            }
+            Action::ClientCrash { client } if self.offline_clients.insert(client) => {
+                self.fleet.apply_simulated_fault(&event.action)?;
+            }
+            Action::ServerKill { server, phase: None } => {
+                self.record_kill(server, event);
+                return self.fleet.kill_server(server);
+            }
+            Action::ServerRestart { server, disk } => {
+                self.fleet.kill_server(server)?;
+                self.fleet.wait_for_exit(server);
+                // Collects the report of a kill at a phase before the next process starts.
+                self.run_until(event.get_time())?;
+                self.record_kill(server, event);
+                match disk {
+                    DiskState::Keep => {}
+                    DiskState::Wipe => self.fleet.wipe_disk(server)?,
+                    DiskState::Stale => self.fleet.restore_disk(server, index)?,
+                }
+                self.start_server(server, index)?;
+            }
+            Action::ServerPause { server }
+                if self.running_servers.contains(&server) && self.paused_servers.insert(server) =>
+            {
+                self.fleet.set_server_paused(server, true)?;
+            }
+            Action::ServerResume { server }
+                if self.paused_servers.remove(&server) && self.running_servers.contains(&server) =>
+            {
+                self.fleet.set_server_paused(server, false)?;
+            }
+            Action::ServerJoin { server } => self.start_server(server, index)?,
+            // The server's fault plan applies the corruption.
+            Action::ServerCorrupt { .. } => {}
+            Action::NetworkPartition { .. } | Action::NetworkDelay { .. } | Action::NetworkHeal => {
+                self.fleet.apply_simulated_fault(&event.action)?;
+            }
+            // The server reports a kill at a phase itself, and the other events change nothing.
+            _ => return Ok(()),
+        }
+        self.record_event(event.clone());
+        Ok(())
+    }
+}
