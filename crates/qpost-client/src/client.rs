@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use qpost_protocol::ClientId;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use qpost_runtime::Environment;
 use rand::RngExt;
@@ -12,7 +13,9 @@ use crate::error::{ClientError, Result};
 use crate::identity::Identity;
 use crate::session::{Worker, run_session};
 use crate::store::{ALL_KEYS, COUNTERS, INBOX, MAILBOX, OUTBOX, Store};
-use crate::{ClientStatus, InboxMessage, NetworkStatus, Observer, OutboxMessage};
+use crate::{
+    ClientStatus, ConversationMessage, ConversationSummary, InboxMessage, NetworkStatus, Observer, OutboxMessage,
+};
 
 /// What all parts of one client share.
 pub(crate) struct Context {
@@ -124,6 +127,38 @@ impl Client {
         let message =
             self.context.run_blocking(move |context| context.store.read(|records| records.get(OUTBOX, (id, 0, 0))));
         message.await?.ok_or(ClientError::UnknownMessage(id))
+    }
+
+    /// Returns the conversations, the most recently active first.
+    pub async fn list_conversations(&self) -> Result<Vec<ConversationSummary>> {
+        self.context.run_blocking(|context| context.store.read(|records| records.list_conversations())).await
+    }
+
+    /// Returns the last `limit` messages with `peer` before `end_position`, the oldest first.
+    /// An `end_position` of `u64::MAX` gives the latest page.
+    pub async fn list_messages(
+        &self,
+        peer: ClientId,
+        end_position: u64,
+        limit: usize,
+    ) -> Result<Vec<ConversationMessage>> {
+        self.context
+            .run_blocking(move |context| context.store.read(|records| records.list_messages(peer, end_position, limit)))
+            .await
+    }
+
+    /// Marks the messages from `peer` before `end_position` as read. The peer does not learn of it.
+    pub async fn mark_read(&self, peer: ClientId, end_position: u64) -> Result<()> {
+        self.context
+            .run_blocking(move |context| context.store.update(|records| records.mark_read(peer, end_position)))
+            .await
+    }
+
+    /// Erases every message with `peer`, and returns their number. Those without a receipt are not sent again.
+    pub async fn delete_conversation(&self, peer: ClientId) -> Result<u64> {
+        self.context
+            .run_blocking(move |context| context.store.update(|records| records.delete_conversation(peer)))
+            .await
     }
 
     /// Returns the client's state.

@@ -19,5 +19,6 @@ pub use directory::{DIRECTORY_FILE, encode_directory};
 pub use error::ClientError;
 pub use identity::{BOOTSTRAP_FILE, IDENTITY_FILE, init_client, read_admission, set_bootstrap};
 pub use report::{
-    ClientStatus, Event, InboxMessage, MailboxHealth, MessageState, NetworkStatus, Observer, OutboxMessage,
+    ClientStatus, ConversationMessage, ConversationSummary, Direction, Event, InboxMessage, MailboxHealth,
+    MessageState, NetworkStatus, Observer, OutboxMessage,
 };

@@ -65,6 +65,46 @@ pub struct InboxMessage {
     pub sent_unix_millis: u64,
 }
 
+/// A peer with which messages have been exchanged.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ConversationSummary {
+    /// The peer's identifier. A replacement device has the same name and a new identifier.
+    pub peer_id: ClientId,
+    /// The peer's name.
+    pub name: String,
+    /// The number of messages in both directions. Their positions are `0..message_count`.
+    pub message_count: u64,
+    /// The number of incoming messages that are not marked as read.
+    pub unread_count: u64,
+    /// The local time of the latest message.
+    pub last_unix_millis: u64,
+}
+
+/// A message of either direction within a conversation.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ConversationMessage {
+    /// Counts from 0, in the order in which this client queued or received the messages.
+    pub position: u64,
+    /// The local time at which the message was queued or received.
+    pub unix_millis: u64,
+    /// The text. It is untrusted, and may contain control characters.
+    pub text: String,
+    /// The direction, and the fields that depend on it.
+    #[serde(flatten)]
+    pub direction: Direction,
+}
+
+/// The direction of a [`ConversationMessage`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(tag = "direction", rename_all = "lowercase")]
+#[allow(missing_docs)]
+pub enum Direction {
+    /// The fields are those of [`InboxMessage`].
+    Incoming { index: u64, missing_count: u64, is_sender_revoked: bool, sent_unix_millis: u64 },
+    /// The fields are those of [`OutboxMessage`].
+    Outgoing { id: u64, state: MessageState },
+}
+
 /// The result of the latest mailbox read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -81,6 +81,11 @@ impl Outgoing {
         self.next_sequence += 1;
     }
 
+    /// Stops sending every message that has no receipt.
+    pub fn cancel_messages(&mut self) {
+        self.messages.clear();
+    }
+
     /// Returns the lowest sequence number that may still be sent.
     pub fn get_floor(&self) -> u64 {
         self.messages.keys().next().copied().unwrap_or(self.next_sequence)

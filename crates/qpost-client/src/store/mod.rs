@@ -3,6 +3,7 @@
 mod agenda;
 mod receiving;
 mod sending;
+mod timeline;
 
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::{decode_record, encode_record};
-use qpost_runtime::{Environment, open_database};
+use qpost_runtime::{Clock, Environment, open_database};
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,6 +25,7 @@ use crate::polling::Mailbox;
 use crate::session::WireState;
 use crate::{Event, InboxMessage, Observer, OutboxMessage};
 use agenda::Peer;
+use timeline::{StoredSummary, TimelineEntry};
 
 const DATABASE_FILE: &str = "messages.redb";
 const CACHE_BYTES: usize = 128 << 10;
@@ -61,7 +63,7 @@ const AGENDA: Table<ClientId> = Table::new(3);
 const PEERS: Table<Peer> = Table::new(4);
 /// By outbox identifier.
 pub const OUTBOX: Table<OutboxMessage> = Table::new(5);
-/// By outbox identifier, until the message is read or expired.
+/// By outbox identifier.
 const OUTBOX_TEXTS: Table<String> = Table::new(6);
 /// By inbox index.
 pub const INBOX: Table<InboxMessage> = Table::new(7);
@@ -71,10 +73,16 @@ const HISTORY: Table<Receipt> = Table::new(8);
 const FRAGMENTS: Table<Vec<u8>> = Table::new(9);
 /// By dropbox row and column.
 pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
+/// By peer and position.
+const TIMELINE: Table<TimelineEntry> = Table::new(32);
+/// By peer.
+const SUMMARIES: Table<StoredSummary> = Table::new(33);
 
 /// The tables, within one transaction.
 pub struct Records<Raw> {
     raw: Raw,
+    /// The local time at which the transaction began.
+    unix_millis: u64,
     is_modified: bool,
     events: Vec<Event>,
 }
@@ -87,8 +95,8 @@ fn decode_value<Value: DeserializeOwned>(record: &[u8]) -> Result<Value> {
 }
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
-    fn new(raw: Raw) -> Self {
-        Self { raw, is_modified: false, events: Vec::new() }
+    fn new(raw: Raw, store: &Store) -> Self {
+        Self { raw, unix_millis: store.clock.get_unix_millis(), is_modified: false, events: Vec::new() }
     }
 
     pub fn get<Value: DeserializeOwned>(&self, table: Table<Value>, key: Key) -> Result<Option<Value>> {
@@ -130,12 +138,17 @@ impl Transaction<'_> {
 /// The database, and the observer of its commits.
 pub struct Store {
     database: Database,
+    clock: Clock,
     observer: Arc<dyn Observer>,
 }
 
 impl Store {
     pub fn open(environment: &Environment, observer: Arc<dyn Observer>) -> Result<Self> {
-        Ok(Self { database: open_database(environment, DATABASE_FILE, CACHE_BYTES)?, observer })
+        Ok(Self {
+            database: open_database(environment, DATABASE_FILE, CACHE_BYTES)?,
+            clock: environment.clock.clone(),
+            observer,
+        })
     }
 
     /// Runs `function` on a snapshot, without blocking writers. An empty store gives the default.
@@ -144,7 +157,7 @@ impl Store {
         function: impl FnOnce(&Records<ReadOnlyTable<RawKey, &'static [u8]>>) -> Result<T>,
     ) -> Result<T> {
         match self.database.begin_read().map_err(ClientError::from_database)?.open_table(RECORDS) {
-            Ok(raw) => function(&Records::new(raw)),
+            Ok(raw) => function(&Records::new(raw, self)),
             Err(redb::TableError::TableDoesNotExist(_)) => Ok(T::default()),
             Err(error) => Err(ClientError::from_database(error)),
         }
@@ -154,7 +167,7 @@ impl Store {
     pub fn update<T>(&self, function: impl FnOnce(&mut Transaction) -> Result<T>) -> Result<T> {
         let transaction = self.database.begin_write().map_err(ClientError::from_database)?;
         let (output, is_modified, events) = {
-            let mut records = Records::new(transaction.open_table(RECORDS).map_err(ClientError::from_database)?);
+            let mut records = Records::new(transaction.open_table(RECORDS).map_err(ClientError::from_database)?, self);
             (function(&mut records)?, records.is_modified, records.events)
         };
         if is_modified {

@@ -5,6 +5,7 @@ use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
 use super::agenda::{Peer, Task};
+use super::timeline::MessageReference;
 use super::{FRAGMENTS, HISTORY, INBOX, Transaction};
 use crate::conversation::{Arrival, Horizon, MessageHeader, Payload, Step};
 use crate::directory::Contact;
@@ -66,14 +67,21 @@ impl Transaction<'_> {
         let text = self.take_text(sender.id, header)?;
         let index = self.update_counters(|counters| {
             counters.inbox_count += 1;
-            counters.inbox_count - 1
+            counters.next_inbox_index += 1;
+            counters.next_inbox_index - 1
         })?;
+        self.append_to_timeline(sender, MessageReference::Inbox(index))?;
         let (from, from_id, sent_unix_millis) = (sender.name.clone(), sender.id, header.sent_unix_millis);
         let message = InboxMessage { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
         self.insert(INBOX, (index, 0, 0), &message)?;
         self.insert(HISTORY, (from_id.0.into(), header.id, 0), &receipt)?;
         self.events.push(Event::Read { from: from_id, text: message.text, missing_count });
         Ok(())
+    }
+
+    pub(super) fn remove_from_inbox(&mut self, index: u64) -> Result<()> {
+        self.update_counters(|counters| counters.inbox_count = counters.inbox_count.saturating_sub(1))?;
+        self.remove(INBOX, (index, 0, 0))
     }
 
     /// Removes the fragments of a message, and returns their concatenation with invalid UTF-8 replaced.

@@ -4,6 +4,7 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use super::agenda::Task;
+use super::timeline::MessageReference;
 use super::{COUNTERS, OUTBOX, OUTBOX_TEXTS, SINGLE_KEY, Transaction};
 use crate::conversation::{CellIndex, CellResult, MessageId, Payload, Transition};
 use crate::directory::Contact;
@@ -19,6 +20,8 @@ pub struct Counters {
     pub inbox_count: u64,
     pub outbox_count: u64,
     pub unsent_count: u64,
+    next_outbox_id: u64,
+    pub(super) next_inbox_index: u64,
 }
 
 /// What a real submission carries.
@@ -47,13 +50,15 @@ impl Transaction<'_> {
         let id = self.update_counters(|counters| {
             counters.unsent_count += 1;
             counters.outbox_count += 1;
-            counters.outbox_count - 1
+            counters.next_outbox_id += 1;
+            counters.next_outbox_id - 1
         })?;
         self.add_contact(&to)?;
         self.update_peer(to.id, |_, peer| {
             peer.conversation.outgoing.queue_message(id, message_id, text.len(), unix_millis);
             Ok(())
         })?;
+        self.append_to_timeline(&to, MessageReference::Outbox(id))?;
         let (state, byte_count) = (MessageState::Queued, text.len());
         let message =
             OutboxMessage { id, to: to.name, to_id: to.id, state, byte_count, queued_unix_millis: unix_millis };
@@ -61,6 +66,16 @@ impl Transaction<'_> {
         self.insert(OUTBOX_TEXTS, (id, 0, 0), &text)?;
         self.events.push(Event::Queued { id, to: to.id });
         Ok(id)
+    }
+
+    pub(super) fn remove_from_outbox(&mut self, id: u64) -> Result<()> {
+        let was_unsent = self.get(OUTBOX, (id, 0, 0))?.is_some_and(|message| is_unsent(message.state));
+        self.update_counters(|counters| {
+            counters.outbox_count = counters.outbox_count.saturating_sub(1);
+            counters.unsent_count = counters.unsent_count.saturating_sub(was_unsent.into());
+        })?;
+        self.remove(OUTBOX, (id, 0, 0))?;
+        self.remove(OUTBOX_TEXTS, (id, 0, 0))
     }
 
     /// Returns what to submit in `round`: the oldest queued fragment, else the oldest due receipts,
@@ -104,9 +119,6 @@ impl Transaction<'_> {
                 counters.unsent_count =
                     (counters.unsent_count + u64::from(is_unsent(state))).saturating_sub(was_unsent.into());
             })?;
-            if matches!(state, MessageState::Read | MessageState::Expired) {
-                self.remove(OUTBOX_TEXTS, (id, 0, 0))?;
-            }
             let submissions = rounds.into_iter().map(|round| SubmissionId { round, client: own_id }).collect();
             self.events.push(match state {
                 MessageState::Queued | MessageState::Resending => Event::Resend { id },
