@@ -18,6 +18,8 @@ pub type CellIndex = (u64, u8);
 /// What became of a submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CellResult {
+    /// No further acknowledgement is counted. The cell fails unless it is already saved.
+    Closed,
     Saved,
     Delivered,
     /// It was refused, not saved or lost, or the servers have no record of it.
@@ -122,9 +124,10 @@ impl Outgoing {
         *cell = match result {
             CellResult::Saved => Some((Stage::Saved, round)),
             CellResult::Delivered => Some((Stage::Delivered, round)),
-            CellResult::Failed => None,
+            CellResult::Closed if cell.is_some_and(|(stage, _)| stage == Stage::Saved) => return Vec::new(),
+            CellResult::Closed | CellResult::Failed => None,
         };
-        if result == CellResult::Failed {
+        if cell.is_none() {
             return vec![message.create_transition(MessageState::Resending)];
         }
         [(Stage::Saved, MessageState::Saved), (Stage::Delivered, MessageState::Delivered)]

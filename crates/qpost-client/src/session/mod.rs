@@ -102,8 +102,9 @@ impl Drop for RunningGuard<'_> {
 /// Takes part in rounds until `shutdown` completes, and then stores the results that have arrived.
 pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -> Result<()> {
     let _guard = RunningGuard::acquire(context)?;
-    let start_unix_millis = context.environment.clock.get_unix_millis();
+    let local_start_millis = context.environment.clock.get_unix_millis();
     let state = context.run_blocking(|context| context.store.read(|records| records.get_single(WIRE_STATE))).await?;
+    let start_unix_millis = local_start_millis.saturating_add_signed(state.clock_offset_millis);
     let session = Arc::new(Session {
         context: context.clone(),
         credentials: Credentials {
@@ -112,7 +113,7 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
         },
         traffic: Traffic::new(),
         is_admitted: state.is_admitted.into(),
-        clock_offset_millis: 0.into(),
+        clock_offset_millis: state.clock_offset_millis.into(),
     });
     // Each round adds a bounded number of jobs, and waits until all earlier ones are done.
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel();

@@ -218,7 +218,8 @@ impl RoundLoop {
             return;
         }
         let (response, requests) = oneshot::channel();
-        self.queue_job(Job::Prepare { view: self.view.clone(), round, choice: self.choice, response });
+        let (view, clock_offset_millis) = (self.view.clone(), self.session.get_clock_offset());
+        self.queue_job(Job::Prepare { view, round, choice: self.choice, clock_offset_millis, response });
         let Ok(Some(requests)) = requests.await else { return };
         clock.sleep_until(send_unix_millis).await;
         self.send_requests(round, requests);

@@ -39,6 +39,8 @@ const MAX_DEFERRED_RETRIES: usize = 64;
 #[derive(Default, Serialize, Deserialize)]
 pub struct WireState {
     pub is_admitted: bool,
+    /// The offset at the latest submission, with which the next session starts.
+    pub clock_offset_millis: i64,
     last_round: Option<Round>,
     /// The submissions without an outcome. A dummy has no cargo.
     unresolved: BTreeMap<Round, Option<Cargo>>,
@@ -58,6 +60,7 @@ pub enum Job {
         view: Arc<View>,
         round: Round,
         choice: u8,
+        clock_offset_millis: i64,
         response: oneshot::Sender<Option<Requests>>,
     },
     RecordSaved {
@@ -102,7 +105,8 @@ impl Worker {
         let mut worker = slot.take().map_or_else(|| Self::load(context), Ok)?;
         let store = &context.store;
         match job {
-            Job::Prepare { view, round, choice, response } => {
+            Job::Prepare { view, round, choice, clock_offset_millis, response } => {
+                worker.state.clock_offset_millis = clock_offset_millis;
                 let requests =
                     store.update(|records| worker.prepare_requests(context, records, view, round, choice))?;
                 // If the round loop has ended, the submission's outcome will be `Unknown`.
@@ -160,6 +164,11 @@ impl Worker {
         if self.state.unresolved.len() >= MAX_UNRESOLVED_SUBMISSIONS {
             let oldest_round = self.state.unresolved.keys().next().copied();
             self.record_outcomes(context, records, oldest_round, Vec::new())?;
+        }
+        // If the client stopped before its latest tally, possibly no server has that submission. Its
+        // outcome would then stay `Pending` until the epoch closes.
+        if let Some(&latest_round) = self.state.unresolved.keys().next_back() {
+            self.record_result(context, records, latest_round, CellResult::Closed)?;
         }
         let queries: Vec<Round> = self.state.unresolved.keys().copied().take(MAX_OUTCOME_QUERIES).collect();
 
