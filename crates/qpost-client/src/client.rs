@@ -8,7 +8,8 @@ use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use qpost_runtime::Environment;
 use rand::RngExt;
 
-use crate::directory::Directory;
+use crate::contacts::Contacts;
+use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
 use crate::identity::Identity;
 use crate::session::{Worker, run_session};
@@ -47,16 +48,7 @@ impl Context {
         self.environment.run_blocking(move || function(&context)).await
     }
 
-    fn queue_message(&self, recipient: String, text: String) -> Result<u64> {
-        let directory = self.open_directory()?;
-        let contact = match directory.find_by_name(&recipient)? {
-            Some(contact) if directory.get_revoked().contains(contact.id) => {
-                Err(ClientError::RevokedRecipient(recipient))
-            }
-            Some(contact) => Ok(contact),
-            None if directory.get_length() == 0 => Err(ClientError::EmptyDirectory),
-            None => Err(ClientError::UnknownRecipient(recipient)),
-        }?;
+    fn queue_message(&self, contact: Contact, text: String) -> Result<u64> {
         let message_id = self.environment.entropy.create_rng().random();
         let unix_millis = self.environment.clock.get_unix_millis();
         self.store.update(|records| records.queue_message(contact, text, message_id, unix_millis))
@@ -104,7 +96,22 @@ impl Client {
     pub async fn queue_message(&self, recipient: &str, text: &str) -> Result<u64> {
         check_text_length(text.len())?;
         let (recipient, text) = (recipient.to_owned(), text.to_owned());
-        self.context.run_blocking(|context| context.queue_message(recipient, text)).await
+        let queue_message = move |context: &Context| {
+            let contacts = Contacts::open(context)?;
+            context.queue_message(contacts.get_recipient(contacts.resolve_name(&recipient)?)?, text)
+        };
+        self.context.run_blocking(queue_message).await
+    }
+
+    /// Like [`Client::queue_message`], for the client with identifier `recipient`.
+    pub async fn queue_message_by_id(&self, recipient: ClientId, text: &str) -> Result<u64> {
+        check_text_length(text.len())?;
+        let text = text.to_owned();
+        self.context
+            .run_blocking(move |context| {
+                context.queue_message(Contacts::open(context)?.get_recipient(recipient)?, text)
+            })
+            .await
     }
 
     /// Returns the messages of the inbox from `start_index` on, in reading order.

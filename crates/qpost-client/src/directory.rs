@@ -13,6 +13,7 @@ use qpost_runtime::{Environment, File};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::compute_name_key;
 use crate::error::{ClientError, Result};
 
 /// The file that holds the list of admitted clients. It is only ever replaced.
@@ -43,6 +44,12 @@ pub(crate) struct Contact {
     pub message_key: [u8; 32],
 }
 
+impl From<ClientAdmission> for Contact {
+    fn from(admission: ClientAdmission) -> Self {
+        Self { id: admission.get_id(), message_key: admission.keys.value.message_key, name: admission.grant.value.name }
+    }
+}
+
 /// Returns the content of [`DIRECTORY_FILE`] for `admissions`, which are in ledger order.
 pub fn encode_directory(admissions: &[ClientAdmission]) -> Vec<u8> {
     encode_file(admissions, ClientSet::default())
@@ -61,7 +68,7 @@ fn encode_file(admissions: &[ClientAdmission], revoked: ClientSet) -> Vec<u8> {
 }
 
 fn hash_name(name: &str) -> [u8; 4] {
-    let [first, second, third, fourth, ..] = *blake3::hash(name.as_bytes()).as_bytes();
+    let [first, second, third, fourth, ..] = *blake3::hash(compute_name_key(name).as_bytes()).as_bytes();
     [first, second, third, fourth]
 }
 
@@ -116,32 +123,46 @@ impl Directory {
     }
 
     pub fn find_by_id(&self, id: ClientId) -> Result<Option<Contact>> {
-        self.find_contact(|entry| entry.id == id, |admission| admission.get_id() == id)
+        Ok(self.list_contacts(|entry| entry.id == id, |_| true)?.pop())
     }
 
+    /// Returns the match with the highest identifier, so that a name can pass to a replacement device.
+    /// The organizer signs identifiers, but not the order of the file.
     pub fn find_by_name(&self, name: &str) -> Result<Option<Contact>> {
-        let name_hash = hash_name(name);
-        self.find_contact(|entry| entry.name_hash == name_hash, |admission| admission.grant.value.name == name)
+        Ok(self.list_by_name(name, None)?.into_iter().max_by_key(|contact| contact.id))
+    }
+
+    /// Returns the other clients that have had the name of `contact`.
+    pub fn list_namesakes(&self, contact: &Contact) -> Result<Vec<Contact>> {
+        self.list_by_name(&contact.name, Some(contact.id))
+    }
+
+    fn list_by_name(&self, name: &str, excluded_id: Option<ClientId>) -> Result<Vec<Contact>> {
+        let (name_hash, name_key) = (hash_name(name), compute_name_key(name));
+        self.list_contacts(
+            |entry| entry.name_hash == name_hash && Some(entry.id) != excluded_id,
+            |admission| compute_name_key(&admission.grant.value.name) == name_key,
+        )
     }
 
     fn read_admission(&self, entry: &Entry) -> Result<ClientAdmission> {
         read_record(&*self.file, self.records_offset + u64::from(entry.offset), entry.length)
     }
 
-    /// Returns the latest authentic match, so that a name can pass to a replacement device.
-    fn find_contact(
+    /// Returns the authentic matches.
+    fn list_contacts(
         &self,
         is_candidate: impl Fn(&Entry) -> bool,
         is_match: impl Fn(&ClientAdmission) -> bool,
-    ) -> Result<Option<Contact>> {
-        for entry in self.index.entries.iter().rev().filter(|entry| is_candidate(entry)) {
+    ) -> Result<Vec<Contact>> {
+        let mut contacts = Vec::new();
+        for entry in self.index.entries.iter().filter(|entry| is_candidate(entry)) {
             let admission = self.read_admission(entry)?;
-            if is_match(&admission) && admission.is_authentic(self.network) {
-                let (id, message_key) = (admission.get_id(), admission.keys.value.message_key);
-                return Ok(Some(Contact { id, name: admission.grant.value.name, message_key }));
+            if admission.get_id() == entry.id && is_match(&admission) && admission.is_authentic(self.network) {
+                contacts.push(admission.into());
             }
         }
-        Ok(None)
+        Ok(contacts)
     }
 }
 

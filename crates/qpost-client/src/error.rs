@@ -2,6 +2,7 @@
 
 use std::io;
 
+use qpost_protocol::ClientId;
 use qpost_protocol::codec::DecodeError;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 
@@ -23,6 +24,25 @@ pub enum ClientError {
     /// The directory of clients has no authentic entry with this name.
     #[error("unknown recipient {0:?}: the list of admitted clients has no such name")]
     UnknownRecipient(String),
+    /// No client has this name, but some names contain it.
+    #[error("unknown recipient {name:?}: use a complete name, such as one of {suggestions:?}")]
+    InexactRecipient {
+        /// The requested name.
+        name: String,
+        /// The first few names that contain it.
+        suggestions: Vec<String>,
+    },
+    /// The directory of clients has no authentic entry with this identifier.
+    #[error("the list of admitted clients has no client with id {0}")]
+    UnknownContact(ClientId),
+    /// The name has passed to a key that the user has not approved.
+    #[error(
+        "the key of {0:?} has changed: compare fingerprints, and then run `qpost contacts` with --verify or --accept"
+    )]
+    KeyChanged(String),
+    /// The user's fingerprint differs from the contact's.
+    #[error("the fingerprint does not match the key of {0:?}: check it for typing errors, or else tell the organizer")]
+    FingerprintMismatch(String),
     /// The directory of clients is empty.
     #[error("the list of admitted clients has not been downloaded yet; start `qpost client run` first")]
     EmptyDirectory,

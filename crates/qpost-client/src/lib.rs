@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod client;
+mod contacts;
 mod conversation;
 mod directory;
 mod envelope;
@@ -15,6 +16,7 @@ mod store;
 mod testing;
 
 pub use client::{Client, check_text_length};
+pub use contacts::{ContactCard, KeyApproval, Trust, compute_name_key};
 pub use directory::{DIRECTORY_FILE, encode_directory};
 pub use error::ClientError;
 pub use identity::{BOOTSTRAP_FILE, IDENTITY_FILE, init_client, read_admission, set_bootstrap};

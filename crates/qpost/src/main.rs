@@ -4,6 +4,7 @@ mod arguments;
 mod commands;
 mod logging;
 mod output;
+mod text_input;
 
 use std::io;
 use std::process::ExitCode;

@@ -1,5 +1,6 @@
 //! The names of clients and operators.
 
+pub(crate) use qpost_client::compute_name_key;
 use qpost_protocol::admission::MAX_NAME_BYTES;
 use unicode_normalization::UnicodeNormalization;
 
@@ -21,12 +22,6 @@ pub(crate) fn normalize_name(input: &str) -> Result<String, String> {
     } else {
         Ok(name)
     }
-}
-
-/// Returns a key that is equal for names that differ only in case, spacing, joiners or Unicode form.
-pub(crate) fn compute_name_key(name: &str) -> String {
-    let is_significant = |character: &char| !character.is_whitespace() && !matches!(character, '\u{200c}' | '\u{200d}');
-    name.nfkc().flat_map(char::to_lowercase).filter(is_significant).collect()
 }
 
 /// The joiners U+200C and U+200D are allowed, because Persian and Indic spelling needs them.

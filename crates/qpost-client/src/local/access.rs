@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 
 use super::api::{ErrorResponse, SendRequest, SendResponse};
+use super::guard::PageLink;
 use super::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file};
 use crate::error::{ClientError, Result};
-use crate::{Client, ClientStatus, InboxMessage, OutboxMessage, check_text_length};
+use crate::{Client, ClientStatus, ContactCard, InboxMessage, KeyApproval, OutboxMessage, check_text_length};
 
 /// The longest wait for the store's lock or the daemon's answer.
 const ACCESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -21,6 +23,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 pub struct LocalClient {
     directory: PathBuf,
     agent: ureq::Agent,
+}
+
+fn encode_parameter(value: &str) -> String {
+    form_urlencoded::byte_serialize(value.as_bytes()).collect()
 }
 
 impl LocalClient {
@@ -61,6 +67,46 @@ impl LocalClient {
     /// See [`Client::get_status`].
     pub fn get_status(&self) -> Result<ClientStatus> {
         self.call("status", None, Client::get_status)
+    }
+
+    /// See [`Client::search_contacts`].
+    pub fn search_contacts(&self, query: &str) -> Result<Vec<ContactCard>> {
+        self.call(&format!("contacts?query={}", encode_parameter(query)), None, async |client| {
+            client.search_contacts(query, usize::MAX).await
+        })
+    }
+
+    /// See [`Client::get_contact`].
+    pub fn get_contact(&self, id: ClientId) -> Result<ContactCard> {
+        self.call(&format!("contacts/{}", id.0), None, async |client| client.get_contact(id).await)
+    }
+
+    /// See [`Client::resolve_contact`].
+    pub fn resolve_contact(&self, name: &str) -> Result<ContactCard> {
+        self.call(&format!("contacts/by-name?name={}", encode_parameter(name)), None, async |client| {
+            client.resolve_contact(name).await
+        })
+    }
+
+    /// See [`Client::list_notices`].
+    pub fn list_notices(&self) -> Result<Vec<ContactCard>> {
+        self.call("notices", None, Client::list_notices)
+    }
+
+    /// See [`Client::approve_key`].
+    pub fn approve_key(&self, id: ClientId, approval: KeyApproval) -> Result<ContactCard> {
+        let body = serde_json::to_vec(&approval).map_err(io::Error::from)?;
+        self.call(&format!("contacts/{}/approval", id.0), Some(&body), async |client| {
+            client.approve_key(id, approval).await
+        })
+    }
+
+    /// Returns a URL that opens the daemon's web page once.
+    pub fn create_page_link(&self) -> Result<String> {
+        open_environment(&self.directory)?;
+        let link = self.find_endpoint()?.map(|endpoint| self.send_request(&endpoint, "page-links", Some(&[])));
+        let message = "the client is not running; start it with `qpost client run`";
+        link.transpose()?.flatten().map(|PageLink { url }| url).ok_or_else(|| ClientError::Daemon(message.to_owned()))
     }
 
     /// Sends a request for `route` to the daemon, a POST if it has a `body`, or else runs `call_directly`.

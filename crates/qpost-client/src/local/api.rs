@@ -1,16 +1,16 @@
 //! The HTTP routes of the local API.
 
-use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
-use subtle::ConstantTimeEq;
 
-use super::ApiEndpoint;
+use super::guard::{Guard, create_page_link, log_in, require_own_origin, require_token};
+use super::{ApiEndpoint, conversations, page};
 use crate::error::{ClientError, Result};
 use crate::{Client, ClientStatus, InboxMessage, OutboxMessage};
 
@@ -40,54 +40,56 @@ struct InboxQuery {
 }
 
 pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
+    let guard = Guard::new(endpoint, client.context.environment.entropy.clone());
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/inbox", get(list_inbox))
         .route("/v1/outbox", get(list_outbox).post(queue_message))
         .route("/v1/outbox/{id}", get(get_outbox_message))
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(from_fn_with_state(endpoint, authorize_request))
+        .route("/v1/page-links", post(create_page_link).with_state(guard.clone()))
+        .merge(conversations::create_router())
         .with_state(client)
+        .route_layer(from_fn_with_state(guard.clone(), require_token))
+        // The routes from here on need no token.
+        .route("/v1/login", post(log_in).with_state(guard.clone()))
+        .merge(page::create_router())
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(map_response(convert_rejection))
+        .layer(from_fn_with_state(guard, require_own_origin))
 }
 
-async fn authorize_request(State(endpoint): State<ApiEndpoint>, request: Request, next: Next) -> Response {
-    let mut response = match check_headers(&endpoint, request.headers()) {
-        Ok(()) => next.run(request).await,
-        Err((status, error)) => (status, Json(ErrorResponse { error: error.to_owned() })).into_response(),
-    };
-    response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    response
+pub fn create_error_response(status: StatusCode, error: impl ToString) -> Response {
+    (status, Json(ErrorResponse { error: error.to_string() })).into_response()
 }
 
-/// The Host check stops DNS rebinding, and the Origin check stops other sites' pages.
-fn check_headers(endpoint: &ApiEndpoint, headers: &HeaderMap) -> Result<(), (StatusCode, &'static str)> {
-    let get_header = |name| headers.get(name).map(HeaderValue::as_bytes);
-    let own_hosts = [endpoint.address.to_string(), format!("localhost:{}", endpoint.address.port())];
-    let Some(host) = own_hosts.iter().find(|host| get_header(header::HOST) == Some(host.as_bytes())) else {
-        return Err((StatusCode::FORBIDDEN, "the Host header does not name this API"));
-    };
-    if get_header(header::ORIGIN).is_some_and(|origin| origin != format!("http://{host}").as_bytes()) {
-        return Err((StatusCode::FORBIDDEN, "the Origin header names another site"));
+/// Gives the errors of axum's router and extractors the form of all others.
+async fn convert_rejection(response: Response) -> Response {
+    let status = response.status();
+    if status.is_success()
+        || response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "application/json")
+    {
+        return response;
     }
-    let token = get_header(header::AUTHORIZATION).and_then(|value| value.strip_prefix(b"Bearer "));
-    match token.is_some_and(|token| token.ct_eq(endpoint.token.as_bytes()).into()) {
-        true => Ok(()),
-        false => Err((StatusCode::UNAUTHORIZED, "the Authorization header lacks the bearer token of api.json")),
+    match axum::body::to_bytes(response.into_body(), MAX_BODY_BYTES).await {
+        Ok(body) if !body.is_empty() => create_error_response(status, String::from_utf8_lossy(&body)),
+        _ => create_error_response(status, status),
     }
 }
 
 impl IntoResponse for ClientError {
     fn into_response(self) -> Response {
         let status = match self {
-            Self::UnknownMessage(_) => StatusCode::NOT_FOUND,
-            Self::UnknownRecipient(_) | Self::RevokedRecipient(_) | Self::EmptyText | Self::TextTooLong => {
-                StatusCode::BAD_REQUEST
-            }
+            Self::UnknownMessage(_) | Self::UnknownContact(_) => StatusCode::NOT_FOUND,
+            Self::UnknownRecipient(_)
+            | Self::InexactRecipient { .. }
+            | Self::RevokedRecipient(_)
+            | Self::EmptyText
+            | Self::TextTooLong => StatusCode::BAD_REQUEST,
+            Self::KeyChanged(_) | Self::FingerprintMismatch(_) => StatusCode::CONFLICT,
             Self::EmptyDirectory => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
-        (status, Json(ErrorResponse { error: self.to_string() })).into_response()
+        create_error_response(status, self)
     }
 }
 

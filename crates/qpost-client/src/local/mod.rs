@@ -11,7 +11,10 @@
 
 mod access;
 mod api;
+mod conversations;
 mod daemon;
+mod guard;
+mod page;
 #[cfg(test)]
 mod tests;
 

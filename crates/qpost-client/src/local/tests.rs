@@ -84,6 +84,31 @@ fn the_api_requires_its_token_host_and_origin() {
     assert_eq!(get_status_code(&token[1..], "Origin", &own_origin), 401);
     assert_eq!(get_status_code(&token, "Origin", "http://other.invalid"), 403);
     assert_eq!(get_status_code(&token, "Host", "other.invalid"), 403);
+
+    for &(path, _, content) in page::ASSETS {
+        let request = || agent.get(format!("http://{address}{path}"));
+        let mut response = request().call().unwrap();
+        assert!(response.headers()["content-security-policy"].as_bytes().starts_with(b"default-src 'none'"));
+        assert_eq!(response.body_mut().read_to_string().unwrap(), content);
+        assert_eq!(request().header("Host", "other.invalid").call().unwrap().status(), 403);
+    }
+    for route in ["conversations", "conversations/0/messages", "contacts", "notices", "page-links"] {
+        assert_eq!(agent.get(format!("http://{address}/v1/{route}")).call().unwrap().status(), 401, "{route}");
+    }
+
+    let link = LocalClient::new(directory.path()).create_page_link().unwrap();
+    assert!(!link.contains(&token));
+    let login = format!(r#"{{"code": "{}"}}"#, link.split_once('#').unwrap().1);
+    let log_in = |origin: &str, body: &str| {
+        let request = agent.post(format!("http://{address}/v1/login")).header("Origin", origin);
+        let mut response = request.content_type("application/json").send(body).unwrap();
+        let value: serde_json::Value = serde_json::from_reader(response.body_mut().as_reader()).unwrap();
+        value.get("error").map_or_else(|| Ok(value["token"].clone()), |_| Err(response.status().as_u16()))
+    };
+    assert_eq!(log_in("http://other.invalid", &login), Err(403));
+    assert_eq!(log_in(&own_origin, "{"), Err(400));
+    assert_eq!(log_in(&own_origin, &login), Ok(token.into()));
+    assert_eq!(log_in(&own_origin, &login), Err(401));
     drop((agent, stop));
     daemon.join().unwrap().unwrap();
 }

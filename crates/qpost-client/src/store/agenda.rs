@@ -47,11 +47,6 @@ impl Transaction<'_> {
         self.list_values(AGENDA, (task as u64, 0, 0)..=(task as u64, max_due, u64::MAX), limit)
     }
 
-    /// Returns the contact of an existing conversation.
-    pub fn find_contact(&self, id: ClientId) -> Result<Option<Contact>> {
-        Ok(self.get(PEERS, (id.0.into(), 0, 0))?.map(|peer| peer.contact))
-    }
-
     /// Starts a conversation with `contact` unless there is one. The first verified key stays in use.
     pub(super) fn add_contact(&mut self, contact: &Contact) -> Result<()> {
         if self.find_contact(contact.id)?.is_some() {

@@ -1,6 +1,7 @@
 //! The durable state of a client: typed tables in one `redb` table, which keeps the file small.
 
 mod agenda;
+mod approvals;
 mod receiving;
 mod sending;
 mod timeline;

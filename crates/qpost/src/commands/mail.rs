@@ -1,19 +1,21 @@
 //! `qpost send`, `qpost inbox` and `qpost outbox`.
 
-use std::io::{self, Read, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use qpost_client::local::LocalClient;
-use qpost_client::{InboxMessage, MessageState, check_text_length};
-use qpost_protocol::parameters::MAX_TEXT_BYTES;
+use qpost_client::{ClientError, InboxMessage, MessageState, Trust};
+use serde::Serialize;
 
 use crate::arguments::parse_seconds;
 use crate::output::{print_json, print_line};
+use crate::text_input::read_text;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The arguments of `qpost send`.
 #[derive(Args)]
@@ -21,7 +23,7 @@ pub struct SendArgs {
     /// The client's directory
     #[arg(long = "dir", value_name = "DIRECTORY")]
     directory: PathBuf,
-    /// The recipient's name
+    /// The recipient's complete name; case and spacing do not matter
     recipient: String,
     /// The text, of at most 64 KiB [default: standard input]
     text: Option<String>,
@@ -49,9 +51,12 @@ pub struct InboxArgs {
     /// The client's directory
     #[arg(long = "dir", value_name = "DIRECTORY")]
     directory: PathBuf,
-    /// Print a JSON array
+    /// Print a JSON array, or with --follow one object on each line
     #[arg(long)]
     json: bool,
+    /// Keep running, and print each new message
+    #[arg(long, short, conflicts_with_all = ["wait_count", "timeout"])]
+    follow: bool,
     /// Wait until the inbox has at least this many messages
     #[arg(long, value_name = "COUNT")]
     wait_count: Option<usize>,
@@ -74,7 +79,10 @@ pub struct OutboxArgs {
 /// Queues a message, prints its identifier, and waits for the requested state.
 pub fn run_send(args: SendArgs) -> Result<()> {
     let client = LocalClient::new(&args.directory);
-    let text = args.text.map_or_else(read_standard_input, Ok)?;
+    let text = args.text.map_or_else(|| read_standard_input(&client, &args.recipient), Ok)?;
+    if text.trim().is_empty() {
+        return Err(ClientError::EmptyText.into());
+    }
     let id = client.queue_message(&args.recipient, &text)?;
     print_line(id)?;
     let Some(awaited_state) = args.wait else { return Ok(()) };
@@ -90,37 +98,85 @@ pub fn run_send(args: SendArgs) -> Result<()> {
     })
 }
 
-fn read_standard_input() -> Result<String> {
-    let mut bytes = Vec::new();
-    io::stdin().take(MAX_TEXT_BYTES as u64 + 1).read_to_end(&mut bytes).context("cannot read standard input")?;
-    check_text_length(bytes.len())?;
-    String::from_utf8(bytes).context("standard input is not UTF-8 text")
+fn read_standard_input(client: &LocalClient, recipient: &str) -> Result<String> {
+    if io::stdin().is_terminal() {
+        // A wrong name must fail before the user types a long text.
+        let name = escape_line(&client.resolve_contact(recipient)?.name);
+        eprintln!("Type the message to {name}, and then press Ctrl+D on an empty line.");
+    }
+    read_text(io::stdin())
+}
+
+/// A message, with what is now known about its sender's key.
+#[derive(Serialize)]
+struct InboxEntry {
+    #[serde(flatten)]
+    message: InboxMessage,
+    is_sender_key_changed: bool,
+}
+
+/// Returns the messages from `next_index` on, and advances it. Deletions leave gaps between indices.
+fn read_inbox(client: &LocalClient, next_index: &mut u64) -> Result<Vec<InboxEntry>> {
+    let messages = client.list_inbox(*next_index)?;
+    let Some(last) = messages.last() else { return Ok(Vec::new()) };
+    *next_index = last.index + 1;
+    let mut notices = client.list_notices()?;
+    notices.retain(|card| card.trust == Trust::Changed);
+    let create_entry = |message: InboxMessage| InboxEntry {
+        is_sender_key_changed: notices.iter().any(|card| card.id == message.from_id),
+        message,
+    };
+    Ok(messages.into_iter().map(create_entry).collect())
 }
 
 /// Prints the messages that have been read, in reading order.
 pub fn run_inbox(args: InboxArgs) -> Result<()> {
     let client = LocalClient::new(&args.directory);
-    let (expected_count, mut messages) = (args.wait_count.unwrap_or(0), Vec::new());
+    if args.follow {
+        return follow_inbox(&client, args.json);
+    }
+    let (expected_count, mut entries, mut next_index) = (args.wait_count.unwrap_or(0), Vec::new(), 0);
     wait_until(&client, args.timeout, || {
-        messages.extend(client.list_inbox(messages.len() as u64)?);
-        let count = messages.len();
+        entries.extend(read_inbox(&client, &mut next_index)?);
+        let count = entries.len();
         Ok((count < expected_count).then(|| format!("the inbox has {count} of {expected_count} messages")))
     })?;
-    if args.json {
-        return print_json(&messages);
+    if args.json { print_json(&entries) } else { print_messages(&entries) }
+}
+
+fn follow_inbox(client: &LocalClient, is_json: bool) -> Result<()> {
+    if client.get_status()?.network.is_none() {
+        eprintln!("The client is not running, so no mail arrives until `qpost client run` starts.");
     }
+    let mut next_index = 0;
+    loop {
+        let entries = read_inbox(client, &mut next_index)?;
+        match is_json {
+            true => entries.iter().try_for_each(|entry| print_line(serde_json::to_string(entry)?))?,
+            false => print_messages(&entries)?,
+        }
+        std::thread::sleep(FOLLOW_INTERVAL);
+    }
+}
+
+fn print_messages(entries: &[InboxEntry]) -> Result<()> {
     let mut output = io::BufWriter::new(io::stdout().lock());
-    messages.iter().try_for_each(|message| write_message(&mut output, message))?;
+    entries.iter().try_for_each(|entry| write_message(&mut output, entry))?;
     Ok(output.flush()?)
 }
 
 /// Indents every line of the text, so that a sender cannot imitate the heading of another message.
-fn write_message(output: &mut impl Write, message: &InboxMessage) -> io::Result<()> {
-    let sender = escape_line(&message.from);
+fn write_message(output: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
+    let (message, sender) = (&entry.message, escape_line(&entry.message.from));
     if message.missing_count > 0 {
         writeln!(output, "[unavailable: {} earlier message(s) from {sender}]", message.missing_count)?;
     }
-    writeln!(output, "From {sender}{}:", if message.is_sender_revoked { " (revoked)" } else { "" })?;
+    let warning = match (message.is_sender_revoked, entry.is_sender_key_changed) {
+        (true, _) => " (revoked)",
+        (false, true) => " (KEY CHANGED: compare fingerprints with `qpost contacts`)",
+        (false, false) => "",
+    };
+    writeln!(output, "From {sender}{warning}:")?;
     message.text.lines().try_for_each(|line| writeln!(output, "    {}", escape_line(line)))?;
     writeln!(output)
 }
@@ -201,7 +257,7 @@ mod tests {
             sent_unix_millis: 0,
         };
         let mut output = Vec::new();
-        write_message(&mut output, &message).unwrap();
+        write_message(&mut output, &InboxEntry { message, is_sender_key_changed: false }).unwrap();
         let expected = "[unavailable: 2 earlier message(s) from eve\\u{a}]\nFrom eve\\u{a}:\n    \
                         \\u{1b}[2J\\u{9b}a\\u{d}b\\u{202e}שלום\n    From kiona:\n\n";
         assert_eq!(String::from_utf8(output).unwrap(), expected);

@@ -1,11 +1,13 @@
 //! The command line. Each module parses the arguments of one command and prints its result.
 
 mod client;
+mod contacts;
 mod localnet;
 mod mail;
 mod network;
 mod plan;
 mod server;
+mod web;
 
 use std::io::Write;
 
@@ -31,6 +33,10 @@ enum Command {
     Inbox(mail::InboxArgs),
     /// Show the state of each sent message
     Outbox(mail::OutboxArgs),
+    /// Find contacts, compare fingerprints, and show changed keys
+    Contacts(contacts::ContactsArgs),
+    /// Print a one-time link to the running client's web page
+    Web(web::WebArgs),
     /// Set up and run a client
     #[command(subcommand)]
     Client(client::ClientCommand),
@@ -59,6 +65,8 @@ pub fn run_command(cli: Cli) -> Result<()> {
         Command::Send(args) => mail::run_send(args),
         Command::Inbox(args) => mail::run_inbox(args),
         Command::Outbox(args) => mail::run_outbox(args),
+        Command::Contacts(args) => contacts::run_contacts(args),
+        Command::Web(args) => web::run_web(args),
         Command::Client(command) => client::run_client(command),
         Command::Server(command) => server::run_server(command),
         Command::Network(command) => network::run_network(command),

@@ -11,7 +11,7 @@ use crate::support::{
 };
 
 /// A directory whose network `net` is stopped when the test ends.
-struct NetworkDirectory(TempDir);
+pub struct NetworkDirectory(pub TempDir);
 
 impl Drop for NetworkDirectory {
     fn drop(&mut self) {

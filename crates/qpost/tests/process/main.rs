@@ -4,4 +4,5 @@ mod command_line;
 mod demo;
 mod guides;
 mod localnet;
+mod mail;
 mod support;

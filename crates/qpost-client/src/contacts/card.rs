@@ -1,0 +1,69 @@
+//! What the user sees of a contact.
+
+use qpost_protocol::ClientId;
+use qpost_protocol::keys::NetworkId;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::Contact;
+
+/// Eight groups of five digits have 132 bits.
+const GROUP_COUNT: usize = 8;
+
+/// What the user has confirmed about a contact's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Trust {
+    /// Only the organizer's signature binds the key to the name.
+    Unverified,
+    /// This client has known the name with another key. Sending is refused until the user approves this one.
+    Changed,
+    /// The user has approved the key without comparing fingerprints.
+    Accepted,
+    /// The user has compared fingerprints.
+    Verified,
+}
+
+/// An admitted client.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ContactCard {
+    /// The client's identifier.
+    pub id: ClientId,
+    /// The name that the organizer signed.
+    pub name: String,
+    /// A hash of the network, identifier, name and message key, as groups of decimal digits.
+    pub fingerprint: String,
+    /// What the user has confirmed about the key.
+    pub trust: Trust,
+    /// Whether the organizer has revoked the client.
+    pub is_revoked: bool,
+    /// The later client that now has this name.
+    pub replacement_id: Option<ClientId>,
+}
+
+/// The user's decision to use a contact's key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeyApproval {
+    /// The fingerprint that the user approves. Whitespace is ignored.
+    pub fingerprint: String,
+    /// Whether the user has compared it with the contact's own.
+    pub is_verified: bool,
+}
+
+impl KeyApproval {
+    pub(super) fn matches_fingerprint(&self, fingerprint: &str) -> bool {
+        self.fingerprint.split_whitespace().flat_map(str::chars).eq(fingerprint.split(' ').flat_map(str::chars))
+    }
+}
+
+/// Digits can be read aloud in any language.
+pub(super) fn compute_fingerprint(network: NetworkId, contact: &Contact) -> String {
+    let mut hasher = blake3::Hasher::new_derive_key("qpost contact fingerprint 1");
+    hasher.update(&network.0).update(&contact.id.0.to_le_bytes()).update(&contact.message_key);
+    let mut reader = hasher.update(contact.name.as_bytes()).finalize_xof();
+    let groups = [(); GROUP_COUNT].map(|()| {
+        let mut bytes = [0; 8];
+        reader.fill(&mut bytes);
+        format!("{:05}", u64::from_le_bytes(bytes) % 100_000)
+    });
+    groups.join(" ")
+}

@@ -1,0 +1,172 @@
+//! Contacts: the directory, combined with the keys that this client has used or approved.
+
+mod card;
+mod name;
+#[cfg(test)]
+mod tests;
+
+use qpost_protocol::ClientId;
+
+pub use card::{ContactCard, KeyApproval, Trust};
+pub use name::compute_name_key;
+
+use crate::Client;
+use crate::client::Context;
+use crate::directory::{Contact, Directory};
+use crate::error::{ClientError, Result};
+use card::compute_fingerprint;
+use name::NameQuery;
+
+/// The number of similar names that an error lists.
+const MAX_SUGGESTIONS: usize = 5;
+
+/// The contacts according to one version of the directory.
+pub(crate) struct Contacts<'a> {
+    context: &'a Context,
+    directory: Directory,
+}
+
+impl<'a> Contacts<'a> {
+    pub fn open(context: &'a Context) -> Result<Self> {
+        Ok(Self { context, directory: context.open_directory()? })
+    }
+
+    /// Returns the identifier of the latest client named `name`. A partial match is an error, never a guess.
+    pub fn resolve_name(&self, name: &str) -> Result<ClientId> {
+        if let Some(contact) = self.directory.find_by_name(name)? {
+            return Ok(contact.id);
+        }
+        if self.directory.get_length() == 0 {
+            return Err(ClientError::EmptyDirectory);
+        }
+        let suggestions: Vec<_> = self.search_cards(name, MAX_SUGGESTIONS)?.into_iter().map(|card| card.name).collect();
+        Err(match suggestions.is_empty() {
+            true => ClientError::UnknownRecipient(name.to_owned()),
+            false => ClientError::InexactRecipient { name: name.to_owned(), suggestions },
+        })
+    }
+
+    /// Returns contact `id` if messages may be sent to it.
+    pub fn get_recipient(&self, id: ClientId) -> Result<Contact> {
+        let contact = self.get_contact(id)?;
+        match self.create_card(&contact)? {
+            card if card.is_revoked || card.replacement_id.is_some() => Err(ClientError::RevokedRecipient(card.name)),
+            card if card.trust == Trust::Changed => Err(ClientError::KeyChanged(card.name)),
+            _ => Ok(contact),
+        }
+    }
+
+    /// Returns contact `id` with the key that is in use, which a later directory cannot replace.
+    fn get_contact(&self, id: ClientId) -> Result<Contact> {
+        if id == self.context.identity.get_id() {
+            return Ok(self.context.identity.admission.clone().into());
+        }
+        match self.context.store.read(|records| records.find_contact(id))? {
+            Some(contact) => Ok(contact),
+            None => self.directory.find_by_id(id)?.ok_or(ClientError::UnknownContact(id)),
+        }
+    }
+
+    fn get_card(&self, id: ClientId) -> Result<ContactCard> {
+        self.create_card(&self.get_contact(id)?)
+    }
+
+    fn create_card(&self, contact: &Contact) -> Result<ContactCard> {
+        let (id, store) = (contact.id, &self.context.store);
+        let fingerprint = compute_fingerprint(self.context.identity.network, contact);
+        let other_ids: Vec<_> = self.directory.list_namesakes(contact)?.iter().map(|other| other.id).collect();
+        let mut has_known_namesake = false;
+        for &other_id in &other_ids {
+            has_known_namesake |= store.read(|records| records.find_contact(other_id))?.is_some();
+        }
+        let replacement_id = other_ids.into_iter().max().filter(|&other_id| other_id > id);
+        let trust = match store.read(|records| records.find_approval(id))? {
+            Some(approval) if approval.is_verified => Trust::Verified,
+            Some(_) => Trust::Accepted,
+            None if has_known_namesake && replacement_id.is_none() => Trust::Changed,
+            None => Trust::Unverified,
+        };
+        let is_revoked = self.directory.get_revoked().contains(id);
+        Ok(ContactCard { id, name: contact.name.clone(), fingerprint, trust, is_revoked, replacement_id })
+    }
+
+    fn search_cards(&self, query: &str, limit: usize) -> Result<Vec<ContactCard>> {
+        let (query, admissions) = (NameQuery::new(query), self.directory.read_admissions()?);
+        let mut matches: Vec<_> = admissions
+            .iter()
+            .filter_map(|admission| Some((query.compute_rank(&admission.grant.value.name)?, admission.get_id())))
+            .collect();
+        matches.sort();
+        let cards = matches.into_iter().filter_map(|(_, id)| match self.get_card(id) {
+            // The admission is not authentic.
+            Err(ClientError::UnknownContact(_)) => None,
+            Ok(card) if card.replacement_id.is_some() => None,
+            result => Some(result),
+        });
+        cards.take(limit).collect()
+    }
+
+    fn list_notices(&self) -> Result<Vec<ContactCard>> {
+        let mut cards = Vec::new();
+        for id in self.context.store.read(|records| records.list_known_contacts())? {
+            let card = self.get_card(id)?;
+            cards.push(card.replacement_id.map_or(Ok(card), |id| self.get_card(id))?);
+        }
+        cards.retain(|card| card.is_revoked || card.trust == Trust::Changed);
+        cards.sort_by_key(|card| card.id);
+        cards.dedup_by_key(|card| card.id);
+        Ok(cards)
+    }
+
+    fn approve_key(&self, id: ClientId, approval: &KeyApproval) -> Result<ContactCard> {
+        let contact = self.get_contact(id)?;
+        if !approval.matches_fingerprint(&self.create_card(&contact)?.fingerprint) {
+            return Err(ClientError::FingerprintMismatch(contact.name));
+        }
+        self.context.store.update(|records| records.record_approval(&contact, approval))?;
+        self.get_card(id)
+    }
+}
+
+impl Client {
+    /// Returns the first `limit` contacts whose names contain each word of `query`, ignoring case and
+    /// diacritics. Of several clients with one name, it returns the latest.
+    pub async fn search_contacts(&self, query: &str, limit: usize) -> Result<Vec<ContactCard>> {
+        let query = query.to_owned();
+        self.use_contacts(move |contacts| contacts.search_cards(&query, limit)).await
+    }
+
+    /// Returns the contact with identifier `id`, which may be this client's own.
+    pub async fn get_contact(&self, id: ClientId) -> Result<ContactCard> {
+        self.use_contacts(move |contacts| contacts.get_card(id)).await
+    }
+
+    /// Returns the contacts with the identifiers `ids`, in the same order.
+    pub async fn list_contacts(&self, ids: Vec<ClientId>) -> Result<Vec<ContactCard>> {
+        self.use_contacts(|contacts| ids.into_iter().map(|id| contacts.get_card(id)).collect()).await
+    }
+
+    /// Returns the contact to which [`Client::queue_message`] resolves `name`.
+    pub async fn resolve_contact(&self, name: &str) -> Result<ContactCard> {
+        let name = name.to_owned();
+        self.use_contacts(move |contacts| contacts.get_card(contacts.resolve_name(&name)?)).await
+    }
+
+    /// Returns the latest client of each name that this client has used or approved, if it is revoked
+    /// or its key has changed.
+    pub async fn list_notices(&self) -> Result<Vec<ContactCard>> {
+        self.use_contacts(|contacts| contacts.list_notices()).await
+    }
+
+    /// Records `approval` for contact `id` if its fingerprint matches, and returns the updated contact.
+    pub async fn approve_key(&self, id: ClientId, approval: KeyApproval) -> Result<ContactCard> {
+        self.use_contacts(move |contacts| contacts.approve_key(id, &approval)).await
+    }
+
+    async fn use_contacts<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&Contacts) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.context.run_blocking(|context| function(&Contacts::open(context)?)).await
+    }
+}

@@ -1,0 +1,121 @@
+use std::sync::Arc;
+
+use qpost_protocol::admission::ClientAdmission;
+use qpost_runtime::{Environment, MemoryDisk};
+
+use super::*;
+use crate::init_client;
+use crate::testing::create_invitation;
+
+/// Client 0 of a network in which `names[id]` is the name of client `id`.
+struct Fixture {
+    client: Client,
+    admissions: Vec<ClientAdmission>,
+}
+
+fn admit_client(id: usize, name: &str) -> (Environment, ClientAdmission) {
+    let environment = Environment::from_disk(Arc::new(MemoryDisk::new()));
+    let admission = init_client(&environment, &create_invitation(ClientId(id as u32), name.to_owned())).unwrap();
+    (environment, admission)
+}
+
+impl Fixture {
+    fn new(names: &[&str]) -> Self {
+        let (environments, admissions): (Vec<_>, _) =
+            names.iter().enumerate().map(|(id, name)| admit_client(id, name)).unzip();
+        let fixture = Self { client: Client::open(environments[0].clone(), Arc::new(())).unwrap(), admissions };
+        fixture.write_directory(names.len(), &[]);
+        fixture
+    }
+
+    fn write_directory(&self, length: usize, revoked_ids: &[u32]) {
+        let revoked = revoked_ids.iter().map(|&id| ClientId(id)).collect();
+        Directory::replace(&self.client.context.environment, &self.admissions[..length], revoked).unwrap();
+    }
+
+    async fn send_message(&self, name: &str) -> Result<ClientId> {
+        let id = self.client.queue_message(name, "text").await?;
+        Ok(self.client.get_outbox_message(id).await?.to_id)
+    }
+
+    async fn search_names(&self, query: &str) -> Vec<String> {
+        self.client.search_contacts(query, 10).await.unwrap().into_iter().map(|card| card.name).collect()
+    }
+
+    async fn list_notices(&self) -> Vec<(u32, Trust, bool)> {
+        let cards = self.client.list_notices().await.unwrap();
+        cards.iter().map(|card| (card.id.0, card.trust, card.is_revoked)).collect()
+    }
+}
+
+#[tokio::test]
+async fn search_ignores_case_diacritics_and_forged_admissions() {
+    let mut fixture = Fixture::new(&["kiona", "Ana Jos\u{e9}", "Jos\u{e9} Silva", "ليلى حداد", "Josefa"]);
+    fixture.admissions[4].keys.value.message_key[0] ^= 1;
+    fixture.write_directory(5, &[]);
+    assert_eq!(fixture.search_names("JOSE").await, ["Jos\u{e9} Silva", "Ana Jos\u{e9}"]);
+    assert_eq!(fixture.search_names("silva jo").await, ["Jos\u{e9} Silva"]);
+    assert_eq!(fixture.search_names("حداد").await, ["ليلى حداد"]);
+    assert_eq!(fixture.search_names("").await.len(), 4);
+}
+
+#[tokio::test]
+async fn only_a_complete_name_selects_a_recipient() {
+    let fixture = Fixture::new(&["kiona", "Ana Silva", "Ana Haddad"]);
+    assert_eq!(fixture.send_message(" ana  SILVA").await.unwrap(), ClientId(1));
+    let error = fixture.send_message("ana").await.unwrap_err().to_string();
+    assert!(error.contains(r#""Ana Haddad", "Ana Silva""#), "{error}");
+    assert!(matches!(fixture.send_message("haddad").await, Err(ClientError::InexactRecipient { .. })));
+    assert!(matches!(fixture.send_message("ben").await, Err(ClientError::UnknownRecipient(_))));
+    assert_eq!(fixture.client.list_outbox().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_reassigned_name_needs_approval_even_after_a_deletion() {
+    let fixture = Fixture::new(&["kiona", "ana", "Ana"]);
+    let client = &fixture.client;
+    fixture.write_directory(2, &[]);
+    assert_eq!(fixture.send_message("ana").await.unwrap(), ClientId(1));
+    let old_fingerprint = client.get_contact(ClientId(1)).await.unwrap().fingerprint;
+    assert_eq!(fixture.list_notices().await, []);
+
+    fixture.write_directory(2, &[1]);
+    assert_eq!(fixture.list_notices().await, [(1, Trust::Unverified, true)]);
+    assert!(matches!(fixture.send_message("ana").await, Err(ClientError::RevokedRecipient(_))));
+
+    client.delete_conversation(ClientId(1)).await.unwrap();
+    fixture.write_directory(3, &[1]);
+    assert_eq!(fixture.list_notices().await, [(2, Trust::Changed, false)]);
+    assert_eq!(fixture.search_names("ana").await, ["Ana"]);
+    assert!(matches!(fixture.send_message("ana").await, Err(ClientError::KeyChanged(_))));
+
+    let approve_key =
+        |fingerprint, is_verified| client.approve_key(ClientId(2), KeyApproval { fingerprint, is_verified });
+    assert!(matches!(approve_key(old_fingerprint, true).await, Err(ClientError::FingerprintMismatch(_))));
+    let fingerprint = client.resolve_contact("ana").await.unwrap().fingerprint;
+    assert_eq!(approve_key(fingerprint.clone(), false).await.unwrap().trust, Trust::Accepted);
+    assert_eq!(approve_key(fingerprint.replace(' ', ""), true).await.unwrap().trust, Trust::Verified);
+    assert_eq!(fixture.send_message("ana").await.unwrap(), ClientId(2));
+    assert!(client.queue_message_by_id(ClientId(1), "text").await.is_err());
+    assert_eq!(fixture.list_notices().await, []);
+}
+
+#[tokio::test]
+async fn a_reassigned_name_that_was_never_used_needs_no_approval() {
+    let mut fixture = Fixture::new(&["kiona", "ana", "ana"]);
+    fixture.admissions.swap(1, 2);
+    fixture.write_directory(3, &[1]);
+    assert_eq!(fixture.send_message("ana").await.unwrap(), ClientId(2));
+}
+
+#[tokio::test]
+async fn the_fingerprint_is_that_of_the_key_in_use() {
+    let mut fixture = Fixture::new(&["kiona", "ana", "ben"]);
+    fixture.send_message("ana").await.unwrap();
+    let ids = vec![ClientId(0), ClientId(1), ClientId(2)];
+    let before = fixture.client.list_contacts(ids.clone()).await.unwrap();
+    fixture.admissions = Fixture::new(&["kiona", "ana", "ben"]).admissions;
+    fixture.write_directory(3, &[]);
+    let after = fixture.client.list_contacts(ids).await.unwrap();
+    assert_eq!([0, 1, 2].map(|index| before[index].fingerprint == after[index].fingerprint), [true, true, false]);
+}

@@ -1,0 +1,56 @@
+// What the page says about a contact's key, and the fingerprint dialog.
+
+import { approveKey, getContact } from "./api.js";
+import { getElement, setText, showDialog } from "./dom.js";
+
+/** @typedef {import("./api.js").Contact} Contact */
+
+/**
+ * Returns the reason that nothing can be sent to `contact`, if there is one.
+ * @param {Contact} contact
+ * @returns {{title: string, text: string, action?: string} | undefined}
+ */
+export function findNotice(contact) {
+  if (contact.replacement_id !== null) {
+    const text = "The organizer has given this name to a new device. This conversation is with the earlier one.";
+    return { title: "Key replaced", text, action: "Go to the new key" };
+  }
+  if (contact.is_revoked) {
+    const text =
+      "The organizer has revoked this contact. Someone else may have the device, so distrust its last messages.";
+    return { title: "Revoked", text };
+  }
+  if (contact.trust === "changed") {
+    const text =
+      "This name now belongs to a new device, which may be another person's. Compare fingerprints before you write.";
+    return { title: "Key changed", text, action: "Compare fingerprints" };
+  }
+  return undefined;
+}
+
+/** @param {Contact} contact */
+export function describeTrust(contact) {
+  return findNotice(contact)?.title ?? (contact.trust === "verified" ? "✓ Verified" : "Not verified");
+}
+
+/** @param {Contact} contact */
+function formatFingerprint({ fingerprint }) {
+  const groups = fingerprint.split(" ");
+  return `${groups.slice(0, groups.length / 2).join(" ")}\n${groups.slice(groups.length / 2).join(" ")}`;
+}
+
+/**
+ * Shows the user's fingerprint and that of `peer`, and records the user's decision.
+ * @param {number} ownId
+ * @param {Contact} [peer]
+ */
+export async function compareFingerprints(ownId, peer) {
+  setText("own-fingerprint", formatFingerprint(await getContact(ownId)));
+  setText("peer-fingerprint-name", peer?.name ?? "");
+  setText("peer-fingerprint", peer ? formatFingerprint(peer) : "");
+  getElement("peer-fingerprint-row").hidden = !peer;
+  getElement("verify-key").hidden = !peer || peer.trust === "verified";
+  getElement("accept-key").hidden = peer?.trust !== "changed";
+  const decision = await showDialog("fingerprints");
+  if (peer && decision) await approveKey(peer, decision === "verified");
+}

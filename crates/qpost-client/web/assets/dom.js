@@ -1,0 +1,98 @@
+// DOM helpers. Untrusted text enters the page only as text nodes.
+
+/**
+ * @template {HTMLElement} T
+ * @param {string} id
+ * @param {new () => T} type
+ * @returns {T}
+ */
+export function getTypedElement(id, type) {
+  const element = document.getElementById(id);
+  if (!(element instanceof type)) throw new TypeError(`the page has no ${type.name} with id "${id}"`);
+  return element;
+}
+
+/** @param {string} id */
+export function getElement(id) {
+  return getTypedElement(id, HTMLElement);
+}
+
+/**
+ * @param {keyof HTMLElementTagNameMap} tag
+ * @param {Record<string, string>} attributes
+ * @param {(Node | string)[]} children
+ */
+export function createElement(tag, attributes, ...children) {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Leaves equal text untouched, so that a live region does not repeat it.
+ * @param {string} id
+ * @param {string} text
+ */
+export function setText(id, text) {
+  const element = getElement(id);
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/**
+ * Gives `parent` the `children`, which have unique `id` attributes. Unchanged elements stay in the
+ * document, so that they keep the focus, the selection and a screen reader's position.
+ * @param {HTMLElement} parent
+ * @param {HTMLElement[]} children
+ */
+export function updateChildren(parent, children) {
+  const focusedId = parent.contains(document.activeElement) ? document.activeElement?.id : undefined;
+  const nextChildren = children.map((child) => {
+    const existing = document.getElementById(child.id);
+    return existing?.isEqualNode(child) ? existing : child;
+  });
+  const retained = new Set(/** @type {Element[]} */ (nextChildren));
+  for (const child of [...parent.children]) if (!retained.has(child)) child.remove();
+  let cursor = parent.firstElementChild;
+  for (const child of nextChildren) {
+    if (child === cursor) cursor = child.nextElementSibling;
+    else parent.insertBefore(child, cursor);
+  }
+  if (focusedId) document.getElementById(focusedId)?.focus({ preventScroll: true });
+}
+
+/**
+ * Shows a modal dialog, and returns the value of the button that closed it, or "".
+ * @param {string} id
+ * @returns {Promise<string>}
+ */
+export function showDialog(id) {
+  const dialog = getTypedElement(id, HTMLDialogElement);
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue), { once: true }));
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun
+ */
+export function formatCount(count, noun) {
+  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
+const DATE_FORMAT = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
+const FULL_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+/**
+ * @param {number} unixMillis A peer may state a value that is out of range.
+ * @param {"short" | "full"} style The form of a time that is not today.
+ */
+export function createTime(unixMillis, style) {
+  const date = new Date(unixMillis);
+  if (Number.isNaN(date.getTime())) return createElement("span", {}, "Invalid time");
+  const isToday = date.toDateString() === new Date().toDateString();
+  const format = isToday ? TIME_FORMAT : { short: DATE_FORMAT, full: FULL_FORMAT }[style];
+  return createElement("time", { datetime: date.toISOString() }, format.format(date));
+}

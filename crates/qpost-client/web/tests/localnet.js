@@ -1,0 +1,65 @@
+// A network of real processes in a temporary directory, and a headless Chromium.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { delimiter, join, resolve } from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+const WORKSPACE = fileURLToPath(new URL("../../../..", import.meta.url));
+const PROGRAM = resolve(WORKSPACE, process.env.CARGO_TARGET_DIR ?? "target", "debug/qpost");
+
+export class Localnet {
+  /** @type {import("node:child_process").ChildProcess[]} */
+  #daemons = [];
+
+  /** @param {string} directory */
+  constructor(directory) {
+    this.directory = directory;
+  }
+
+  static async create() {
+    return new Localnet(await mkdtemp(join(tmpdir(), "qpost-web-")));
+  }
+
+  /**
+   * Runs `qpost`, and returns its standard output.
+   * @param {string} command Arguments that are separated by spaces.
+   * @param {string[]} lastArguments Further arguments, which may contain spaces.
+   */
+  async runQpost(command, ...lastArguments) {
+    const options = { cwd: this.directory };
+    return (await promisify(execFile)(PROGRAM, [...command.split(" "), ...lastArguments], options)).stdout.trim();
+  }
+
+  /**
+   * Invites a client named `name`, and starts its daemon in `directory`.
+   * @param {string} directory
+   * @param {string} name
+   */
+  async addClient(directory, name) {
+    await this.runQpost(`network invite-client --dir net/organizer --output ${directory}.txt --name`, name);
+    await this.runQpost(`client init --dir ${directory} ${directory}.txt`);
+    const daemon = spawn(PROGRAM, ["client", "run", "--dir", directory], { cwd: this.directory, stdio: "ignore" });
+    this.#daemons.push(daemon);
+  }
+
+  async stopProcesses() {
+    for (const daemon of this.#daemons) if (daemon.kill("SIGKILL")) await once(daemon, "exit");
+    await this.runQpost("localnet down --dir net");
+    await rm(this.directory, { recursive: true });
+  }
+}
+
+/** Starts the browser that CHROMIUM names, or else the `chromium` on the PATH. */
+export function launchBrowser() {
+  const candidates = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, "chromium"));
+  const executablePath = process.env.CHROMIUM ?? candidates.find(existsSync);
+  if (!executablePath) throw new Error("chromium is not on the PATH: install it, or set CHROMIUM to a browser's path");
+  const flags = "gpu quic background-networking component-update sync".split(" ").map((name) => `--disable-${name}`);
+  return chromium.launch({ executablePath, args: [...flags, "--no-first-run"] });
+}

@@ -1,0 +1,284 @@
+// Uses the page in a real browser on a real network. The tests run in order, and share their state.
+// If SCREENSHOT_DIRECTORY is set, each view is saved there.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { AxeBuilder } from "@axe-core/playwright";
+import { Localnet, launchBrowser } from "./localnet.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const TIMEOUT_MILLIS = 90_000;
+const DESKTOP = { width: 1040, height: 620 };
+const PHONE = { width: 360, height: 720 };
+const MARKUP = '<script>document.title="injected"</script><img src="/absent" onerror="alert(1)"> <b>&amp;</b>';
+const ARABIC = "وصلت إلى المدينة. الطريق الشمالي مفتوح!";
+
+const network = await Localnet.create();
+const browser = await launchBrowser();
+/** @type {string[]} */
+const pageErrors = [];
+/** @type {URL[]} */
+const requestedUrls = [];
+/** @type {Page} */
+let editor;
+/** @type {Page} */
+let reporter;
+
+/**
+ * @param {string} url
+ * @param {{width: number, height: number}} viewport
+ */
+async function openPage(url, viewport) {
+  const page = await (await browser.newContext({ viewport, locale: "en-GB" })).newPage();
+  page.setDefaultTimeout(TIMEOUT_MILLIS);
+  page.on("pageerror", (error) => pageErrors.push(error.message));
+  page.on("request", (request) => requestedUrls.push(new URL(request.url())));
+  page.on("console", (message) => /Content Security Policy/.test(message.text()) && pageErrors.push(message.text()));
+  await page.goto(url);
+  return page;
+}
+
+/**
+ * Returns the result of the first call of `action` that does not throw.
+ * @template T
+ * @param {() => Promise<T>} action
+ */
+async function retryUntilSuccess(action) {
+  for (const deadline = Date.now() + TIMEOUT_MILLIS; Date.now() < deadline; await sleep(200)) {
+    try {
+      return await action();
+    } catch {}
+  }
+  return action();
+}
+
+/**
+ * Queues a message once the sender has downloaded the recipient's admission.
+ * @param {string} directory
+ * @param {string} recipient
+ * @param {string} text
+ */
+function sendFromTerminal(directory, recipient, text) {
+  return retryUntilSuccess(() => network.runQpost(`send --dir ${directory}`, recipient, text));
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+async function sendFromPage(page, text) {
+  await page.getByRole("textbox", { name: "Message" }).fill(text);
+  await page.getByRole("button", { name: "Send" }).click();
+  await page.locator(".sent .text", { hasText: text }).waitFor();
+}
+
+/**
+ * Asserts that the view fits its width, and breaks no accessibility rule in either color scheme.
+ * @param {Page} page
+ * @param {string} name
+ */
+async function checkView(page, name) {
+  for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
+    await page.emulateMedia({ colorScheme });
+    const directory = process.env.SCREENSHOT_DIRECTORY;
+    if (directory) await page.screenshot({ path: join(directory, `${name}-${colorScheme}.png`) });
+    const { violations } = await new AxeBuilder({ page }).withTags(["wcag2a", "wcag2aa", "wcag21aa"]).analyze();
+    assert.deepEqual(
+      violations.map(({ id, nodes }) => `${id}: ${nodes.map((node) => node.target)}`),
+      [],
+    );
+  }
+  const findOverflows = (/** @type {Element[]} */ elements) =>
+    elements.filter((element) => element.scrollWidth > element.clientWidth).length;
+  assert.equal(await page.locator("html, .scroller, dialog").evaluateAll(findOverflows), 0);
+}
+
+before(async () => {
+  await network.runQpost("localnet up --dir net --servers 10 --clients 1 --round-seconds 2");
+  await network.addClient("kiona", "Kiona");
+  await network.addClient("jose", "José Silva");
+  await network.addClient("layla", "ليلى حداد");
+  await retryUntilSuccess(() => network.runQpost("contacts --dir kiona --accept", "José Silva"));
+});
+
+after(async () => {
+  await browser.close();
+  await network.stopProcesses();
+});
+
+test("a link works once, and leaves no secret in the address bar", async () => {
+  const url = await network.runQpost("web --dir kiona");
+  editor = await openPage(url, DESKTOP);
+  await editor.getByText("No conversations yet").waitFor();
+  assert.equal(editor.url(), `${new URL(url).origin}/`);
+  await editor.reload();
+  await editor.getByText(/Next round in \d+ s/).waitFor();
+  await checkView(editor, "empty");
+
+  const visitor = await openPage(url, PHONE);
+  await visitor.getByText("This link has been used").waitFor();
+  await checkView(visitor, "signed-out");
+  await visitor.close();
+});
+
+test("a message goes from page to page by keyboard alone", async () => {
+  await editor.keyboard.press("Tab");
+  await editor.keyboard.press("Tab");
+  await editor.keyboard.type("jose");
+  await editor.getByText("1 contact found").waitFor();
+  await editor.keyboard.press("Enter");
+  await editor.keyboard.press("Enter");
+  await editor.locator("#text:focus").waitFor();
+  await editor.keyboard.type("Can you reach the north bridge today?");
+  await editor.keyboard.press("Control+Enter");
+  await editor
+    .locator(".state")
+    .filter({ hasText: /Delivered|Read/ })
+    .waitFor();
+  await editor.getByText("Safe to go offline").waitFor();
+
+  reporter = await openPage(await network.runQpost("web --dir jose"), PHONE);
+  await reporter.getByRole("button", { name: /Kiona 1 unread/ }).click();
+  await reporter.locator(".received .text", { hasText: "Can you reach the north bridge today?" }).waitFor();
+  await reporter.locator(".badge").waitFor({ state: "detached" });
+  await sendFromPage(reporter, "It is closed since dawn. I will take the ferry and file by six.");
+  await editor.locator(".received .text", { hasText: "ferry" }).waitFor();
+  await editor.locator(".state", { hasText: "Read" }).waitFor();
+});
+
+test("right-to-left text has its own direction", async () => {
+  await sendFromTerminal("layla", "kiona", ARABIC);
+  await sendFromPage(editor, "Good. Keep the ferryman's name out of the draft.");
+  await editor.getByRole("button", { name: /ليلى حداد 1 unread/ }).waitFor();
+  await editor
+    .locator(".sent:last-child .state")
+    .filter({ hasText: /Delivered|Read/ })
+    .waitFor();
+  await checkView(editor, "desktop");
+  await editor.setViewportSize(PHONE);
+  await editor.getByRole("button", { name: "Back to conversations" }).click();
+  await editor.getByRole("searchbox").waitFor();
+  await checkView(editor, "phone-list");
+  await editor.getByRole("button", { name: /ليلى/ }).click();
+  assert.equal(
+    await editor
+      .getByText(ARABIC)
+      .and(editor.locator(".text"))
+      .evaluate((text) => getComputedStyle(text).direction),
+    "rtl",
+  );
+  await checkView(editor, "phone-rtl");
+  await editor.setViewportSize(DESKTOP);
+  await editor.getByRole("button", { name: /José/ }).click();
+});
+
+test("HTML and script are shown as text", async () => {
+  await sendFromPage(reporter, MARKUP);
+  for (const page of [reporter, editor]) {
+    assert.equal(await page.locator(".text", { hasText: "<script>" }).textContent(), MARKUP);
+    assert.equal(await page.locator(".text *, .preview *").count(), 0);
+    assert.equal(await page.title(), "qpost");
+  }
+  await assert.rejects(
+    editor.evaluate(() => document.body.insertAdjacentHTML("beforeend", "<b></b>")),
+    /TrustedHTML/,
+  );
+  await checkView(reporter, "phone-thread");
+});
+
+test("a text over the limit is refused and kept", async () => {
+  const [textbox, text] = [reporter.getByRole("textbox", { name: "Message" }), "é".repeat(32769)];
+  await textbox.fill(text);
+  await reporter.getByRole("button", { name: "Send" }).click();
+  await reporter.getByText(/Not sent: .*64 KiB/).waitFor();
+  assert.equal(await textbox.inputValue(), text);
+  await textbox.clear();
+});
+
+test("both devices show the same fingerprints", async () => {
+  const fingerprints = [];
+  for (const page of [editor, reporter]) {
+    await page.getByRole("button", { name: "Fingerprints" }).click();
+    await page.getByRole("dialog").waitFor();
+    fingerprints.push(await page.getByRole("definition").allTextContents());
+  }
+  assert.match(String(fingerprints[0]), /^(\d{5}[\s,]?){16}$/);
+  assert.deepEqual(fingerprints[0], fingerprints[1]?.toReversed());
+  await checkView(reporter, "phone-fingerprints");
+  await editor.getByRole("button", { name: "They match" }).click();
+  await editor.getByText("✓ Verified").waitFor();
+  await reporter.close();
+});
+
+test("a revocation and a changed key block the editor", async () => {
+  await network.runQpost("network revoke --dir net/organizer --output order.txt --client", "José Silva");
+  await network.runQpost("network submit order.txt");
+  await editor.getByText("The organizer has revoked this contact").waitFor();
+  assert.ok(await editor.locator("#composer").isHidden());
+
+  await network.addClient("replacement", "José Silva");
+  await sendFromTerminal("replacement", "Kiona", "I have a new phone.");
+  await editor.getByRole("button", { name: "Go to the new key" }).click();
+  await editor.locator(".text", { hasText: "I have a new phone." }).waitFor();
+  await editor.getByText("This name now belongs to a new device").waitFor();
+  assert.ok(await editor.locator("#composer").isHidden());
+  assert.match(await network.runQpost("inbox --dir kiona"), /From José Silva \(KEY CHANGED.*\n +I have a new phone/);
+  await assert.rejects(network.runQpost("send --dir kiona", "José Silva", "text"), /has changed/);
+  await checkView(editor, "key-changed");
+
+  await editor.getByRole("button", { name: "Compare fingerprints" }).click();
+  await editor.getByRole("button", { name: "Accept without comparing" }).click();
+  await sendFromPage(editor, "Welcome back.");
+  assert.match(await network.runQpost("inbox --dir replacement --wait-count 1 --timeout 90"), /Welcome back/);
+});
+
+test("a deleted conversation leaves the page and the inbox", async () => {
+  await editor.getByRole("button", { name: /ليلى/ }).click();
+  await editor.getByRole("heading", { name: /ليلى/ }).waitFor();
+  await editor.getByRole("button", { name: "Delete conversation" }).click();
+  await editor.getByRole("button", { name: "Delete", exact: true }).click();
+  await editor.getByRole("button", { name: /ليلى/ }).waitFor({ state: "detached" });
+  assert.ok(!(await network.runQpost("inbox --dir kiona")).includes(ARABIC));
+});
+
+test("a long conversation has pages, and a stopped client leaves the draft", async () => {
+  for (let index = 0; index < 55; index++) await sendFromTerminal("net/clients/client0", "Kiona", `Note ${index}`);
+  const page = await openPage(await network.runQpost("web --dir net/clients/client0"), PHONE);
+  await page.getByText(/Stay online: \d+ messages not saved yet/).waitFor();
+  await page.getByRole("button", { name: /Kiona/ }).click();
+  await page.getByRole("button", { name: "Show earlier messages" }).waitFor();
+  assert.equal(await page.locator(".message").count(), 50);
+  await page.getByRole("button", { name: "Show earlier messages" }).click();
+  await page.getByText("Note 0", { exact: true }).waitFor();
+
+  await page.getByRole("textbox", { name: "Message" }).fill("A draft");
+  await network.runQpost("localnet stop --dir net --client client0");
+  await page.getByText("The client has stopped").waitFor();
+  assert.equal(await page.getByLabel("Text that you have not sent").inputValue(), "A draft");
+  await assert.rejects(network.runQpost("web --dir net/clients/client0"), /not running/);
+});
+
+test("a backlog shows its progress", async () => {
+  let pendingCount = 40;
+  await editor.route("**/v1/status", async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...status, pending_poll_count: pendingCount } });
+  });
+  await editor.getByText("40 parts left, about 7 rounds").waitFor();
+  pendingCount = 10;
+  await editor.getByText("10 parts left, about 2 rounds").waitFor();
+  assert.equal(await editor.getByRole("progressbar").getAttribute("value"), "0.75");
+  await checkView(editor, "catch-up");
+  await editor.unrouteAll({ behavior: "wait" });
+});
+
+test("the pages raised no error, and loaded nothing from outside", () => {
+  assert.deepEqual(pageErrors, []);
+  assert.deepEqual(
+    requestedUrls.filter((url) => url.hostname !== "127.0.0.1" || url.pathname === "/absent"),
+    [],
+  );
+});

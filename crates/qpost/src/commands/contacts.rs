@@ -1,0 +1,80 @@
+//! `qpost contacts`: search, fingerprints and notices.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{ArgGroup, Args};
+use qpost_client::local::LocalClient;
+use qpost_client::{ClientError, ContactCard, KeyApproval, Trust};
+
+use super::mail::escape_line;
+use crate::output::{print_json, print_line};
+
+/// The arguments of `qpost contacts`.
+#[derive(Args)]
+#[command(group = ArgGroup::new("action"))]
+pub struct ContactsArgs {
+    /// The client's directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// Part of a name, or the complete name with --verify and --accept [default: all contacts]
+    name: Option<String>,
+    /// Show your own fingerprint
+    #[arg(long, group = "action", conflicts_with = "name")]
+    own: bool,
+    /// Show those of your contacts that are revoked or have a changed key
+    #[arg(long, group = "action", conflicts_with = "name")]
+    notices: bool,
+    /// Check the fingerprint that the contact gave you, and mark the key as verified
+    #[arg(long, value_name = "FINGERPRINT", num_args = 1.., group = "action", requires = "name")]
+    verify: Option<Vec<String>>,
+    /// Use the contact's changed key without comparing fingerprints
+    #[arg(long, group = "action", requires = "name")]
+    accept: bool,
+    /// Print a JSON array
+    #[arg(long)]
+    json: bool,
+}
+
+/// Lists contacts, or approves the key of one.
+pub fn run_contacts(args: ContactsArgs) -> Result<()> {
+    let client = LocalClient::new(&args.directory);
+    let name = args.name.unwrap_or_default();
+    let cards = if args.own {
+        vec![client.get_contact(client.get_status()?.id)?]
+    } else if args.notices {
+        client.list_notices()?
+    } else if args.accept || args.verify.is_some() {
+        let card = client.resolve_contact(&name)?;
+        let fingerprint = args.verify.map_or(card.fingerprint, |groups| groups.join(" "));
+        vec![client.approve_key(card.id, KeyApproval { fingerprint, is_verified: !args.accept })?]
+    } else {
+        let cards = client.search_contacts(&name)?;
+        if cards.is_empty() && client.get_status()?.directory_length == 0 {
+            return Err(ClientError::EmptyDirectory.into());
+        }
+        cards
+    };
+    if args.json {
+        return print_json(&cards);
+    }
+    if cards.is_empty() {
+        return print_line(if args.notices { "No notices." } else { "No contact has this name." });
+    }
+    // The name comes last, because its width and direction vary.
+    print_line(format!("{:<47}  {:<11}  name", "fingerprint", "key"))?;
+    cards.iter().try_for_each(|card| {
+        let key_state = if args.own { "own" } else { describe_key(card) };
+        print_line(format!("{}  {key_state:<11}  {}", card.fingerprint, escape_line(&card.name)))
+    })
+}
+
+fn describe_key(card: &ContactCard) -> &'static str {
+    match card.trust {
+        _ if card.is_revoked => "REVOKED",
+        Trust::Changed => "KEY CHANGED",
+        Trust::Unverified => "unverified",
+        Trust::Accepted => "accepted",
+        Trust::Verified => "verified",
+    }
+}
