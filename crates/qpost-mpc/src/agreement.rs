@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::{ServerId, ServerSet};
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::inbox::Kind;
@@ -19,6 +20,8 @@ struct Decision {
     excluded: ServerSet,
     /// The excluded participants that answered in time, and that later exchanges still wait for.
     abstaining: ServerSet,
+    /// Makes the transcript unpredictable to the dealers if the leader is honest. Only location relies on it.
+    seed: [u8; 8],
 }
 
 /// Passes dealings to `accept`, and returns the leader's dealer set once this server holds all of
@@ -49,7 +52,7 @@ pub(crate) async fn agree_on_dealers<C: Channel>(
     let all_dealers = Quorum::from_count(&dealers, dealers.len());
     session.collect_messages(&mut dealings, &all_dealers, &ServerSet::default(), &mut accept).await?;
     session.expected = dealers.union(&decision.abstaining).intersection(&participants);
-    session.finish_exchange(&dealers);
+    session.finish_exchange(&(&dealers, decision.seed));
     Ok(dealers)
 }
 
@@ -65,10 +68,11 @@ async fn announce_decision<C: Channel>(
     let mut collection = Collection::new(Step::Report, Kind::Report);
     session.collect_messages(&mut collection, &Quorum::default(), &awaited, accept).await?;
 
-    let dealers = select_dealers(dealings.accepted.clone(), reports, quorum);
+    let dealers = select_dealers(dealings.accepted.clone(), reports, quorum, &mut session.omission_counts);
     let decision = Decision {
         excluded: session.config.participants.difference(&dealers),
         abstaining: dealings.refused.intersection(&collection.accepted),
+        seed: session.rng.random(),
     };
     session.broadcast_message(Step::Decision, Kind::Decision, &encode(&decision));
     Ok(())
@@ -80,7 +84,15 @@ async fn announce_decision<C: Channel>(
 /// This is a greedy vertex cover of the graph of missing dealings. Each iteration either excludes a
 /// dealer or disregards a receiver, whichever covers more edges. So a dealer that reached few receivers
 /// is excluded, and a receiver that claims to lack many dealers is left to wait for them.
-fn select_dealers(mut dealers: ServerSet, reports: BTreeMap<ServerId, ServerSet>, quorum: &Quorum) -> ServerSet {
+///
+/// `omission_counts` carries the edges of disregarded receivers to later exchanges, so that dealers that
+/// withhold dealings cost no more receivers than they number.
+fn select_dealers(
+    mut dealers: ServerSet,
+    reports: BTreeMap<ServerId, ServerSet>,
+    quorum: &Quorum,
+    omission_counts: &mut BTreeMap<ServerId, usize>,
+) -> ServerSet {
     let reporters: ServerSet = reports.keys().copied().collect();
     let mut missing: BTreeMap<ServerId, ServerSet> =
         reports.into_iter().map(|(receiver, missing)| (receiver, missing.intersection(&dealers))).collect();
@@ -94,7 +106,8 @@ fn select_dealers(mut dealers: ServerSet, reports: BTreeMap<ServerId, ServerSet>
         let worst_dealer = complaint_counts
             .iter()
             .filter(|&(&dealer, &count)| count > 0 && removable.contains(dealer))
-            .map(|(&dealer, &count)| (if reporters.contains(dealer) { count } else { usize::MAX }, dealer))
+            .map(|(&dealer, &count)| (dealer, count + omission_counts.get(&dealer).unwrap_or(&0)))
+            .map(|(dealer, count)| (if reporters.contains(dealer) { count } else { usize::MAX }, dealer))
             .max();
         let worst_receiver = missing.iter().map(|(&receiver, missing)| (missing.len(), receiver)).max();
         let (Some((complaint_count, dealer)), Some((missing_count, receiver))) = (worst_dealer, worst_receiver) else {
@@ -106,6 +119,7 @@ fn select_dealers(mut dealers: ServerSet, reports: BTreeMap<ServerId, ServerSet>
         } else {
             for dealer in missing.remove(&receiver).unwrap_or_default().iter() {
                 complaint_counts.entry(dealer).and_modify(|count| *count -= 1);
+                *omission_counts.entry(dealer).or_default() += 1;
             }
         }
     }
@@ -121,7 +135,8 @@ mod tests {
         let mut reports: BTreeMap<_, _> =
             servers.iter().filter(|id| !silent.contains(&id.0)).map(|id| (id, ServerSet::default())).collect();
         reports.extend(missing.iter().map(|&(id, ids)| (ServerId(id), ids.iter().copied().map(ServerId).collect())));
-        let dealers = select_dealers(servers.clone(), reports, &Quorum::from_count(&servers, required));
+        let dealers =
+            select_dealers(servers.clone(), reports, &Quorum::from_count(&servers, required), &mut BTreeMap::new());
         servers.difference(&dealers).iter().map(|id| id.0).collect()
     }
 
@@ -138,6 +153,19 @@ mod tests {
     #[test]
     fn excludes_failed_dealers_before_disregarding_a_receiver() {
         assert_eq!(get_excluded(&[(0, &[8, 9])], &[8, 9], 7), [8, 9]);
+    }
+
+    #[test]
+    fn excludes_dealers_that_withhold_from_a_second_receiver() {
+        let (servers, cheaters): (ServerSet, ServerSet) =
+            ((0..10).map(ServerId).collect(), (8..10).map(ServerId).collect());
+        let mut omission_counts = BTreeMap::new();
+        let excluded_counts = [0, 1].map(|receiver| {
+            let get_missing = |id: ServerId| if id.0 == receiver { cheaters.clone() } else { ServerSet::default() };
+            let reports = servers.iter().map(|id| (id, get_missing(id))).collect();
+            10 - select_dealers(servers.clone(), reports, &Quorum::from_count(&servers, 7), &mut omission_counts).len()
+        });
+        assert_eq!(excluded_counts, [0, 2]);
     }
 
     #[test]

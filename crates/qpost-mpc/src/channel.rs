@@ -90,6 +90,12 @@ define_steps! {
     DegreeCheck = "degree_check",
     /// Opens the masked syndrome check.
     SyndromeCheck = "syndrome_check",
+    /// Sends masked digests of each dealer's dealings to a server whose share of an opening is wrong.
+    Digests = "digests",
+    /// Opens syndromes that locate the dealers of wrong values.
+    DealerSyndromes = "dealer_syndromes",
+    /// Lets the leader check the dealings of the replies to polls.
+    Audit = "audit",
     /// Announces that the sender has left the attempt.
     Abort = "abort",
 }

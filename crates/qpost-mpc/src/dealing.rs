@@ -25,6 +25,7 @@ pub(crate) struct Part {
     pub lanes: usize,
     /// The shares of each sharing that come from seeds: `threshold` or 0. The degree is `lanes + seeded_count - 1`.
     pub seeded_count: usize,
+    /// Includes the first sharing, which is random and masks the dealer's digest.
     pub sharing_count: usize,
     /// The servers that may deal.
     pub holders: ServerSet,
@@ -54,7 +55,7 @@ fn create_share_stream(seed: &[u8], part_index: usize) -> Prf {
 }
 
 /// Deals `secrets`, a `lanes` by `sharing_count` matrix for each part, and agrees on the dealers.
-/// Returns each part's dealers and this server's shares, one row per dealer.
+/// Returns each part's dealers, and this server's shares of their masks and of their other sharings.
 ///
 /// A server that is a holder of a part but has no secrets for it abstains from the whole batch.
 pub(crate) async fn exchange_dealings<C: Channel>(
@@ -62,7 +63,7 @@ pub(crate) async fn exchange_dealings<C: Channel>(
     step: Step,
     parts: &[Part],
     secrets: Vec<Option<Matrix>>,
-) -> Result<Vec<(ServerSet, Matrix)>, MpcError> {
+) -> Result<Vec<(ServerSet, Vec<Fp>, Matrix)>, MpcError> {
     let (own_id, threshold) = (session.config.own_id, session.config.threshold);
     let ring = Ring(session.config.participants.iter().collect());
     if parts.iter().zip(&secrets).all(|(part, secrets)| secrets.is_some() || !part.holders.contains(own_id)) {
@@ -73,21 +74,28 @@ pub(crate) async fn exchange_dealings<C: Channel>(
 
     let mut quorum = Quorum::default();
     parts.iter().for_each(|part| quorum.require_count(&part.holders, part.min_dealer_count));
-    let mut received = BTreeMap::new();
+    let (mut received, mut malformed) = (BTreeMap::new(), ServerSet::default());
     let accept = |dealer, body: Bytes| {
         let shares = decode_dealing(parts, dealer, ring.get_offset(dealer, own_id) < threshold, &body);
+        if shares.is_none() && body != ABSTENTION {
+            malformed.insert(dealer);
+        }
         shares.map(|shares| received.insert(dealer, shares)).is_some()
     };
-    let dealers = agree_on_dealers(session, step, &quorum, accept).await?;
+    let dealers = agree_on_dealers(session, step, &quorum, accept).await;
+    session.evidence.accused = session.evidence.accused.union(&malformed);
+    let dealers = dealers?;
 
     let assemble_part = |(part_index, part): (usize, &Part)| {
         let part_dealers = dealers.intersection(&part.holders);
-        let mut shares = Vec::with_capacity(part_dealers.len() * part.sharing_count);
+        let (mut masks, mut shares) = (Vec::new(), Vec::with_capacity(part_dealers.len() * part.sharing_count));
         for (_, dealing) in received.iter_mut().filter(|(dealer, _)| part_dealers.contains(**dealer)) {
-            shares.extend(std::mem::take(&mut dealing[part_index]));
+            let mut dealing = std::mem::take(&mut dealing[part_index]).into_iter();
+            masks.extend(dealing.next());
+            shares.extend(dealing);
         }
-        let shares = Matrix::from_vec(part_dealers.len(), part.sharing_count, shares);
-        (part_dealers, shares)
+        let shares = Matrix::from_vec(part_dealers.len(), part.sharing_count - 1, shares);
+        (part_dealers, masks, shares)
     };
     Ok(parts.iter().enumerate().map(assemble_part).collect())
 }
@@ -106,7 +114,7 @@ fn send_dealings<C: Channel>(
     let mut bodies: Vec<Vec<u8>> = seeds.iter().map(|seed| seed.to_vec()).collect();
     bodies.resize(receivers.len(), Vec::new());
     for (part_index, (part, secrets)) in parts.iter().zip(secrets).enumerate() {
-        let Some(secrets) = secrets.filter(|_| part.holders.contains(own_id) && part.sharing_count > 0) else {
+        let Some(secrets) = secrets.filter(|_| part.holders.contains(own_id)) else {
             continue;
         };
         let mut seeded_shares = Matrix::zeros(part.seeded_count, part.sharing_count);

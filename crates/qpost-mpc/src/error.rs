@@ -45,12 +45,14 @@ pub enum MpcError {
     /// Jointly random values are unusable. Without a cheater, about one attempt in 5,000 ends so.
     #[error("the values opened in step {0:?} are degenerate: random values collided, or a server misbehaved")]
     DegenerateRandomness(Step),
-    /// So many submissions are invalid that dealers are the more likely cause.
-    #[error("{rejected_count} cells failed validation, above the limit of {limit}: dealers or clients misbehaved")]
+    /// Too many sharings are inconsistent in a way that either their clients or dealers may have caused.
+    #[error(
+        "{rejected_count} cells have inconsistent shares, above the limit of {limit}: dealers or clients misbehaved"
+    )]
     TooManyRejections {
-        /// The number of invalid cells found so far.
+        /// The number of such cells found so far.
         rejected_count: usize,
-        /// The most cells that one attempt rejects.
+        /// The most such cells that one attempt rejects.
         limit: usize,
     },
     /// The caller's arguments contradict each other.

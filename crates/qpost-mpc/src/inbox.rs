@@ -24,12 +24,14 @@ pub(crate) enum Kind {
     Report,
     /// From the leader to every server.
     Decision,
+    /// To a server that has to locate inconsistent dealers.
+    Digests,
     /// From a server that leaves the attempt.
     Abort,
 }
 
 impl Kind {
-    const ALL: [Self; 4] = [Self::Shares, Self::Report, Self::Decision, Self::Abort];
+    const ALL: [Self; 5] = [Self::Shares, Self::Report, Self::Decision, Self::Digests, Self::Abort];
 }
 
 /// A message whose tag is not verified yet.

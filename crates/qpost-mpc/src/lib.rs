@@ -6,6 +6,7 @@ mod coin;
 mod dealing;
 mod error;
 mod inbox;
+mod locate;
 pub mod memory;
 mod open;
 pub mod poll;
@@ -19,6 +20,7 @@ mod verify;
 
 pub use channel::{Channel, Event, Step};
 pub use error::MpcError;
+pub use locate::Evidence;
 pub use open::{OpenedTensor, open};
 pub use publish::{MailboxLayout, MailboxShares, PublishInput, Published, publish_cells};
 pub use reshare::{Request, reshare, reshare_all};

@@ -12,6 +12,7 @@ use qpost_protocol::{ServerId, ServerSet};
 use rand_chacha::ChaCha20Rng;
 
 use crate::inbox::Kind;
+use crate::locate::{accuse_inconsistent_dealers, select_servers, send_digests};
 use crate::quorum::Quorum;
 use crate::reshare::take_array;
 use crate::session::{Collection, get_server_points};
@@ -103,21 +104,37 @@ async fn receive_opening<C: Channel>(
     let share_count: usize = layouts.iter().map(Layout::get_share_count).sum();
     let mut collection = Collection::new(step, Kind::Shares);
     let mut received = BTreeMap::new();
-    // The first quorum suffices unless a share is wrong. Error correction needs the other shares too.
-    for awaited in [ServerSet::default(), session.expected.clone()] {
+    // Once all dealings are verified, only a cheater sends a wrong share, and the first consistent quorum
+    // suffices. Before that, the sender may be a dealer's victim, and needs the digests of all servers.
+    let (is_verified, own_id) = (session.unverified.is_empty(), session.config.own_id);
+    let all_expected = session.expected.intersection(holders);
+    for awaited in is_verified.then(ServerSet::default).into_iter().chain([all_expected]) {
         let accept = |sender, body: Bytes| {
             let shares = decode_elements(&body).ok().filter(|shares| shares.len() == share_count);
             shares.filter(|_| holders.contains(sender)).map(|shares| received.insert(sender, shares)).is_some()
         };
         session.collect_messages(&mut collection, quorum, &awaited, accept).await?;
-        let mut senders = collection.accepted.clone();
-        let Some(opened) = decode_tensors(layouts, &received, &mut senders, quorum, &mut session.rng) else {
+        let silent = awaited.difference(&collection.accepted.union(&collection.refused));
+        session.expected = session.expected.difference(&silent);
+        let mut consistent = collection.accepted.clone();
+        let Some(opened) = decode_tensors(layouts, &received, &mut consistent, quorum, &mut session.rng) else {
             continue;
         };
         // A server whose own share is wrong must not use its shares any further.
-        if senders.contains(session.config.own_id) || !received.contains_key(&session.config.own_id) {
-            return Ok(opened);
+        let inconsistent = collection.accepted.difference(&consistent);
+        if inconsistent.contains(own_id) {
+            break;
         }
+        if is_verified {
+            session.evidence.accused = session.evidence.accused.union(&inconsistent);
+        } else {
+            send_digests(session, &collection.accepted, &inconsistent);
+        }
+        return Ok(opened);
+    }
+    if !is_verified {
+        send_digests(session, &collection.accepted, &collection.accepted);
+        accuse_inconsistent_dealers(session, &collection.accepted).await;
     }
     Err(MpcError::InconsistentShares(step))
 }
@@ -155,8 +172,7 @@ fn decode_tensors(
             let weights: Vec<Fp> = (0..share_count).map(|_| Fp::random(rng)).collect();
             let codeword: Vec<Fp> = (0..points.len()).map(|index| dot_product(shares.row(index), &weights)).collect();
             let errors = locate_errors(&points, &codeword, layout.degree).filter(|errors| !errors.is_empty())?;
-            *senders =
-                senders.iter().enumerate().filter(|(index, _)| !errors.contains(index)).map(|(_, id)| id).collect();
+            *senders = senders.difference(&select_servers(senders, &errors));
             if !quorum.is_met_by(senders) {
                 return None;
             }

@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_points, get_party_point};
 use qpost_protocol::ServerSet;
+use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::get_dealer_quorum;
+use rand_chacha::ChaCha20Rng;
 
+use crate::coin::Coin;
 use crate::dealing::{Part, exchange_dealings};
 use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
 
@@ -105,21 +108,23 @@ impl Request {
         Part {
             lanes: self.lanes,
             seeded_count: output.degree + 1 - self.lanes,
-            sharing_count,
+            sharing_count: sharing_count + 1,
             holders,
             min_dealer_count,
         }
     }
 }
 
-/// Packs the rows of `source` into `lanes` lanes. Sharings are ordered by source tile, plane and output tile.
-fn pack_rows(source: &Tensor, lanes: usize) -> Matrix {
+/// Packs the rows of `source` into `lanes` lanes. After a random mask, sharings are ordered by source tile,
+/// plane and output tile.
+fn pack_rows(source: &Tensor, lanes: usize, rng: &mut ChaCha20Rng) -> Matrix {
     let layout = source.get_layout();
     let sharing_count = layout.get_tile_count() * layout.plane_count * layout.row_count.div_ceil(lanes);
-    let mut secrets = Matrix::zeros(sharing_count, lanes);
+    let mut secrets = Matrix::zeros(1 + sharing_count, lanes);
+    secrets.row_mut(0).fill_with(|| Fp::random(rng));
     let sharings = source.get_shares().chunks(layout.row_count.max(1)).flat_map(|plane| plane.chunks(lanes));
     for (index, values) in sharings.enumerate() {
-        secrets.row_mut(index)[..values.len()].copy_from_slice(values);
+        secrets.row_mut(1 + index)[..values.len()].copy_from_slice(values);
     }
     secrets.transpose()
 }
@@ -133,9 +138,18 @@ pub(crate) struct Dealings {
     pub dealers: ServerSet,
     /// One row per dealer, and one column per sharing.
     pub shares: Matrix,
+    /// One share per dealer, of a sharing that only its digest uses.
+    pub masks: Vec<Fp>,
+    /// The challenges of location. A cheating leader can predict them, so no verification uses them.
+    pub coin: Coin,
 }
 
 impl Dealings {
+    /// Iterates over the shares from each dealer.
+    pub fn iter_shares(&self) -> impl Iterator<Item = &[Fp]> {
+        (0..self.shares.row_count()).map(|index| self.shares.row(index))
+    }
+
     /// Returns the layout of the tensor that was reshared, if there was one.
     pub fn get_source_layout(&self) -> Option<Layout> {
         match self.operation {
@@ -195,7 +209,7 @@ pub(crate) async fn deal_requests<C: Channel>(
     let parts: Vec<Part> =
         requests.iter().map(|request| request.describe_part(&session.config.participants, threshold)).collect();
     let get_secrets = |(request, part): (&mut Request, &Part)| match request.operation {
-        Operation::Transpose(_) => request.source.take().map(|source| pack_rows(&source, part.lanes)),
+        Operation::Transpose(_) => request.source.take().map(|source| pack_rows(&source, part.lanes, &mut session.rng)),
         Operation::Randomize(_) => {
             Some(Matrix::from_fn(part.lanes, part.sharing_count, |_, _| Fp::random(&mut session.rng)))
         }
@@ -204,12 +218,21 @@ pub(crate) async fn deal_requests<C: Channel>(
     let received = exchange_dealings(session, step, &parts, secrets).await;
     let received = session.abort_on_error(received)?;
 
-    let wrap_dealings = |(request, (dealers, shares)): (&Request, _)| {
+    let wrap_dealings = |(index, (request, (dealers, masks, shares))): (usize, (&Request, _))| {
+        let coin = Coin(hash_value("location", &(session.get_transcript(), index)));
         let layout = request.get_output_layout(threshold);
-        Arc::new(Dealings { operation: request.operation, checks: request.checks, layout, dealers, shares })
+        Arc::new(Dealings {
+            operation: request.operation,
+            checks: request.checks,
+            layout,
+            dealers,
+            shares,
+            masks,
+            coin,
+        })
     };
-    let dealings: Vec<_> = requests.iter().zip(received).map(wrap_dealings).collect();
-    session.unverified.extend(dealings.iter().filter(|dealings| dealings.checks != Checks::None).cloned());
+    let dealings: Vec<_> = requests.iter().zip(received).enumerate().map(wrap_dealings).collect();
+    session.unverified.extend(dealings.iter().cloned());
     Ok(dealings)
 }
 

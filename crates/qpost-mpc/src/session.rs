@@ -18,7 +18,7 @@ use crate::error::require_argument;
 use crate::inbox::{Inbox, Kind, TAG_BYTES, encode_message};
 use crate::quorum::{Deficit, Quorum};
 use crate::reshare::Dealings;
-use crate::{Channel, Event, MpcError, Step};
+use crate::{Channel, Event, Evidence, MpcError, Step};
 
 const SALT_BYTES: usize = 4;
 
@@ -54,6 +54,9 @@ pub struct Session<C> {
     pub(crate) expected: ServerSet,
     /// The dealings that the next verification covers.
     pub(crate) unverified: Vec<Arc<Dealings>>,
+    pub(crate) evidence: Evidence,
+    /// For each dealer, the receivers that this leader has disregarded for lack of its dealing.
+    pub(crate) omission_counts: BTreeMap<ServerId, usize>,
     /// The encoders of this server's dealings, by lanes and number of seeded shares.
     pub(crate) encoders: BTreeMap<(usize, usize), PackedDealer>,
 }
@@ -91,6 +94,8 @@ impl<C: Channel> Session<C> {
             rng,
             expected: participants.clone(),
             unverified: Vec::new(),
+            evidence: Evidence::default(),
+            omission_counts: BTreeMap::new(),
             encoders: BTreeMap::new(),
             config,
         }
@@ -99,6 +104,11 @@ impl<C: Channel> Session<C> {
     /// Returns the settings of the attempt.
     pub fn get_config(&self) -> &SessionConfig {
         &self.config
+    }
+
+    /// Returns what this server has learned about cheaters, whether or not the attempt has failed.
+    pub fn get_evidence(&self) -> &Evidence {
+        &self.evidence
     }
 
     /// Returns the hash of the public inputs, dealer sets, coins and opened values so far.

@@ -6,11 +6,14 @@
 //! 3. A random combination of all syndromes is multiplied by a secret random factor, masked and opened.
 //!    It must be zero, and the servers that open it must include a dealer quorum of every reshare.
 
+use std::sync::Arc;
+
 use qpost_field::{Fp, Matrix, Prf, compute_parity_matrix, dot_product};
 use qpost_protocol::parameters::{get_dealer_quorum, get_degree, get_product_quorum};
 
 use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges, draw_coin};
-use crate::open::{OpenedTensor, open, open_all};
+use crate::locate::accuse_wrong_dealers;
+use crate::open::{OpenedTensor, open_all};
 use crate::quorum::Quorum;
 use crate::reshare::{Checks, Dealings, Request, reshare_all, take_array};
 use crate::session::get_server_points;
@@ -37,6 +40,7 @@ pub(crate) struct SyndromeCheck {
     pub coin: Coin,
     masked_syndromes: Tensor,
     quorum: Quorum,
+    dealings: Vec<Arc<Dealings>>,
 }
 
 impl SyndromeCheck {
@@ -50,7 +54,11 @@ impl SyndromeCheck {
         let tensors = [extra_tensors, &[&self.masked_syndromes]].concat();
         let mut opened = open_all(session, Step::SyndromeCheck, &tensors, self.quorum).await?;
         let [syndromes] = take_array(&mut opened);
-        session.abort_on_error(if syndromes.is_zero() { Ok(opened) } else { Err(MpcError::NonzeroSyndrome) })
+        if syndromes.is_zero() {
+            return Ok(opened);
+        }
+        let location = accuse_wrong_dealers(session, self.dealings).await;
+        session.abort_on_error(location.and(Err(MpcError::NonzeroSyndrome)))
     }
 }
 
@@ -61,7 +69,8 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     mut requests: Vec<Request>,
 ) -> Result<(Vec<Tensor>, SyndromeCheck), MpcError> {
     let (threshold, point) = (session.config.threshold, session.get_own_point());
-    let earlier_lanes = session.unverified.iter().map(|dealings| dealings.layout.lanes);
+    let is_checked = |dealings: &&Arc<Dealings>| dealings.checks != Checks::None;
+    let earlier_lanes = session.unverified.iter().filter(is_checked).map(|dealings| dealings.layout.lanes);
     let lanes = earlier_lanes.chain(requests.iter().filter_map(Request::get_verified_lanes)).max().unwrap_or(1);
     let layout = Layout::new([1, CHALLENGE_COUNT, lanes], lanes, get_degree(threshold, lanes));
     requests.extend([
@@ -73,7 +82,7 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     let mut results = reshare_all(session, step, requests).await?;
     let [degree_mask, factors, zero_mask] = take_array(&mut results);
 
-    let unverified = std::mem::take(&mut session.unverified);
+    let unverified = Vec::from_iter(session.unverified.iter().filter(is_checked).cloned());
     let mut quorum = Quorum::from_count(&session.config.participants, get_product_quorum(threshold, lanes));
     for dealings in unverified.iter().filter(|dealings| dealings.checks == Checks::DegreeAndSyndromes) {
         let source_degree = dealings.get_source_layout().map_or(0, |source| source.degree);
@@ -82,30 +91,48 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     let coin = draw_coin(session, &quorum).await;
     let coin = session.abort_on_error(coin)?;
 
-    let mut sums = CheckSums::default();
-    let mut stream = coin.create_stream("dealings");
-    unverified.into_iter().for_each(|dealings| sums.add_dealings(&dealings, layout, point, &mut stream));
-
-    // With `degree + 1` lanes, the opened values determine the whole polynomial.
-    let polynomial_layout = Layout::new([1, CHALLENGE_COUNT, layout.degree + 1], layout.degree + 1, layout.degree);
-    let masked_dealings =
-        Tensor::from_fn(polynomial_layout, |_, _, index| sums.dealings[index] + degree_mask.get_share(0, 0, index));
-    open(session, Step::DegreeCheck, [&masked_dealings]).await?;
+    let sums = CheckSums::from_dealings(&unverified, layout, point, coin);
+    verify_degrees(session, &sums, &degree_mask, &[]).await?;
 
     let mut masked_syndromes = Tensor::from_fn(layout, |_, _, index| sums.syndromes[index]).multiply_elements(&factors);
     masked_syndromes.add_tensor(&build_zero_mask(&zero_mask, threshold, point));
-    Ok((results, SyndromeCheck { coin, masked_syndromes, quorum }))
+    Ok((results, SyndromeCheck { coin, masked_syndromes, quorum, dealings: unverified }))
+}
+
+/// Opens the masked degree check, and `extra_tensors` in the same exchange. Those must be safe to reveal
+/// even if the check fails.
+pub(crate) async fn verify_degrees<C: Channel>(
+    session: &mut Session<C>,
+    sums: &CheckSums,
+    mask: &Tensor,
+    extra_tensors: &[&Tensor],
+) -> Result<Vec<OpenedTensor>, MpcError> {
+    // With `degree + 1` lanes, the opened values determine the whole polynomial.
+    let degree = mask.get_layout().degree;
+    let layout = Layout::new([1, CHALLENGE_COUNT, degree + 1], degree + 1, degree);
+    let masked_sums = Tensor::from_fn(layout, |_, _, index| sums.dealings[index] + mask.get_share(0, 0, index));
+    let tensors = [extra_tensors, &[&masked_sums]].concat();
+    let mut opened = open_all(session, Step::DegreeCheck, &tensors, Quorum::default()).await?;
+    opened.pop();
+    session.unverified.clear();
+    Ok(opened)
 }
 
 /// This server's shares of the random combinations, one for each challenge.
 #[derive(Default)]
-struct CheckSums {
+pub(crate) struct CheckSums {
     dealings: [Fp; CHALLENGE_COUNT],
     syndromes: [Fp; CHALLENGE_COUNT],
 }
 
 impl CheckSums {
-    /// Adds `dealings`, whose lanes and degree are at most those of `target`.
+    /// Combines `all_dealings`, whose lanes and degrees are at most those of `target`.
+    pub fn from_dealings(all_dealings: &[Arc<Dealings>], target: Layout, point: Fp, coin: Coin) -> Self {
+        let (mut sums, mut stream) = (Self::default(), coin.create_stream("dealings"));
+        all_dealings.iter().for_each(|dealings| sums.add_dealings(dealings, target, point, &mut stream));
+        sums
+    }
+
     fn add_dealings(&mut self, dealings: &Dealings, target: Layout, point: Fp, stream: &mut Prf) {
         let digests = compress_dealings(dealings, stream);
         let add_combination = |sums: &mut [Fp], weights: &Matrix, factor: Fp| {

@@ -1,18 +1,21 @@
 //! Resharing of the row digits from the clients' sharings to the lanes of the dropbox code.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use qpost_field::{Fp, Matrix, dot_product};
+use qpost_field::{Fp, Matrix};
 use qpost_protocol::parameters::{FETCH_CELLS, get_dealer_quorum};
 use qpost_protocol::poll::{DIGIT_ELEMENTS, DigitLayout};
 use qpost_protocol::{ServerId, ServerSet};
 
 use super::plan::{Batch, PollIndex, PollPlan};
-use crate::coin::{CHALLENGE_COUNT, draw_challenges, draw_coin};
+use crate::coin::{CHALLENGE_COUNT, draw_coin};
 use crate::error::require_argument;
+use crate::locate::{Syndromes, locate_wrong_values};
 use crate::quorum::Quorum;
-use crate::reshare::{deal_requests, take_array};
-use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, open};
+use crate::reshare::{Dealings, deal_requests, take_array};
+use crate::verify::{CheckSums, verify_degrees};
+use crate::{Channel, Layout, MpcError, OpenedTensor, Request, Session, Step, Tensor};
 
 /// One server's shares of the digits of every batch.
 pub struct DigitShares {
@@ -55,14 +58,15 @@ async fn run_digit_exchanges<C: Channel>(
     let mut dealings = deal_requests(session, Step::PollDigits, requests).await?;
     let [mask_dealings] = take_array(&mut dealings);
 
+    let dealer_sets = verify_dealings(session, &dealings, &mask_dealings.combine_all()).await?;
+
     let mut shares = Matrix::zeros(plan.batches.len(), DIGIT_ELEMENTS);
-    for (&layout, dealings) in layouts.iter().zip(dealings) {
-        let digits = dealings.combine_all();
+    for ((&layout, dealings), dealers) in layouts.iter().zip(dealings).zip(dealer_sets) {
+        let digits = dealings.combine_dealers(&dealers);
         for (plane, (batch_index, _)) in iter_batches(plan, layout).enumerate() {
             shares.row_mut(batch_index).copy_from_slice(digits.get_plane(0, plane));
         }
     }
-    verify_degree(session, shares.as_slice(), &mask_dealings.combine_all()).await?;
     Ok(DigitShares { own_id: session.config.own_id, dealer_count: mask_dealings.dealers.len(), shares })
 }
 
@@ -89,19 +93,27 @@ fn request_digits(
     Request::transpose_from(participants.clone(), source_layout, source, plan.code_lanes).without_checks()
 }
 
-/// Verifies that this server's `shares` lie on polynomials of the degree of `mask`.
+/// Verifies that `dealings` have the degree of `mask`. Returns, for each, the dealers to combine.
 ///
-/// Without this check, a dealer could offset one honest server's share of a high digit. The reply of
-/// a colluding client in that batch would then reveal the server's shares of the low digit. The
+/// Without the degree check, a dealer could offset one honest server's share of a high digit. The reply
+/// of a colluding client in that batch would then reveal the server's shares of the low digit. The
 /// session's general verification is unsuitable here, because it needs a product quorum.
-async fn verify_degree<C: Channel>(session: &mut Session<C>, shares: &[Fp], mask: &Tensor) -> Result<(), MpcError> {
-    let degree = mask.get_layout().degree;
-    let quorum = Quorum::from_count(&session.config.participants, get_dealer_quorum(session.config.threshold, degree));
+///
+/// A wrong value is the fault of its dealer or of a client, so the dealer is dropped but not accused.
+async fn verify_dealings<C: Channel>(
+    session: &mut Session<C>,
+    dealings: &[Arc<Dealings>],
+    mask: &Tensor,
+) -> Result<Vec<ServerSet>, MpcError> {
+    let (participants, layout) = (session.config.participants.clone(), mask.get_layout());
+    let quorum = Quorum::from_count(&participants, get_dealer_quorum(session.config.threshold, layout.degree));
     let coin = draw_coin(session, &quorum).await?;
-    let challenges = draw_challenges(&mut coin.create_stream("poll digits"), shares.len());
-    // With `degree + 1` lanes, the opened values determine the whole polynomial.
-    let layout = Layout::new([1, CHALLENGE_COUNT, degree + 1], degree + 1, degree);
-    let masked_sums =
-        Tensor::from_fn(layout, |_, _, index| dot_product(challenges.row(index), shares) + mask.get_share(0, 0, index));
-    open(session, Step::DegreeCheck, [&masked_sums]).await.map(|_| ())
+    let sums = CheckSums::from_dealings(dealings, layout, session.get_own_point(), coin);
+    let syndromes: Vec<Tensor> = dealings.iter().filter_map(|each| Syndromes::compute_combination(each)).collect();
+    let syndromes = verify_degrees(session, &sums, mask, &Vec::from_iter(&syndromes)).await?;
+    if syndromes.iter().all(OpenedTensor::is_zero) {
+        return Ok(dealings.iter().map(|each| each.dealers.clone()).collect());
+    }
+    let error_sets = locate_wrong_values(session, dealings, &participants).await?;
+    Ok(dealings.iter().zip(&error_sets).map(|(each, error_sets)| each.select_correct_dealers(error_sets)).collect())
 }

@@ -7,10 +7,13 @@
 //! | Sum `high[a] * low[b] * cell[a, b]` over the window | [`scan_windows`] | `[batch, element; column]`, degree 2t + 3k - 3 |
 //! | Reshare to one poll per row | [`reshare_replies`] | `[batch, column; element]` |
 //!
-//! No step checks syndromes, so a client's malformed digits affect only their own lane, and
-//! `2t + 3k - 2` servers suffice. A dealer can add an error to a reply. The secret factors of the
+//! A nonzero syndrome never aborts a session, so a client's malformed digits affect only their own lane, and
+//! `2t + 3k - 2` servers suffice. Further servers correct wrong dealings.
+//!
+//! A dealer that is not corrected adds an error to a reply. The secret factors of the
 //! digits, the filler rows and the form of the checksum make the effect independent of the polled row.
 
+mod audit;
 mod digits;
 mod plan;
 mod replies;

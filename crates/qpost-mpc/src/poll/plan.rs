@@ -4,9 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qpost_protocol::ServerSet;
+use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::{FETCH_CELLS, Parameters, get_reply_degree};
 use qpost_protocol::poll::{DigitLayout, PollTarget, Window};
 use serde::{Deserialize, Serialize};
+
+/// The polls that one column of one window may have beyond twice the mean. Uniformly random polls exceed
+/// that with a probability below 10^-10 per column.
+const COLUMN_POLL_SLACK: usize = 24;
 
 /// The public part of a fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +63,7 @@ impl PollPlan {
     /// participants that store all rows of each window.
     ///
     /// A poll is left out if its column is out of range, or its window is empty or has too few
-    /// holders. Its reply is zero, which fails the client's check.
+    /// holders, or its column has far more polls than the mean. Its reply is zero, which fails the client's check.
     pub fn new(
         parameters: &Parameters,
         threshold: usize,
@@ -80,7 +85,7 @@ impl PollPlan {
                 continue;
             }
             let first_batch = plan.batches.len();
-            plan.append_batches(fetches, window);
+            plan.append_batches(fetches, window, stored_rows.end);
             if plan.batches.len() > first_batch {
                 let batches = first_batch..plan.batches.len();
                 plan.windows.push(WindowPlan { rows, holders: holders.clone(), batches });
@@ -98,7 +103,8 @@ impl PollPlan {
         get_reply_degree(self.threshold, self.code_lanes)
     }
 
-    fn append_batches(&mut self, fetches: &[FetchHeader], window: Window) {
+    fn append_batches(&mut self, fetches: &[FetchHeader], window: Window, row_count: u64) {
+        let max_depth = 2 * fetches.len() * FETCH_CELLS / (self.group_count * self.code_lanes) + COLUMN_POLL_SLACK;
         let mut queues: BTreeMap<(usize, DigitLayout), Vec<Vec<PollIndex>>> = BTreeMap::new();
         for (fetch, header) in fetches.iter().enumerate() {
             for (poll, target) in header.targets.iter().enumerate() {
@@ -109,7 +115,12 @@ impl PollPlan {
                 }
             }
         }
-        for ((group, layout), lanes) in queues {
+        for ((group, layout), mut lanes) in queues {
+            for queue in lanes.iter_mut().filter(|queue| queue.len() > max_depth) {
+                // The order changes with every commit, so that a repeated poll is answered in the end.
+                queue.sort_by_cached_key(|index| hash_value("poll order", &(row_count, index)));
+                queue.truncate(max_depth);
+            }
             for depth in 0..lanes.iter().map(Vec::len).max().unwrap_or(0) {
                 let polls = lanes.iter().map(|queue| queue.get(depth).copied()).collect();
                 self.batches.push(Batch { group, layout, polls });

@@ -4,10 +4,13 @@ use qpost_field::Fp;
 use qpost_protocol::parameters::{FETCH_CELLS, STORED_CELL_ELEMENTS, get_degree};
 use qpost_protocol::reply::{ReplyFormat, ReplyKind};
 
+use super::audit::audit_dealings;
 use super::digits::DigitShares;
 use super::plan::{PollIndex, PollPlan, WindowPlan};
 use super::scan::ScannedReplies;
-use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes, reshare_all};
+use crate::locate::{accuse_dealers, locate_wrong_values};
+use crate::reshare::deal_requests;
+use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes};
 
 /// Returns the most compact format that a gateway can still open after the loss of 10% of
 /// `live_count` servers, or of 2 if that is more.
@@ -15,6 +18,53 @@ fn select_format(live_count: usize, threshold: usize) -> ReplyFormat {
     let max_lanes = live_count.saturating_sub(live_count.div_ceil(10).max(2) + threshold);
     let lanes = balance_lanes(STORED_CELL_ELEMENTS, max_lanes);
     ReplyFormat { kind: ReplyKind::Polls, degree: get_degree(threshold, lanes), lanes }
+}
+
+/// Returns the most compact format in which `live_count` servers can decode `threshold` wrong shares.
+fn select_decodable_format(live_count: usize, threshold: usize) -> ReplyFormat {
+    let lanes = balance_lanes(STORED_CELL_ELEMENTS, live_count.saturating_sub(3 * threshold).max(threshold / 2));
+    ReplyFormat { kind: ReplyKind::Polls, degree: get_degree(threshold, lanes), lanes }
+}
+
+fn create_requests(plan: &PollPlan, sources: &[Option<Vec<Fp>>], format: ReplyFormat) -> Vec<Request> {
+    let request_window = |(index, window): (usize, &WindowPlan)| {
+        let shape = [window.batches.len(), STORED_CELL_ELEMENTS, plan.code_lanes];
+        let layout = Layout::new(shape, plan.code_lanes, plan.get_reply_degree());
+        let source = sources.get(index).cloned().flatten().and_then(|shares| Tensor::from_shares(layout, shares));
+        Request::transpose_from(window.holders.clone(), layout, source, format.lanes).without_checks()
+    };
+    plan.windows.iter().enumerate().map(request_window).collect()
+}
+
+/// Returns the format of the replies, and one tensor per window.
+///
+/// The compact format has too little redundancy to locate a cheater. After a failed audit, the cells are
+/// reshared again in a format that has enough, so that a cheater is either correct or located.
+async fn reshare_cells<C: Channel>(
+    session: &mut Session<C>,
+    plan: &PollPlan,
+    live_count: usize,
+    sources: &[Option<Vec<Fp>>],
+) -> Result<(ReplyFormat, Vec<Tensor>), MpcError> {
+    let format = select_format(live_count, plan.threshold);
+    if plan.windows.is_empty() {
+        return Ok((format, Vec::new()));
+    }
+    let dealings = deal_requests(session, Step::PollReplies, create_requests(plan, sources, format)).await?;
+    if audit_dealings(session, &dealings).await? {
+        return Ok((format, dealings.iter().map(|dealings| dealings.combine_all()).collect()));
+    }
+    drop(dealings);
+    session.unverified.clear();
+
+    let format = select_decodable_format(live_count, plan.threshold);
+    let dealings = deal_requests(session, Step::PollReplies, create_requests(plan, sources, format)).await?;
+    let participants = session.config.participants.clone();
+    let error_sets = locate_wrong_values(session, &dealings, &participants).await?;
+    accuse_dealers(session, &error_sets);
+    let tensors = (dealings.iter().zip(&error_sets))
+        .map(|(dealings, error_sets)| dealings.combine_dealers(&dealings.select_correct_dealers(error_sets)));
+    Ok((format, tensors.collect()))
 }
 
 /// Reshares the polled cells. Returns their format, and this server's unpadded share of the reply to
@@ -28,17 +78,9 @@ pub async fn reshare_replies<C: Channel>(
     digits: &DigitShares,
     scanned: Option<ScannedReplies>,
 ) -> Result<(ReplyFormat, Vec<Vec<Fp>>), MpcError> {
-    let format = select_format(digits.dealer_count, plan.threshold);
-    let mut sources = scanned.into_iter().flat_map(|scanned| scanned.windows);
-    let request_window = |window: &WindowPlan| {
-        let shape = [window.batches.len(), STORED_CELL_ELEMENTS, plan.code_lanes];
-        let layout = Layout::new(shape, plan.code_lanes, plan.get_reply_degree());
-        let source = sources.next().flatten().and_then(|shares| Tensor::from_shares(layout, shares));
-        Request::transpose_from(window.holders.clone(), layout, source, format.lanes).without_checks()
-    };
-    let requests: Vec<Request> = plan.windows.iter().map(request_window).collect();
-    let tensors =
-        if requests.is_empty() { Vec::new() } else { reshare_all(session, Step::PollReplies, requests).await? };
+    let sources = scanned.map_or_else(Vec::new, |scanned| scanned.windows);
+    let result = reshare_cells(session, plan, digits.dealer_count, &sources).await;
+    let (format, tensors) = session.abort_on_error(result)?;
 
     let rows_per_cell = STORED_CELL_ELEMENTS.div_ceil(format.lanes);
     let mut replies = vec![vec![Fp::ZERO; FETCH_CELLS * rows_per_cell]; plan.layouts.len()];

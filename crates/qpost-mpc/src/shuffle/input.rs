@@ -14,6 +14,7 @@ use super::InputGroup;
 use super::grid::{Grid, Slot};
 use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges};
 use crate::error::require_argument;
+use crate::locate::{remove_dealers, select_servers};
 use crate::open::{OpenedTensor, open};
 use crate::reshare::{Checks, Dealings};
 use crate::session::get_server_points;
@@ -88,17 +89,19 @@ impl Group {
 
     /// Drops the dealers that `syndromes` locate, smallest sets first, as long as a dealer quorum remains.
     /// A quorum with zero syndromes determines the client's cell, whoever was at fault.
-    fn drop_dealers(&mut self, syndromes: impl Iterator<Item = Vec<Fp>>, threshold: usize) {
-        let (points, ids) = (get_server_points(&self.dealers), self.dealers.iter().collect::<Vec<_>>());
-        let mut error_sets: Vec<_> =
-            syndromes.filter_map(|values| locate_errors_from_syndromes(&points, &values)).collect();
-        error_sets.sort_by_key(Vec::len);
-        for errors in error_sets {
-            let remaining = self.dealers.difference(&errors.into_iter().map(|index| ids[index]).collect());
-            if remaining.len() >= get_dealer_quorum(threshold, self.degree) {
-                self.dealers = remaining;
+    ///
+    /// Returns the slots with more errors than `threshold` dealers can cause, which are their clients' fault.
+    fn drop_dealers(&mut self, syndromes: impl Iterator<Item = (Slot, Vec<Fp>)>, threshold: usize) -> Vec<Slot> {
+        let points = get_server_points(&self.dealers);
+        let (mut error_sets, mut malformed) = (Vec::new(), Vec::new());
+        for (slot, values) in syndromes {
+            match locate_errors_from_syndromes(&points, &values) {
+                Some(errors) if errors.len() <= threshold => error_sets.push(select_servers(&self.dealers, &errors)),
+                _ => malformed.extend((values.len() >= 2 * threshold).then_some(slot)),
             }
         }
+        self.dealers = remove_dealers(&self.dealers, error_sets.iter(), get_dealer_quorum(threshold, self.degree));
+        malformed
     }
 }
 
@@ -159,11 +162,15 @@ impl Inputs {
         self.grid.iter_slots().filter(is_nonzero).collect()
     }
 
-    /// Returns the submissions in `slots`, or an error if there are more than one attempt may reject.
-    pub fn list_rejected(&self, slots: &BTreeSet<Slot>) -> Result<Vec<usize>, MpcError> {
-        let rejected: Vec<usize> = (0..self.slots.len()).filter(|&index| slots.contains(&self.slots[index])).collect();
-        let (rejected_count, limit) = (rejected.len(), (self.slots.len() / 10).max(2));
-        if rejected_count > limit { Err(MpcError::TooManyRejections { rejected_count, limit }) } else { Ok(rejected) }
+    /// Returns the submissions in `slots`.
+    pub fn list_submissions(&self, slots: &BTreeSet<Slot>) -> Vec<usize> {
+        (0..self.slots.len()).filter(|&index| slots.contains(&self.slots[index])).collect()
+    }
+
+    /// Limits the rejections that dealers may have caused, since each shrinks the anonymity set.
+    fn check_rejections(&self, slots: &BTreeSet<Slot>) -> Result<(), MpcError> {
+        let (rejected_count, limit) = (self.list_submissions(slots).len(), (self.slots.len() / 10).max(2));
+        if rejected_count > limit { Err(MpcError::TooManyRejections { rejected_count, limit }) } else { Ok(()) }
     }
 
     /// Drops dealers with wrong shares where that is safe, and returns the slots that stay inconsistent.
@@ -172,11 +179,11 @@ impl Inputs {
         session: &mut Session<C>,
         coin: Coin,
     ) -> Result<BTreeSet<Slot>, MpcError> {
-        let mut decoded = BTreeSet::new();
+        let (mut decoded, mut malformed) = (BTreeSet::new(), BTreeSet::new());
         loop {
             let [syndromes] = open(session, Step::InputSyndromes, [&self.compute_syndromes(coin)]).await?;
             let inconsistent = self.find_nonzero_slots(&syndromes);
-            self.list_rejected(&inconsistent.intersection(&decoded).copied().collect())?;
+            self.check_rejections(&(&(&inconsistent & &decoded) - &malformed))?;
             let mut slots_by_lane = vec![Vec::new(); self.grid.lanes];
             inconsistent.difference(&decoded).for_each(|&slot| slots_by_lane[slot.block % self.grid.lanes].push(slot));
             slots_by_lane.iter_mut().for_each(|slots| slots.truncate(DECODED_SLOTS_PER_LANE));
@@ -189,9 +196,10 @@ impl Inputs {
                 let get_syndromes = |index, lane| {
                     (0..packed.get_layout().row_count).map(|row| opened.get_value(index, row, lane)).collect()
                 };
-                let syndromes = (slots_by_lane.iter().enumerate())
-                    .flat_map(|(lane, slots)| (0..slots.len()).map(move |index| get_syndromes(index, lane)));
-                self.groups[group_index].drop_dealers(syndromes, self.threshold);
+                let syndromes = (slots_by_lane.iter().enumerate()).flat_map(|(lane, slots)| {
+                    slots.iter().enumerate().map(move |(index, &slot)| (slot, get_syndromes(index, lane)))
+                });
+                malformed.extend(self.groups[group_index].drop_dealers(syndromes, self.threshold));
             }
             decoded.extend(slots_by_lane.into_iter().flatten());
         }

@@ -20,7 +20,7 @@ use self::validate::validate_cells;
 use crate::error::require_argument;
 use crate::reshare::{deal_requests, run_pipelines, take_array};
 use crate::verify::reshare_and_verify_degrees;
-use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare};
+use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare, reshare_and_verify};
 
 /// The submissions of one epoch. Everything but `shares` is public, and the same on all participants.
 pub struct InputGroup {
@@ -105,11 +105,16 @@ async fn run_shuffle<C: Channel>(
     let tensors =
         [first_powers.get_power_sums(), second_powers.get_power_sums(), &padding.mask_count(valid.kept_count)];
     let [first_sums, second_sums, masked_count] = open(session, Step::PowerSums, tensors).await?;
-    let requests = [
-        first_powers.request_permutations(&first_sums)?,
-        second_powers.request_permutations(&second_sums)?,
-        padding.request_keep_bits(&masked_count, grid),
-    ];
+    let permutations =
+        (first_powers.request_permutations(&first_sums), second_powers.request_permutations(&second_sums));
+    let requests = match permutations {
+        (Ok(first), Ok(second)) => [first, second, padding.request_keep_bits(&masked_count, grid)],
+        (Err(error), _) | (_, Err(error)) => {
+            // Power sums without roots usually come from a wrong dealing, which the verification locates.
+            reshare_and_verify(session, Step::Permutations, []).await?;
+            return Err(error);
+        }
+    };
     let [first_permutations, second_permutations, filler_bits] = reshare(session, Step::Permutations, requests).await?;
 
     // `[i, w; b]`: element w of the cell at position i of block b.

@@ -66,7 +66,7 @@ pub(super) async fn validate_cells<C: Channel>(
         rejected_slots.extend(inputs.find_nonzero_slots(&constraints));
         (block_counts, _) = discard_cells(session, &mut cells, &rejected_slots).await?;
     }
-    let rejected = inputs.list_rejected(&rejected_slots)?;
+    let rejected = inputs.list_submissions(&rejected_slots);
     Ok((ValidCells { cells, kept_count: block_counts.sum_rows(), rejected }, side_result))
 }
 

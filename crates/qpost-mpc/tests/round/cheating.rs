@@ -42,7 +42,10 @@ async fn corrupting_any_step_never_yields_a_wrong_result() {
     assert!(run_round_with_rejections(&mut world).await);
     let steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
     let unused_steps: Vec<Step> = Step::ALL.iter().copied().filter(|step| !steps.contains(step)).collect();
-    assert_eq!(unused_steps, [Step::PollDigits, Step::PollReplies, Step::Abort]);
+    assert_eq!(
+        unused_steps,
+        [Step::PollDigits, Step::PollReplies, Step::Digests, Step::DealerSyndromes, Step::Audit, Step::Abort]
+    );
 
     let mut outcomes = BTreeSet::new();
     for step in steps {
@@ -116,8 +119,8 @@ async fn a_server_with_a_wrong_share_does_not_return_it() {
     let mut world = World::new(20, 4, 3);
     world.network.set_interceptor(|envelope| {
         if (envelope.step, envelope.sender, envelope.receiver) == (Step::KeptCells, get_server(1), get_server(12)) {
-            // The first share is of a body, which nothing but the degree check covers.
-            let first_share_index = 15;
+            // The first share after the header and the mask is of a body, which nothing but the degree check covers.
+            let first_share_index = 19;
             envelope.payload[first_share_index] ^= 1;
         }
         Action::Deliver
