@@ -68,7 +68,13 @@ async fn announce_decision<C: Channel>(
     let mut collection = Collection::new(Step::Report, Kind::Report);
     session.collect_messages(&mut collection, &Quorum::default(), &awaited, accept).await?;
 
-    let dealers = select_dealers(dealings.accepted.clone(), reports, quorum, &mut session.omission_counts);
+    let dealers = select_dealers(
+        dealings.accepted.clone(),
+        reports,
+        quorum,
+        session.config.threshold,
+        &mut session.omission_counts,
+    );
     let decision = Decision {
         excluded: session.config.participants.difference(&dealers),
         abstaining: dealings.refused.intersection(&collection.accepted),
@@ -86,11 +92,13 @@ async fn announce_decision<C: Channel>(
 /// is excluded, and a receiver that claims to lack many dealers is left to wait for them.
 ///
 /// `omission_counts` carries the edges of disregarded receivers to later exchanges, so that dealers that
-/// withhold dealings cost no more receivers than they number.
+/// withhold dealings cost no more receivers than they number. A receiver that lacks more than `threshold`
+/// dealings is at fault itself.
 fn select_dealers(
     mut dealers: ServerSet,
     reports: BTreeMap<ServerId, ServerSet>,
     quorum: &Quorum,
+    threshold: usize,
     omission_counts: &mut BTreeMap<ServerId, usize>,
 ) -> ServerSet {
     let reporters: ServerSet = reports.keys().copied().collect();
@@ -119,7 +127,7 @@ fn select_dealers(
         } else {
             for dealer in missing.remove(&receiver).unwrap_or_default().iter() {
                 complaint_counts.entry(dealer).and_modify(|count| *count -= 1);
-                *omission_counts.entry(dealer).or_default() += 1;
+                *omission_counts.entry(dealer).or_default() += usize::from(missing_count <= threshold);
             }
         }
     }
@@ -136,7 +144,7 @@ mod tests {
             servers.iter().filter(|id| !silent.contains(&id.0)).map(|id| (id, ServerSet::default())).collect();
         reports.extend(missing.iter().map(|&(id, ids)| (ServerId(id), ids.iter().copied().map(ServerId).collect())));
         let dealers =
-            select_dealers(servers.clone(), reports, &Quorum::from_count(&servers, required), &mut BTreeMap::new());
+            select_dealers(servers.clone(), reports, &Quorum::from_count(&servers, required), 2, &mut BTreeMap::new());
         servers.difference(&dealers).iter().map(|id| id.0).collect()
     }
 
@@ -163,7 +171,8 @@ mod tests {
         let excluded_counts = [0, 1].map(|receiver| {
             let get_missing = |id: ServerId| if id.0 == receiver { cheaters.clone() } else { ServerSet::default() };
             let reports = servers.iter().map(|id| (id, get_missing(id))).collect();
-            10 - select_dealers(servers.clone(), reports, &Quorum::from_count(&servers, 7), &mut omission_counts).len()
+            10 - select_dealers(servers.clone(), reports, &Quorum::from_count(&servers, 7), 2, &mut omission_counts)
+                .len()
         });
         assert_eq!(excluded_counts, [0, 2]);
     }

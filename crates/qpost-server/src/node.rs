@@ -10,7 +10,7 @@ use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{Round, ServerId};
 use qpost_runtime::Environment;
 
-use crate::attempt::{AttemptError, AttemptInbox, BatchInbox, Timeouts};
+use crate::attempt::{AttemptError, AttemptInbox, BatchInbox, EvidenceStore, Timeouts};
 use crate::entry::EntryStore;
 use crate::gateway::Gateway;
 use crate::identity::Identity;
@@ -50,6 +50,7 @@ pub struct Node {
     pub forwarded_fetches: BatchInbox,
     pub round_inbox: AttemptInbox,
     pub poll_inbox: AttemptInbox,
+    pub evidence: EvidenceStore,
     pub progress: Mutex<Progress>,
 }
 

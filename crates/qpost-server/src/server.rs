@@ -11,7 +11,7 @@ use qpost_runtime::Environment;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::attempt::Timeouts;
+use crate::attempt::{Timeouts, run_accusations};
 use crate::entry::EntryStore;
 use crate::identity::{Identity, parse_port};
 use crate::ledger::{Ledger, LedgerApplication};
@@ -107,6 +107,7 @@ async fn start_tasks(environment: Environment, options: ServerOptions, tasks: &m
         forwarded_fetches: Default::default(),
         round_inbox: Default::default(),
         poll_inbox: Default::default(),
+        evidence: Default::default(),
         progress: Mutex::default(),
         parameters,
         environment: environment.clone(),
@@ -151,6 +152,7 @@ async fn start_tasks(environment: Environment, options: ServerOptions, tasks: &m
     spawn_task!(|node| node.entry.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
     spawn_task!(|node| run_settlement(&node, mailbox_sender, repair_view_sender));
     spawn_task!(|node| run_rounds(&node));
+    spawn_task!(|node| run_accusations(&node));
     spawn_task!(|node| gateway::run_polls(&node, fetch_sender));
     spawn_task!(|node| gateway::run_mailbox_reads(&node, mailboxes, fetches));
     spawn_task!(|node| guest::serve_guests(node, guests));

@@ -42,7 +42,7 @@ impl Health {
                         stopped.remove(&server);
                     }
                     Action::ServerJoin { .. } => join_count += 1,
-                    Action::ServerCorrupt { server } => {
+                    Action::ServerCorrupt { server, .. } => {
                         corrupt.insert(server);
                         health.mark_unhealthy(round, EXCLUSION_ROUNDS);
                     }

@@ -12,7 +12,12 @@ impl<F: Fleet> Driver<'_, F> {
     /// Plans the faults of the process of `server` that runs from the event with index `first_index` on.
     pub(super) fn send_fault_plan(&mut self, server: usize, first_index: usize) -> Result<()> {
         let get_time = |event: &Event| self.record.timeline.to_unix_millis(event.get_time());
-        let corruption = self.workload.events.iter().find(|event| event.action == Action::ServerCorrupt { server });
+        let corruption = self.workload.events.iter().find_map(|event| match &event.action {
+            Action::ServerCorrupt { server: target, corruption } if *target == server => {
+                Some((get_time(event), corruption.clone()))
+            }
+            _ => None,
+        });
         let mut later_events = self.workload.events[first_index..].iter();
         let end = later_events.find_map(|event| match event.action {
             Action::ServerKill { server: target, phase } if target == server => {
@@ -21,7 +26,7 @@ impl<F: Fleet> Driver<'_, F> {
             Action::ServerRestart { server: target, .. } if target == server => Some(None),
             _ => None,
         });
-        self.fleet.set_fault_plan(server, FaultPlan { kill: end.flatten(), corruption_start: corruption.map(get_time) })
+        self.fleet.set_fault_plan(server, FaultPlan { kill: end.flatten(), corruption })
     }
 
     fn record_event(&mut self, event: Event) {

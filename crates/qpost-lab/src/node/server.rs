@@ -10,16 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use super::Sink;
 use crate::record::{Commit, Observation, Timeline, Usage};
+use crate::workload::{Corruption, CorruptionMode};
 
 const ELEMENT_BYTES: usize = 4;
 
 /// The faults that a server process injects into itself. Times are Unix milliseconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FaultPlan {
     /// The process is killed when it first enters the phase at or after the time.
     pub kill: Option<(u64, Phase)>,
-    /// From this time on, the process alters its payloads.
-    pub corruption_start: Option<u64>,
+    /// From the time on, the process alters its payloads.
+    pub corruption: Option<(u64, Corruption)>,
 }
 
 /// Observes one server process. The sink must stop the process on [`Observation::KilledAtPhase`].
@@ -88,18 +89,25 @@ impl Observer for LabObserver {
         }));
     }
 
-    fn intercept_payload(&self, _to: ServerId, _step: &str, payload: &mut Vec<u8>) {
-        if self.plan.lock().corruption_start.is_some_and(|start| start <= self.clock.get_unix_millis()) {
-            corrupt_payload(payload);
+    fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        let Some((start, Corruption { steps, receivers, mode })) = &self.plan.lock().corruption else { return };
+        let is_selected = (steps.is_empty() || steps.iter().any(|name| name == step))
+            && (receivers.is_empty() || receivers.contains(&usize::from(to.0)));
+        if is_selected && *start <= self.clock.get_unix_millis() {
+            corrupt_payload(payload, *mode);
         }
     }
 }
 
-/// Flips one bit in each field element of the second half of `payload`. Headers come first and
-/// shares last, so the payload usually still parses and only an integrity check can reject it.
-fn corrupt_payload(payload: &mut [u8]) {
-    let middle = payload.len() / 2;
-    for element in payload[middle..].rchunks_exact_mut(ELEMENT_BYTES) {
+/// Headers come first and shares last, so a payload with flipped bits usually still parses, and only an
+/// integrity check can reject it.
+fn corrupt_payload(payload: &mut Vec<u8>, mode: CorruptionMode) {
+    let first_index = match mode {
+        CorruptionMode::SecondHalf => payload.len() / 2,
+        CorruptionMode::LastElement => payload.len().saturating_sub(ELEMENT_BYTES),
+        CorruptionMode::Omit => return payload.clear(),
+    };
+    for element in payload[first_index..].rchunks_exact_mut(ELEMENT_BYTES) {
         element[0] ^= 1;
     }
 }

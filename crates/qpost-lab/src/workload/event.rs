@@ -16,6 +16,33 @@ pub enum DiskState {
     Stale,
 }
 
+/// Which payloads a server alters, and how.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Corruption {
+    /// The names of the protocol steps, as in a report's bytes by step. Empty means all.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub steps: Vec<String>,
+    /// The indices of the receiving servers. Empty means all.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub receivers: Vec<usize>,
+    /// The change to each payload.
+    pub mode: CorruptionMode,
+}
+
+/// A change to a payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CorruptionMode {
+    /// Flips a bit in every four bytes of the second half. In a short payload that includes the header.
+    #[default]
+    SecondHalf,
+    /// Flips a bit in the last four bytes, which leaves every header valid.
+    LastElement,
+    /// Empties the payload, so that the receiver discards it.
+    Omit,
+}
+
 /// What happens at an [`Event`]. `server`, `client`, `from` and `to` are indices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -49,7 +76,11 @@ pub enum Action {
         server: usize,
     },
     /// The server alters its payloads from now on.
-    ServerCorrupt { server: usize },
+    ServerCorrupt {
+        server: usize,
+        #[serde(flatten)]
+        corruption: Corruption,
+    },
     /// Simulation only: the client stops and loses its unsynced writes.
     ClientCrash { client: usize },
     /// Simulation only: `servers` cannot send to the other servers, nor, unless `one_way`, receive from them.
@@ -69,7 +100,7 @@ impl Action {
             | Self::ServerPause { server }
             | Self::ServerResume { server }
             | Self::ServerJoin { server }
-            | Self::ServerCorrupt { server } => Some(server),
+            | Self::ServerCorrupt { server, .. } => Some(server),
             _ => None,
         }
     }

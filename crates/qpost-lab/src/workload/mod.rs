@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use qpost_protocol::parameters::{MAX_TEXT_BYTES, MIN_SERVERS};
 use serde::{Deserialize, Serialize};
 
-pub use self::event::{Action, DiskState, Event};
+pub use self::event::{Action, Corruption, CorruptionMode, DiskState, Event};
 pub use self::generate::{GeneratorOptions, Load, generate_workload};
 use crate::json_lines::{parse_header, parse_lines, write_line};
 

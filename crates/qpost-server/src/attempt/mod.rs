@@ -3,6 +3,7 @@
 
 mod batches;
 mod channel;
+mod evidence;
 mod inbox;
 mod schedule;
 mod selection;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use qpost_mpc::{MpcError, Session, SessionConfig};
 use qpost_protocol::codec::{decode, encode, hash_value};
+use qpost_protocol::parameters::get_lanes;
 use qpost_protocol::{Digest, ServerId, ServerSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,8 @@ use tokio::time::timeout;
 
 pub use self::batches::{BatchInbox, encode_batch};
 use self::channel::AttemptChannel;
+use self::evidence::AttemptSession;
+pub use self::evidence::{EvidenceStore, run_accusations, wait_for_accusations, wait_if_excluded};
 pub use self::inbox::{AttemptId, AttemptInbox};
 use self::inbox::{InboxState, MessageKind, encode_message};
 pub use self::schedule::wait_for_due_attempt;
@@ -27,6 +31,9 @@ use crate::ServerError;
 use crate::ledger::LedgerState;
 use crate::node::Node;
 use crate::routing::Topic;
+
+/// The attempts of a round that use as many lanes as their participants allow.
+const FULL_LANE_ATTEMPTS: u8 = 2;
 
 /// The reason that this server left an attempt.
 #[derive(Debug, thiserror::Error)]
@@ -125,18 +132,25 @@ impl<'a> Attempt<'a> {
         self.node.send_payload(to, self.topic, step, encode_message(self.id, kind, payload));
     }
 
-    fn find_ready_servers(&self, state: &InboxState) -> ServerSet {
-        state.find_peers(|peer| peer.attempt == self.id).intersection(&self.node.mesh.get_connected())
+    /// Returns the connected servers that the ledger's latest state does not exclude.
+    fn get_candidates(&self) -> ServerSet {
+        self.node.mesh.get_connected().difference(&self.node.get_view().state.exclusions.get_excluded())
     }
 
-    /// Waits until `find` returns a value. It is evaluated after each change of a peer or a connection.
+    fn find_ready_servers(&self, state: &InboxState) -> ServerSet {
+        state.find_peers(|peer| peer.attempt == self.id).intersection(&self.get_candidates())
+    }
+
+    /// Waits until `find` returns a value. It is evaluated after each change of a peer, a connection or the ledger.
     async fn wait_for_value<T>(&self, mut find: impl FnMut(&InboxState) -> Option<T>) -> T {
         let mut connected = self.node.mesh.watch_connected();
         loop {
+            let height = self.node.get_view().state.height;
             tokio::select! {
                 biased;
                 value = self.inbox.wait_for_value(&mut find) => return value,
                 Ok(()) = connected.changed() => {}
+                _ = self.node.ledger.wait_for_block(height) => {}
             }
         }
     }
@@ -178,7 +192,7 @@ impl<'a> Attempt<'a> {
             let live_count = count_ready(&self.inbox.state.lock());
             return Err(AttemptError::BelowQuorum { live_count, quorum: self.quorum });
         }
-        self.wait_for_stragglers(|state| (count_ready(state), self.node.mesh.get_connected().len())).await;
+        self.wait_for_stragglers(|state| (count_ready(state), self.get_candidates().len())).await;
         // Servers whose ready sets differ slightly still pick the same leader, and never a dead one.
         let ready = self.find_ready_servers(&self.inbox.state.lock());
         let leader = ready.iter().min_by_key(|id| hash_value("leader", &(self.topic as u8, self.id, id)));
@@ -240,9 +254,26 @@ impl<'a> Attempt<'a> {
         })
         .await;
         let state = self.inbox.state.lock();
-        let ready = self.find_ready_servers(&state);
+        let ready = self.remove_suspects(self.find_ready_servers(&state));
         let reports = state.peers.iter().filter(|(id, _)| ready.contains(**id) && self.state.members.contains_key(id));
         Ok(reports.filter_map(|(&id, peer)| Some((id, decode(peer.report.as_ref()?).ok()?))).collect())
+    }
+
+    /// Returns `ready` without the servers that this leader suspects, unless they are too many.
+    fn remove_suspects(&self, ready: ServerSet) -> ServerSet {
+        let mut remaining = ready.difference(&self.node.evidence.get_suspected(self.node.get_round()));
+        remaining.insert(self.node.id);
+        let min_count = self.quorum.max(ready.len().saturating_sub(self.state.threshold));
+        if remaining.len() >= min_count { remaining } else { ready }
+    }
+
+    /// Returns the lanes of this attempt's sharings among `participant_count` servers.
+    ///
+    /// After repeated failures it gives up a third of the lanes. With all members, the attempt then
+    /// survives t servers that stop midway, and locates t cheaters.
+    pub fn get_lanes(&self, participant_count: usize) -> usize {
+        let lanes = get_lanes(participant_count, self.state.threshold);
+        if self.id.index < FULL_LANE_ATTEMPTS { lanes } else { (2 * lanes / 3).max(1) }
     }
 
     /// Starts the computation. Only servers with equal `manifest` and `public_inputs` can take part in
@@ -252,7 +283,7 @@ impl<'a> Attempt<'a> {
         leader: ServerId,
         manifest: &Manifest<Inputs>,
         public_inputs: Digest,
-    ) -> Session<AttemptChannel<'_>> {
+    ) -> AttemptSession<'_> {
         let threshold = self.state.threshold;
         let label = (self.state.network, self.topic as u8, self.id, leader, threshold, manifest, public_inputs);
         let config = SessionConfig {
@@ -265,6 +296,9 @@ impl<'a> Attempt<'a> {
             step_timeout: self.node.timeouts.step,
         };
         let channel = AttemptChannel::new(self, manifest.participants.clone());
-        Session::new(channel, config, self.node.environment.entropy.create_rng())
+        AttemptSession {
+            node: self.node,
+            session: Session::new(channel, config, self.node.environment.entropy.create_rng()),
+        }
     }
 }

@@ -32,7 +32,8 @@ pub async fn wait_for_peer_attempt(node: &Node, inbox: &AttemptInbox, earliest: 
     let threshold = node.get_view().state.threshold;
     inbox
         .wait_for_value(|state| {
-            let attempts = state.peers.values().map(|peer| peer.attempt);
+            let excluded = node.get_view().state.exclusions.get_excluded();
+            let attempts = state.peers.iter().filter(|&(&id, _)| !excluded.contains(id)).map(|(_, peer)| peer.attempt);
             let mut attempts: Vec<_> = attempts.filter(|id| id.stage == earliest.stage && *id >= earliest).collect();
             (attempts.len() > threshold).then(|| *attempts.select_nth_unstable_by(threshold, |a, b| b.cmp(a)).1)
         })

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use super::fetches::{OpenedFetches, forward_fetches, open_fetches};
 use super::poll_manifest::{build_manifest, build_report, check_manifest};
 use super::replies::send_reply_shares;
-use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_due_attempt};
+use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded};
 use crate::ledger::LedgerState;
 use crate::node::Node;
 use crate::routing::Topic;
@@ -77,6 +77,9 @@ pub async fn run_polls(
         if forwarded_round.replace(id.round) != Some(id.round) {
             forward_fetches(node, &view.state, id.round);
         }
+        if wait_if_excluded(node, id.round).await {
+            continue;
+        }
         let attempt = Attempt::new(node, &view.state, Topic::Poll, id, get_poll_quorum(&view.state));
         let result = attempt.run_work(async |leader| {
             let opened = Arc::new(open_fetches(node, &view, id.round));
@@ -88,6 +91,7 @@ pub async fn run_polls(
             Ok(()) | Err(AttemptError::LeftOut(_)) => AttemptId::from_round(0, id.round + 1),
             Err(error) => {
                 node.report_abort(id.round, Phase::Poll, &error);
+                wait_for_accusations(node).await;
                 id.get_successor()
             }
         };

@@ -90,6 +90,7 @@ impl Application for LedgerApplication {
         // Clients accept the first epoch only with the signatures of a block.
         state.height == 0
             || proposals.find_ready_action(state).is_some()
+            || state.exclusions.has_expired_entry(self.get_block_round(state))
             || proposals.has_urgent_transaction(state, self.get_block_round(state))
     }
 

@@ -7,6 +7,8 @@ use qpost_protocol::keys::Signed;
 use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
+use super::exclusions::Accusation;
+
 /// The most transactions in one block.
 pub const MAX_BLOCK_TRANSACTIONS: usize = 128;
 
@@ -30,6 +32,8 @@ pub enum Transaction {
     JoinClient(Box<ClientAdmission>),
     /// Replaces a member's epoch key.
     AnnounceKey(Signed<KeyAnnouncement>),
+    /// Opens disputes between a member and the members that it has seen cheat.
+    Accuse(Signed<Accusation>),
     /// Applies an order of the organizer.
     ApplyOrder(Box<Signed<Order>>),
 }

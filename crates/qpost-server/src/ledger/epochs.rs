@@ -39,7 +39,9 @@ impl LedgerState {
     /// Returns whether the current epoch is too old, or differs from the active membership by 10%.
     fn is_epoch_outdated(&self) -> bool {
         let epoch = &self.epoch;
-        let usable_count = (epoch.holders.iter().filter_map(|holder| self.members.get(&holder.id)))
+        let excluded = self.exclusions.get_excluded();
+        let usable_count = (epoch.holders.iter().filter(|holder| !excluded.contains(holder.id)))
+            .filter_map(|holder| self.members.get(&holder.id))
             .filter(|member| member.missed_commit_count == 0 && !member.is_current_key_lost)
             .count();
         let gone_count = epoch.holders.len() - usable_count;
@@ -58,7 +60,7 @@ impl LedgerState {
         if !(has_enough_holders && is_overlap_over && self.is_epoch_outdated()) {
             return;
         }
-        let holders = self.members.values().filter(|member| member.missed_commit_count == 0);
+        let holders = self.get_active_members().into_iter().filter_map(|id| self.members.get(&id));
         let epoch =
             build_epoch(self.epoch.number + 1, self.round, &self.parameters, self.threshold, holders, self.coin);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));

@@ -18,6 +18,7 @@ enum TransactionKey {
     RevokeServer(ServerId),
     RevokeClient(ClientId),
     SetParameters(u32),
+    Accuse(ServerId),
     JoinServer(ServerId),
     AnnounceKey(ServerId),
     JoinClient(ClientId),
@@ -29,6 +30,7 @@ impl TransactionKey {
             Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),
             Transaction::AnnounceKey(announcement) => Self::AnnounceKey(announcement.value.server),
+            Transaction::Accuse(accusation) => Self::Accuse(accusation.value.accuser),
             Transaction::ApplyOrder(order) => match &order.value {
                 Order::RevokeServer(id) => Self::RevokeServer(*id),
                 Order::RevokeClient(id) => Self::RevokeClient(*id),

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::Seal;
 use super::directory::Directory;
+use super::exclusions::Exclusions;
 
 /// A server in the membership.
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,6 +88,7 @@ pub struct LedgerState {
     pub departed_servers: BTreeMap<ServerId, VerifyingKey>,
     pub revoked_servers: ServerSet,
     pub revoked_clients: ClientSet,
+    pub exclusions: Exclusions,
     /// Snapshots carry it separately, and `compute_digest` covers its running hash.
     #[serde(skip)]
     pub directory: Arc<Directory>,
@@ -130,6 +132,7 @@ impl LedgerState {
             departed_servers: BTreeMap::new(),
             revoked_servers: ServerSet::default(),
             revoked_clients: ClientSet::default(),
+            exclusions: Exclusions::default(),
             directory: Arc::new(genesis.clients.iter().cloned().collect()),
             earlier_epochs: Vec::new(),
             epoch: Arc::new(epoch),
@@ -157,9 +160,11 @@ impl LedgerState {
         self.members.keys().copied().collect()
     }
 
-    /// Returns the members that took part in the latest commit, or have joined since.
+    /// Returns the members that took part in the latest commit, or have joined since, and are not excluded.
     pub fn get_active_members(&self) -> Vec<ServerId> {
-        self.members.iter().filter(|(_, member)| member.missed_commit_count == 0).map(|(&id, _)| id).collect()
+        let excluded = self.exclusions.get_excluded();
+        let members = self.members.iter().filter(|&(&id, _)| !excluded.contains(id));
+        members.filter(|(_, member)| member.missed_commit_count == 0).map(|(&id, _)| id).collect()
     }
 
     /// Returns the servers that must fsync shares with `lanes` lanes before the ledger records them.

@@ -9,6 +9,7 @@ use qpost_protocol::parameters::{Parameters, get_product_quorum, get_threshold};
 use qpost_protocol::wire::Refusal;
 
 use super::block::Transaction;
+use super::exclusions::Accusation;
 use super::state::{LedgerState, Member};
 
 /// The largest difference between the rounds of a key announcement and of the block that holds it.
@@ -32,6 +33,9 @@ impl LedgerState {
             Transaction::JoinClient(client) => client.is_authentic(self.network),
             Transaction::AnnounceKey(announcement) => (self.members.get(&announcement.value.server))
                 .is_some_and(|member| is_announced_by(announcement, &member.admission)),
+            Transaction::Accuse(accusation) => (self.members.get(&accusation.value.accuser)).is_some_and(|member| {
+                accusation.is_signed_by(self.network, &member.admission.keys.value.verifying_key)
+            }),
             Transaction::ApplyOrder(order) => {
                 order.is_signed_by(self.network, &self.network)
                     && match &order.value {
@@ -60,6 +64,11 @@ impl LedgerState {
                 let member = self.members.get(&announcement.server).ok_or(Refusal::Rejected)?;
                 let is_newer = Some(announcement.round) > member.announcement_round;
                 require_condition(is_newer && is_recent(announcement), Refusal::Rejected)
+            }
+            Transaction::Accuse(Signed { value: Accusation { accuser, round: accusation_round, accused }, .. }) => {
+                let are_members = self.members.contains_key(accuser) && accused.is_subset(&self.get_member_set());
+                let is_new = are_members && !self.exclusions.find_new_opponents(*accuser, accused).is_empty();
+                require_condition(is_new && accusation_round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS, Refusal::Rejected)
             }
             Transaction::ApplyOrder(order) => {
                 require_condition(!self.is_order_applied(&order.value), Refusal::Rejected)?;
@@ -150,6 +159,9 @@ impl LedgerState {
             }
             Transaction::JoinClient(client) => Arc::make_mut(&mut self.directory).append_client((**client).clone()),
             Transaction::AnnounceKey(announcement) => self.record_announcement(&announcement.value),
+            Transaction::Accuse(accusation) => {
+                self.exclusions.add_accusation(&accusation.value, self.round, self.threshold)
+            }
             Transaction::ApplyOrder(order) => self.apply_order(&order.value),
         }
     }

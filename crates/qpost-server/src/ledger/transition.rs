@@ -37,6 +37,7 @@ impl LedgerState {
             state.authenticate_transaction(transaction)?;
             state.apply_transaction(transaction);
         }
+        state.exclusions.match_disputes(&state.get_member_set(), state.get_round_quorum());
         state.renew_epoch();
         Ok(state)
     }
@@ -47,6 +48,7 @@ impl LedgerState {
             return Err(InvalidBlock::RoundDecreased);
         }
         let mut state = Self { height: self.height + 1, round: block.round, ..self.clone() };
+        state.exclusions.remove_expired(block.round);
         if let Some(action) = &block.action {
             match (&action.kind, state.sealed.take()) {
                 _ if action.stage != state.stage => return Err(InvalidBlock::WrongStage),
@@ -71,7 +73,8 @@ impl LedgerState {
         self.delivered = self.delivered.union(&sealed.seal.accepted);
         self.rows.end = self.rows.end.saturating_add(commit.added_row_count);
         self.expire_rows();
-        self.record_participation(&action.participants);
+        // An excluded member is not silent: it stays in the membership, and in its disputes.
+        self.record_participation(&action.participants.union(&self.exclusions.get_excluded()));
         self.committed = Some(CommittedRound {
             digest: action.compute_digest(),
             round: sealed.seal.round,

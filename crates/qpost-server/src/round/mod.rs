@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 pub use self::results::ResultStore;
 pub use self::settle::{CommittedMailboxes, build_repair_view, run_settlement};
-use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_due_attempt};
+use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded};
 use crate::entry::forward_pieces;
 use crate::ledger::{Action, ActionKind, LedgerState, LedgerView, announce_action};
 use crate::node::Node;
@@ -94,6 +94,9 @@ async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerEr
             node.report_phase(id.round, Phase::Forward);
             forward_pieces(node, &view.state, id.round);
         }
+        if wait_if_excluded(node, id.round).await {
+            continue;
+        }
         match run_attempt(node, &view, id).await {
             Ok(()) => return Ok(()),
             Err(AttemptError::Local(error)) => return Err(error),
@@ -102,6 +105,7 @@ async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerEr
                 node.progress.lock().waiting_reason = Some(error.to_string());
             }
         }
+        wait_for_accusations(node).await;
         earliest = id.get_successor();
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::{PublishInput, publish_cells};
-use qpost_protocol::parameters::{get_dealer_quorum, get_lanes};
+use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,7 @@ pub async fn run_publish(
         coin: seal.coin,
         first_row,
     };
-    let lanes = get_lanes(manifest.participants.len(), state.threshold);
+    let lanes = attempt.get_lanes(manifest.participants.len());
     let mut session = attempt.start_session(leader, &manifest, sealed.digest);
     let published = publish_cells(&mut session, state.get_parameters(), lanes, input).await?;
 

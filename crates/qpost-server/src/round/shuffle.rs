@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::{InputGroup, shuffle_cells};
-use qpost_protocol::parameters::get_lanes;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
@@ -111,7 +110,7 @@ pub async fn run_shuffle(attempt: &Attempt<'_>, view: &LedgerView, leader: Serve
         .map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
 
     node.report_phase(round, Phase::Shuffle);
-    let lanes = get_lanes(manifest.participants.len(), state.threshold);
+    let lanes = attempt.get_lanes(manifest.participants.len());
     let mut session = attempt.start_session(leader, &manifest, Digest::default());
     let shuffled = shuffle_cells(&mut session, state.get_parameters(), lanes, groups).await?;
 
