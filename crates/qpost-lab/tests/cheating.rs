@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_lab::check::{Verdict, check_history};
-use qpost_lab::history::Entry;
+use qpost_lab::history::{self, Entry};
 use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
 use qpost_lab::workload::{Action, Corruption, CorruptionMode, Workload};
 use qpost_mpc::Step;
@@ -32,6 +32,10 @@ struct Outcome {
     verdict: Verdict,
     /// The most rounds from sending a message to reading it, or `None` if one was never read.
     max_latency: Option<u64>,
+    /// The participants of the last commit.
+    participant_count: usize,
+    /// The most attempts that a round needed.
+    max_attempt_count: u32,
 }
 
 impl Scenario {
@@ -71,15 +75,23 @@ impl Scenario {
         let history = record.unwrap_or_else(|error| panic!("{self:?}: {error:#}")).assemble_history();
         let verdict = check_history(&history);
         let mut queue_rounds = BTreeMap::new();
-        let mut max_latency = 0;
+        let (mut max_latency, mut participant_count, mut max_attempt_count) = (0, 0, 0);
         for entry in &history.entries {
             match entry {
                 Entry::Queued { sha256, round, .. } => _ = queue_rounds.insert(sha256, round),
                 Entry::Read { sha256, round, .. } => max_latency = max_latency.max(round - queue_rounds[sha256]),
+                &Entry::Round { outcome: history::Outcome::Committed, attempts, live_servers, .. } => {
+                    (participant_count, max_attempt_count) = (live_servers, max_attempt_count.max(attempts));
+                }
                 _ => {}
             }
         }
-        Outcome { max_latency: (verdict.messages_read == verdict.messages_queued).then_some(max_latency), verdict }
+        Outcome {
+            max_latency: (verdict.messages_read == verdict.messages_queued).then_some(max_latency),
+            verdict,
+            participant_count,
+            max_attempt_count,
+        }
     }
 }
 
@@ -103,7 +115,8 @@ fn measure_latency_under_cheating() {
     }
     scenarios.extend(scenarios.clone().into_iter().map(|scenario| Scenario { has_single_receiver: true, ..scenario }));
     scenarios.par_iter().for_each(|scenario| {
-        let Outcome { verdict, max_latency } = scenario.simulate();
-        println!("{scenario:?}: max_latency {max_latency:?}, violations {:?}", verdict.violations.keys());
+        let Outcome { verdict, max_latency, participant_count, max_attempt_count } = scenario.simulate();
+        let violations = verdict.violations.keys();
+        println!("{scenario:?}: latency {max_latency:?}, {participant_count} participants, {max_attempt_count} attempts, {violations:?}");
     });
 }
