@@ -1,6 +1,7 @@
 //! Runs the real servers and clients on virtual time, while some servers corrupt their messages.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 
 use qpost_lab::check::{Verdict, check_history};
 use qpost_lab::history::{self, Entry};
@@ -68,7 +69,7 @@ impl Scenario {
 
     fn simulate(&self) -> Outcome {
         let options =
-            SimulationOptions { max_drain_rounds: 12, threads: Some(1.try_into().unwrap()), ..Default::default() };
+            SimulationOptions { max_drain_rounds: 12, threads: Some(NonZeroUsize::MIN), ..Default::default() };
         let seeds = self.seed..self.seed + 1;
         let (_, record) =
             simulate_seeds(seeds, Some(&self.build_workload()), &options, |_, _, record| record).remove(0);
