@@ -63,6 +63,7 @@ async function sendDraft() {
 export function listenToComposer(onQueued) {
   editor.addEventListener("input", () => {
     if (recipientId !== undefined) drafts.set(recipientId, editor.value);
+    setText("send-error", "");
     updateEditor();
   });
   editor.addEventListener("keydown", (event) => {

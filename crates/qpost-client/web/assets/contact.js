@@ -12,8 +12,8 @@ import { getElement, setText, showDialog } from "./dom.js";
  */
 export function findNotice(contact) {
   if (contact.replacement_id !== null) {
-    const text = "The organizer has given this name to a new device. This conversation is with the earlier one.";
-    return { title: "Key replaced", text, action: "Go to the new key" };
+    const text = "The organizer has given this name to a new device. Someone else may have the earlier one.";
+    return { title: "Earlier key", text, action: "Go to the new key" };
   }
   if (contact.is_revoked) {
     const text =

@@ -118,6 +118,7 @@ function showThread(nextThread) {
   getElement("thread").hidden = !thread;
   getElement("no-conversation").hidden = Boolean(thread);
   getElement("messages").replaceChildren();
+  setText("action-error", "");
   thread?.renderView();
 }
 
@@ -159,7 +160,17 @@ async function deleteThread(contact) {
  * @param {(contact: api.Contact) => Promise<void>} action
  */
 function listenToButton(id, action) {
-  getElement(id).addEventListener("click", () => thread && action(thread.contact).catch(reportError));
+  getElement(id).addEventListener("click", async () => {
+    setText("action-error", "");
+    try {
+      if (thread) await action(thread.contact);
+    } catch (error) {
+      setText(
+        "action-error",
+        `Failed: ${error instanceof api.ApiError ? error.message : "the client did not answer"}.`,
+      );
+    }
+  });
 }
 
 /** Exchanges the code in the URL for the token. */

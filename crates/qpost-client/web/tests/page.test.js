@@ -144,7 +144,7 @@ test("a message goes from page to page by keyboard alone", async () => {
   await reporter.getByRole("button", { name: /Kiona 1 unread/ }).click();
   await reporter.locator(".received .text", { hasText: "Can you reach the north bridge today?" }).waitFor();
   await reporter.locator(".badge").waitFor({ state: "detached" });
-  await sendFromPage(reporter, "It is closed since dawn. I will take the ferry and file by six.");
+  await sendFromPage(reporter, "It has been closed since dawn. I will take the ferry and file by six.");
   await editor.locator(".received .text", { hasText: "ferry" }).waitFor();
   await editor.locator(".state", { hasText: "Read" }).waitFor();
 });
