@@ -35,3 +35,9 @@ rest is tokio's timer and the stepping. A larger `min_latency` means fewer steps
 
 Computation takes no virtual time, so a crash never falls between a write and a sync inside one blocking call. There is
 no bandwidth limit, and a partition never makes TCP itself give up.
+
+## Several threads
+
+The hosts of one step are independent, so `Options::is_parallel` runs them on a thread pool. The linking test needs it:
+500 servers take over 10 CPU-minutes a round. The hosts then draw latencies from the shared generator in an arbitrary
+order, so a seed does not repeat the run. Fault tests leave it off, and run one seed per thread.

@@ -10,6 +10,7 @@ use clap::{Parser, Subcommand};
 use qpost_lab::check::{Verdict, check_history};
 use qpost_lab::history::History;
 use qpost_lab::json_lines::{read_file, write_file};
+use qpost_lab::link::{LinkOptions, run_link_test};
 use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::record::Record;
 use qpost_lab::report::Report;
@@ -91,6 +92,8 @@ enum Command {
         #[arg(long, value_name = "DIRECTORY")]
         output_directory: Option<PathBuf>,
     },
+    /// Test whether a coalition of 20% of the servers can link senders to recipients
+    LinkTest(LinkOptions),
     #[command(hide = true)]
     Child { config: String },
 }
@@ -206,6 +209,11 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             }
             let base = workload.map(|path| read_file(&path, Workload::parse_bytes)).transpose()?;
             run_simulations(seeds, base.as_ref(), &options, output_directory.as_deref(), is_json)
+        }
+        Command::LinkTest(options) => {
+            let report = run_link_test(&options)?;
+            if is_json { write_json(&mut io::stdout(), &report) } else { write!(io::stdout(), "{report}") }?;
+            report.require_success()
         }
         Command::Child { config } => run_child(&config),
     }

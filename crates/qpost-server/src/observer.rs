@@ -1,8 +1,11 @@
-//! What a running server reports to the program that embeds it. All of it is public information.
+//! What a running server reports to the program that embeds it. Events and the status are public information.
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::{Round, ServerId, SubmissionSet};
+use qpost_field::Fp;
+use qpost_protocol::poll::FetchShare;
+use qpost_protocol::wire::{Request, Response};
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 /// A part of a round.
@@ -126,6 +129,18 @@ pub trait Observer: Send + Sync {
 
     /// Receives the status at start-up, after each commit, and at the middle of each round.
     fn observe_status(&self, _status: &ServerStatus) {}
+
+    /// Sees each request of a client. This and the next three methods are for the linking test.
+    fn observe_request(&self, _client: ClientId, _request: &Request) {}
+
+    /// Sees each response to a client.
+    fn observe_response(&self, _client: ClientId, _response: &Response) {}
+
+    /// Sees this server's secret share of each cell, before the shuffle.
+    fn observe_cell_share(&self, _id: SubmissionId, _share: &[Fp]) {}
+
+    /// Sees this server's secret share of each fetch.
+    fn observe_fetch_share(&self, _id: SubmissionId, _share: &FetchShare) {}
 
     /// Sees each payload for another server before it is sent, with the name of its protocol step.
     /// Fault injection overwrites it.

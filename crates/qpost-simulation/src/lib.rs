@@ -3,6 +3,7 @@
 mod host;
 mod network;
 mod panics;
+mod parallel;
 mod simulation;
 mod sockets;
 

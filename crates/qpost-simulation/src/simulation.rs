@@ -16,6 +16,7 @@ use rand::SeedableRng;
 use crate::host::Process;
 use crate::network::Network;
 use crate::panics::detect_panic;
+use crate::parallel::run_parallel_step;
 
 /// The index of a host, in the order of [`Simulation::add_host`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,6 +33,9 @@ pub struct Options {
     pub start_unix_millis: u64,
     /// Whether a crash keeps a random subset of the unsynced writes (the default) instead of none.
     pub tears_unsynced_writes: bool,
+    /// Whether the hosts of a step run on the current `rayon` pool. It lets a large network use many
+    /// cores, and is off by default because a seed then no longer repeats a run (`journal/simulation.md`).
+    pub is_parallel: bool,
 }
 
 impl Default for Options {
@@ -41,6 +45,7 @@ impl Default for Options {
             max_latency: Duration::from_millis(30),
             start_unix_millis: 1_800_000_000_000,
             tears_unsynced_writes: true,
+            is_parallel: false,
         }
     }
 }
@@ -238,12 +243,17 @@ impl Simulation {
     /// Completes the step on every host even if one fails, so that the caller can continue after the error.
     fn run_step(&mut self, start: u64, end: u64) -> Result<(), SimulationError> {
         let mut failure = None;
+        let processes = self.hosts.iter().map(|host| (host.process.as_ref(), &host.span));
+        let mut panics = self.options.is_parallel.then(|| run_parallel_step(processes.collect(), start, end));
         for (index, host) in self.hosts.iter().enumerate() {
             let Some(process) = host.process.as_ref().filter(|process| !process.is_paused) else {
                 self.network.lock().deliver_packets(HostId(index), end);
                 continue;
             };
-            let panic = host.span.in_scope(|| detect_panic(|| process.run_step(start, end)));
+            let panic = match &mut panics {
+                Some(panics) => panics[index].take(),
+                None => host.span.in_scope(|| detect_panic(|| process.run_step(start, end))),
+            };
             if failure.is_none() {
                 failure = panic.or_else(|| host.program_error.lock().take()).map(|message| (index, message));
             } else if panic.is_some() {

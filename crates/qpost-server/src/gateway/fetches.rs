@@ -67,6 +67,7 @@ pub fn open_fetches(node: &Node, view: &LedgerView, round: Round) -> OpenedFetch
                 view.get_committees(epoch).is_serving(gateway, client).then_some(())?;
                 let link_key = epoch_key.get_link_key(state, client)?;
                 let share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
+                node.observer.observe_fetch_share(SubmissionId { round, client }, &share);
                 Some((client, OpenedFetch { epoch: number, gateway, link_key, share }))
             };
             if !fetches.contains_key(&client) {

@@ -124,6 +124,7 @@ pub async fn serve_client(
     let read_requests = async {
         loop {
             let request = receive_request(node, &mut receiver).await?;
+            node.observer.observe_request(admission.get_id(), &request);
             use_quota(Resource::ClientRequest(admission.get_id()), MAX_REQUESTS)?;
             if let Some(response) = handle_request(node, quotas, &admission, request, &responses).await {
                 _ = responses.send(response).await;
@@ -132,6 +133,7 @@ pub async fn serve_client(
     };
     let write_responses = async {
         while let Some(response) = queued_responses.recv().await {
+            node.observer.observe_response(admission.get_id(), &response);
             send_response(&mut sender, &response).await?;
         }
         Ok(())

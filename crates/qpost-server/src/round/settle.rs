@@ -28,7 +28,7 @@ pub fn build_repair_view(state: &LedgerState) -> RepairView {
 fn report_commit(node: &Node, state: &LedgerState) {
     let Some(committed) = &state.committed else { return };
     let (round, attempt_count, live_count) = (committed.round, committed.attempt_count, committed.participants.len());
-    tracing::info!(round, attempt_count, live_count, "round committed");
+    tracing::info!(round, attempt_count, live_count, row_count = state.rows.end, "round committed");
     node.observer.observe_event(&ServerEvent::RoundCommitted {
         round,
         unix_millis: node.environment.clock.get_unix_millis(),

@@ -1,0 +1,166 @@
+//! The evidence in a view that one client writes to another.
+
+use super::scenario::{Grid, Trial, iter_online_rounds};
+use super::view::View;
+
+/// Indices into the recipient's online rounds, from the round of a message on. It reads its mailbox in
+/// the first, polls in the second, and sends the receipt in the third unless a poll was delayed.
+const POLL_INDEX: usize = 1;
+const RECEIPT_INDEX: usize = 2;
+const REACTION_ROUNDS: usize = 4;
+
+/// Scores of a link. In the first four fields a larger score supports the link.
+#[derive(Default)]
+pub(super) struct Features {
+    /// Rows of the sender's cells that are consistent with the recipient's address.
+    pub reconstruction: f64,
+    /// Polls and mailbox arrivals of the recipient after the sender was likely to send.
+    pub intersection: f64,
+    /// Polls of the recipient on the column that the sender's cell has if the shuffle keeps the order.
+    pub columns: f64,
+    /// Surplus rows in the rounds in which the recipient would have sent a receipt.
+    pub row_count: f64,
+    /// Correlations of the two clients' frames.
+    pub timing: Vec<f64>,
+    /// Correlations with the patterns of polled columns, and with each volume at each lag.
+    pub others: Vec<f64>,
+}
+
+impl Features {
+    pub fn list_values(&self) -> Vec<f64> {
+        [&[self.reconstruction, self.intersection, self.columns, self.row_count], &self.timing[..], &self.others]
+            .concat()
+    }
+
+    fn add_scaled(&mut self, other: &Self, factor: f64) {
+        self.reconstruction += factor * other.reconstruction;
+        self.intersection += factor * other.intersection;
+        self.columns += factor * other.columns;
+        self.row_count += factor * other.row_count;
+        for (sums, values) in [(&mut self.timing, &other.timing), (&mut self.others, &other.others)] {
+            sums.resize(values.len(), 0.0);
+            sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += factor * value);
+        }
+    }
+}
+
+fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
+    let (sum, count) = values.fold((0.0, 0.0_f64), |(sum, count), value| (sum + value, count + 1.0));
+    sum / count.max(1.0)
+}
+
+/// Subtracts the mean of each round and then of each client. A missing value becomes zero.
+fn center_grid(view: &View, get_value: impl Fn(usize, usize) -> Option<f64>) -> Grid<f64> {
+    let client_count = view.batches.len();
+    let center_round = |round| {
+        let values = Vec::from_iter((0..client_count).map(|client| get_value(round, client)));
+        let mean = compute_mean(values.iter().flatten().copied());
+        Vec::from_iter(values.into_iter().map(|value| Some(value? - mean)))
+    };
+    let rounds = Vec::from_iter((0..view.volumes.len()).map(center_round));
+    let means = Vec::from_iter((0..client_count).map(|client| compute_mean(rounds.iter().flat_map(|row| row[client]))));
+    let center_clients = |row: &Vec<Option<f64>>| {
+        Vec::from_iter(row.iter().zip(&means).map(|(value, mean)| value.map_or(0.0, |value| value - mean)))
+    };
+    rounds.iter().map(center_clients).collect()
+}
+
+/// Returns the residuals of the least-squares line through `points`. A missing value becomes zero.
+fn compute_residuals(points: &[(f64, Option<f64>)]) -> Vec<f64> {
+    let known = Vec::from_iter(points.iter().filter_map(|&(x, y)| Some((x, y?))));
+    let (mean_x, mean_y) = (compute_mean(known.iter().map(|&(x, _)| x)), compute_mean(known.iter().map(|&(_, y)| y)));
+    let variance = compute_mean(known.iter().map(|(x, _)| (x - mean_x).powi(2)));
+    let slope = compute_mean(known.iter().map(|(x, y)| (x - mean_x) * (y - mean_y))) / variance.max(f64::EPSILON);
+    points.iter().map(|(x, y)| y.map_or(0.0, |y| y - mean_y - slope * (x - mean_x))).collect()
+}
+
+/// A view, and its signals without the parts that are common to a round or a client.
+pub(super) struct FeatureExtractor<'a> {
+    view: &'a View,
+    frame_signals: Vec<Grid<f64>>,
+    poll_counts: Grid<f64>,
+    /// The columns that repeat the previous fetch, and the sum of the columns.
+    poll_patterns: [Grid<f64>; 2],
+    /// The column of the client's cell if real cells are published in the order of their senders.
+    ordered_columns: Grid<usize>,
+    /// Each volume by round, without the part that the expected number of messages explains.
+    volume_residuals: Vec<Vec<f64>>,
+}
+
+impl<'a> FeatureExtractor<'a> {
+    pub fn new(view: &'a View) -> Self {
+        let (presence, probabilities) = (&view.prior.presence, &view.prior.send_probabilities);
+        let center_polls = |measure: &dyn Fn(usize, usize, &[usize]) -> usize| {
+            center_grid(view, |round, client| {
+                presence[round][client].then(|| measure(round, client, &view.polled_columns[round][client]) as f64)
+            })
+        };
+        let count_repeats = |round: usize, client: usize, columns: &[usize]| {
+            let previous = (0..round).rfind(|&round| presence[round][client]);
+            let previous = previous.map_or(&[][..], |round| &view.polled_columns[round][client]);
+            columns.iter().filter(|column| previous.contains(column)).count()
+        };
+        let list_columns = |probabilities: &Vec<f64>| {
+            let ranks =
+                probabilities.iter().scan(0.0, |sum, probability| Some(std::mem::replace(sum, *sum + probability)));
+            Vec::from_iter(ranks.map(|rank: f64| rank.round() as usize % view.column_count))
+        };
+        let list_residuals = |index: usize| {
+            let points =
+                probabilities.iter().zip(&view.volumes).map(|(row, volumes)| (row.iter().sum(), volumes[index]));
+            compute_residuals(&Vec::from_iter(points))
+        };
+        Self {
+            view,
+            frame_signals: (0..view.signals[0][0].len())
+                .map(|index| center_grid(view, |round, client| view.signals[round][client][index]))
+                .collect(),
+            poll_counts: center_polls(&|_, _, columns| columns.len()),
+            poll_patterns: [center_polls(&count_repeats), center_polls(&|_, _, columns| columns.iter().sum())],
+            ordered_columns: probabilities.iter().map(list_columns).collect(),
+            volume_residuals: (0..view.volumes[0].len()).map(list_residuals).collect(),
+        }
+    }
+
+    /// Returns the evidence for the straight matching of `trial` minus that for the crossed one.
+    pub fn compute_margins(&self, trial: &Trial) -> Features {
+        let mut margins = Features::default();
+        for round in trial.rounds.clone() {
+            for (sender, recipient, sign) in [(0, 0, 1.0), (0, 1, -1.0), (1, 1, 1.0), (1, 0, -1.0)] {
+                margins.add_scaled(&self.score_link(round, trial.senders[sender], trial.recipients[recipient]), sign);
+            }
+        }
+        margins
+    }
+
+    /// Returns the evidence that the cell of `sender` in `round` is for `recipient`.
+    fn score_link(&self, round: usize, sender: usize, recipient: usize) -> Features {
+        let view = self.view;
+        let (presence, probability) = (&view.prior.presence, view.prior.send_probabilities[round][sender]);
+        let mut later_rounds = iter_online_rounds(presence, recipient, round);
+        let reaction_rounds: [_; REACTION_ROUNDS] = std::array::from_fn(|_| later_rounds.next());
+        let get_reactions =
+            |grid: &Grid<f64>| reaction_rounds.map(|round| round.map_or(0.0, |round| grid[round][recipient]));
+
+        let reconstruction = view.syndromes.count_matches(round, sender, recipient) as f64;
+        let mut features = Features { reconstruction, ..Features::default() };
+        let has_arrival = view.arrivals[round][recipient].contains(&view.batches[sender]);
+        features.intersection = probability * (get_reactions(&self.poll_counts)[POLL_INDEX] + f64::from(has_arrival));
+        if let Some(poll_round) = reaction_rounds[POLL_INDEX] {
+            let is_polled = view.polled_columns[poll_round][recipient].contains(&self.ordered_columns[round][sender]);
+            features.columns = probability * f64::from(is_polled);
+        }
+        for grid in &self.frame_signals {
+            for weight in [probability, grid[round][sender]] {
+                features.timing.extend(get_reactions(grid).map(|reaction| weight * reaction));
+            }
+        }
+        features.others.extend(self.poll_patterns.iter().flat_map(get_reactions).map(|value| probability * value));
+        let get_residuals = |residuals: &Vec<f64>| {
+            reaction_rounds.map(|round| round.map_or(0.0, |round| probability * residuals[round]))
+        };
+        features.row_count = get_residuals(&self.volume_residuals[0])[RECEIPT_INDEX];
+        features.others.extend(self.volume_residuals.iter().flat_map(get_residuals));
+        features
+    }
+}

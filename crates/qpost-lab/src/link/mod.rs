@@ -1,0 +1,177 @@
+//! The linking test: attacks by a coalition of servers on recorded runs. See `docs/linking-test.md`.
+
+mod attacks;
+mod coalition;
+mod committee_shuffle;
+mod controls;
+mod features;
+mod logs;
+mod mailboxes;
+mod reconstruction;
+mod recorder;
+mod report;
+mod run_directory;
+mod scenario;
+mod simulation;
+mod statistics;
+#[cfg(test)]
+mod tests;
+mod transcript;
+mod view;
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use qpost_protocol::codec::{decode_record, encode_record};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use self::coalition::Coalition;
+pub use self::coalition::Strategy;
+use self::committee_shuffle::CommitteeNetwork;
+pub use self::committee_shuffle::ShuffleCosts;
+use self::controls::{remove_dummy_polls, remove_shuffle};
+use self::logs::LogSummary;
+use self::reconstruction::CellSharing;
+use self::report::evaluate_view;
+pub use self::report::{AttackResult, ControlResult, LinkReport};
+use self::scenario::{Scenario, get_send_probability};
+use self::simulation::{WARMUP_ROUNDS, simulate_scenario};
+use self::statistics::SIGNIFICANCE_LEVEL;
+use self::transcript::Transcript;
+use self::view::{Prior, View};
+use crate::json_lines::{read_file, write_file};
+use crate::workload::Header;
+
+const TRANSCRIPT_VERSION: u8 = 1;
+/// The clients of one trial.
+const MIN_CLIENTS: usize = 4;
+
+/// The settings of [`run_link_test`].
+#[derive(Clone, Debug, clap::Args)]
+pub struct LinkOptions {
+    /// The number of servers
+    #[arg(long, default_value_t = 20)]
+    pub servers: usize,
+    /// The number of clients
+    #[arg(long, default_value_t = 200)]
+    pub clients: usize,
+    /// The rounds in which clients send messages
+    #[arg(long, default_value_t = 30)]
+    pub rounds: u64,
+    /// Derives the traffic, the keys and the coalition
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// How the coalition chooses its 20% of the servers
+    #[arg(long, value_enum, default_value_t = Strategy::Random)]
+    pub coalition: Strategy,
+    /// Also tell the coalition when each sender starts a message; implied by --dir
+    #[arg(long)]
+    pub known_send_times: bool,
+    /// The threads of the simulation; with 1, a seed repeats it exactly [default: the number of cores]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+    /// Write the simulated run to this file, for --transcript
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["transcript", "directory"])]
+    pub save_transcript: Option<PathBuf>,
+    /// Analyze this saved run instead of simulating one
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["servers", "clients", "rounds", "directory"])]
+    pub transcript: Option<PathBuf>,
+    /// Analyze the logs and disks of this finished `qpost-lab run` instead of simulating a run
+    #[arg(long = "dir", value_name = "DIRECTORY", requires = "history", conflicts_with_all = ["servers", "clients", "rounds"])]
+    pub directory: Option<PathBuf>,
+    /// The history of the run in --dir
+    #[arg(long, value_name = "FILE", requires = "directory")]
+    pub history: Option<PathBuf>,
+}
+
+fn record_run(options: &LinkOptions) -> Result<(Scenario, Transcript)> {
+    let LinkOptions { servers, clients, rounds, seed, .. } = *options;
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    if let Some((directory, history)) = options.directory.as_ref().zip(options.history.as_ref()) {
+        return run_directory::read_run(directory, history, &mut rng);
+    }
+    if let Some(path) = &options.transcript {
+        return read_file(path, |bytes| Ok(decode_record(TRANSCRIPT_VERSION, bytes)?));
+    }
+    Header { name: String::new(), servers, clients, rounds }.validate_sizes()?;
+    ensure!(clients >= MIN_CLIENTS, "--clients is {clients}, expected at least {MIN_CLIENTS}");
+    let scenario = Scenario::generate_traffic(clients, WARMUP_ROUNDS..WARMUP_ROUNDS + rounds as usize, &mut rng);
+    let thread_count = options.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let run = simulate_scenario(&scenario, servers, seed, thread_count)?;
+    ensure!(run.read_count > 0, "the test is inconclusive, since no message was read; add clients or rounds");
+    let run = (scenario, run.transcript);
+    if let Some(path) = &options.save_transcript {
+        write_file(path, |writer| writer.write_all(&encode_record(TRANSCRIPT_VERSION, &run)))?;
+    }
+    Ok(run)
+}
+
+fn build_prior(scenario: &Scenario, knows_send_times: bool) -> Prior {
+    let get_probability = |round: usize, client: usize| match knows_send_times {
+        true => f64::from(scenario.send_times[round][client]),
+        false if round < WARMUP_ROUNDS || round + 1 == scenario.presence.len() => 0.0,
+        false => get_send_probability(&scenario.presence, round, client),
+    };
+    let list_probabilities = |round| (0..scenario.client_count).map(|client| get_probability(round, client)).collect();
+    let send_probabilities = (0..scenario.presence.len()).map(list_probabilities).collect();
+    Prior { presence: scenario.presence.clone(), send_probabilities }
+}
+
+fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptions) -> Result<LinkReport> {
+    ensure!(!scenario.trials.is_empty(), "the run has no two conversations among four distinct clients");
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    // The coalition must be independent of the scenario, which is drawn from stream 0.
+    rng.set_stream(1);
+    let is_simulated = options.directory.is_none();
+    let knows_send_times = options.known_send_times || !is_simulated;
+    let prior = build_prior(scenario, knows_send_times);
+    let sharing = CellSharing::from_holder_count(transcript.servers.len(), &transcript.parameters);
+    let coalition = Coalition::choose_servers(transcript, options.coalition, sharing.threshold, &mut rng);
+    let create_view = || View::from_transcript(transcript, &coalition.servers, &prior);
+    let evaluate = |view: View| evaluate_view(&view, scenario, &coalition.victims);
+
+    // A real run may have lost servers, so its control takes all of them.
+    let large_size = if is_simulated { sharing.threshold + sharing.lanes } else { transcript.servers.len() };
+    let large_coalition = Coalition::choose_servers(transcript, options.coalition, large_size, &mut rng);
+    let mut controls =
+        vec![("large_coalition", evaluate(View::from_transcript(transcript, &large_coalition.servers, &prior)))];
+    let mut shuffle_costs = None;
+    if is_simulated {
+        let cells = scenario.schedule_cells();
+        let network = CommitteeNetwork::new(transcript, &cells, &mut rng);
+        let servers = network.choose_coalition(options.coalition, &coalition.servers);
+        controls.extend([
+            ("no_shuffle", evaluate(remove_shuffle(create_view(), &cells))),
+            ("no_dummy_polls", evaluate(remove_dummy_polls(create_view(), &cells))),
+            ("committee_shuffle", evaluate(network.build_view(&prior, &servers, &mut rng))),
+        ]);
+        // Every client is online in the last round of the warm-up.
+        shuffle_costs = Some(network.measure_costs(transcript, &prior, WARMUP_ROUNDS - 1, &mut rng)?);
+    }
+    let mut logs = LogSummary::default();
+    transcript.servers.iter().for_each(|server| logs.add_log(&server.log));
+    Ok(LinkReport {
+        servers: transcript.servers.len(),
+        clients: scenario.client_count,
+        message_count: scenario.messages.len(),
+        coalition: options.coalition,
+        victim_count: coalition.victims.len(),
+        knows_send_times,
+        significance_level: SIGNIFICANCE_LEVEL,
+        attacks: evaluate(create_view()),
+        controls: controls.into_iter().map(|(name, attacks)| ControlResult::from_attacks(name, attacks)).collect(),
+        client_log_lines: logs.client_lines.into_iter().map(|(_, _, line)| line).collect(),
+        shuffle_costs,
+        coalition_servers: coalition.servers,
+    })
+}
+
+/// Simulates or reads a run, and runs the attacks and the controls on it.
+pub fn run_link_test(options: &LinkOptions) -> Result<LinkReport> {
+    let (scenario, transcript) = record_run(options)?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(0, usize::from)).build()?;
+    pool.install(|| analyze_run(&scenario, &transcript, options))
+}

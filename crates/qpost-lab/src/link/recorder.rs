@@ -1,0 +1,105 @@
+//! The observer that fills a server's record.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_field::Fp;
+use qpost_protocol::codec::encode;
+use qpost_protocol::parameters::Parameters;
+use qpost_protocol::poll::FetchShare;
+use qpost_protocol::wire::{Request, Response};
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
+use qpost_runtime::Environment;
+use qpost_server::{Observer, ServerStatus};
+
+use super::reconstruction::CellSharing;
+use super::transcript::{Frame, FrameKind, PolledColumns, RoundRecord, ServerRecord};
+
+pub(super) struct Recorder {
+    pub environment: Environment,
+    pub parameters: Parameters,
+    pub sharing: CellSharing,
+    pub record: Mutex<ServerRecord>,
+    pub polled_columns: Arc<Mutex<PolledColumns>>,
+    /// The received and the stored bytes at the previous status.
+    pub previous_totals: Mutex<(u64, i64)>,
+}
+
+impl Recorder {
+    fn get_current_round(&self) -> Round {
+        self.parameters.get_round_at(self.environment.clock.get_unix_millis())
+    }
+
+    fn update_round(&self, round: Round, update: impl FnOnce(&mut RoundRecord)) {
+        update(self.record.lock().rounds.entry(round as usize).or_default());
+    }
+
+    fn record_frame(&self, client: ClientId, kind: FrameKind, round: Round, byte_count: usize) {
+        let offset_millis =
+            self.environment.clock.get_unix_millis().saturating_sub(self.parameters.get_round_time(round, 0.0)) as u32;
+        let frame = Frame { client: client.0 as usize, kind, byte_count: byte_count as u32, offset_millis };
+        self.update_round(round, |record| record.frames.push(frame));
+    }
+
+    fn count_stored_bytes(&self) -> std::io::Result<u64> {
+        let disk = &self.environment.disk;
+        disk.list_files("")?.iter().map(|name| disk.open_file(name)?.get_length()).sum()
+    }
+}
+
+impl Observer for Recorder {
+    fn observe_status(&self, status: &ServerStatus) {
+        let stored_bytes = self.count_stored_bytes().expect("a simulated disk without faults is readable");
+        let totals = (status.socket_bytes.received, stored_bytes as i64);
+        let previous = std::mem::replace(&mut *self.previous_totals.lock(), totals);
+        self.update_round(status.round.saturating_sub(1), |record| {
+            record.received_bytes += totals.0 - previous.0;
+            record.stored_bytes += totals.1 - previous.1;
+        });
+        self.record.lock().statuses.extend(serde_json::to_string(status));
+    }
+
+    fn observe_request(&self, client: ClientId, request: &Request) {
+        let (kind, round) = match *request {
+            Request::Submit { round, .. } => (FrameKind::Submit, round),
+            Request::Fetch { round, .. } => (FrameKind::Fetch, round),
+            _ => (FrameKind::Other, self.get_current_round()),
+        };
+        self.record_frame(client, kind, round, encode(request).len());
+    }
+
+    fn observe_response(&self, client: ClientId, response: &Response) {
+        let (kind, round) = match *response {
+            Response::Acknowledgement { round, .. } => (FrameKind::Acknowledgement, round),
+            Response::Mailbox { round, .. } => (FrameKind::Mailbox, round),
+            Response::Polls { round, .. } => (FrameKind::Polls, round),
+            _ => (FrameKind::Other, self.get_current_round()),
+        };
+        self.record_frame(client, kind, round, encode(response).len());
+    }
+
+    fn observe_cell_share(&self, id: SubmissionId, share: &[Fp]) {
+        let rows = self.sharing.get_header_rows();
+        assert_eq!(share.len(), rows.end, "the epoch does not have {} input lanes", self.sharing.lanes);
+        self.update_round(id.round, |record| {
+            record.share_clients.insert(id.client);
+            record.header_shares.0.resize(self.parameters.client_capacity * rows.len(), Fp::ZERO);
+            record.header_shares.0[id.client.0 as usize * rows.len()..][..rows.len()].copy_from_slice(&share[rows]);
+        });
+    }
+
+    fn observe_fetch_share(&self, id: SubmissionId, share: &FetchShare) {
+        let list_columns = || share.targets.iter().map(|target| target.column).collect();
+        self.polled_columns.lock().entry((id.round as usize, id.client.0 as usize)).or_insert_with(list_columns);
+    }
+
+    fn intercept_payload(&self, _to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        // The work on a round's submissions runs during the next round's period.
+        self.update_round(self.get_current_round().saturating_sub(1), |record| {
+            match record.sent_bytes_by_step.get_mut(step) {
+                Some(byte_count) => *byte_count += payload.len() as u64,
+                None => _ = record.sent_bytes_by_step.insert(step.to_owned(), payload.len() as u64),
+            }
+        });
+    }
+}

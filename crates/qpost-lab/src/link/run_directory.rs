@@ -1,0 +1,91 @@
+//! Reads the logs and disks of a run on real processes, and derives trials from its history.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use qpost_admin::NetworkLayout;
+use qpost_protocol::parameters::Parameters;
+use qpost_runtime::DirectoryDisk;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::mailboxes::StoredMailboxes;
+use super::scenario::{Message, Scenario, Trial};
+use super::simulation::ROUND_DURATION;
+use super::transcript::{ServerRecord, Transcript};
+use crate::history::{Entry, History};
+use crate::json_lines::read_file;
+use crate::record::Record;
+
+/// Pairs each sender's first conversation with another sender's. A conversation that the recipient
+/// started is left out, because its direction depends on the other trials.
+fn draw_trials(messages: &[Message], round_count: usize, rng: &mut ChaCha8Rng) -> (Vec<Trial>, Vec<bool>) {
+    let (mut links, mut senders) = (BTreeSet::new(), BTreeSet::new());
+    let is_first = |message: &&Message| {
+        links.insert((message.from.min(message.to), message.from.max(message.to))) && senders.insert(message.from)
+    };
+    let mut first_messages = Vec::from_iter(messages.iter().filter(is_first));
+    first_messages.shuffle(rng);
+    let draw_trial = |[first, second]: &[&Message; 2]| {
+        let is_crossed = rng.random_bool(0.5);
+        let recipients = if is_crossed { [second.to, first.to] } else { [first.to, second.to] };
+        let trial = Trial { senders: [first.from, second.from], recipients, rounds: 0..round_count, is_steady: true };
+        (BTreeSet::from([first.from, first.to, second.from, second.to]).len() == 4).then_some((trial, is_crossed))
+    };
+    first_messages.as_chunks().0.iter().filter_map(draw_trial).unzip()
+}
+
+fn build_scenario(history: &History, first_round: usize, rng: &mut ChaCha8Rng) -> Result<Scenario> {
+    let (client_count, round_count) = (history.header.clients, first_round + history.get_last_round() as usize + 1);
+    let (mut presence, mut messages) = (vec![vec![false; client_count]; round_count], Vec::new());
+    for entry in &history.entries {
+        let round = first_round + entry.get_round() as usize;
+        match *entry {
+            Entry::Traffic { client, .. } if client < client_count => presence[round][client] = true,
+            Entry::Queued { from, to, .. } => {
+                ensure!(from.max(to) < client_count, "a message from {from} to {to} exceeds {client_count} clients");
+                messages.push(Message { round, from, to });
+            }
+            _ => {}
+        }
+    }
+    messages.sort();
+    let (trials, is_crossed) = draw_trials(&messages, round_count, rng);
+    let send_times = vec![vec![false; client_count]; round_count];
+    let mut scenario = Scenario { client_count, presence, trials, is_crossed, messages, send_times };
+    let mut senders = BTreeSet::new();
+    let mut links = BTreeSet::new();
+    for Message { round, from, to } in scenario.schedule_cells() {
+        // The time of a reply depends on who received the message, so the coalition is not told it.
+        if links.insert((from.min(to), from.max(to))) {
+            senders.insert((from, to));
+        }
+        scenario.send_times[round][from] = senders.contains(&(from, to));
+    }
+    Ok(scenario)
+}
+
+/// Returns the ground truth and the founding servers' records of the run in `directory`.
+pub(super) fn read_run(directory: &Path, history_path: &Path, rng: &mut ChaCha8Rng) -> Result<(Scenario, Transcript)> {
+    let history = read_file(history_path, History::parse_bytes)?;
+    let record = read_file(&directory.join("record.json"), Record::parse_bytes)?;
+    let (server_count, client_count) = (record.header.servers, record.header.clients);
+    ensure!(
+        (history.header.servers, history.header.clients) == (server_count, client_count),
+        "--history is not of a run with {server_count} servers and {client_count} clients, as --dir is"
+    );
+    let read_server = |server: usize| {
+        let log_path = directory.join(format!("logs/server-{server}.log"));
+        let log = read_file(&log_path, |bytes| Ok(String::from_utf8_lossy(bytes).into_owned()))?;
+        let disk = DirectoryDisk::open(&NetworkLayout::new(directory).get_server_directory(server))?;
+        Ok(ServerRecord { log, mailboxes: StoredMailboxes::read_latest(&disk)?, ..ServerRecord::default() })
+    };
+    let transcript = Transcript {
+        parameters: Parameters::derive_defaults(server_count, client_count, ROUND_DURATION, 0),
+        servers: (0..server_count).map(read_server).collect::<Result<_>>()?,
+        polled_columns: Default::default(),
+    };
+    Ok((build_scenario(&history, record.timeline.first_round as usize, rng)?, transcript))
+}

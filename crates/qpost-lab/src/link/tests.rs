@@ -1,0 +1,94 @@
+//! Tests of the linking test itself, and of what servers record.
+
+use std::collections::BTreeSet;
+
+use qpost_protocol::parameters::{CellLayout, FETCH_CELLS};
+
+use super::scenario::Message;
+use super::transcript::FrameKind;
+use super::*;
+
+fn generate_scenario(client_count: usize, round_count: usize, seed: u64) -> Scenario {
+    let rounds = WARMUP_ROUNDS..WARMUP_ROUNDS + round_count;
+    Scenario::generate_traffic(client_count, rounds, &mut ChaCha8Rng::seed_from_u64(seed))
+}
+
+/// Returns a view in which every online client polls the same columns.
+fn create_blind_view(scenario: &Scenario) -> View {
+    let sharing = CellSharing { layout: CellLayout::from_capacity(scenario.client_count), threshold: 2, lanes: 3 };
+    let mut view = View::from_prior(&build_prior(scenario, true), sharing, 16);
+    for (columns, _) in view.polled_columns.iter_mut().flatten().zip(scenario.presence.concat()).filter(|pair| pair.1) {
+        *columns = (0..FETCH_CELLS).collect();
+    }
+    view
+}
+
+fn find_attack(view: &View, scenario: &Scenario, name: &str) -> AttackResult {
+    evaluate_view(view, scenario, &BTreeSet::new()).into_iter().find(|result| result.name == name).unwrap()
+}
+
+#[test]
+fn presence_popularity_and_send_times_give_no_advantage() {
+    let mut false_alarm_count = 0;
+    for seed in 0..20 {
+        let scenario = generate_scenario(100, 16, seed);
+        let results = evaluate_view(&create_blind_view(&scenario), &scenario, &BTreeSet::new());
+        false_alarm_count += usize::from(results.iter().any(|result| result.p_value < 0.05));
+    }
+    assert!(false_alarm_count <= 3, "{false_alarm_count} of 20 runs are significant at 0.05");
+}
+
+#[test]
+fn timing_attack_finds_a_size_that_depends_on_waiting_mail() {
+    let scenario = generate_scenario(300, 24, 1);
+    let mut view = create_blind_view(&scenario);
+    let leaky = remove_dummy_polls(create_blind_view(&scenario), &scenario.schedule_cells());
+    for (signals, columns) in view.signals.iter_mut().flatten().zip(leaky.polled_columns.concat()) {
+        signals[3 * FrameKind::Fetch as usize + 1] = Some(12_000.0 + columns.len() as f64);
+    }
+    let result = find_attack(&view, &scenario, "timing_and_size");
+    assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
+}
+
+#[test]
+fn row_count_attack_finds_an_unpadded_count_of_real_cells() {
+    let scenario = generate_scenario(40, 1000, 1);
+    let mut view = create_blind_view(&scenario);
+    view.volumes.iter_mut().for_each(|volumes| volumes[0] = Some(0.0));
+    for Message { round, to, .. } in scenario.schedule_cells() {
+        let receipt_round = scenario::iter_online_rounds(&scenario.presence, to, round).nth(2);
+        for round in receipt_round.into_iter().chain([round]) {
+            view.volumes[round][0] = view.volumes[round][0].map(|count| count + 1.0);
+        }
+    }
+    let result = find_attack(&view, &scenario, "row_count");
+    assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
+}
+
+/// The messages and their receipts fit into the one row that a round publishes anyway.
+#[test]
+fn logs_statuses_and_frames_do_not_depend_on_recipients_or_on_which_cells_are_real() {
+    let mut scenario = generate_scenario(6, 4, 1);
+    scenario.presence.iter_mut().for_each(|clients| clients.fill(true));
+    let mut record_servers = |links: &[(usize, usize)]| {
+        scenario.messages = links.iter().map(|&(from, to)| Message { round: WARMUP_ROUNDS, from, to }).collect();
+        let run = simulate_scenario(&scenario, 10, 1, 1).unwrap();
+        assert_eq!(run.read_count, links.len());
+        run.transcript.servers
+    };
+    let idle_servers = record_servers(&[]);
+    for links in [[(0, 1), (2, 3), (4, 3)], [(0, 3), (2, 1), (4, 5)]] {
+        for (idle, busy) in idle_servers.iter().zip(record_servers(&links)) {
+            assert!(idle.log.contains("round committed") && !idle.statuses.is_empty());
+            assert_eq!(idle.log, busy.log);
+            assert_eq!(idle.statuses, busy.statuses);
+            for (idle, busy) in idle.rounds.values().zip(busy.rounds.values()) {
+                assert_eq!(idle.frames, busy.frames);
+                assert_eq!(
+                    (&idle.sent_bytes_by_step, idle.stored_bytes),
+                    (&busy.sent_bytes_by_step, busy.stored_bytes)
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! What each server recorded during a run. A coalition is chosen afterwards, and reads only its members' records.
+
+use std::collections::BTreeMap;
+
+use qpost_field::Elements;
+use qpost_protocol::ClientSet;
+use qpost_protocol::parameters::Parameters;
+use serde::{Deserialize, Serialize};
+
+use super::mailboxes::StoredMailboxes;
+
+/// The type of a request or response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum FrameKind {
+    Submit,
+    Fetch,
+    Acknowledgement,
+    Mailbox,
+    Polls,
+    Other,
+}
+
+impl FrameKind {
+    pub const COUNT: usize = Self::Other as usize + 1;
+}
+
+/// A frame between a server and a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Frame {
+    pub client: usize,
+    pub kind: FrameKind,
+    pub byte_count: u32,
+    /// The time since the start of the round that the frame belongs to.
+    pub offset_millis: u32,
+}
+
+/// One server's observations of the submissions and fetches of one round, and of the work on them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct RoundRecord {
+    pub frames: Vec<Frame>,
+    /// The clients whose cell this server has a share of.
+    pub share_clients: ClientSet,
+    /// For every client, the shares of the rows of its cell that hold the keep bit and the address.
+    pub header_shares: Elements,
+    pub sent_bytes_by_step: BTreeMap<String, u64>,
+    pub received_bytes: u64,
+    /// The growth of the server's files.
+    pub stored_bytes: i64,
+}
+
+/// All observations of one server.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ServerRecord {
+    pub rounds: BTreeMap<usize, RoundRecord>,
+    pub log: String,
+    /// Each status, from which the status file and the metrics are rendered, as JSON.
+    pub statuses: Vec<String>,
+    /// The mailbox shares on the disk at the end of the run.
+    pub mailboxes: Option<StoredMailboxes>,
+}
+
+/// The polled columns by round and client. Every key holder sees the same, so they are stored once.
+pub(super) type PolledColumns = BTreeMap<(usize, usize), Vec<usize>>;
+
+/// The observations of all servers.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Transcript {
+    pub parameters: Parameters,
+    pub servers: Vec<ServerRecord>,
+    pub polled_columns: PolledColumns,
+}

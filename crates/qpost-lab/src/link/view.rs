@@ -1,0 +1,140 @@
+//! Everything that a coalition knows, by round and client. Attacks read nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_protocol::ClientId;
+use qpost_protocol::position::Position;
+
+use super::logs::LogSummary;
+use super::mailboxes::decode_mailboxes;
+use super::reconstruction::{CellSharing, Syndromes};
+use super::scenario::Grid;
+use super::transcript::{FrameKind, Transcript};
+
+/// The frame count, the mean size and the mean time of each kind of frame, and then the log lines that
+/// name the client. A signal is `None` if the coalition did not observe it.
+pub(super) type Signals = [Option<f64>; 3 * FrameKind::COUNT + 1];
+
+/// The totals of one round: rows published, then bytes sent, received and stored, and log lines.
+pub(super) type Volumes = [Option<f64>; 5];
+
+/// The knowledge that does not come from the coalition's servers.
+#[derive(Clone)]
+pub(super) struct Prior {
+    pub presence: Grid<bool>,
+    /// The probability that the client's cell is real.
+    pub send_probabilities: Grid<f64>,
+}
+
+impl Prior {
+    pub fn create_grid<T: Clone>(&self, value: T) -> Grid<T> {
+        self.presence.iter().map(|clients| vec![value.clone(); clients.len()]).collect()
+    }
+}
+
+pub(super) struct View {
+    pub prior: Prior,
+    pub column_count: usize,
+    pub syndromes: Syndromes,
+    pub signals: Grid<Signals>,
+    pub polled_columns: Grid<Vec<usize>>,
+    pub volumes: Vec<Volumes>,
+    /// For each client, the batch in which its cells are shuffled. The joint shuffle has one.
+    pub batches: Vec<usize>,
+    /// The batch of each cell that is known to have reached the client's mailbox.
+    pub arrivals: Grid<Vec<usize>>,
+    pub logs: LogSummary,
+}
+
+impl View {
+    /// Returns the view of a coalition that has observed nothing.
+    pub fn from_prior(prior: &Prior, sharing: CellSharing, column_count: usize) -> Self {
+        let client_count = prior.presence.first().map_or(0, Vec::len);
+        Self {
+            prior: prior.clone(),
+            column_count,
+            syndromes: Syndromes::new(sharing, client_count),
+            signals: prior.create_grid(Signals::default()),
+            polled_columns: prior.create_grid(Vec::new()),
+            volumes: vec![Volumes::default(); prior.presence.len()],
+            batches: vec![0; client_count],
+            arrivals: prior.create_grid(Vec::new()),
+            logs: LogSummary::default(),
+        }
+    }
+
+    /// Combines the records of `servers`.
+    pub fn from_transcript(transcript: &Transcript, servers: &BTreeSet<usize>, prior: &Prior) -> Self {
+        let sharing = CellSharing::from_holder_count(transcript.servers.len(), &transcript.parameters);
+        let mut view = Self::from_prior(prior, sharing, transcript.parameters.column_count);
+        for round in 0..prior.presence.len() {
+            view.add_round(transcript, servers, round, sharing.get_header_rows().len());
+        }
+        for (&(round, client), columns) in transcript.polled_columns.range(..(prior.presence.len(), 0)) {
+            view.polled_columns[round][client].clone_from(columns);
+        }
+        servers.iter().for_each(|&server| view.logs.add_log(&transcript.servers[server].log));
+        view.add_log_signals();
+        view.add_mailboxes(transcript, servers);
+        view
+    }
+
+    fn add_round(&mut self, transcript: &Transcript, servers: &BTreeSet<usize>, round: usize, row_count: usize) {
+        let get_record = |&server: &usize| Some((server, transcript.servers[server].rounds.get(&round)?));
+        let records = Vec::from_iter(servers.iter().filter_map(get_record));
+        let mut totals = vec![[[0.0; 3]; FrameKind::COUNT]; self.batches.len()];
+        for (_, record) in &records {
+            let sent_bytes = record.sent_bytes_by_step.values().sum::<u64>() as f64;
+            let volumes = [sent_bytes, record.received_bytes as f64, record.stored_bytes as f64];
+            self.volumes[round][1..].iter_mut().zip(volumes).for_each(|(sum, bytes)| *sum.get_or_insert(0.0) += bytes);
+            for frame in &record.frames {
+                let values = [1.0, frame.byte_count.into(), frame.offset_millis.into()];
+                totals[frame.client][frame.kind as usize].iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
+            }
+        }
+        for (client, totals) in totals.into_iter().enumerate() {
+            let is_online = self.prior.presence[round][client];
+            for (signals, [count, bytes, millis]) in self.signals[round][client].chunks_exact_mut(3).zip(totals) {
+                let get_mean = |sum| (count > 0.0).then(|| sum / count);
+                signals.copy_from_slice(&[is_online.then_some(count), get_mean(bytes), get_mean(millis)]);
+            }
+            let holders = records.iter().filter(|(_, record)| record.share_clients.contains(ClientId(client as u32)));
+            let shares = holders.map(|(server, record)| (*server, &record.header_shares[client * row_count..]));
+            self.syndromes.add_cell(round, client, &Vec::from_iter(shares));
+        }
+    }
+
+    fn add_log_signals(&mut self) {
+        let LogSummary { row_counts, line_counts, client_lines } = &self.logs;
+        let mut client_line_counts = BTreeMap::new();
+        client_lines
+            .iter()
+            .for_each(|&(round, client, _)| *client_line_counts.entry((round, client)).or_default() += 1);
+        for (round, volumes) in self.volumes.iter_mut().enumerate() {
+            let previous_count = row_counts.range(..round).next_back().map(|(_, &count)| count);
+            volumes[0] =
+                row_counts.get(&round).zip(previous_count).map(|(&count, previous)| count as f64 - previous as f64);
+            volumes[4] = line_counts.get(&round).map(|&count| count as f64);
+            for (client, [.., signal]) in self.signals[round].iter_mut().enumerate() {
+                *signal = Some(f64::from(client_line_counts.get(&(round, client)).copied().unwrap_or(0_u32)));
+            }
+        }
+    }
+
+    fn add_mailboxes(&mut self, transcript: &Transcript, servers: &BTreeSet<usize>) {
+        let holders =
+            servers.iter().filter_map(|&server| Some((server, transcript.servers[server].mailboxes.as_ref()?)));
+        let rounds_by_end_row =
+            BTreeMap::from_iter(self.logs.row_counts.iter().rev().map(|(&round, &end)| (end, round)));
+        let row_count = rounds_by_end_row.keys().next_back().copied().unwrap_or(0);
+        for (client, elements) in decode_mailboxes(&Vec::from_iter(holders)) {
+            for position in
+                elements.into_iter().filter_map(|id| Position::from_element(id, self.column_count, row_count))
+            {
+                let round = rounds_by_end_row.range(position.row + 1..).next().map(|(_, &round)| round);
+                let arrivals = round.and_then(|round| self.arrivals.get_mut(round)?.get_mut(client));
+                arrivals.into_iter().for_each(|arrivals| arrivals.push(0));
+            }
+        }
+    }
+}
