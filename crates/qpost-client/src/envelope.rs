@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 1 | tag: a PRF of the pair's key and the submission round |
 //! | 1120 | 4,340 bytes: the Elligator representative of an ephemeral key, then the AEAD ciphertext |
-//! | 1 | random |
+//! | 1 | random; the servers replace it with the stamp of the index |
 //!
 //! The plaintext is an authenticator under the pair's key, a version, the [`Payload`] and zeros.
 
@@ -12,8 +12,9 @@ use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use qpost_field::{Fp, Prf, pack_bytes, unpack_bytes};
+use qpost_field::{Fp, pack_bytes, unpack_bytes};
 use qpost_protocol::codec::{encode, hash_value};
+use qpost_protocol::index::TagKey;
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
 use qpost_protocol::parameters::BODY_ELEMENTS;
 use qpost_protocol::{ClientId, Round};
@@ -84,7 +85,7 @@ impl MessageSecret {
                 break packed;
             }
         };
-        let mut body = vec![compute_tag(&pair_key, round)];
+        let mut body = vec![derive_tag_key(&pair_key).compute_tag(round)];
         body.extend(packed);
         body.resize_with(BODY_ELEMENTS, || Fp::random(rng));
         body
@@ -107,6 +108,11 @@ impl MessageSecret {
         let (authenticator, content) = cell.plaintext.split_at_checked(AUTHENTICATOR_BYTES)?;
         let expected = compute_authenticator(&pair_key, &cell.representative, content);
         bool::from(authenticator.ct_eq(&expected)).then_some(cell.payload)
+    }
+
+    /// Returns the key of the tags on the cells from `sender` to this client.
+    pub fn derive_incoming_tag_key(&self, sender: &Contact) -> TagKey {
+        derive_tag_key(&self.derive_pair_key(&decode_point(sender.message_key), sender.id, self.id))
     }
 
     /// Returns the key of one direction of a pair.
@@ -171,8 +177,8 @@ fn compute_authenticator(
     authenticator
 }
 
-fn compute_tag(pair_key: &Secret, round: Round) -> Fp {
-    Prf::new(pair_key.derive_secret("tag", &round).expose_bytes(), b"tag").next_element()
+fn derive_tag_key(pair_key: &Secret) -> TagKey {
+    TagKey(pair_key.derive_secret("tag", &()))
 }
 
 #[cfg(test)]

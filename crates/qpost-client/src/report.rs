@@ -112,9 +112,9 @@ pub enum MailboxHealth {
     /// The mailbox decoded, or has not been read yet.
     #[default]
     Ok,
-    /// The mailbox has more new cells than it can name. The old snapshot is kept.
+    /// The mailbox cannot name some cells, and the client is searching the index pages for them.
     Overflow,
-    /// The reply did not decode. The next round reads the mailbox again.
+    /// The reply failed authentication. The next round reads the mailbox again.
     Corrupt,
 }
 

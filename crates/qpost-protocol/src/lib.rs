@@ -8,6 +8,7 @@ pub mod epoch;
 #[cfg(test)]
 mod fixtures;
 pub mod ids;
+pub mod index;
 mod input;
 pub mod keys;
 pub mod mailbox;

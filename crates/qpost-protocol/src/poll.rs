@@ -1,7 +1,7 @@
 //! A fetch on its way from the client, through its gateway, to the key holders.
 
 use qpost_field::{Elements, Fp};
-use rand::CryptoRng;
+use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -12,10 +12,10 @@ use crate::input::{InputSharing, Packing, generate_nonce};
 use crate::keys::LinkKey;
 use crate::parameters::{FETCH_CELLS, WINDOW_SIDE, get_degree, get_reply_degree};
 pub use crate::window::Window;
-use crate::window::get_row_digits;
+use crate::window::{HIGH_DIGIT_BASE, get_row_digits};
 
 /// The elements of a poll: the one-hot high digit of the row, then the one-hot low digit.
-pub const DIGIT_ELEMENTS: usize = 2 * WINDOW_SIDE;
+pub const DIGIT_ELEMENTS: usize = HIGH_DIGIT_BASE + WINDOW_SIDE;
 
 /// The public part of a poll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -88,6 +88,8 @@ pub struct FetchSecrets {
     #[zeroize(skip)]
     pub(crate) id: SubmissionId,
     pub(crate) nonce: Nonce,
+    /// The key of the random combination in which wrong shares of a reply are located.
+    pub(crate) challenge_key: [u8; 32],
     /// In the order of the arguments of [`split_fetch`].
     pub(crate) polls: Vec<PollSecret>,
 }
@@ -131,13 +133,13 @@ pub fn split_fetch(
 
     let nonce = generate_nonce(rng);
     let mut digits = [Fp::ZERO; FETCH_CELLS * DIGIT_ELEMENTS];
-    let mut secrets = FetchSecrets { id, nonce, polls: Vec::with_capacity(FETCH_CELLS) };
+    let mut secrets = FetchSecrets { id, nonce, challenge_key: rng.random(), polls: Vec::with_capacity(FETCH_CELLS) };
     for &(PollTarget { column, .. }, row) in polls {
         let wire_index = targets.partition_point(|target| target.column < column);
         let [high_digit, low_digit] = get_row_digits(row);
         let (high_factor, low_factor) = (Fp::random_nonzero(rng), Fp::random_nonzero(rng));
         digits[wire_index * DIGIT_ELEMENTS + high_digit] = high_factor;
-        digits[wire_index * DIGIT_ELEMENTS + WINDOW_SIDE + low_digit] = low_factor;
+        digits[wire_index * DIGIT_ELEMENTS + HIGH_DIGIT_BASE + low_digit] = low_factor;
         let inverse_scale = (high_factor * low_factor).inverse().expect("both factors are nonzero");
         secrets.polls.push(PollSecret { wire_index, row, column, inverse_scale });
     }
@@ -195,7 +197,7 @@ mod tests {
                 let digits = &digits[poll.wire_index * DIGIT_ELEMENTS..][..DIGIT_ELEMENTS];
                 let [high_digit, low_digit] = get_row_digits(poll.row);
                 assert_eq!(digits.iter().filter(|&&element| element != Fp::ZERO).count(), 2);
-                assert_eq!(digits[high_digit] * digits[WINDOW_SIDE + low_digit] * poll.inverse_scale, Fp::ONE);
+                assert_eq!(digits[high_digit] * digits[HIGH_DIGIT_BASE + low_digit] * poll.inverse_scale, Fp::ONE);
             }
         }
     }
@@ -204,7 +206,8 @@ mod tests {
     fn repeated_unsorted_and_out_of_range_columns_are_refused_despite_a_valid_mac() {
         let Fixture { epoch, keys, mut rng } = Fixture::new(10);
         let (valid, _) = split_fetch(&epoch, ID, &keys, &list_polls(), &mut rng);
-        let digits = DigitLayout::from_epoch(&epoch).get_packing().pack_elements(&[Fp::ZERO; 900]);
+        let digits =
+            DigitLayout::from_epoch(&epoch).get_packing().pack_elements(&[Fp::ZERO; FETCH_CELLS * DIGIT_ELEMENTS]);
         for last_column in [valid.targets[4].column, 0, epoch.parameters.value.column_count] {
             let mut upload = valid.clone();
             upload.targets[5].column = last_column;

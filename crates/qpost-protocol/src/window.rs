@@ -2,6 +2,7 @@
 //!
 //! A line is [`WINDOW_SIDE`] consecutive rows that start at a multiple of [`WINDOW_SIDE`]. The high
 //! digit of a row selects its line within the window, and the low digit its offset in the line.
+//! Every window has one further line, which holds its [index pages](crate::index).
 
 use std::ops::Range;
 
@@ -13,6 +14,10 @@ use crate::parameters::{WINDOW_ROWS, WINDOW_SIDE};
 
 /// The rows of a line.
 pub const LINE_ROWS: u64 = WINDOW_SIDE as u64;
+/// The first row of the index line. No stored row reaches it.
+pub const INDEX_LINE_START: u64 = (1 << 56) * LINE_ROWS;
+/// The values of the high digit: one for each line of stored rows, and one for the index line.
+pub const HIGH_DIGIT_BASE: usize = WINDOW_SIDE + 1;
 
 /// The rows that a poll covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,7 +43,8 @@ impl Window {
 
 /// Returns the high and the low digit of `row`, which are the same in every window.
 pub fn get_row_digits(row: u64) -> [usize; 2] {
-    [(row % WINDOW_ROWS / LINE_ROWS) as usize, (row % LINE_ROWS) as usize]
+    let high_digit = if row < INDEX_LINE_START { (row % WINDOW_ROWS / LINE_ROWS) as usize } else { WINDOW_SIDE };
+    [high_digit, (row % LINE_ROWS) as usize]
 }
 
 /// Returns the stream of the public body that stands in for each cell of `row` while the row is

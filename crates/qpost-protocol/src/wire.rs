@@ -10,7 +10,7 @@ use crate::certificate::Attestation;
 use crate::epoch::Epoch;
 use crate::keys::Signed;
 use crate::poll::FetchUpload;
-use crate::reply::PaddedReply;
+use crate::reply::{PaddedReply, ReplyEncoding};
 use crate::submission::EntryShare;
 use crate::{ClientId, ClientSet, Round};
 
@@ -65,6 +65,8 @@ pub enum Request {
         round: Round,
         /// The polls.
         upload: FetchUpload,
+        /// How the gateway passes on the replies.
+        encoding: ReplyEncoding,
     },
     /// The answer is [`Response::Epoch`].
     GetEpoch,

@@ -1,20 +1,22 @@
-//! The mailbox snapshot and the cells that are still to be polled. They are stored as one record.
+//! The mailbox snapshot, its gaps, and the cells that are still to be polled. They are stored as one record.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qpost_field::{Elements, Fp};
 use qpost_protocol::Round;
+use qpost_protocol::index::IndexEntry;
 use qpost_protocol::mailbox::{MailboxDelta, decode_mailbox};
 use qpost_protocol::parameters::MAILBOX_ELEMENTS;
-use qpost_protocol::position::Position;
 use serde::{Deserialize, Serialize};
 
+use super::MAX_PENDING_CELLS;
 use super::columns::{CellAddress, Slot};
+use super::gap::{Gap, locate_cells};
 use crate::MailboxHealth;
 
-/// The backlog at which the snapshot stops advancing, which bounds the record's size.
-const MAX_PENDING_CELLS: usize = 1 << 16;
+/// The gaps at which an overflow keeps the snapshot, which bounds the record's size.
+const MAX_GAPS: usize = 16;
 /// The cells at which a batch ends with its current row. Larger batches waste fewer polls, and
 /// smaller ones keep closer to the order of rows.
 const BATCH_CELLS: usize = 256;
@@ -27,18 +29,28 @@ enum CellState {
     Planned,
     /// The servers have seen the column, and the retries are used up.
     Unanswered,
-    /// The servers have seen the column, and the body did not decrypt.
-    Undecryptable,
+    /// The servers have seen the column, and the body with this hash did not decrypt.
+    Undecryptable(u64),
+}
+
+/// An authenticated mailbox reply.
+pub struct MailboxReading {
+    pub sums: Vec<Fp>,
+    /// The rows whose cells are in `sums`.
+    pub rows: Range<u64>,
 }
 
 /// What the client knows of its mailbox.
 #[derive(Serialize, Deserialize)]
 pub struct Mailbox {
     snapshot: Elements,
-    /// The dropbox's row count at the snapshot. The servers' pads authenticate it.
-    version: u64,
+    /// The rows whose cells are in the snapshot. The end is the mailbox's version.
+    snapshot_rows: Range<u64>,
+    /// In ascending order of rows.
+    gaps: Vec<Gap>,
     pending: BTreeMap<CellAddress, CellState>,
-    health: MailboxHealth,
+    /// The result of the latest reply. Unless it is `Ok`, the snapshot did not advance.
+    reply_health: MailboxHealth,
     /// The oldest row within retention, as the entry committee claims. Older cells are ignored.
     first_row: u64,
     /// A round and the version at that time. One retention period later, all of its rows have expired.
@@ -47,12 +59,12 @@ pub struct Mailbox {
 
 impl Default for Mailbox {
     fn default() -> Self {
-        let snapshot = vec![Fp::ZERO; MAILBOX_ELEMENTS].into();
         Self {
-            snapshot,
-            version: 0,
+            snapshot: vec![Fp::ZERO; MAILBOX_ELEMENTS].into(),
+            snapshot_rows: 0..0,
+            gaps: Vec::new(),
             pending: BTreeMap::new(),
-            health: MailboxHealth::Ok,
+            reply_health: MailboxHealth::Ok,
             first_row: 0,
             checkpoint: (0, 0),
         }
@@ -61,11 +73,11 @@ impl Default for Mailbox {
 
 impl Mailbox {
     pub fn get_health(&self) -> MailboxHealth {
-        self.health
+        if self.find_lowest_gap_row().is_some() { MailboxHealth::Overflow } else { self.reply_health }
     }
 
     pub(super) fn get_version(&self) -> u64 {
-        self.version
+        self.snapshot_rows.end
     }
 
     pub fn get_pending_count(&self) -> usize {
@@ -76,45 +88,96 @@ impl Mailbox {
         self.pending.contains_key(&address)
     }
 
-    /// Returns the lowest row that has a cell to be read, or may have one that the snapshot lacks.
-    pub fn find_lowest_pending_row(&self) -> Option<u64> {
-        let cell = self.pending.range((self.first_row, 0)..).find(|(_, state)| **state != CellState::Undecryptable);
-        cell.map(|(&(row, _), _)| row).or((self.health != MailboxHealth::Ok).then_some(self.version))
+    fn find_lowest_gap_row(&self) -> Option<u64> {
+        self.gaps.iter().find_map(|gap| gap.get_live_rows(self.first_row).next())
     }
 
-    /// Compares the power sums of mailbox `version` with the snapshot. `sums` is `None` if the reply
-    /// did not open. Returns whether the pending cells or the health changed.
-    pub fn apply_reply(&mut self, sums: Option<Vec<Fp>>, version: u64, column_count: usize) -> bool {
-        if version < self.version {
+    /// Returns the lowest row that has a cell to be read, or may have one that the client does not know.
+    pub fn find_lowest_pending_row(&self) -> Option<u64> {
+        let cell_row = self.pending.range((self.first_row, 0)..).next().map(|(&(row, _), _)| row);
+        let unread_row = (self.reply_health != MailboxHealth::Ok).then_some(self.get_version());
+        [cell_row, self.find_lowest_gap_row(), unread_row].into_iter().flatten().min()
+    }
+
+    /// Compares `reading` with the snapshot. It is `None` if the reply did not open. Returns whether
+    /// anything but the version changed.
+    pub fn apply_reply(&mut self, reading: Option<MailboxReading>, column_count: usize) -> bool {
+        let Range { start, end } = self.snapshot_rows;
+        if reading.as_ref().is_some_and(|reading| (reading.rows.start, reading.rows.end) < (start, end)) {
             return false;
         }
-        let old_state = (self.health, self.pending.len());
-        self.health = sums.map_or(MailboxHealth::Corrupt, |sums| self.advance_snapshot(sums, version, column_count));
-        old_state != (self.health, self.pending.len())
+        let summarize = |mailbox: &Self| (mailbox.reply_health, mailbox.pending.len(), mailbox.gaps.len());
+        let old_summary = summarize(self);
+        self.reply_health =
+            reading.map_or(MailboxHealth::Corrupt, |reading| self.advance_snapshot(reading, column_count));
+        old_summary != summarize(self)
     }
 
-    fn advance_snapshot(&mut self, sums: Vec<Fp>, version: u64, column_count: usize) -> MailboxHealth {
-        let elements = match decode_mailbox(&sums, &self.snapshot) {
-            MailboxDelta::Positions(elements) if self.pending.len() + elements.len() <= MAX_PENDING_CELLS => elements,
-            MailboxDelta::Overflow { count } if (count / column_count) as u64 > version - self.version => {
-                return MailboxHealth::Corrupt;
-            }
-            // Index pages can name the cells of rows `self.version..version`, so both are kept.
-            MailboxDelta::Positions(_) | MailboxDelta::Overflow { .. } => return MailboxHealth::Overflow,
-            MailboxDelta::Corrupt => return MailboxHealth::Corrupt,
+    fn advance_snapshot(
+        &mut self,
+        MailboxReading { sums, rows }: MailboxReading,
+        column_count: usize,
+    ) -> MailboxHealth {
+        if rows.start > self.snapshot_rows.start {
+            // The mailboxes were reset, and the cells since the snapshot are known to the index alone.
+            let lost_rows = self.get_version()..rows.start;
+            self.gaps.extend((!lost_rows.is_empty()).then(|| Gap::new(lost_rows, None)));
+            self.snapshot.fill(Fp::ZERO);
+            self.snapshot_rows = rows.start..rows.start;
+        }
+        if self.pending.len() >= MAX_PENDING_CELLS {
+            return MailboxHealth::Overflow;
+        }
+        let (new_rows, delta) = (self.get_version()..rows.end, decode_mailbox(&sums, &self.snapshot));
+        let cells = match &delta {
+            MailboxDelta::Positions(elements) => locate_cells(elements, column_count, rows.end),
+            MailboxDelta::Overflow { .. } | MailboxDelta::Corrupt => None,
         };
-        let positions = elements.iter().map(|&element| Position::from_element(element, column_count, version));
-        let Some(positions) = positions.collect::<Option<Vec<_>>>() else { return MailboxHealth::Corrupt };
-        self.add_cells(positions.iter().map(|position| (position.row, position.column)), version);
-        self.snapshot = sums.into();
+        match cells {
+            Some(cells) => self.add_cells(cells),
+            None if self.gaps.len() >= MAX_GAPS => return MailboxHealth::Overflow,
+            None => {
+                let difference = sums.iter().zip(self.snapshot.iter()).map(|(&new, &old)| new - old);
+                self.gaps.push(Gap::new(new_rows, Some(difference.collect())));
+            }
+        }
+        (self.snapshot, self.snapshot_rows) = (sums.into(), rows);
         MailboxHealth::Ok
     }
 
-    pub(super) fn add_cells(&mut self, addresses: impl IntoIterator<Item = CellAddress>, version: u64) {
-        self.version = version;
+    pub(super) fn add_cells(&mut self, addresses: Vec<CellAddress>) {
         for address in addresses {
             self.pending.entry(address).or_insert(CellState::New);
         }
+    }
+
+    /// Returns the index page that may replace a dummy poll of `column` in the window of `window_rows`.
+    pub(super) fn find_index_page(&self, column: usize, window_rows: &Range<u64>) -> Option<u64> {
+        self.gaps
+            .iter()
+            .filter_map(|gap| gap.find_page(column, window_rows, self.first_row))
+            .min()
+            .map(|(_, page)| page)
+    }
+
+    /// Records the `body` of a page and column, and adds the cells of each gap whose search it ends.
+    /// `find_rows` returns the rows of the entries with a tag of this client.
+    pub fn record_page(
+        &mut self,
+        address: (u64, usize),
+        body: &[Fp],
+        column_count: usize,
+        find_rows: impl Fn(&[IndexEntry]) -> Vec<u64>,
+    ) {
+        self.gaps.iter_mut().for_each(|gap| gap.record_page(address, body, column_count, &find_rows));
+        self.close_gaps(column_count);
+    }
+
+    pub(super) fn close_gaps(&mut self, column_count: usize) {
+        let cells = self.gaps.iter_mut().filter_map(|gap| gap.take_cells(self.first_row, column_count));
+        let cells = cells.flatten().collect();
+        self.add_cells(cells);
+        self.gaps.retain(|gap| !gap.get_live_rows(0).is_empty());
     }
 
     /// Removes a cell that has been decrypted.
@@ -122,10 +185,13 @@ impl Mailbox {
         self.pending.remove(&address);
     }
 
-    /// Allows one more poll of a cell that did not decrypt, and removes it after the second failure.
-    pub fn record_decryption_failure(&mut self, address: CellAddress) {
-        if self.pending.remove(&address).is_some_and(|state| state != CellState::Undecryptable) {
-            self.pending.insert(address, CellState::Undecryptable);
+    /// Removes a cell once two consecutive polls have returned the same `body` that does not decrypt.
+    /// A body that a server has altered is different each time.
+    pub fn record_decryption_failure(&mut self, address: CellAddress, body: &[Fp]) {
+        let hash = qpost_protocol::codec::hash_value("undecryptable body", body);
+        let new_state = CellState::Undecryptable(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
+        if self.pending.remove(&address).is_some_and(|state| state != new_state) {
+            self.pending.insert(address, new_state);
         }
     }
 
@@ -135,13 +201,15 @@ impl Mailbox {
         }
     }
 
-    /// Records the claim that rows before `first_row` have expired. Their cells are deleted only when
-    /// the client's own record confirms it, so that a false claim cannot destroy mail.
+    /// Records the claim that rows before `first_row` have expired. Their cells and gaps are deleted only
+    /// when the client's own record confirms it, so that a false claim cannot destroy mail.
     pub(super) fn expire_rows(&mut self, first_row: u64, round: Round, retention_rounds: u64) {
         self.first_row = first_row;
         if round.saturating_sub(self.checkpoint.0) > retention_rounds {
-            self.pending = self.pending.split_off(&(first_row.min(self.checkpoint.1), 0));
-            self.checkpoint = (round, self.version);
+            let first_kept_row = first_row.min(self.checkpoint.1);
+            self.pending = self.pending.split_off(&(first_kept_row, 0));
+            self.gaps.retain(|gap| gap.get_end_row() > first_kept_row);
+            self.checkpoint = (round, self.get_version());
         }
     }
 
@@ -163,7 +231,7 @@ impl Mailbox {
     /// Returns the lowest of `rows` with a cell in `column` that may only replace a dummy poll.
     pub(super) fn find_suspended_row(&self, column: usize, rows: Range<u64>) -> Option<u64> {
         let mut cells = self.pending.range(to_addresses(rows));
-        let is_suspended = |state| matches!(state, CellState::Unanswered | CellState::Undecryptable);
+        let is_suspended = |state| matches!(state, CellState::Unanswered | CellState::Undecryptable(_));
         cells.find(|&(address, &state)| address.1 == column && is_suspended(state)).map(|(address, _)| address.0)
     }
 }

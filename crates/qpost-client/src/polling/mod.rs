@@ -4,7 +4,10 @@
 //! [`Mailbox`] decides only the secret rows and the uniformly distributed names of columns.
 
 mod columns;
+mod gap;
 mod mailbox;
+#[cfg(test)]
+mod search_tests;
 #[cfg(test)]
 mod tests;
 mod windows;
@@ -13,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use qpost_protocol::Round;
+use qpost_protocol::index::get_index_row;
 use qpost_protocol::parameters::{FETCH_CELLS, Parameters};
 use qpost_protocol::poll::{PollTarget, Window};
 use qpost_runtime::Rng;
@@ -21,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use columns::CellAddress;
 use columns::{Slot, plan_rounds};
-pub use mailbox::Mailbox;
+pub use mailbox::{Mailbox, MailboxReading};
 pub use windows::Extent;
 use windows::WindowSchedule;
 
@@ -31,10 +35,21 @@ const MAX_POLL_ATTEMPTS: u8 = 8;
 const REPLY_TIMEOUT_ROUNDS: u64 = 2;
 /// The number of rows among which a dummy poll chooses.
 const DUMMY_ROWS: u64 = 16;
+/// The backlog at which the snapshot stops advancing, which bounds the size of the stored mailbox.
+const MAX_PENDING_CELLS: usize = 1 << 16;
+
+/// What a poll that is not a dummy has read.
+pub enum PolledItem {
+    Cell(CellAddress),
+    /// The number of an index page, and the column.
+    Page(u64, usize),
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Poll {
     slot: Slot,
+    /// The index page that the latest attempt read in place of a dummy.
+    page: Option<u64>,
     attempt_count: u8,
 }
 
@@ -81,6 +96,7 @@ impl Poller {
                 .collect();
         };
         mailbox.expire_rows(extent.get_first_safe_row(), round, parameters.retention_rounds);
+        mailbox.close_gaps(column_count);
         self.cancel_empty_windows(extent, mailbox);
 
         let Fetch { window, polls } =
@@ -88,15 +104,19 @@ impl Poller {
         let mut polls = add_dummies(polls, column_count, rng);
         let (dummy_rows, real_rows) = (get_dummy_rows(extent, window, mailbox), get_real_rows(extent, window, mailbox));
         let mut targets = Vec::new();
-        for Poll { slot, attempt_count } in &mut polls {
+        for Poll { slot, page, attempt_count } in &mut polls {
             if slot.row.is_some_and(|row| !real_rows.contains(&row) || !mailbox.is_pending((row, slot.column))) {
                 mailbox.record_unanswered_poll(*slot);
                 slot.row = None;
             }
             slot.row = slot.row.or(mailbox.find_suspended_row(slot.column, real_rows.clone()));
+            *page = slot.row.is_none().then(|| mailbox.find_index_page(slot.column, &real_rows)).flatten();
             *attempt_count += 1;
             let dummy_row = rng.random_range(dummy_rows.clone());
-            targets.push((PollTarget { window, column: slot.column }, slot.row.unwrap_or(dummy_row)));
+            targets.push((
+                PollTarget { window, column: slot.column },
+                slot.row.or(page.map(get_index_row)).unwrap_or(dummy_row),
+            ));
         }
         self.unanswered.insert(round, Fetch { window, polls });
         targets
@@ -124,8 +144,13 @@ impl Poller {
             let rows = get_real_rows(extent, window, mailbox);
             plan.extend(plan_rounds(mailbox.take_batch(rows), column_count, rng));
         }
-        let polls = plan.pop_front().into_iter().flatten().map(|slot| Poll { slot, attempt_count: 0 });
+        let polls = plan.pop_front().into_iter().flatten().map(|slot| Poll { slot, page: None, attempt_count: 0 });
         Fetch { window, polls: polls.collect() }
+    }
+
+    /// Returns whether the polls of `round` named stored rows, and still wait for their reply.
+    pub fn is_unanswered(&self, round: Round) -> bool {
+        self.unanswered.contains_key(&round)
     }
 
     /// Records the reply to the polls of `round`. `bodies` has, for each poll, the body if its
@@ -135,16 +160,17 @@ impl Poller {
         round: Round,
         bodies: Vec<Option<Body>>,
         mailbox: &mut Mailbox,
-    ) -> Vec<(CellAddress, Body)> {
+    ) -> Vec<(PolledItem, Body)> {
         let Some(mut fetch) = self.unanswered.remove(&round) else { return Vec::new() };
-        let (mut bodies, mut cells) = (bodies.into_iter(), Vec::new());
-        fetch.polls.retain(|Poll { slot, .. }| {
+        let (mut bodies, mut items) = (bodies.into_iter(), Vec::new());
+        fetch.polls.retain(|Poll { slot, page, .. }| {
             let Some(body) = bodies.next().flatten() else { return true };
-            cells.extend(slot.row.map(|row| ((row, slot.column), body)));
+            let cell = slot.row.map(|row| PolledItem::Cell((row, slot.column)));
+            items.extend(cell.or(page.map(|page| PolledItem::Page(page, slot.column))).map(|item| (item, body)));
             false
         });
         self.schedule_retry(fetch, mailbox);
-        cells
+        items
     }
 
     fn schedule_retry(&mut self, mut fetch: Fetch, mailbox: &mut Mailbox) {
@@ -182,7 +208,7 @@ fn add_dummies(mut polls: Vec<Poll>, column_count: usize, rng: &mut Rng) -> Vec<
     while polls.len() < FETCH_CELLS {
         let column = rng.random_range(0..column_count);
         if polls.iter().all(|poll| poll.slot.column != column) {
-            polls.push(Poll { slot: Slot { column, row: None }, attempt_count: 0 });
+            polls.push(Poll { slot: Slot { column, row: None }, page: None, attempt_count: 0 });
         }
     }
     polls.sort_by_key(|poll| poll.slot.column);

@@ -1,4 +1,5 @@
 use proptest::prelude::{prop, prop_assert, prop_assert_eq, proptest};
+use qpost_field::Fp;
 use qpost_protocol::mailbox::compute_power_sums;
 use qpost_protocol::parameters::MAILBOX_ELEMENTS;
 use qpost_protocol::position::Position;
@@ -18,7 +19,8 @@ fn choose_polls(poller: &mut Poller, mailbox: &mut Mailbox, round: Round, rng: &
 
 fn create_mailbox(addresses: impl IntoIterator<Item = CellAddress>) -> Mailbox {
     let mut mailbox = Mailbox::default();
-    mailbox.add_cells(addresses, ROW_COUNT);
+    mailbox.apply_reply(Some(MailboxReading { sums: compute_power_sums(&[]), rows: 0..ROW_COUNT }), COLUMN_COUNT);
+    mailbox.add_cells(addresses.into_iter().collect());
     mailbox
 }
 
@@ -37,8 +39,8 @@ proptest! {
             prop_assert!(polls.iter().all(|&(_, row)| row < ROW_COUNT));
             if rng.random_bool(0.7) {
                 let bodies = polls.iter().map(|(target, row)| rng.random_bool(0.9).then_some((*row, target.column)));
-                for (address, body) in poller.record_reply(round, bodies.collect(), &mut mailbox) {
-                    prop_assert_eq!(address, body);
+                for (item, address) in poller.record_reply(round, bodies.collect(), &mut mailbox) {
+                    prop_assert!(matches!(item, PolledItem::Cell(polled) if polled == address));
                     mailbox.remove_cell(address);
                 }
             }
@@ -62,7 +64,7 @@ fn retries_real_and_dummy_polls_equally_often() {
 #[test]
 fn an_undecryptable_cell_is_polled_again_only_in_place_of_a_dummy() {
     let (mut idle_mailbox, mut mailbox) = (create_mailbox([]), create_mailbox([(3, 5)]));
-    mailbox.record_decryption_failure((3, 5));
+    mailbox.record_decryption_failure((3, 5), &[Fp::ONE]);
     let mut real_poll_count = 0;
     for round in 0..40 {
         let [idle_polls, polls] = [&mut idle_mailbox, &mut mailbox]
@@ -71,8 +73,11 @@ fn an_undecryptable_cell_is_polled_again_only_in_place_of_a_dummy() {
         real_poll_count += polls.iter().filter(|(target, row)| (*row, target.column) == (3, 5)).count();
     }
     assert!(real_poll_count > 0);
-    mailbox.record_decryption_failure((3, 5));
-    assert_eq!(mailbox.get_pending_count(), 0);
+    // Only a repeated body proves that no server has altered it.
+    for (element, pending_count) in [(2, 1), (3, 1), (3, 0)] {
+        mailbox.record_decryption_failure((3, 5), &[Fp::new(element)]);
+        assert_eq!(mailbox.get_pending_count(), pending_count);
+    }
 }
 
 #[test]
@@ -84,23 +89,22 @@ fn dummies_name_stored_rows_although_the_committee_overstates_the_row_count() {
 }
 
 #[test]
-fn keeps_the_snapshot_after_an_overflow_or_a_corrupt_reply() {
+fn ignores_old_and_corrupt_replies_and_advances_past_an_overflow() {
     let compute_sums = |count: usize| {
         let positions =
             (0..count).map(|index| Position { row: (index / COLUMN_COUNT) as u64, column: index % COLUMN_COUNT });
         compute_power_sums(&positions.map(|position| position.to_element(COLUMN_COUNT)).collect::<Vec<_>>())
     };
-    let mut corrupt_sums = compute_sums(3);
-    corrupt_sums.swap(0, 9);
     let mut mailbox = Mailbox::default();
     for (sums, version, health, pending_count) in [
-        (compute_sums(2), 1, MailboxHealth::Ok, 2),
-        (compute_sums(0), 0, MailboxHealth::Ok, 2),
-        (corrupt_sums, 2, MailboxHealth::Corrupt, 2),
-        (compute_sums(MAILBOX_ELEMENTS + 2), 40, MailboxHealth::Overflow, 2),
-        (compute_sums(MAILBOX_ELEMENTS + 1), 40, MailboxHealth::Ok, MAILBOX_ELEMENTS + 1),
+        (Some(compute_sums(2)), 1, MailboxHealth::Ok, 2),
+        (Some(compute_sums(0)), 0, MailboxHealth::Ok, 2),
+        (None, 2, MailboxHealth::Corrupt, 2),
+        (Some(compute_sums(MAILBOX_ELEMENTS + 1)), 40, MailboxHealth::Ok, MAILBOX_ELEMENTS + 1),
+        (Some(compute_sums(2 * MAILBOX_ELEMENTS + 1)), 80, MailboxHealth::Overflow, MAILBOX_ELEMENTS + 1),
+        (Some(compute_sums(2 * MAILBOX_ELEMENTS + 2)), 81, MailboxHealth::Overflow, MAILBOX_ELEMENTS + 2),
     ] {
-        mailbox.apply_reply(Some(sums), version, COLUMN_COUNT);
+        mailbox.apply_reply(sums.map(|sums| MailboxReading { sums, rows: 0..version }), COLUMN_COUNT);
         assert_eq!((mailbox.get_health(), mailbox.get_pending_count()), (health, pending_count));
     }
 }

@@ -5,9 +5,11 @@
 //! processes the replies, so that no socket ever waits for work that depends on mail.
 
 mod link;
+mod replies;
 mod rounds;
 mod survey;
 mod sync;
+mod tag_keys;
 mod tally;
 #[cfg(test)]
 mod tests;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use qpost_field::Fp;
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::codec::encode;
+use qpost_protocol::index::find_tagged_rows;
 use qpost_protocol::poll::{FetchSecrets, split_fetch};
 use qpost_protocol::reply::{PaddedReply, ReplyKind};
 use qpost_protocol::submission::split_submission;
@@ -14,13 +15,15 @@ use qpost_protocol::{Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::replies::ReplyPolicy;
+use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
 use crate::conversation::{Arrival, CellResult, Horizon, Payload};
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::Result;
-use crate::polling::{CellAddress, Extent, Mailbox, Poller};
+use crate::polling::{CellAddress, Extent, Mailbox, MailboxReading, PolledItem, Poller};
 use crate::store::{ALL_KEYS, Cargo, DEFERRED_CELLS, DeferredCell, MAILBOX, SINGLE_KEY, Transaction, WIRE_STATE};
 
 /// The submissions without an outcome at which the oldest counts as failed.
@@ -45,6 +48,7 @@ pub struct WireState {
     /// The submissions without an outcome. A dummy has no cargo.
     unresolved: BTreeMap<Round, Option<Cargo>>,
     poller: Poller,
+    reply_policy: ReplyPolicy,
 }
 
 /// The encoded requests of one round.
@@ -96,6 +100,9 @@ pub struct Worker {
     state: WireState,
     mailbox: Mailbox,
     fetches: BTreeMap<Round, (Arc<View>, FetchSecrets)>,
+    tag_keys: TagKeys,
+    /// The length of the ledger's directory in the latest status.
+    directory_length: usize,
 }
 
 impl Worker {
@@ -121,10 +128,10 @@ impl Worker {
                 status.map_or(Ok(()), |status| worker.record_status(context, records, &view, round, status))
             })?,
             Job::OpenMailbox { round, reply } => {
-                store.update(|records| worker.open_mailbox(context, records, round, &reply))?
+                store.update(|records| worker.open_mailbox(context, records, round, reply))?
             }
             Job::OpenPolls { round, reply } => {
-                store.update(|records| worker.open_polls(context, records, round, &reply))?
+                store.update(|records| worker.open_polls(context, records, round, reply))?
             }
             Job::Flush => store.update(|records| worker.store_state(records))?,
         }
@@ -135,7 +142,14 @@ impl Worker {
     fn load(context: &Context) -> Result<Self> {
         let (state, mailbox) =
             context.store.read(|records| Ok((records.get_single(WIRE_STATE)?, records.get_single(MAILBOX)?)))?;
-        Ok(Self { secret: context.identity.derive_message_secret(), state, mailbox, fetches: BTreeMap::new() })
+        Ok(Self {
+            secret: context.identity.derive_message_secret(),
+            state,
+            mailbox,
+            fetches: BTreeMap::new(),
+            tag_keys: TagKeys::default(),
+            directory_length: 0,
+        })
     }
 
     fn store_state(&self, records: &mut Transaction) -> Result<()> {
@@ -190,7 +204,8 @@ impl Worker {
         self.fetches.retain(|fetch_round, _| fetch_round.abs_diff(round) <= FETCH_SECRET_ROUNDS);
         self.fetches.insert(round, (view, secrets));
         self.store_state(records)?;
-        Ok(Some(Requests { submits, fetch: encode(&Request::Fetch { epoch, round, upload }), queries }))
+        let encoding = self.state.reply_policy.choose_encoding(round);
+        Ok(Some(Requests { submits, fetch: encode(&Request::Fetch { epoch, round, upload, encoding }), queries }))
     }
 
     fn record_result(
@@ -235,8 +250,9 @@ impl Worker {
     ) -> Result<()> {
         let extent = Extent { first_row: status.first_row, row_count: status.row_count };
         self.state.poller.record_status(round, extent, view.get_parameters());
+        self.directory_length = status.directory_length as usize;
         let cells = records.list_values(DEFERRED_CELLS, ALL_KEYS, MAX_DEFERRED_RETRIES)?;
-        if cells.is_empty() || context.open_directory()?.get_length() < status.directory_length as usize {
+        if cells.is_empty() || context.open_directory()?.get_length() < self.directory_length {
             return Ok(());
         }
         for DeferredCell { address, round: arrival_round, body } in cells {
@@ -253,14 +269,20 @@ impl Worker {
         context: &Context,
         records: &mut Transaction,
         round: Round,
-        reply: &PaddedReply,
+        reply: PaddedReply,
     ) -> Result<()> {
-        let (Some((view, secrets)), ReplyKind::Mailbox { version }) = (self.fetches.get(&round), reply.format.kind)
+        let (Some((view, secrets)), ReplyKind::Mailbox { version, first_row }) =
+            (self.fetches.get(&round), reply.format.kind)
         else {
             return Ok(());
         };
-        let sums = secrets.open_mailbox(&view.epoch, &view.keys, reply);
-        if self.mailbox.apply_reply(sums, version, view.get_parameters().column_count) {
+        let reply = self.state.reply_policy.correct_reply(view, secrets, round, reply);
+        let sums = secrets.open_mailbox(&view.epoch, &view.keys, &reply);
+        if sums.is_none() {
+            self.state.reply_policy.record_error(round);
+        }
+        let reading = sums.map(|sums| MailboxReading { sums, rows: first_row..version });
+        if self.mailbox.apply_reply(reading, view.get_parameters().column_count) {
             records.insert(MAILBOX, SINGLE_KEY, &self.mailbox)?;
         }
         self.read_messages(context, records, view, round)
@@ -271,19 +293,45 @@ impl Worker {
         context: &Context,
         records: &mut Transaction,
         round: Round,
-        reply: &PaddedReply,
+        reply: PaddedReply,
     ) -> Result<()> {
         let Some((view, secrets)) = self.fetches.get(&round) else { return Ok(()) };
-        let (view, bodies) = (view.clone(), secrets.open_polls(&view.epoch, &view.keys, reply));
-        let cells = self.state.poller.record_reply(round, bodies, &mut self.mailbox);
-        if cells.is_empty() {
+        let reply = self.state.reply_policy.correct_reply(view, secrets, round, reply);
+        let (view, bodies) = (view.clone(), secrets.open_polls(&view.epoch, &view.keys, &reply));
+        if self.state.poller.is_unanswered(round) && bodies.iter().any(Option::is_none) {
+            self.state.reply_policy.record_error(round);
+        }
+        let items = self.state.poller.record_reply(round, bodies, &mut self.mailbox);
+        if items.is_empty() {
             return Ok(());
         }
-        for (address, body) in cells {
-            self.store_polled_cell(context, records, round, address, body)?;
+        for (item, body) in items {
+            match item {
+                PolledItem::Cell(address) => self.store_polled_cell(context, records, round, address, body)?,
+                PolledItem::Page(page, column) => self.search_page(context, &view, round, (page, column), &body)?,
+            }
         }
         records.insert(MAILBOX, SINGLE_KEY, &self.mailbox)?;
         self.read_messages(context, records, &view, round)
+    }
+
+    /// Searches an index page for the tags of every sender. The page stays unread while the directory lacks some.
+    fn search_page(
+        &mut self,
+        context: &Context,
+        view: &View,
+        round: Round,
+        address: (u64, usize),
+        body: &[Fp],
+    ) -> Result<()> {
+        let (keys, parameters) =
+            (self.tag_keys.derive_keys(&self.secret, &context.open_directory()?)?, view.get_parameters());
+        if keys.len() >= self.directory_length {
+            let oldest_round = round.saturating_sub(parameters.retention_rounds.saturating_mul(2));
+            let find_rows = |entries: &[_]| find_tagged_rows(entries, keys, oldest_round..=round + FETCH_SECRET_ROUNDS);
+            self.mailbox.record_page(address, body, parameters.column_count, find_rows);
+        }
+        Ok(())
     }
 
     fn store_polled_cell(
@@ -296,7 +344,7 @@ impl Worker {
     ) -> Result<()> {
         match self.receive_cell(context, records, Arrival { round, row: address.0 }, &body)? {
             CellVerdict::Accepted => self.mailbox.remove_cell(address),
-            CellVerdict::Invalid => self.mailbox.record_decryption_failure(address),
+            CellVerdict::Invalid => self.mailbox.record_decryption_failure(address, &body),
             CellVerdict::UnknownSender => {
                 let cell = DeferredCell { address, round, body: body.into() };
                 records.insert(DEFERRED_CELLS, (address.0, address.1 as u64, 0), &cell)?;

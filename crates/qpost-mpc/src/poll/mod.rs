@@ -15,6 +15,7 @@
 
 mod audit;
 mod digits;
+mod index_line;
 mod plan;
 mod replies;
 mod scan;

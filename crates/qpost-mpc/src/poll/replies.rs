@@ -12,10 +12,10 @@ use crate::locate::{accuse_dealers, locate_wrong_values};
 use crate::reshare::deal_requests;
 use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes};
 
-/// Returns the most compact format that a gateway can still open after the loss of 10% of
-/// `live_count` servers, or of 2 if that is more.
+/// Returns the most compact format that still opens after the loss of 20% of `live_count` servers,
+/// or of 2 if that is more. With that surplus, a client can correct the wrong shares of 10%.
 fn select_format(live_count: usize, threshold: usize) -> ReplyFormat {
-    let max_lanes = live_count.saturating_sub(live_count.div_ceil(10).max(2) + threshold);
+    let max_lanes = live_count.saturating_sub(live_count.div_ceil(5).max(2) + threshold);
     let lanes = balance_lanes(STORED_CELL_ELEMENTS, max_lanes);
     ReplyFormat { kind: ReplyKind::Polls, degree: get_degree(threshold, lanes), lanes }
 }
@@ -105,7 +105,7 @@ mod tests {
     fn format_leaves_slack_at_every_size() {
         for server_count in 10..=1000 {
             let live_count = server_count * 6 / 10;
-            assert!(select_format(live_count, server_count / 5).degree + 1 + live_count / 10 <= live_count);
+            assert!(select_format(live_count, server_count / 5).degree + 1 + live_count / 5 <= live_count);
         }
         assert_eq!(select_format(500, 100), ReplyFormat { kind: ReplyKind::Polls, degree: 380, lanes: 281 });
     }

@@ -5,9 +5,10 @@ use std::ops::Range;
 use qpost_field::{Fp, Matrix, add_scaled, get_party_point, multiply_matrices};
 use qpost_protocol::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS, STORED_CELL_ELEMENTS, WINDOW_SIDE};
 use qpost_protocol::position::{Position, compute_body_checksum, compute_position_checksum};
-use qpost_protocol::window::{LINE_ROWS, get_row_digits, open_filler_stream};
+use qpost_protocol::window::{HIGH_DIGIT_BASE, INDEX_LINE_START, LINE_ROWS, get_row_digits, open_filler_stream};
 
 use super::digits::DigitShares;
+use super::index_line::{INDEX_ROWS, IndexLine};
 use super::plan::{PollPlan, WindowPlan};
 use crate::tensor::compute_lane_weights;
 
@@ -47,12 +48,19 @@ pub fn scan_windows<E>(
             return Ok(None);
         }
         let mut replies = vec![Fp::ZERO; window.batches.len() * STORED_CELL_ELEMENTS];
+        let mut index_line = IndexLine::new(plan.group_count);
         for line_index in window.rows.start / LINE_ROWS..window.rows.end.div_ceil(LINE_ROWS) {
             let rows = line_index * LINE_ROWS..(line_index + 1) * LINE_ROWS;
-            line.load_rows(rows.start.max(window.rows.start)..rows.end.min(window.rows.end), &mut read_rows)?;
+            let stored_rows = rows.start.max(window.rows.start)..rows.end.min(window.rows.end);
+            line.load_rows(stored_rows.clone(), &mut read_rows)?;
+            index_line.add_rows(stored_rows, &line.groups);
             rows.clone().filter(|row| !window.rows.contains(row)).for_each(|row| line.write_filler(row));
             line.add_products(plan, window, &digits.shares, get_row_digits(rows.start)[0], &mut replies);
         }
+        for row in INDEX_ROWS {
+            (0..plan.group_count).for_each(|group| line.write_cell(row, group, index_line.get_body(row, group)));
+        }
+        line.add_products(plan, window, &digits.shares, get_row_digits(INDEX_LINE_START)[0], &mut replies);
         Ok(Some(replies))
     };
     Ok(ScannedReplies { windows: plan.windows.iter().map(scan_window).collect::<Result<_, _>>()? })
@@ -91,17 +99,19 @@ impl Line {
     fn write_filler(&mut self, row: u64) {
         // All columns have the same body, so its codeword is constant.
         let body = open_filler_stream(row).take_elements(BODY_ELEMENTS);
-        let body_checksum = compute_body_checksum(&body);
-        for (group_index, group) in self.groups.iter_mut().enumerate() {
-            let mut checksum: [Fp; CHECKSUM_ELEMENTS] = body_checksum;
-            for (lane, &weight) in self.lane_weights.iter().enumerate() {
-                let column = group_index * self.lane_weights.len() + lane;
-                add_scaled(&mut checksum, weight, &compute_position_checksum(Position { row, column }));
-            }
-            let (body_output, checksum_output) = group.row_mut(get_row_digits(row)[1]).split_at_mut(BODY_ELEMENTS);
-            body_output.copy_from_slice(&body);
-            checksum_output.copy_from_slice(&checksum);
+        (0..self.groups.len()).for_each(|group| self.write_cell(row, group, &body));
+    }
+
+    /// Writes the code share `body` of a row that is not stored, and the code share of its checksum.
+    fn write_cell(&mut self, row: u64, group: usize, body: &[Fp]) {
+        let mut checksum: [Fp; CHECKSUM_ELEMENTS] = compute_body_checksum(body);
+        for (lane, &weight) in self.lane_weights.iter().enumerate() {
+            let column = group * self.lane_weights.len() + lane;
+            add_scaled(&mut checksum, weight, &compute_position_checksum(Position { row, column }));
         }
+        let cell = self.groups[group].row_mut(get_row_digits(row)[1]);
+        cell[..BODY_ELEMENTS].copy_from_slice(body);
+        cell[BODY_ELEMENTS..].copy_from_slice(&checksum);
     }
 
     /// Adds this line's terms to `replies`, with one matrix product per group.
@@ -117,7 +127,7 @@ impl Line {
         for batches in plan.batches[window.batches.clone()].chunk_by(|left, right| left.group == right.group) {
             let mut selectors = Matrix::zeros(batches.len(), WINDOW_SIDE);
             for index in 0..batches.len() {
-                let (high, low) = digits.row(window.batches.start + offset + index).split_at(WINDOW_SIDE);
+                let (high, low) = digits.row(window.batches.start + offset + index).split_at(HIGH_DIGIT_BASE);
                 add_scaled(selectors.row_mut(index), high[high_digit], low);
             }
             let cells = self.groups[batches[0].group].as_slice();

@@ -9,11 +9,13 @@ use qpost_field::{Fp, Prf, add_scaled, get_party_point};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::{Epoch, KeyHolder};
+use qpost_protocol::index::{create_empty_page, get_index_row, get_page, write_entry};
 use qpost_protocol::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
 use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS, Parameters, STORED_CELL_ELEMENTS, get_reply_degree};
-use qpost_protocol::poll::{DigitLayout, FetchSecrets, FetchShare, PollTarget, Window, split_fetch};
+use qpost_protocol::poll::{DIGIT_ELEMENTS, DigitLayout, FetchSecrets, FetchShare, PollTarget, Window, split_fetch};
 use qpost_protocol::position::{Position, compute_checksum, compute_position_checksum};
 use qpost_protocol::reply::{combine_reply, pad_reply_share};
+use qpost_protocol::window::HIGH_DIGIT_BASE;
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -253,6 +255,29 @@ async fn windows_and_epochs_mix_and_unanswerable_polls_fail_alone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn index_pages_list_the_stored_rows_of_their_window() {
+    let mut scenario = Scenario::new(20, 5600..5640);
+    scenario.window_holders.insert(Window::Archive(0), collect_servers(0..20));
+    let (first_page, second_page) = (get_page(5600), get_page(5639));
+    let polls = [
+        (Window::Recent, first_page, 5600..5625),
+        (Window::Recent, second_page, 5625..5640),
+        (Window::Recent, second_page + 1, 0..0),
+        (Window::Archive(0), first_page, 5600..5625),
+        (Window::Archive(0), second_page, 0..0),
+        (Window::Archive(0), 0, 0..0),
+    ];
+    let fetch =
+        scenario.add_fetch(4, std::array::from_fn(|index| (polls[index].0, get_index_row(polls[index].1), 3 * index)));
+    for (index, (_, page, rows)) in polls.into_iter().enumerate() {
+        let mut body = create_empty_page(get_index_row(page));
+        rows.for_each(|row| write_entry(&mut body, row, &generate_body(row, 3 * index)));
+        fetch.expected[index] = Some(body);
+    }
+    assert_eq!(scenario.assert_replies().await, []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn empty_dropbox_and_empty_manifest_complete() {
     let mut scenario = Scenario::new(10, 0..0);
     assert_eq!(scenario.assert_replies().await, []);
@@ -291,7 +316,7 @@ async fn error_in_a_digit_has_the_same_effect_on_every_row() {
     let mut scenario = Scenario::new(10, 0..80);
     scenario.add_recent_fetch([0, 4, 5, 74, 75, 79]);
     // The indices are the high digit of the partly stored line, and a low digit that is absent from it.
-    for index in [1, 75 + 40] {
+    for index in [1, HIGH_DIGIT_BASE + 40] {
         let (_, replies) = scenario.run_session(|digits| add_digit_errors(digits, &[(index, Fp::ONE)])).await;
         assert!(replies[0] == vec![None; FETCH_CELLS]);
     }
@@ -299,7 +324,8 @@ async fn error_in_a_digit_has_the_same_effect_on_every_row() {
     // This error is chosen to cancel in the checksum of row 0. It cancels for all rows alike.
     let [first, second, third] = [0, 1, 2].map(|row| compute_position_checksum(Position { row, column: 0 }));
     let cross = |left: [Fp; 2], right: [Fp; 2]| left[0] * right[1] - left[1] * right[0];
-    let errors = [(75, cross(second, third)), (76, cross(third, first)), (77, cross(first, second))];
+    let errors: Vec<_> =
+        (HIGH_DIGIT_BASE..).zip([cross(second, third), cross(third, first), cross(first, second)]).collect();
     let (_, replies) = scenario.run_session(|digits| add_digit_errors(digits, &errors)).await;
     for (body, expected) in replies[0].iter().zip(&scenario.fetches[0].expected) {
         assert!(body.is_some() && body != expected);
@@ -318,7 +344,7 @@ fn scan_reports_read_errors_and_missing_rows() {
     let mut scenario = Scenario::new(10, 2..5);
     scenario.add_random_fetches(1);
     let plan = scenario.create_plan();
-    let shares = qpost_field::Matrix::zeros(plan.get_batch_count(), 150);
+    let shares = qpost_field::Matrix::zeros(plan.get_batch_count(), DIGIT_ELEMENTS);
     let digits = DigitShares { own_id: ServerId(0), dealer_count: 10, shares };
     assert_eq!(scan_windows(&plan, &digits, |_, _| Err("disk")).err(), Some(ScanError::Read("disk")));
     assert_eq!(scan_windows::<()>(&plan, &digits, |_, _| Ok(())).err(), Some(ScanError::WrongRows(2..5)));

@@ -4,6 +4,7 @@ mod deliver;
 mod mailbox;
 
 use qpost_field::{Fp, dot_product};
+use qpost_protocol::index::STAMP_INDEX;
 use qpost_protocol::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS, Parameters, STORED_CELL_ELEMENTS};
 use qpost_protocol::position::{Position, compute_body_checksum, compute_position_checksum};
 use qpost_protocol::{Digest, ServerSet};
@@ -40,6 +41,8 @@ pub struct PublishInput {
     pub coin: Digest,
     /// The number of the first new dropbox row.
     pub first_row: u64,
+    /// Replaces the last element of every body. See [`qpost_protocol::index::encode_stamp`].
+    pub stamp: Fp,
 }
 
 /// The verified outcome of [`publish_cells`].
@@ -93,6 +96,7 @@ async fn run_publish<C: Channel>(
         max_lanes,
         input.coin,
         first_row,
+        input.stamp,
     ));
     session.extend_transcript(&(shuffled_layout, &holders, mailbox_layout, &mailbox_holders));
 
@@ -135,7 +139,7 @@ async fn run_publish<C: Channel>(
     let [tags] = open(session, Step::Tags, [&codewords.slice_rows(0..1)]).await?;
     let tags: Vec<Fp> = (0..kept.len() / code_lanes).flat_map(|group| tags.get_row(group, 0)).collect();
     Ok(Published {
-        rows: build_rows(&codewords, &positions, parameters.get_group_count(), session.get_own_point()),
+        rows: build_rows(&codewords, &positions, parameters.get_group_count(), session.get_own_point(), input.stamp),
         tags: tags.chunks(column_count).map(<[Fp]>::to_vec).collect(),
         mailboxes: delivery.extract_mailboxes(&mailboxes),
         transcript: session.get_transcript(),
@@ -159,8 +163,8 @@ fn order_kept_cells(
     Ok(kept)
 }
 
-/// Appends the code shares of the checksums to `codewords`, `[group, w; column]`, and splits them into rows.
-fn build_rows(codewords: &Tensor, positions: &[Position], group_count: usize, point: Fp) -> Vec<Vec<Fp>> {
+/// Adds the stamp and the code shares of the checksums to `codewords`, `[group, w; column]`, and splits them into rows.
+fn build_rows(codewords: &Tensor, positions: &[Position], group_count: usize, point: Fp, stamp: Fp) -> Vec<Vec<Fp>> {
     let Layout { plane_count, lanes, .. } = codewords.get_layout();
     let lane_weights = compute_lane_weights(lanes, point);
     let mut rows = vec![Vec::new(); plane_count / group_count];
@@ -169,7 +173,10 @@ fn build_rows(codewords: &Tensor, positions: &[Position], group_count: usize, po
         let position_checksums: Vec<_> = positions.iter().copied().map(compute_position_checksum).collect();
         let mut stored_cell = [Fp::ZERO; STORED_CELL_ELEMENTS];
         stored_cell[..BODY_ELEMENTS].copy_from_slice(body);
-        stored_cell[BODY_ELEMENTS..].copy_from_slice(&compute_body_checksum(body));
+        // Every column has the same stamp, so its codeword is constant.
+        stored_cell[STAMP_INDEX] = stamp;
+        let body_checksum = compute_body_checksum(&stored_cell[..BODY_ELEMENTS]);
+        stored_cell[BODY_ELEMENTS..].copy_from_slice(&body_checksum);
         for index in 0..CHECKSUM_ELEMENTS {
             let values: Vec<Fp> = position_checksums.iter().map(|checksum| checksum[index]).collect();
             stored_cell[BODY_ELEMENTS + index] += dot_product(&lane_weights, &values);

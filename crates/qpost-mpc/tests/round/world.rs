@@ -8,11 +8,14 @@ use qpost_mpc::memory::{Envelope, MemoryNetwork, reconstruct_elements, share_ten
 use qpost_mpc::{InputGroup, Layout, MailboxShares, MpcError, PublishInput, Published, Shuffled};
 use qpost_mpc::{publish_cells, shuffle_cells};
 use qpost_protocol::cell::build_cell;
+use qpost_protocol::index::STAMP_INDEX;
 use qpost_protocol::parameters::*;
 use qpost_protocol::position::{Position, compute_checksum};
 use qpost_protocol::{ClientId, ServerId, ServerSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+
+const STAMP: Fp = Fp::new(77);
 
 pub type Results<T> = BTreeMap<ServerId, Result<T, MpcError>>;
 
@@ -159,6 +162,7 @@ impl World {
             mailbox_holders: self.mailboxes.keys().copied().collect(),
             coin: seal.coin,
             first_row: self.row_count,
+            stamp: STAMP,
         };
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {
@@ -182,6 +186,7 @@ impl World {
                 Position { row: self.row_count + (index / column_count) as u64, column: index % column_count };
             assert_eq!(checksum, compute_checksum(position, column_count, body));
             assert!(published.values().all(|own| own.tags[index / column_count][position.column] == body[0]));
+            assert_eq!(body[STAMP_INDEX], STAMP);
             (position, body.to_vec())
         };
         (0..elements.len() / STORED_CELL_ELEMENTS).map(decode_cell).collect()
@@ -194,10 +199,10 @@ impl World {
         let real_count = messages.iter().filter(|message| message.recipient.is_some()).count();
         assert_eq!(cells.len(), (real_count / column_count + 1) * column_count);
         let positions: BTreeMap<&[Fp], Position> =
-            cells.iter().map(|(position, body)| (&body[..], *position)).collect();
+            cells.iter().map(|(position, body)| (&body[..STAMP_INDEX], *position)).collect();
         assert_eq!(positions.len(), cells.len(), "bodies and fillers are distinct");
         for message in messages {
-            let position = positions.get(&message.body[..]);
+            let position = positions.get(&message.body[..STAMP_INDEX]);
             assert_eq!(
                 position.is_some(),
                 message.recipient.is_some(),

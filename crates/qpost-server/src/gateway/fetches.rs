@@ -36,10 +36,10 @@ pub fn forward_fetches(node: &Node, state: &LedgerState, round: Round) {
         relayed.is_forwarded = true;
         let encode_parts = |holder| {
             let parts = relayed.fetches.iter().filter_map(|(&client, fetch)| {
-                let epoch = state.find_open_epoch(fetch.epoch)?;
+                let epoch = state.find_open_epoch(fetch.epoch.number)?;
                 let part =
                     fetch.upload.get_part(epoch, SubmissionId { round, client }, epoch.find_holder_index(holder)?);
-                Some((client, fetch.epoch, part))
+                Some((client, epoch.number, part))
             });
             (holder, encode_batch(round, &parts.collect::<Vec<ForwardedPart>>()))
         };

@@ -7,7 +7,7 @@ use qpost_protocol::reply::{ReplyFormat, ReplyKind};
 use tokio::sync::watch;
 
 use super::fetches::OpenedFetches;
-use super::replies::send_reply_shares;
+use super::replies::{run_raw_reply_timeouts, send_reply_shares};
 use crate::node::Node;
 use crate::round::CommittedMailboxes;
 use crate::{Phase, ServerError};
@@ -19,18 +19,31 @@ const FALLBACK_FRACTION: f64 = 0.5;
 fn send_mailboxes(node: &Node, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {
     node.report_phase(opened.round, Phase::Mailbox);
     let layout = mailboxes.shares.get_layout();
-    let kind = ReplyKind::Mailbox { version: mailboxes.version };
+    let kind = ReplyKind::Mailbox { version: mailboxes.version, first_row: mailboxes.first_row };
     let format = ReplyFormat { kind, degree: layout.degree, lanes: layout.lanes };
     let shares = opened.fetches.keys().map(|&client| (client, mailboxes.shares.get_share(client).to_vec()));
     send_reply_shares(node, opened, format, shares);
 }
 
-/// Sends each version of the mailboxes at most once for each round's fetches.
+/// Answers mailbox reads as a key holder, and sends the raw replies that are due as a gateway.
 pub async fn run_mailbox_reads(
+    node: &Node,
+    mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
+    fetches: watch::Receiver<Option<Arc<OpenedFetches>>>,
+) -> Result<Infallible, ServerError> {
+    tokio::select! {
+        biased;
+        never = answer_mailbox_reads(node, mailboxes, fetches) => Ok(never),
+        never = run_raw_reply_timeouts(node) => Ok(never),
+    }
+}
+
+/// Sends each version of the mailboxes at most once for each round's fetches.
+async fn answer_mailbox_reads(
     node: &Node,
     mut mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
     mut fetches: watch::Receiver<Option<Arc<OpenedFetches>>>,
-) -> Result<Infallible, ServerError> {
+) -> Infallible {
     let mut last_sent = None;
     loop {
         let available = fetches.borrow_and_update().clone().zip(mailboxes.borrow_and_update().clone());

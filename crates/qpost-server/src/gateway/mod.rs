@@ -7,16 +7,19 @@ mod polls;
 mod replies;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::FetchUpload;
+use qpost_protocol::reply::ReplyEncoding;
 use qpost_protocol::wire::{Refusal, Response};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use tokio::sync::mpsc;
 
 pub use self::mailbox::run_mailbox_reads;
 pub use self::polls::run_polls;
-use self::replies::ReplyCollector;
+use self::replies::{RawReplyQueue, ReplyCollector};
 use crate::entry::find_accepting_epoch;
 use crate::node::Node;
 
@@ -25,8 +28,9 @@ const REPLY_ROUNDS: Round = 2;
 
 /// A fetch that a client has given to this gateway.
 struct RelayedFetch {
-    epoch: u64,
+    epoch: Arc<Epoch>,
     upload: FetchUpload,
+    encoding: ReplyEncoding,
     /// The connection on which the fetch arrived.
     responses: mpsc::Sender<Response>,
 }
@@ -43,6 +47,7 @@ struct RelayedRound {
 #[derive(Default)]
 pub struct Gateway {
     rounds: Mutex<BTreeMap<Round, RelayedRound>>,
+    raw_replies: RawReplyQueue,
 }
 
 impl Gateway {
@@ -53,6 +58,7 @@ impl Gateway {
         id: SubmissionId,
         epoch: u64,
         upload: FetchUpload,
+        encoding: ReplyEncoding,
         responses: mpsc::Sender<Response>,
     ) -> Result<(), Refusal> {
         let (view, current_round) = (node.get_view(), node.get_round());
@@ -74,7 +80,9 @@ impl Gateway {
         if relayed.fetches.contains_key(&id.client) {
             return Err(Refusal::OverQuota);
         }
-        relayed.fetches.insert(id.client, RelayedFetch { epoch, upload, responses });
+        relayed
+            .fetches
+            .insert(id.client, RelayedFetch { epoch: Arc::clone(accepting_epoch), upload, encoding, responses });
         Ok(())
     }
 }

@@ -1,16 +1,22 @@
-//! Key holders send padded shares of replies to the gateways, which interpolate them for the clients.
+//! Key holders send padded shares of replies to the gateways, which pass them on to the clients.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 
+use parking_lot::Mutex;
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::reply::{ReplyCombiner, ReplyFormat, ReplyKind, pad_reply_share};
+use qpost_protocol::reply::{
+    ReplyCombiner, ReplyEncoding, ReplyFormat, ReplyKind, combine_reply, concatenate_reply, pad_reply_share,
+};
 use qpost_protocol::wire::Response;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
-use super::Gateway;
 use super::fetches::OpenedFetches;
+use super::{Gateway, RelayedRound};
 use crate::node::Node;
 use crate::routing::Topic;
 
@@ -51,6 +57,8 @@ pub fn send_reply_shares(
 }
 
 type SharesByServer = BTreeMap<ServerId, Vec<Fp>>;
+/// The clients of one message nearly always have the same servers, and so the same coefficients.
+type Combiners = BTreeMap<ServerSet, Option<ReplyCombiner>>;
 
 /// The shares that a gateway has received for one round.
 #[derive(Default)]
@@ -60,8 +68,39 @@ pub struct ReplyCollector {
     shares: BTreeMap<(ClientId, ReplyFormat), Option<SharesByServer>>,
 }
 
+/// The raw replies that have enough shares and wait for more, with the time at which they got enough.
+#[derive(Default)]
+pub struct RawReplyQueue {
+    replies: Mutex<VecDeque<(Instant, SubmissionId, ReplyFormat)>>,
+    reply_added: Notify,
+}
+
+impl RelayedRound {
+    /// Sends a reply from the shares that have arrived, unless it has been sent.
+    fn send_reply(&mut self, id: SubmissionId, format: ReplyFormat, combiners: &mut Combiners) -> Option<()> {
+        let (fetch, received) =
+            (self.fetches.get(&id.client)?, self.replies.shares.get_mut(&(id.client, format))?.take()?);
+        let shares: Vec<_> = received.iter().map(|(&server, share)| (server, &share[..])).collect();
+        let reply = match (fetch.encoding, format.kind) {
+            (ReplyEncoding::Raw, _) => concatenate_reply(format, &shares),
+            (ReplyEncoding::Compact, ReplyKind::Mailbox { .. }) => combine_reply(format, &shares),
+            (ReplyEncoding::Compact, ReplyKind::Polls) => {
+                let entry = combiners.entry(received.keys().copied().collect());
+                let combiner = entry.or_insert_with_key(|servers| ReplyCombiner::new(format, servers));
+                combiner.as_ref()?.combine_reply(format, &shares)
+            }
+        }?;
+        // A client that has left, or does not read, repeats its polls later.
+        let response = match format.kind {
+            ReplyKind::Polls => Response::Polls { round: id.round, reply },
+            ReplyKind::Mailbox { .. } => Response::Mailbox { round: id.round, reply },
+        };
+        fetch.responses.try_send(response).ok()
+    }
+}
+
 impl Gateway {
-    /// Adds one server's shares, and sends each reply that now has enough.
+    /// Adds one server's shares, and sends each reply that is now complete.
     pub fn deliver_reply_shares(&self, from: ServerId, message: &[u8]) {
         let Ok(ReplyShares { round, format, clients, shares }) = decode(message) else { return };
         let mut rounds = self.rounds.lock();
@@ -71,24 +110,41 @@ impl Gateway {
         if *message_count > MAX_MESSAGES_PER_SERVER {
             return;
         }
-        // The clients of one message nearly always have the same servers.
-        let mut combiners = BTreeMap::new();
+        let mut combiners = Combiners::new();
         for (client, share) in clients.into_iter().zip(shares.chunks_exact(share_length)) {
-            let Some(fetch) = relayed.fetches.get(&client) else { continue };
+            // The client has no key with a server outside its epoch, and could not remove that pad.
+            let fetch = relayed.fetches.get(&client).filter(|fetch| fetch.epoch.find_holder_index(from).is_some());
+            let Some(fetch) = fetch else { continue };
             let entry = relayed.replies.shares.entry((client, format)).or_insert_with(|| Some(BTreeMap::new()));
-            entry.iter_mut().for_each(|received| _ = received.insert(from, share.to_vec()));
-            let Some(received) = entry.take_if(|received| received.len() > format.degree) else { continue };
-            let servers: ServerSet = received.keys().copied().collect();
-            let combiner = combiners.entry(servers).or_insert_with_key(|servers| ReplyCombiner::new(format, servers));
-            let received: Vec<_> = received.iter().map(|(&server, share)| (server, &share[..])).collect();
-            let Some(reply) = combiner.as_ref().and_then(|combiner| combiner.combine_reply(format, &received)) else {
-                continue;
+            let Some(received) = entry.as_mut().filter(|received| !received.contains_key(&from)) else { continue };
+            received.insert(from, share.to_vec());
+            let (id, required_count) =
+                (SubmissionId { round, client }, format.get_required_count(fetch.epoch.threshold));
+            let complete_count = match fetch.encoding {
+                ReplyEncoding::Compact => required_count,
+                ReplyEncoding::Raw => fetch.epoch.holders.len().max(required_count),
             };
-            // A client that has left, or does not read, repeats its polls later.
-            _ = fetch.responses.try_send(match format.kind {
-                ReplyKind::Polls => Response::Polls { round, reply },
-                ReplyKind::Mailbox { .. } => Response::Mailbox { round, reply },
-            });
+            if received.len() == complete_count {
+                relayed.send_reply(id, format, &mut combiners);
+            } else if received.len() == required_count {
+                self.raw_replies.replies.lock().push_back((Instant::now(), id, format));
+                self.raw_replies.reply_added.notify_one();
+            }
+        }
+    }
+}
+
+/// Sends each raw reply that still lacks shares one grace period after it got enough.
+pub async fn run_raw_reply_timeouts(node: &Node) -> Infallible {
+    let Gateway { rounds, raw_replies } = &node.gateway;
+    loop {
+        let Some((start, id, format)) = raw_replies.replies.lock().pop_front() else {
+            raw_replies.reply_added.notified().await;
+            continue;
+        };
+        sleep_until(start + node.timeouts.grace).await;
+        if let Some(relayed) = rounds.lock().get_mut(&id.round) {
+            relayed.send_reply(id, format, &mut Combiners::new());
         }
     }
 }

@@ -97,9 +97,13 @@ async fn handle_request(
             });
         }
         (_, Err(refusal)) => Err(refusal),
-        (Request::Fetch { epoch, round, upload }, _) => {
+        (Request::Fetch { epoch, round, upload, encoding }, _) => {
             let id = SubmissionId { round, client };
-            return node.gateway.accept_fetch(node, id, epoch, upload, responses.clone()).err().map(Response::Refused);
+            return node
+                .gateway
+                .accept_fetch(node, id, epoch, upload, encoding, responses.clone())
+                .err()
+                .map(Response::Refused);
         }
         (Request::GetEpoch, _) => build_epoch_response(node, quotas, client),
         (Request::GetDirectory { start_index }, _) => build_directory_response(node, quotas, client, start_index),

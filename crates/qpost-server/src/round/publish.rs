@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use qpost_field::Fp;
 use qpost_mpc::{PublishInput, publish_cells};
+use qpost_protocol::index::encode_stamp;
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::results::PublishedShares;
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError, Manifest};
-use crate::ledger::{Action, ActionKind, Commit, LedgerState, SealedRound};
+use crate::ledger::{Action, ActionKind, Commit, LedgerState, Seal, SealedRound};
 
 #[derive(Serialize, Deserialize)]
 struct Report {
@@ -47,6 +49,14 @@ fn check_holders(
     if holder_count < quorum { Err(AttemptError::TooFewHolders { shares, holder_count, quorum }) } else { Ok(()) }
 }
 
+/// Returns the stamp of the rounds in which the cells of `seal` were submitted.
+fn compute_stamp(seal: &Seal) -> Fp {
+    let rounds = seal.accepted.iter_rounds().map(|(round, _)| round);
+    let (first, last) =
+        rounds.fold((seal.round, seal.round), |(first, last), round| (first.min(round), last.max(round)));
+    encode_stamp(first..=last)
+}
+
 /// Runs the attempt, and returns its action once this server's rows and mailboxes are fsynced.
 pub async fn run_publish(
     attempt: &Attempt<'_>,
@@ -75,6 +85,7 @@ pub async fn run_publish(
         mailbox_holders,
         coin: seal.coin,
         first_row,
+        stamp: compute_stamp(seal),
     };
     let lanes = attempt.get_lanes(manifest.participants.len());
     let mut session = attempt.start_session(leader, &manifest, sealed.digest);

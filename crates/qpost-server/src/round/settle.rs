@@ -18,6 +18,8 @@ pub struct CommittedMailboxes {
     pub round: Round,
     /// The dropbox's row count, which identifies the commit.
     pub version: u64,
+    /// The first row whose cells the mailboxes hold.
+    pub first_row: u64,
     pub shares: MailboxShares,
 }
 
@@ -52,7 +54,12 @@ async fn store_commit(node: &Node, state: &LedgerState) -> Result<Option<Committ
         dropbox.write_rows(published.first_row, &rows)
     };
     node.environment.run_blocking(write_rows).await?;
-    Ok(Some(CommittedMailboxes { round: committed.round, version: state.rows.end, shares: published.mailboxes }))
+    Ok(Some(CommittedMailboxes {
+        round: committed.round,
+        version: state.rows.end,
+        first_row: 0,
+        shares: published.mailboxes,
+    }))
 }
 
 /// Follows the ledger. It publishes the mailboxes for reading, and the rows for repair.

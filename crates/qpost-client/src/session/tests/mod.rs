@@ -1,5 +1,6 @@
 //! Whole clients on virtual time, against mock servers.
 
+mod reading;
 mod servers;
 
 use std::collections::BTreeSet;
@@ -16,7 +17,7 @@ use super::*;
 use crate::identity::Identity;
 use crate::testing::{create_client, create_clients, create_parameters};
 use crate::{Client, ClientStatus, DIRECTORY_FILE, Event, MessageState, encode_directory, set_bootstrap};
-use servers::{Fault, Observation, Servers, attest_epoch, create_epoch, get_endpoint, run_servers};
+use servers::{Fault, Servers, attest_epoch, create_epoch, get_endpoint, run_servers};
 
 struct ClientHost {
     host: HostId,
@@ -188,34 +189,6 @@ fn resends_after_retention_and_the_recipient_shows_it_once() {
     assert!(servers.mailboxes[&ClientId(1)].len() >= 2);
     let prefixes: BTreeSet<_> = servers.rows.iter().flatten().map(|body| (body[0], body[1])).collect();
     assert_eq!(prefixes.len(), servers.rows.iter().flatten().count());
-}
-
-/// Returns what the servers observe of client 0 in a run with faults and a crash.
-fn observe_client(prepare: impl Fn(&Network)) -> Vec<Observation> {
-    let mut network = Network::new(3);
-    network.add_faults(&[(2, Fault::LoseSubmissions), (4, Fault::DropPollReplies), (5, Fault::CorruptReplies)]);
-    network.add_faults(&[(7, Fault::Refuse(Refusal::Unavailable))]);
-    prepare(&network);
-    network.run_rounds(9.8);
-    network.simulation.restart_host(network.clients[0].host);
-    network.start_epoch();
-    network.run_rounds(6.0);
-    let mut observations = network.servers.lock().observations[&ClientId(0)].clone();
-    observations.sort();
-    observations
-}
-
-#[test]
-fn traffic_is_the_same_when_idle_sending_reading_and_overflowing() {
-    let idle = observe_client(|_| {});
-    assert_eq!(idle.len(), 16 * 11);
-    let text = "x".repeat(MAX_TEXT_BYTES);
-    assert_eq!(idle, observe_client(|network| network.queue_message(0, 1, &text)));
-    assert_eq!(idle, observe_client(|network| (1..3).for_each(|from| network.queue_message(from, 0, &text))));
-    let overflow_mailbox = |network: &Network| {
-        network.servers.lock().mailboxes.insert(ClientId(0), (1..600).map(qpost_field::Fp::new).collect());
-    };
-    assert_eq!(idle, observe_client(overflow_mailbox));
 }
 
 #[test]

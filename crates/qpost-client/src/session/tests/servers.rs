@@ -11,13 +11,15 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, ServerKeys};
 use qpost_protocol::certificate::{Attestation, Header, VoteKind, encode_vote};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
+use qpost_protocol::index::{STAMP_INDEX, create_empty_page, encode_stamp, get_index_row, get_page_rows, write_entry};
 use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret};
 use qpost_protocol::mailbox::compute_power_sums;
 use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, FETCH_CELLS, Parameters, WINDOW_SIDE, get_input_lanes};
 use qpost_protocol::poll::{DigitLayout, FetchShare, FetchUpload};
 use qpost_protocol::position::{Position, compute_checksum};
-use qpost_protocol::reply::{PaddedReply, ReplyFormat, ReplyKind, combine_reply, pad_reply_share};
+use qpost_protocol::reply::{ReplyEncoding, ReplyFormat, ReplyKind, combine_reply, concatenate_reply, pad_reply_share};
 use qpost_protocol::submission::{EntryShare, join_pieces};
+use qpost_protocol::window::HIGH_DIGIT_BASE;
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Outcome, PublicStatus, Refusal, Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
@@ -33,10 +35,13 @@ pub enum Fault {
     Refuse(Refusal),
     LoseSubmissions,
     DropPollReplies,
+    /// The gateway alters both replies.
     CorruptReplies,
+    /// One server authenticates wrong shares of both replies.
+    LyingServer,
 }
 
-/// A request, as its server observes it.
+/// A request or a reply, as its server observes it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Observation {
     pub unix_millis: u64,
@@ -46,6 +51,14 @@ pub struct Observation {
 }
 
 type Outlet = mpsc::UnboundedSender<Response>;
+
+struct Fetch {
+    epoch: u64,
+    upload: FetchUpload,
+    encoding: ReplyEncoding,
+    gateway: ServerId,
+    outlet: Outlet,
+}
 
 pub struct Servers {
     pub epochs: Vec<Epoch>,
@@ -57,7 +70,7 @@ pub struct Servers {
     pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
     pub rows: Vec<Vec<Vec<Fp>>>,
     submissions: BTreeMap<SubmissionId, (u64, Vec<(ServerId, EntryShare)>)>,
-    fetches: BTreeMap<SubmissionId, (u64, FetchUpload, Outlet)>,
+    fetches: BTreeMap<SubmissionId, Fetch>,
 }
 
 fn get_seed(server: u16) -> IdentitySeed {
@@ -116,12 +129,6 @@ fn find_digit(one_hot: &[Fp]) -> (usize, Fp) {
     one_hot.iter().copied().enumerate().find(|&(_, element)| element != Fp::ZERO).unwrap()
 }
 
-fn pad_reply(key: &LinkKey, fetch: &FetchShare, id: SubmissionId, kind: ReplyKind, mut values: Vec<Fp>) -> PaddedReply {
-    let format = ReplyFormat { kind, degree: 0, lanes: 1 };
-    pad_reply_share(key, fetch, id, format, &mut values);
-    combine_reply(format, &[(ServerId(0), &values)]).unwrap()
-}
-
 impl Servers {
     pub fn new(parameters: Parameters, directory: Vec<ClientAdmission>) -> Self {
         let (revoked, faults, observations, outcomes, mailboxes, rows, submissions, fetches) = Default::default();
@@ -170,10 +177,16 @@ impl Servers {
                     outcomes: queries.into_iter().map(get_outcome).collect(),
                 }
             }
-            Request::Fetch { epoch, round, upload } => {
-                observe(format!("fetch {epoch} {round} {:?}", upload.get_targets().map(|target| target.window)));
+            Request::Fetch { epoch, round, upload, encoding } => {
+                observe(format!(
+                    "fetch {epoch} {round} {encoding:?} {:?}",
+                    upload.get_targets().map(|target| target.window)
+                ));
                 assert!(upload.is_well_formed(&self.epochs[epoch as usize], SubmissionId { round, client }));
-                self.fetches.insert(SubmissionId { round, client }, (epoch, upload, outlet.clone()));
+                self.fetches.insert(
+                    SubmissionId { round, client },
+                    Fetch { epoch, upload, encoding, gateway: server, outlet: outlet.clone() },
+                );
                 return;
             }
             Request::GetEpoch => {
@@ -234,8 +247,7 @@ impl Servers {
     fn commit_round(&mut self, round: Round) {
         let (parameters, row) = (self.get_parameters(), self.rows.len() as u64);
         let (layout, column_count) = (parameters.get_cell_layout(), parameters.column_count);
-        let mut fillers = Prf::new(&[4; 32], &row.to_le_bytes());
-        let mut bodies: Vec<_> = (0..column_count).map(|_| fillers.take_elements(BODY_ELEMENTS)).collect();
+        let mut bodies = generate_fillers(row, column_count);
         for (id, (epoch, shares)) in self.submissions.extract_if(.., |id, _| id.round <= round).collect::<Vec<_>>() {
             let cell = self.reconstruct_cell(id, &self.epochs[epoch as usize], &shares);
             let cell = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::LoseSubmissions));
@@ -248,14 +260,27 @@ impl Servers {
             let mailbox = self.mailboxes.entry(ClientId((high * layout.low_digit_base + low) as u32)).or_default();
             mailbox.push(Position { row, column }.to_element(column_count));
         }
+        bodies.iter_mut().for_each(|body| body[STAMP_INDEX] = encode_stamp(round.saturating_sub(1)..=round));
         self.rows.push(bodies);
-        for (id, (epoch, upload, outlet)) in self.fetches.extract_if(.., |id, _| id.round <= round).collect::<Vec<_>>()
-        {
-            self.answer_fetch(id, &self.epochs[epoch as usize], &upload, &outlet);
+        for (id, fetch) in self.fetches.extract_if(.., |id, _| id.round <= round).collect::<Vec<_>>() {
+            self.answer_fetch(id, fetch);
         }
     }
 
-    fn answer_fetch(&self, id: SubmissionId, epoch: &Epoch, upload: &FetchUpload, outlet: &Outlet) {
+    /// Returns the body that the one-hot digits select in `column`. All rows are in the first window.
+    fn read_body(&self, high: usize, low: usize, column: usize) -> (u64, Vec<Fp>) {
+        if high < WINDOW_SIDE {
+            return ((high * WINDOW_SIDE + low) as u64, self.rows[high * WINDOW_SIDE + low][column].clone());
+        }
+        let mut body = create_empty_page(get_index_row(low as u64));
+        for row in get_page_rows(low as u64).take_while(|&row| row < self.rows.len() as u64) {
+            write_entry(&mut body, row, &self.rows[row as usize][column]);
+        }
+        (get_index_row(low as u64), body)
+    }
+
+    fn answer_fetch(&mut self, id: SubmissionId, Fetch { epoch, upload, encoding, gateway, outlet }: Fetch) {
+        let epoch = &self.epochs[epoch as usize];
         let keys = self.derive_link_keys(id.client, epoch.number);
         let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key).unwrap();
         let shares: Vec<FetchShare> = keys.iter().enumerate().map(open_part).collect();
@@ -263,25 +288,62 @@ impl Servers {
         let digits = reconstruct_elements(digit_shares, DigitLayout::from_epoch(epoch).lanes);
         let mut cells = Vec::new();
         for (target, digits) in upload.get_targets().iter().zip(digits.chunks(digits.len() / FETCH_CELLS)) {
-            let ((high, high_factor), (low, low_factor)) = (find_digit(digits), find_digit(&digits[WINDOW_SIDE..]));
-            let position = Position { row: (high * WINDOW_SIDE + low) as u64, column: target.column };
-            let body = &self.rows[position.row as usize][position.column];
-            let checksum = compute_checksum(position, self.get_parameters().column_count, body);
+            let ((high, high_factor), (low, low_factor)) = (find_digit(digits), find_digit(&digits[HIGH_DIGIT_BASE..]));
+            let (row, body) = self.read_body(high, low, target.column);
+            let checksum =
+                compute_checksum(Position { row, column: target.column }, self.get_parameters().column_count, &body);
             cells.extend(body.iter().chain(&checksum).map(|&element| element * high_factor * low_factor));
         }
-        let mut sums = compute_power_sums(self.mailboxes.get(&id.client).map_or(&[], Vec::as_slice));
-        let fault = self.faults.get(&id.round);
-        if fault == Some(&Fault::CorruptReplies) {
-            cells[0] += Fp::ONE;
-            sums[1] += Fp::ONE;
+        let sums = compute_power_sums(self.mailboxes.get(&id.client).map_or(&[], Vec::as_slice));
+        let (round, fault) = (id.round, self.faults.get(&id.round).copied());
+
+        // Every server's share of a value is the value itself.
+        let build_reply = |kind, values: &[Fp]| {
+            let format = ReplyFormat { kind, degree: epoch.threshold, lanes: 1 };
+            let pad_share = |(index, key): (usize, &LinkKey)| {
+                let mut share = values.to_vec();
+                share[0] += Fp::new((fault == Some(Fault::LyingServer) && index == 0).into());
+                pad_reply_share(key, &shares[index], id, format, &mut share);
+                share
+            };
+            let padded: Vec<_> = keys.iter().enumerate().map(pad_share).collect();
+            let padded: Vec<_> = (0..).map(ServerId).zip(padded.iter().map(Vec::as_slice)).collect();
+            let encode_reply = if encoding == ReplyEncoding::Raw { concatenate_reply } else { combine_reply };
+            let mut reply = encode_reply(format, &padded).unwrap();
+            if fault == Some(Fault::CorruptReplies) {
+                reply.values.iter_mut().for_each(|value| *value += Fp::ONE);
+            }
+            reply
+        };
+        let kind = ReplyKind::Mailbox { version: self.rows.len() as u64, first_row: 0 };
+        let mut responses = vec![Response::Mailbox { round, reply: build_reply(kind, &sums) }];
+        if fault != Some(Fault::DropPollReplies) {
+            responses.push(Response::Polls { round, reply: build_reply(ReplyKind::Polls, &cells) });
         }
-        let (round, kind) = (id.round, ReplyKind::Mailbox { version: self.rows.len() as u64 });
-        let _ = outlet.send(Response::Mailbox { round, reply: pad_reply(&keys[0], &shares[0], id, kind, sums) });
-        if fault != Some(&Fault::DropPollReplies) {
-            let _ = outlet
-                .send(Response::Polls { round, reply: pad_reply(&keys[0], &shares[0], id, ReplyKind::Polls, cells) });
+        for response in responses {
+            let (byte_count, description) = (encode(&response).len(), format!("reply {round}"));
+            let observation = Observation { unix_millis: 0, server: gateway, byte_count, description };
+            self.observations.entry(id.client).or_default().push(observation);
+            let _ = outlet.send(response);
         }
     }
+
+    /// Publishes `row_count` rows of random cells, and delivers all of them to `recipient`.
+    pub fn deliver_junk(&mut self, row_count: usize, recipient: Option<ClientId>) {
+        let column_count = self.get_parameters().column_count;
+        for row in (self.rows.len() as u64..).take(row_count) {
+            self.rows.push(generate_fillers(row, column_count));
+            let elements = (0..column_count).map(|column| Position { row, column }.to_element(column_count));
+            recipient
+                .iter()
+                .for_each(|&recipient| self.mailboxes.entry(recipient).or_default().extend(elements.clone()));
+        }
+    }
+}
+
+fn generate_fillers(row: u64, column_count: usize) -> Vec<Vec<Fp>> {
+    let mut fillers = Prf::new(&[4; 32], &row.to_le_bytes());
+    (0..column_count).map(|_| fillers.take_elements(BODY_ELEMENTS)).collect()
 }
 
 /// Listens on every server's port, and commits each round at 0.3 of the next.

@@ -1,0 +1,81 @@
+//! Reading despite overflows, lying servers and bad gateways, and its independence of the wire traffic.
+
+use super::servers::Observation;
+use super::*;
+use crate::MailboxHealth;
+
+/// With 16 columns, these rows overflow a mailbox.
+const JUNK_ROWS: usize = 40;
+
+/// Returns what the servers observe of client 0 in a run with faults and a crash. Every run has the
+/// same rows, and `junk_recipient` gets the first ones.
+fn observe_client(junk_recipient: Option<ClientId>, prepare: impl Fn(&Network)) -> Vec<Observation> {
+    let mut network = Network::new(3);
+    network.add_faults(&[(2, Fault::LoseSubmissions), (4, Fault::DropPollReplies), (5, Fault::CorruptReplies)]);
+    network.add_faults(&[(7, Fault::Refuse(Refusal::Unavailable)), (12, Fault::CorruptReplies)]);
+    network.add_faults(&[(24, Fault::LyingServer), (25, Fault::LyingServer), (27, Fault::DropPollReplies)]);
+    network.servers.lock().deliver_junk(JUNK_ROWS, junk_recipient);
+    prepare(&network);
+    network.run_rounds(9.8);
+    network.simulation.restart_host(network.clients[0].host);
+    network.start_epoch();
+    network.run_rounds(30.0);
+    let mut observations = network.servers.lock().observations[&ClientId(0)].clone();
+    observations.sort();
+    observations
+}
+
+#[test]
+fn traffic_is_the_same_when_idle_sending_reading_and_overflowing_also_when_polls_fail() {
+    let idle = observe_client(None, |_| {});
+    let count_matches = |pattern| idle.iter().filter(|entry| entry.description.contains(pattern)).count();
+    assert_eq!((count_matches("submit"), count_matches("Compact"), count_matches("Raw")), (400, 16, 24));
+    let text = "x".repeat(MAX_TEXT_BYTES);
+    let send_backlog = |network: &Network| (1..3).for_each(|from| network.queue_message(from, 0, &text));
+    assert_eq!(idle, observe_client(None, |network| network.queue_message(0, 1, &text)));
+    assert_eq!(idle, observe_client(None, send_backlog));
+    assert_eq!(idle, observe_client(Some(ClientId(0)), |_| {}));
+    assert_eq!(idle, observe_client(Some(ClientId(0)), send_backlog));
+}
+
+#[test]
+fn mail_among_a_flood_of_junk_is_read_through_index_pages_across_a_restart() {
+    let mut network = Network::new(2);
+    network.simulation.crash_host(network.clients[1].host);
+    let texts = ["a", "b", "c"];
+    texts.iter().for_each(|text| network.queue_message(0, 1, text));
+    network.run_rounds(5.0);
+    network.servers.lock().deliver_junk(JUNK_ROWS, Some(ClientId(1)));
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(4.0);
+    assert_eq!(network.get_status(1).mailbox, MailboxHealth::Overflow);
+    network.simulation.restart_host(network.clients[1].host);
+    network.queue_message(0, 1, "d");
+    network.run_rounds(30.0);
+    assert_eq!(network.list_texts(1), ["a", "b", "c", "d"]);
+    assert_eq!(network.get_status(1).mailbox, MailboxHealth::Ok);
+}
+
+#[test]
+fn reading_resumes_within_three_rounds_although_a_server_lies_in_every_round() {
+    let mut network = Network::new(2);
+    network.add_faults(&Vec::from_iter((0..30).map(|round| (round, Fault::LyingServer))));
+    network.queue_message(0, 1, "first");
+    network.run_rounds(5.0);
+    assert_eq!(network.list_texts(1), ["first"]);
+    network.run_rounds(15.0);
+    network.queue_message(0, 1, "second");
+    network.run_rounds(3.0);
+    assert_eq!(network.list_texts(1), ["first", "second"]);
+}
+
+#[test]
+fn gateways_that_alter_replies_only_delay_mail() {
+    let mut network = Network::new(2);
+    network.add_faults(&Vec::from_iter((0..6).map(|round| (round, Fault::CorruptReplies))));
+    network.queue_message(0, 1, "text");
+    network.run_rounds(6.0);
+    assert_eq!((network.get_status(1).mailbox, network.list_texts(1).len()), (MailboxHealth::Corrupt, 0));
+    network.run_rounds(5.0);
+    assert_eq!((network.get_status(1).mailbox, network.list_texts(1).len()), (MailboxHealth::Ok, 1));
+}

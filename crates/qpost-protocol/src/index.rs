@@ -1,0 +1,213 @@
+//! Index pages, through which a client finds its cells after its mailbox has overflowed.
+//!
+//! The first element of a stored body is a tag that only its recipient can recognize, and the last
+//! is a public stamp of the rounds in which its row was submitted. A page lists both for one column of
+//! up to [`PAGE_ROWS`] rows. Pages are not stored: a page is a selection of stored elements, so each
+//! server derives its code share of it while it scans a window. They form one more line of that window.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use qpost_field::{Fp, Prf};
+
+use crate::Round;
+use crate::codec::encode;
+use crate::keys::Secret;
+use crate::parameters::{BODY_ELEMENTS, WINDOW_ROWS, WINDOW_SIDE};
+use crate::window::{INDEX_LINE_START, LINE_ROWS, open_filler_stream};
+
+/// The index of the tag in a body.
+pub const TAG_INDEX: usize = 0;
+/// The index of the stamp in a stored body. Publishing overwrites the submitted element.
+pub const STAMP_INDEX: usize = BODY_ELEMENTS - 1;
+/// The most rows of a page. The last page of an archive window has fewer.
+pub const PAGE_ROWS: u64 = 512;
+
+const PAGES_PER_WINDOW: u64 = WINDOW_ROWS.div_ceil(PAGE_ROWS);
+/// The leading elements of a page: a tag and a stamp for each row.
+const ENTRY_ELEMENTS: usize = 2 * PAGE_ROWS as usize;
+const _: () = assert!(ENTRY_ELEMENTS + WINDOW_SIDE <= BODY_ELEMENTS, "pages must be linearly independent");
+
+/// The rounds whose tags come from one PRF stream, which makes a search cost a few cycles per tag.
+const TAG_BLOCK_ROUNDS: u64 = 256;
+/// A stamp is this bit, then the newest round modulo [`STAMP_ROUND_PERIOD`], then the span's exponent.
+const STAMP_MARKER: u32 = 1 << 30;
+const STAMP_ROUND_PERIOD: u64 = 1 << 25;
+const SPAN_EXPONENT_BITS: u32 = 5;
+const MAX_SPAN_EXPONENT: u32 = 12;
+
+/// The key of the tags of one sender's cells to one recipient.
+pub struct TagKey(pub Secret);
+
+impl TagKey {
+    /// Returns the tag of a cell that is submitted in `round`.
+    pub fn compute_tag(&self, round: Round) -> Fp {
+        let mut tags = [Fp::ZERO; TAG_BLOCK_ROUNDS as usize];
+        self.fill_block(round / TAG_BLOCK_ROUNDS, &mut tags);
+        tags[(round % TAG_BLOCK_ROUNDS) as usize]
+    }
+
+    fn fill_block(&self, block: u64, tags: &mut [Fp]) {
+        Prf::new(self.0.expose_bytes(), &block.to_le_bytes()).fill(tags);
+    }
+}
+
+/// Returns the nonzero stamp of rows whose cells were submitted in `rounds`. The length of `rounds`
+/// is rounded up to a power of two, and limited to the newest 4,096.
+pub fn encode_stamp(rounds: RangeInclusive<Round>) -> Fp {
+    let span_exponent =
+        (u64::BITS - rounds.end().saturating_sub(*rounds.start()).leading_zeros()).min(MAX_SPAN_EXPONENT);
+    Fp::new(STAMP_MARKER | ((rounds.end() % STAMP_ROUND_PERIOD) as u32) << SPAN_EXPONENT_BITS | span_exponent)
+}
+
+/// Returns the rounds of `stamp`, unless it is malformed or its newest round is outside `plausible_rounds`.
+fn decode_stamp(stamp: Fp, plausible_rounds: &RangeInclusive<Round>) -> Option<RangeInclusive<Round>> {
+    let value = stamp.value().checked_sub(STAMP_MARKER)?;
+    let span_exponent = Some(value % (1 << SPAN_EXPONENT_BITS)).filter(|&exponent| exponent <= MAX_SPAN_EXPONENT)?;
+    let age = plausible_rounds.end().wrapping_sub((value >> SPAN_EXPONENT_BITS).into()) % STAMP_ROUND_PERIOD;
+    let newest_round = plausible_rounds.end().checked_sub(age).filter(|round| plausible_rounds.contains(round))?;
+    Some(newest_round.saturating_sub((1 << span_exponent) - 1)..=newest_round)
+}
+
+/// Returns the number of the page that lists `row`.
+pub fn get_page(row: u64) -> u64 {
+    row / WINDOW_ROWS * PAGES_PER_WINDOW + row % WINDOW_ROWS / PAGE_ROWS
+}
+
+/// Returns the rows that `page` lists. They belong to one archive window.
+pub fn get_page_rows(page: u64) -> Range<u64> {
+    let window_start = page / PAGES_PER_WINDOW * WINDOW_ROWS;
+    let start = window_start + page % PAGES_PER_WINDOW * PAGE_ROWS;
+    start..(start + PAGE_ROWS).min(window_start + WINDOW_ROWS)
+}
+
+/// Returns the row of the index line that a poll names in order to read `page`.
+pub fn get_index_row(page: u64) -> u64 {
+    INDEX_LINE_START + page % LINE_ROWS
+}
+
+/// Returns the body of `index_row` before any entry is written. It is the same in every column.
+pub fn create_empty_page(index_row: u64) -> Vec<Fp> {
+    let mut body = vec![Fp::ZERO; BODY_ELEMENTS];
+    open_filler_stream(index_row).fill(&mut body[ENTRY_ELEMENTS..]);
+    body
+}
+
+/// Copies the tag and the stamp of `body`, which is stored in `row`, to the page that lists the row.
+/// It is linear, so it applies to code shares as well.
+pub fn write_entry(page_body: &mut [Fp], row: u64, body: &[Fp]) {
+    page_body[get_entry_offset(row)..][..2].copy_from_slice(&[body[TAG_INDEX], body[STAMP_INDEX]]);
+}
+
+fn get_entry_offset(row: u64) -> usize {
+    2 * (row % WINDOW_ROWS % PAGE_ROWS) as usize
+}
+
+/// What a page states about one cell.
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
+pub struct IndexEntry {
+    /// The cell's row.
+    pub row: u64,
+    tag: Fp,
+    stamp: Fp,
+}
+
+/// Returns the entries of those of `rows` that the polled window stored. `page_body` must list `rows`.
+pub fn read_entries(page_body: &[Fp], rows: Range<u64>) -> Vec<IndexEntry> {
+    let read_entry = |row| {
+        let &[tag, stamp] = page_body.get(get_entry_offset(row)..)?.first_chunk()?;
+        (stamp != Fp::ZERO).then_some(IndexEntry { row, tag, stamp })
+    };
+    rows.filter_map(read_entry).collect()
+}
+
+/// Returns a hash by which two readings of a page can be compared.
+pub fn compute_fingerprint(entries: &[IndexEntry]) -> u32 {
+    let [first, second, third, fourth, ..] = *blake3::hash(&encode(&entries)).as_bytes();
+    u32::from_le_bytes([first, second, third, fourth])
+}
+
+/// Returns the rows of the `entries` whose tag belongs to one of `keys`. An entry matches by chance
+/// with a probability of 2^-31 for each key and round.
+pub fn find_tagged_rows(entries: &[IndexEntry], keys: &[TagKey], plausible_rounds: RangeInclusive<Round>) -> Vec<u64> {
+    let mut blocks: BTreeMap<u64, Vec<(usize, &IndexEntry)>> = BTreeMap::new();
+    for entry in entries {
+        for round in decode_stamp(entry.stamp, &plausible_rounds).into_iter().flatten() {
+            blocks.entry(round / TAG_BLOCK_ROUNDS).or_default().push(((round % TAG_BLOCK_ROUNDS) as usize, entry));
+        }
+    }
+    let (mut rows, mut tags) = (Vec::new(), [Fp::ZERO; TAG_BLOCK_ROUNDS as usize]);
+    for (block, entries) in blocks {
+        for key in keys {
+            key.fill_block(block, &mut tags);
+            rows.extend(
+                entries.iter().filter(|(offset, entry)| tags[*offset] == entry.tag).map(|(_, entry)| entry.row),
+            );
+        }
+    }
+    rows.sort_unstable();
+    rows.dedup();
+    rows
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::window::{Window, get_row_digits};
+
+    #[test]
+    fn pages_partition_the_rows_and_have_distinct_digits_within_a_window() {
+        for row in 0..3 * WINDOW_ROWS {
+            assert!(get_page_rows(get_page(row)).contains(&row));
+        }
+        for page in 0..40 {
+            assert_eq!(get_page_rows(page).end, get_page_rows(page + 1).start);
+        }
+        for row_count in (0..9 * WINDOW_ROWS).step_by(997) {
+            let pages: BTreeSet<u64> = Window::Recent.get_rows(0, row_count).map(get_page).collect();
+            let digits: BTreeSet<_> = pages.iter().map(|&page| get_row_digits(get_index_row(page))).collect();
+            assert!(digits.len() == pages.len() && digits.iter().all(|digits| digits[0] == WINDOW_SIDE));
+        }
+    }
+
+    #[test]
+    fn stamp_covers_its_rounds_across_the_period() {
+        for newest in [9, STAMP_ROUND_PERIOD - 1, STAMP_ROUND_PERIOD, 5 * STAMP_ROUND_PERIOD + 3] {
+            for (span, covered_span) in [(0, 0), (1, 1), (2, 3), (9, 15), (100_000, 4095)] {
+                let stamp = encode_stamp(newest.saturating_sub(span)..=newest);
+                let expected = newest.saturating_sub(covered_span)..=newest;
+                assert_eq!(decode_stamp(stamp, &(0..=newest + 50)), Some(expected));
+                assert_eq!(decode_stamp(stamp, &(newest + 1..=newest + 50)), None);
+            }
+        }
+    }
+
+    #[test]
+    fn only_the_rows_with_a_known_key_and_a_stamped_round_are_found() {
+        let [first_key, second_key, other_key] = [1, 2, 3].map(|byte| TagKey(Secret::from_bytes([byte; 32])));
+        let mut page_body = create_empty_page(get_index_row(12));
+        let start = get_page_rows(12).start;
+        for (offset, key, round) in
+            [(0, &first_key, 255), (7, &other_key, 256), (8, &first_key, 9), (511, &second_key, 256)]
+        {
+            let mut body = [Fp::ONE; BODY_ELEMENTS];
+            (body[TAG_INDEX], body[STAMP_INDEX]) = (key.compute_tag(round), encode_stamp(255..=256));
+            write_entry(&mut page_body, start + offset, &body);
+        }
+        let entries = read_entries(&page_body, get_page_rows(12));
+        assert_eq!(entries.len(), 4);
+        assert_eq!(find_tagged_rows(&entries, &[first_key, second_key], 0..=300), [start, start + 511]);
+    }
+
+    #[test]
+    fn random_and_truncated_pages_match_nothing() {
+        let keys = [TagKey(Secret::from_bytes([1; 32]))];
+        for seed in 0..=u8::MAX {
+            let page_body = Prf::new(&[seed; 32], b"page").take_elements(BODY_ELEMENTS - 4 * usize::from(seed));
+            let entries = read_entries(&page_body, get_page_rows(seed.into()));
+            assert!(find_tagged_rows(&entries, &keys, 0..=100_000).is_empty());
+        }
+    }
+}
