@@ -23,7 +23,7 @@ pub use organizer::{
 };
 pub use provision::{
     Network, NetworkLayout, ProvisionOptions, ServerHost, StartTime, format_client_name, provision_directories,
-    provision_network,
+    provision_network, provision_selected_directories,
 };
 pub use signal::listen_for_shutdown;
 pub use token::{Token, decode_token, encode_token, load_token};

@@ -3,13 +3,14 @@
 //! That party generates every private key, so the result offers no privacy against it.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_client::DIRECTORY_FILE;
 use qpost_protocol::admission::{ClientAdmission, Genesis, Invitation, ServerAdmission};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::keys::Signed;
-use qpost_runtime::{Entropy, Environment};
+use qpost_runtime::{Entropy, Environment, MemoryDisk};
 use rayon::prelude::*;
 
 use crate::error::{AdminError, IoContext};
@@ -150,10 +151,17 @@ pub fn provision_network(
     clients: &[Environment],
     options: &ProvisionOptions,
 ) -> Result<Network, AdminError> {
-    provision_hosts(organizer, servers, clients, options, |directory| {
-        map_in_parallel(clients.len(), options.thread_count, |index| write_directory(&clients[index], directory))
-            .map(drop)
-    })
+    provision_hosts(
+        organizer,
+        servers,
+        clients,
+        options,
+        |_| true,
+        |directory| {
+            map_in_parallel(clients.len(), options.thread_count, |index| write_directory(&clients[index], directory))
+                .map(drop)
+        },
+    )
 }
 
 /// Does the same as [`provision_network`] in the directories of `layout`, where all clients share one
@@ -164,26 +172,45 @@ pub fn provision_directories(
     client_count: usize,
     options: &ProvisionOptions,
 ) -> Result<Network, AdminError> {
+    provision_selected_directories(layout, server_addresses, client_count, options, |_| true, |_| true)
+}
+
+/// Does the same as [`provision_directories`], but keeps only the selected servers and clients. With
+/// `options.seed`, several machines thus derive one genesis, and each stores its own nodes.
+pub fn provision_selected_directories(
+    layout: &NetworkLayout,
+    server_addresses: &[String],
+    client_count: usize,
+    options: &ProvisionOptions,
+    is_server_selected: impl Fn(usize) -> bool + Sync,
+    is_client_selected: impl Fn(usize) -> bool + Sync,
+) -> Result<Network, AdminError> {
     /// Below the smallest limit of hard links per file among common file systems.
     const LINKS_PER_FILE: usize = 1000;
 
     check_options(server_addresses.len(), client_count, options)?;
     let organizer = open_environment(&layout.get_organizer_directory())?;
+    let open_host = |is_selected: bool, directory: PathBuf| match is_selected {
+        true => open_environment(&directory),
+        false => Ok(Environment::from_disk(Arc::new(MemoryDisk::default()))),
+    };
     let servers = map_in_parallel(server_addresses.len(), options.thread_count, |index| {
-        let environment = open_environment(&layout.get_server_directory(index))?;
+        let environment = open_host(is_server_selected(index), layout.get_server_directory(index))?;
         Ok(ServerHost { environment, address: server_addresses[index].clone() })
     })?;
     let clients = map_in_parallel(client_count, options.thread_count, |index| {
-        open_environment(&layout.get_client_directory(index))
+        open_host(is_client_selected(index), layout.get_client_directory(index))
     })?;
-    provision_hosts(&organizer, &servers, &clients, options, |directory| {
+    provision_hosts(&organizer, &servers, &clients, options, is_server_selected, |directory| {
         let get_path = |index| layout.get_client_directory(index).join(DIRECTORY_FILE);
-        (0..client_count).try_for_each(|index| match index % LINKS_PER_FILE {
-            0 => write_directory(&clients[index], directory),
-            offset => {
-                std::fs::hard_link(get_path(index - offset), get_path(index)).with_path("create", &get_path(index))
+        for group in Vec::from_iter((0..client_count).filter(|&index| is_client_selected(index))).chunks(LINKS_PER_FILE)
+        {
+            write_directory(&clients[group[0]], directory)?;
+            for &index in &group[1..] {
+                std::fs::hard_link(get_path(group[0]), get_path(index)).with_path("create", &get_path(index))?;
             }
-        })
+        }
+        Ok(())
     })
 }
 
@@ -212,6 +239,7 @@ fn provision_hosts(
     servers: &[ServerHost],
     clients: &[Environment],
     options: &ProvisionOptions,
+    needs_genesis: impl Fn(usize) -> bool + Sync,
     install_directory: impl FnOnce(&[u8]) -> Result<(), AdminError>,
 ) -> Result<Network, AdminError> {
     let &ProvisionOptions { round_duration, row_count, changes, seed, thread_count, .. } = options;
@@ -244,7 +272,10 @@ fn provision_hosts(
     let founding = FoundingOptions { round_duration, start_unix_millis, client_capacity, row_count, changes };
     let genesis = organizer.sign_genesis(server_admissions, client_admissions, &founding)?;
     map_in_parallel(servers.len(), thread_count, |index| {
-        Ok(qpost_server::install_genesis(&servers[index].environment, &genesis)?)
+        if needs_genesis(index) {
+            qpost_server::install_genesis(&servers[index].environment, &genesis)?;
+        }
+        Ok(())
     })?;
     Ok(Network { organizer, genesis, seed })
 }

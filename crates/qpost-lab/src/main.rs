@@ -12,7 +12,7 @@ use qpost_lab::history::History;
 use qpost_lab::json_lines::{read_file, write_file};
 use qpost_lab::link::{LinkOptions, run_link_test};
 use qpost_lab::process::{RunOptions, run_child, run_processes};
-use qpost_lab::record::Record;
+use qpost_lab::record::{ExternalFault, Record};
 use qpost_lab::report::Report;
 use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
 use qpost_lab::workload::{GeneratorOptions, Workload, generate_workload};
@@ -53,15 +53,15 @@ enum Command {
         /// The report file to write
         #[arg(long, required_unless_present = "hosts", conflicts_with = "hosts")]
         report: Option<PathBuf>,
-        /// The file for this machine's raw record, the input of `merge` [default: record.json in --dir]
-        #[arg(long)]
-        record: Option<PathBuf>,
     },
     /// Combine the records of a run on several machines, and check the promises
     Merge {
-        /// The record of each machine
+        /// The record of each client host, and of the server hosts that survived
         #[arg(required = true)]
         records: Vec<PathBuf>,
+        /// The file of faults that were injected from outside the lab
+        #[arg(long)]
+        faults: Option<PathBuf>,
         /// The history file to write
         #[arg(long)]
         history: PathBuf,
@@ -180,21 +180,21 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             let mut writer = BufWriter::new(io::stdout());
             Ok(workload.write_lines(&mut writer).and_then(|()| writer.flush())?)
         }
-        Command::Run { workload, options, history, report, record: record_path } => {
+        Command::Run { workload, options, history, report } => {
             let workload = read_file(&workload, Workload::parse_bytes)?;
             let executable = std::env::current_exe().context("cannot locate qpost-lab")?;
             let record = run_processes(&executable, &workload, &options)?;
-            let record_path = record_path.unwrap_or_else(|| options.directory.join("record.json"));
-            write_file(&record_path, |writer| record.write_json(writer))?;
+            let record_path = options.get_record_path();
             match history.zip(report) {
                 Some((history, report)) => finish_run(&record, &history, &report, is_json),
                 None if is_json => Ok(write_json(&mut io::stdout(), &serde_json::json!({ "record": record_path }))?),
                 None => Ok(writeln!(io::stdout(), "wrote {}", record_path.display())?),
             }
         }
-        Command::Merge { records, history, report } => {
+        Command::Merge { records, faults, history, report } => {
             let parts = records.iter().map(|path| read_file(path, Record::parse_bytes)).collect::<Result<_>>()?;
-            finish_run(&Record::merge_parts(parts)?, &history, &report, is_json)
+            let faults = faults.map(|path| read_file(&path, ExternalFault::parse_bytes)).transpose()?;
+            finish_run(&Record::merge_parts(parts, &faults.unwrap_or_default())?, &history, &report, is_json)
         }
         Command::Check { history } => {
             let verdict = check_history(&read_file(&history, History::parse_bytes)?);

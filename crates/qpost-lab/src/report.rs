@@ -258,7 +258,7 @@ mod tests {
 
     #[test]
     fn server_costs_exclude_warm_up_and_drain_and_span_a_restart() {
-        let header = Header { name: String::new(), servers: 10, clients: 2, rounds: 3 };
+        let header = Header::from_sizes("", 10, 2, 3);
         let timeline = Timeline { genesis_unix_millis: 0, round_millis: 1000, first_round: 2 };
         let mut record = Record::new(header, timeline, Shard::WHOLE);
         let samples = [(0, true, 0), (1, false, 5000), (2, false, 9000), (3, false, 9100)];

@@ -1,10 +1,13 @@
 //! Runs the `qpost-lab` binary, and through it real servers and clients on loopback.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output};
+use std::time::Duration;
 
-use serde_json::Value;
+use qpost_runtime::Clock;
+use serde_json::{Value, json};
 
 const WORKLOAD: &str = r#"{"type":"header","name":"small","servers":10,"clients":6,"rounds":4}
 {"type":"client_offline","round":0,"client":1}
@@ -17,9 +20,14 @@ const WORKLOAD: &str = r#"{"type":"header","name":"small","servers":10,"clients"
 {"type":"server_restart","round":3,"offset":0.2,"server":4,"disk":"keep"}
 "#;
 
-fn run_lab(directory: &Path, arguments: &str) -> Output {
+fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_qpost-lab"));
-    command.current_dir(directory).args(arguments.split(' ')).output().expect("qpost-lab starts")
+    command.current_dir(directory).args(arguments.split(' '));
+    command
+}
+
+fn run_lab(directory: &Path, arguments: &str) -> Output {
+    create_command(directory, arguments).output().expect("qpost-lab starts")
 }
 
 fn get_error_text(output: &Output) -> String {
@@ -42,7 +50,7 @@ fn run_delivers_every_message_although_a_server_dies_in_the_shuffle() {
     }
     let history = fs::read_to_string(directory.join("history")).unwrap();
     assert!(history.contains(r#""type":"server_kill","server":4,"phase":"shuffle""#));
-    assert!(run_lab(directory, "merge run/record.json --history merged --report report").status.success());
+    assert!(run_lab(directory, "merge run/record.jsonl.gz --history merged --report report").status.success());
     assert_eq!(fs::read_to_string(directory.join("merged")).unwrap(), history);
 
     assert!(run_lab(directory, "check --history history").status.success());
@@ -50,6 +58,61 @@ fn run_delivers_every_message_although_a_server_dies_in_the_shuffle() {
     fs::write(directory.join("history"), format!("{history}{read_line}\n")).unwrap();
     let output = run_lab(directory, "check --history history");
     assert!(!output.status.success() && get_error_text(&output).contains("ExactlyOnce"));
+}
+
+/// Kills the process when a test ends early.
+struct Machine(Child);
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[test]
+fn distributed_run_survives_a_restarted_and_a_destroyed_machine() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let sends = (0..6).map(|round| format!(r#"{{"type":"send","round":{round},"from":{round},"to":6,"bytes":99}}"#));
+    let mut lines = Vec::from_iter(sends);
+    lines.insert(1, r#"{"type":"server_join","round":0}"#.to_owned());
+    lines.insert(0, r#"{"type":"header","servers":10,"clients":7,"rounds":6}"#.to_owned());
+    fs::write(directory.join("workload"), lines.join("\n")).unwrap();
+
+    let hosts = Vec::from_iter((1..=9).map(|index| format!("127.0.0.{index}")));
+    let (base_port, clock) = (qpost_admin::find_free_ports(11).unwrap(), Clock::from_system());
+    let start_unix_millis = clock.get_unix_millis() + 1000;
+    let start_machine = |host: &str| {
+        let arguments = format!(
+            "run --workload workload --dir {host} --record {host}.gz --round-seconds 2 --hosts {} --host {host} \
+             --client-hosts a,b --seed 1 --base-port {base_port} --start-unix-millis {start_unix_millis} \
+             --warmup-rounds 1 --max-drain-rounds 4",
+            hosts.join(",")
+        );
+        Machine(create_command(directory, &arguments).spawn().unwrap())
+    };
+    let names = hosts.iter().map(String::as_str).chain(["a", "b"]);
+    let mut machines = BTreeMap::from_iter(names.map(|host| (host, start_machine(host))));
+    let mut faults = String::new();
+    for (millis, kind, host) in [(4100, "host_down", 2), (6500, "host_up", 2), (10_100, "host_down", 3)] {
+        let (unix_millis, host) = (start_unix_millis + millis, hosts[host].as_str());
+        std::thread::sleep(Duration::from_millis(unix_millis.saturating_sub(clock.get_unix_millis())));
+        if machines.remove(host).is_none() {
+            machines.insert(host, start_machine(host));
+        }
+        faults += &format!("{}\n", json!({ "type": kind, "unix_seconds": unix_millis as f64 / 1e3, "hosts": [host] }));
+    }
+    fs::write(directory.join("faults"), faults).unwrap();
+    machines.iter_mut().for_each(|(host, machine)| assert!(machine.0.wait().unwrap().success(), "{host}"));
+
+    let records = Vec::from_iter(machines.keys().map(|host| format!("{host}.gz"))).join(" ");
+    let output = run_lab(directory, &format!("merge {records} --faults faults --history history --report report"));
+    assert!(output.status.success(), "{}", get_error_text(&output));
+    let history = fs::read_to_string(directory.join("history")).unwrap();
+    for (kind, expected) in [("read", 6), ("server_kill", 2), ("server_restart", 1), ("server_join", 1)] {
+        assert_eq!(history.matches(&format!(r#""type":"{kind}""#)).count(), expected, "{kind}");
+    }
 }
 
 #[test]

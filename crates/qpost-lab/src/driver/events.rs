@@ -5,7 +5,7 @@ use anyhow::Result;
 use super::{Driver, Fleet};
 use crate::node::client::ClientCommand;
 use crate::node::server::FaultPlan;
-use crate::record::Observation;
+use crate::record::{Observation, Shard};
 use crate::workload::{Action, DiskState, Event};
 
 impl<F: Fleet> Driver<'_, F> {
@@ -42,10 +42,11 @@ impl<F: Fleet> Driver<'_, F> {
         }
     }
 
-    fn start_server(&mut self, server: usize, event_index: usize) -> Result<()> {
+    /// Starts a process that runs from the event with index `first_index` on.
+    pub(super) fn start_server(&mut self, server: usize, first_index: usize) -> Result<()> {
         self.fleet.start_server(server)?;
         self.running_servers.insert(server);
-        self.send_fault_plan(server, event_index + 1)
+        self.send_fault_plan(server, first_index)
     }
 
     /// Applies and records an event, unless it is another machine's or changes nothing.
@@ -57,8 +58,10 @@ impl<F: Fleet> Driver<'_, F> {
             Action::ServerJoin { server } => self.fleet.admit_server(server)?,
             _ => {}
         }
-        let node = event.action.get_server().or(event.action.get_client());
-        if node.is_some_and(|node| !self.options.shard.contains_node(node)) {
+        let Shard { servers, clients } = self.options.shard;
+        if event.action.get_server().is_some_and(|server| !servers.contains_node(server))
+            || event.action.get_client().is_some_and(|client| !clients.contains_node(client))
+        {
             return Ok(());
         }
         match event.action {
@@ -91,7 +94,7 @@ impl<F: Fleet> Driver<'_, F> {
                     DiskState::Wipe => self.fleet.wipe_disk(server)?,
                     DiskState::Stale => self.fleet.restore_disk(server, index)?,
                 }
-                self.start_server(server, index)?;
+                self.start_server(server, index + 1)?;
             }
             Action::ServerPause { server }
                 if self.running_servers.contains(&server) && self.paused_servers.insert(server) =>
@@ -103,7 +106,7 @@ impl<F: Fleet> Driver<'_, F> {
             {
                 self.fleet.set_server_paused(server, false)?;
             }
-            Action::ServerJoin { server } => self.start_server(server, index)?,
+            Action::ServerJoin { server } => self.start_server(server, index + 1)?,
             // The server's fault plan applies the corruption.
             Action::ServerCorrupt { .. } => {}
             Action::NetworkPartition { .. } | Action::NetworkDelay { .. } | Action::NetworkHeal => {

@@ -7,7 +7,8 @@ use crate::node::server::FaultPlan;
 use crate::record::TimedObservation;
 use crate::workload::Action;
 
-/// The nodes of one machine or simulation. Founding servers and clients are already started.
+/// The nodes of one machine or simulation. The clients are already started, and so are the
+/// founding servers unless the run is distributed.
 pub(crate) trait Fleet {
     fn get_unix_millis(&self) -> u64;
     /// Lets the nodes run until `unix_millis`, and returns all new observations.

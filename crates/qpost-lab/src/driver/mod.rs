@@ -2,18 +2,21 @@
 
 mod events;
 mod fleet;
+mod resume;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 
 pub(crate) use self::fleet::Fleet;
+pub(crate) use self::resume::RecordStorage;
 use crate::check::{Promise, check_history};
-use crate::record::{Observation, Record, Shard, Timeline};
+use crate::record::{Observation, Record, RecordWriter, Shard, Timeline};
 use crate::workload::{Action, DiskState, Workload};
 
 /// The age of a stale disk at the kill.
 const STALE_DISK_ROUNDS: f64 = 3.0;
+const FLUSH_INTERVAL_MILLIS: u64 = 1000;
 const MAX_WARMUP_ROUNDS: u64 = 20;
 /// The fraction of a round at which the warm-up is evaluated: after commits and submissions.
 const WARMUP_CHECK_OFFSET: f64 = 0.92;
@@ -26,6 +29,8 @@ pub(crate) struct DriverOptions {
     pub shard: Shard,
     /// The length of the warm-up, or `None` to end it once every node is ready.
     pub warmup_rounds: Option<u64>,
+    /// Where to write the record as it grows.
+    pub storage: Option<RecordStorage>,
     pub min_drain_rounds: u64,
     pub max_drain_rounds: u64,
     pub show_progress: fn(&str),
@@ -47,6 +52,8 @@ struct Driver<'a, F> {
     workload: &'a Workload,
     options: &'a DriverOptions,
     record: Record,
+    /// The record's file, and the number of observations that it has.
+    writer: Option<(RecordWriter, usize)>,
     running_servers: BTreeSet<usize>,
     paused_servers: BTreeSet<usize>,
     offline_clients: BTreeSet<usize>,
@@ -60,25 +67,32 @@ pub(crate) fn replay_workload(fleet: &mut impl Fleet, workload: &Workload, optio
         workload,
         options,
         record: Record::new(workload.header.clone(), options.genesis_timeline, options.shard),
-        running_servers: options.shard.iter_nodes(workload.header.servers).collect(),
+        writer: None,
+        running_servers: options.shard.servers.iter_nodes(workload.header.servers).collect(),
         paused_servers: BTreeSet::new(),
         offline_clients: BTreeSet::new(),
         next_message_id: 0,
     };
-    driver.record.timeline.first_round = driver.wait_for_warmup()?;
-    for server in options.shard.iter_nodes(workload.header.servers) {
-        driver.send_fault_plan(server, 0)?;
+    let mut steps = schedule_steps(workload, options.shard);
+    if options.storage.as_ref().is_some_and(RecordStorage::is_distributed) {
+        driver.record.timeline.first_round = options.warmup_rounds.unwrap_or(0);
+        driver.resume_run(&mut steps)?;
+    } else {
+        driver.record.timeline.first_round = driver.wait_for_warmup()?;
+        (0..workload.header.servers).try_for_each(|server| driver.send_fault_plan(server, 0))?;
     }
-    for (time, step) in schedule_steps(workload, options.shard) {
+    driver.open_record()?;
+    for (time, step) in steps {
         driver.run_until(time)?;
         match step {
             Step::Apply(index) => driver.apply_event(index)?,
             Step::CopyDisk { server, copy } => driver.fleet.copy_disk(server, copy)?,
-            Step::ShowProgress => driver.show_progress(time as u64),
+            Step::ShowProgress => driver.finish_round(time as u64),
         }
     }
     driver.wait_for_drain()?;
     driver.report_unapplied_events();
+    driver.flush_record()?;
     Ok(driver.record)
 }
 
@@ -92,7 +106,7 @@ fn schedule_steps(workload: &Workload, shard: Shard) -> Vec<(f64, Step)> {
             Action::ServerKill { server, .. } => _ = kill_times.entry(server).or_insert(time),
             Action::ServerRestart { server, disk } => {
                 let kill_time = kill_times.remove(&server).unwrap_or(time);
-                if disk == DiskState::Stale && shard.contains_node(server) {
+                if disk == DiskState::Stale && shard.servers.contains_node(server) {
                     let copy_time =
                         (kill_time - STALE_DISK_ROUNDS).max(join_times.get(&server).copied().unwrap_or(0.0));
                     steps.push((copy_time, Step::CopyDisk { server, copy: index }));
@@ -108,8 +122,23 @@ fn schedule_steps(workload: &Workload, shard: Shard) -> Vec<(f64, Step)> {
 }
 
 impl<F: Fleet> Driver<'_, F> {
+    /// Runs until `time`, and flushes the record every `FLUSH_INTERVAL_MILLIS`.
     fn run_until(&mut self, time: f64) -> Result<()> {
-        let observations = self.fleet.run_until(self.record.timeline.to_unix_millis(time))?;
+        let end_unix_millis = self.record.timeline.to_unix_millis(time);
+        loop {
+            let unix_millis = end_unix_millis.min(self.fleet.get_unix_millis() + FLUSH_INTERVAL_MILLIS);
+            self.collect_observations(unix_millis)?;
+            if unix_millis == end_unix_millis {
+                return Ok(());
+            }
+        }
+    }
+
+    fn collect_observations(&mut self, unix_millis: u64) -> Result<()> {
+        if unix_millis > self.fleet.get_unix_millis() {
+            self.flush_record()?;
+        }
+        let observations = self.fleet.run_until(unix_millis)?;
         for (_, observation) in &observations {
             match observation {
                 Observation::KilledAtPhase { server, .. } => _ = self.running_servers.remove(server),
@@ -128,7 +157,7 @@ impl<F: Fleet> Driver<'_, F> {
         let round_limit = self.options.warmup_rounds.unwrap_or(current_round + MAX_WARMUP_ROUNDS);
         let mut state = format!("the nodes started only in round {current_round}");
         let mut committed_rounds = BTreeSet::new();
-        let mut clients: BTreeSet<usize> = self.options.shard.iter_nodes(self.workload.header.clients).collect();
+        let mut clients: BTreeSet<usize> = (0..self.workload.header.clients).collect();
         for round in current_round..round_limit {
             self.run_until(round as f64 + WARMUP_CHECK_OFFSET)?;
             let mut servers = self.running_servers.clone();
@@ -166,11 +195,10 @@ impl<F: Fleet> Driver<'_, F> {
         let DriverOptions { min_drain_rounds, max_drain_rounds, .. } = *self.options;
         let rounds = self.workload.header.rounds;
         self.run_until(rounds as f64 + DRAIN_CHECK_OFFSET)?;
-        self.show_progress(rounds);
+        self.finish_round(rounds);
         for drain_rounds in 0..=max_drain_rounds {
-            self.record.round_count = rounds + drain_rounds;
-            self.run_until((self.record.round_count + 1) as f64 + DRAIN_CHECK_OFFSET)?;
-            self.show_progress(self.record.round_count + 1);
+            self.run_until((rounds + drain_rounds + 1) as f64 + DRAIN_CHECK_OFFSET)?;
+            self.finish_round(rounds + drain_rounds + 1);
             if drain_rounds >= min_drain_rounds && self.options.shard == Shard::WHOLE && self.is_drained() {
                 break;
             }
@@ -189,8 +217,8 @@ impl<F: Fleet> Driver<'_, F> {
         let (mut send_count, mut kill_count) = (0_usize, 0_usize);
         for event in &self.workload.events {
             match event.action {
-                Action::Send { from, .. } if self.options.shard.contains_node(from) => send_count += 1,
-                Action::ServerKill { server, phase: Some(_) } if self.options.shard.contains_node(server) => {
+                Action::Send { from, .. } if self.options.shard.clients.contains_node(from) => send_count += 1,
+                Action::ServerKill { server, phase: Some(_) } if self.options.shard.servers.contains_node(server) => {
                     kill_count += 1
                 }
                 _ => {}
@@ -212,6 +240,13 @@ impl<F: Fleet> Driver<'_, F> {
             let cause = format!("clients did not queue {send_count} messages of the workload");
             self.record.observations.push((self.fleet.get_unix_millis(), Observation::Failure { cause }));
         }
+    }
+
+    /// Records that the outcomes before the previous round are final.
+    fn finish_round(&mut self, round: u64) {
+        self.record.round_count = round.saturating_sub(1);
+        self.record.observations.push((self.fleet.get_unix_millis(), Observation::RoundCount(self.record.round_count)));
+        self.show_progress(round);
     }
 
     fn show_progress(&self, round: u64) {

@@ -78,6 +78,9 @@ impl ClientNode {
         let (node, client_environment) = (self.clone(), environment.clone());
         let observer = Arc::new(move |event: Event| node.report_event(event));
         let client = environment.run_blocking(move || Client::open(client_environment, observer)).await?;
+        // A process that resumes a run is given the messages that an earlier one has queued.
+        let outbox_count = client.get_status().await?.outbox_count as usize;
+        self.state.send_modify(|state| state.queued_count = state.queued_count.max(outbox_count));
         tokio::select! {
             biased;
             result = self.queue_messages(&client) => result,

@@ -62,7 +62,16 @@ impl Observer for LabObserver {
                 Observation::Aborted { server, round, phase, reason }
             }
             ServerEvent::RoundCommitted { round, attempt_count, live_count, threshold, delivered, .. } => {
-                Observation::Committed(Commit { server, round, attempt_count, live_count, threshold, delivered })
+                let digest = Commit::compute_digest(&delivered);
+                Observation::Committed(Commit {
+                    server,
+                    round,
+                    attempt_count,
+                    live_count,
+                    threshold,
+                    digest,
+                    delivered,
+                })
             }
         });
     }

@@ -14,7 +14,6 @@ use nix::sys::signal::{Signal, raise};
 use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
 use qpost_admin::NetworkLayout;
-use qpost_protocol::admission::Endpoint;
 use qpost_runtime::{Clock, Environment};
 use qpost_server::{ServerOptions, run_server};
 use serde::de::DeserializeOwned;
@@ -22,11 +21,12 @@ use serde::{Deserialize, Serialize};
 use tracing::Instrument;
 use tracing_subscriber::EnvFilter;
 
-use crate::json_lines::{read_file, write_line};
+use super::provision::Manifest;
+use crate::json_lines::write_line;
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
 use crate::node::server::{FaultPlan, LabObserver};
-use crate::record::{Observation, Timeline};
+use crate::record::Observation;
 
 /// Clients mostly wait for fsync on these threads. The limit keeps thousands of clients from starting one each.
 const CLIENT_BLOCKING_THREADS: usize = 16;
@@ -35,12 +35,12 @@ const CLIENT_BLOCKING_THREADS: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub(super) enum ChildConfig {
     Server {
+        /// The root of the [`NetworkLayout`].
+        root: PathBuf,
         server: usize,
-        directory: PathBuf,
-        listen_address: Option<String>,
-        /// A JSON array of the endpoints of all admitted servers.
-        endpoints_path: PathBuf,
-        genesis_timeline: Timeline,
+        is_on_loopback: bool,
+        /// The servers that have existed so far.
+        admitted_count: usize,
     },
     Clients {
         /// The root of the [`NetworkLayout`].
@@ -65,9 +65,11 @@ pub fn run_child(config: &str) -> Result<()> {
 
     let mut builder = tokio::runtime::Builder::new_current_thread();
     match serde_json::from_str(config).context("the child configuration is invalid")? {
-        ChildConfig::Server { server, directory, listen_address, endpoints_path, genesis_timeline } => {
-            let environment = Environment::from_directory(&directory)?;
-            let bootstrap: Vec<Endpoint> = read_file(&endpoints_path, |bytes| Ok(serde_json::from_slice(bytes)?))?;
+        ChildConfig::Server { root, server, is_on_loopback, admitted_count } => {
+            let environment = Environment::from_directory(&NetworkLayout::new(&root).get_server_directory(server))?;
+            let manifest = Manifest::read_manifest(&root)?;
+            let (genesis_timeline, bootstrap) = (manifest.genesis_timeline, manifest.list_bootstrap(admitted_count));
+            let listen_address = is_on_loopback.then(|| manifest.endpoints[server].address.clone());
             let plan = Arc::new(Mutex::new(FaultPlan::default()));
             let observer =
                 Arc::new(LabObserver::new(server, genesis_timeline, Clock::from_system(), create_sink(), plan.clone()));

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
@@ -19,6 +20,9 @@ use serde::Serialize;
 use super::child::ChildConfig;
 use crate::json_lines::write_line;
 use crate::record::{Observation, TimedObservation};
+
+/// A fault that ends every process of the machine must also end the parent before it reports a child's exit.
+const EXIT_REPORT_DELAY: Duration = Duration::from_secs(1);
 
 /// A child process. Dropping it kills the child, and waits until all its observations are forwarded.
 pub(super) struct ChildHandle {
@@ -113,6 +117,7 @@ fn forward_observations(
     if !is_exit_expected.load(Ordering::SeqCst) {
         let log = fs::read_to_string(log_path).unwrap_or_default();
         let cause = format!("a process exited; {} ends with: {}", log_path.display(), log.lines().last().unwrap_or(""));
+        std::thread::sleep(EXIT_REPORT_DELAY);
         _ = sender.send((Clock::from_system().get_unix_millis(), Observation::Failure { cause }));
     }
 }

@@ -4,7 +4,9 @@ mod child;
 mod fleet;
 mod handle;
 mod prefill;
+mod provision;
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
@@ -12,8 +14,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 pub use self::child::run_child;
 use self::fleet::ProcessFleet;
-use crate::driver::{DriverOptions, replay_workload};
-use crate::record::{Record, Shard};
+use crate::driver::{DriverOptions, RecordStorage, replay_workload};
+use crate::record::{Hosts, Record, Shard};
 use crate::workload::Workload;
 
 const LOOPBACK_HOST: &str = "127.0.0.1";
@@ -23,7 +25,7 @@ const SHARED_WARMUP_ROUNDS: u64 = 4;
 /// The settings of [`run_processes`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct RunOptions {
-    /// The directory for the nodes' data and logs; it must not hold an earlier run
+    /// The directory for the nodes' data and logs; with --hosts, an earlier run in it resumes
     #[arg(long = "dir", value_name = "DIRECTORY")]
     pub directory: PathBuf,
     /// The length of a round
@@ -44,24 +46,41 @@ pub struct RunOptions {
     /// Derives the texts and all long-term keys, which are then not secret [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// The names or addresses of all machines, in the same order on each
-    #[arg(long, value_delimiter = ',', requires_all = ["host_index", "start_unix_millis", "seed", "base_port"])]
+    /// The names or addresses of the machines that run servers, in the same order on each
+    #[arg(long, value_delimiter = ',', requires_all = ["host", "start_unix_millis", "seed", "base_port"])]
     pub hosts: Vec<String>,
-    /// This machine's index in --hosts
+    /// The names of the machines that run clients [default: --hosts]
+    #[arg(long, value_delimiter = ',', requires = "hosts")]
+    pub client_hosts: Vec<String>,
+    /// This machine's entry in --hosts or --client-hosts
     #[arg(long, requires = "hosts")]
-    pub host_index: Option<usize>,
+    pub host: Option<String>,
+    /// The file for this machine's raw record, the input of `merge` [default: record.jsonl.gz in --dir]
+    #[arg(long)]
+    pub record: Option<PathBuf>,
     /// The start of the warm-up [default: once the nodes are provisioned]
     #[arg(long)]
     pub start_unix_millis: Option<u64>,
 }
 
 impl RunOptions {
-    fn get_shard(&self) -> Shard {
-        Shard { index: self.host_index.unwrap_or(0), count: self.hosts.len().max(1) }
+    /// Returns the path of this machine's record.
+    pub fn get_record_path(&self) -> PathBuf {
+        self.record.clone().unwrap_or_else(|| self.directory.join("record.jsonl.gz"))
+    }
+
+    fn get_hosts(&self) -> Hosts {
+        let clients = if self.client_hosts.is_empty() { &self.hosts } else { &self.client_hosts };
+        Hosts { servers: self.hosts.clone(), clients: clients.clone() }
+    }
+
+    fn find_shard(&self) -> Result<Shard> {
+        let Some(host) = &self.host else { return Ok(Shard::WHOLE) };
+        self.get_hosts().find_shard(host).with_context(|| format!("--host {host} is not in --hosts or --client-hosts"))
     }
 
     fn get_host(&self, server: usize) -> &str {
-        self.hosts.get(server % self.get_shard().count).map_or(LOOPBACK_HOST, String::as_str)
+        self.hosts.get(server % self.hosts.len().max(1)).map_or(LOOPBACK_HOST, String::as_str)
     }
 
     fn format_address(&self, base_port: u16, server: usize) -> String {
@@ -75,11 +94,12 @@ impl RunOptions {
 
     fn validate_ranges(&self) -> Result<()> {
         let Self { round_seconds, prefill_days, max_drain_rounds, .. } = *self;
-        let Shard { index, count } = self.get_shard();
         ensure!((0.1..=3600.0).contains(&round_seconds), "--round-seconds is {round_seconds}, expected 0.1 to 3600");
         ensure!((0.0..=30.0).contains(&prefill_days), "--prefill-days is {prefill_days}, expected 0 to 30");
         ensure!(max_drain_rounds <= 100_000, "--max-drain-rounds is {max_drain_rounds}, expected at most 100000");
-        ensure!(index < count, "--host-index is {index}, but --hosts has {count} entries");
+        for (option, hosts) in [("--hosts", &self.hosts), ("--client-hosts", &self.client_hosts)] {
+            ensure!(BTreeSet::from_iter(hosts).len() == hosts.len(), "{option} has a repeated entry");
+        }
         Ok(())
     }
 
@@ -90,7 +110,7 @@ impl RunOptions {
             base_port > 0 && usize::from(base_port) + server_count <= 1 << 16,
             "--base-port is {base_port}, but {server_count} servers need ports from 1 to 65535"
         );
-        for server in self.get_shard().iter_nodes(server_count) {
+        for server in self.find_shard()?.servers.iter_nodes(server_count) {
             let port = base_port + server as u16;
             TcpListener::bind((LOOPBACK_HOST, port)).with_context(|| format!("cannot listen on port {port}"))?;
         }
@@ -106,11 +126,12 @@ pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOption
         bail!("only `simulate` can apply the event {}", serde_json::to_string(event)?);
     }
     let mut fleet = ProcessFleet::start_nodes(executable, workload, options)?;
-    let shard = options.get_shard();
+    let shard = options.find_shard()?;
     let driver_options = DriverOptions {
-        genesis_timeline: fleet.genesis_timeline,
+        genesis_timeline: fleet.manifest.genesis_timeline,
         shard,
-        warmup_rounds: options.warmup_rounds.or((shard != Shard::WHOLE).then_some(SHARED_WARMUP_ROUNDS)),
+        warmup_rounds: options.warmup_rounds.or(options.host.is_some().then_some(SHARED_WARMUP_ROUNDS)),
+        storage: Some(RecordStorage { path: options.get_record_path(), hosts: options.get_hosts() }),
         min_drain_rounds: 0,
         max_drain_rounds: options.max_drain_rounds,
         show_progress: |line| eprintln!("{line}"),

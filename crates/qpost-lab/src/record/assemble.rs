@@ -12,6 +12,12 @@ use crate::workload::{Action, Event};
 
 type Commits<'a> = BTreeMap<Round, Vec<(u64, &'a Commit)>>;
 
+/// Returns the submissions of a commit from the first of its reports that has them.
+fn find_submissions<'a>(reports: &[(u64, &'a Commit)]) -> &'a SubmissionSet {
+    let (_, commit) = reports.iter().find(|(_, commit)| !commit.delivered.is_empty()).unwrap_or(&reports[0]);
+    &commit.delivered
+}
+
 impl Record {
     /// Derives the history. Entries are ordered by the Unix time of their observation.
     pub fn assemble_history(&self) -> History {
@@ -76,10 +82,12 @@ impl Record {
 
     /// A message is delivered at the first time at which each of its cells is in a committed submission.
     fn list_deliveries(&self, commits: &Commits) -> Vec<(u64, Entry)> {
+        let submissions =
+            BTreeMap::from_iter(commits.iter().map(|(round, reports)| (*round, find_submissions(reports))));
         let find_commit_time = |submission: SubmissionId| {
             // A client with a fast clock may submit one round early.
-            let mut first_reports = commits.range(submission.round.saturating_sub(2)..).map(|(_, reports)| reports[0]);
-            first_reports.find(|(_, commit)| commit.delivered.contains(submission)).map(|(unix_millis, _)| unix_millis)
+            let mut later_commits = submissions.range(submission.round.saturating_sub(2)..);
+            later_commits.find(|(_, delivered)| delivered.contains(submission)).map(|(round, _)| commits[round][0].0)
         };
         let mut cell_times: BTreeMap<(u64, usize), BTreeMap<usize, u64>> = BTreeMap::new();
         for (_, observation) in &self.observations {
@@ -102,11 +110,12 @@ impl Record {
         let mut committed = SubmissionSet::default();
         for (round, reports) in commits {
             let (unix_millis, first) = reports[0];
-            if let Some((time, other)) = reports.iter().find(|(_, other)| other.delivered != first.delivered) {
+            if let Some((time, other)) = reports.iter().find(|(_, other)| other.digest != first.digest) {
                 let (left, right) = (first.server, other.server);
                 conflicts.push((*time, format!("servers {left} and {right} disagree on ledger round {round}")));
             }
-            let repeated_count = first.delivered.iter().filter(|&submission| !committed.insert(submission)).count();
+            let repeated_count =
+                find_submissions(reports).iter().filter(|&submission| !committed.insert(submission)).count();
             if repeated_count > 0 {
                 conflicts.push((unix_millis, format!("ledger round {round} repeats {repeated_count} submissions")));
             }
@@ -170,28 +179,29 @@ mod tests {
 
     fn build_commit(server: usize, round: Round, submission_round: Round) -> Observation {
         let delivered = [build_submission(submission_round)].into_iter().collect();
-        Observation::Committed(Commit { server, round, attempt_count: 1, live_count: 10, threshold: 2, delivered })
+        Observation::Committed(Commit {
+            server,
+            round,
+            attempt_count: 1,
+            live_count: 10,
+            threshold: 2,
+            digest: Commit::compute_digest(&delivered),
+            delivered,
+        })
     }
 
     /// Workload round r is the network's round r + 2, and starts at 1000 * (r + 2) ms.
-    fn build_record(index: usize, count: usize, observations: Vec<(u64, Observation)>) -> Record {
-        let header = workload::Header { name: String::new(), servers: 10, clients: 2, rounds: 3 };
+    fn build_record(observations: Vec<(u64, Observation)>) -> Record {
+        let header = workload::Header::from_sizes("", 10, 2, 3);
         let timeline = Timeline { genesis_unix_millis: 0, round_millis: 1000, first_round: 2 };
-        Record { round_count: 3, observations, ..Record::new(header, timeline, Shard { index, count }) }
+        Record { round_count: 3, observations, ..Record::new(header, timeline, Shard::WHOLE) }
     }
 
     #[test]
-    fn merged_record_delivers_a_message_in_the_period_of_its_last_commit() {
+    fn message_is_delivered_in_the_period_of_its_last_commit() {
         let saved = Observation::Saved { id: 7, submissions: vec![build_submission(2), build_submission(3)] };
-        let client_part = build_record(0, 2, vec![(3700, saved)]);
-        let commits = vec![(3200, build_commit(1, 2, 2)), (5200, build_commit(1, 4, 3)), (9000, build_commit(1, 4, 3))];
-        let mut bytes = Vec::new();
-        build_record(1, 2, commits).write_json(&mut bytes).unwrap();
-        let server_part = Record::parse_bytes(&bytes).unwrap();
-        assert!(Record::parse_bytes(&bytes[..bytes.len() / 2]).is_err());
-        assert!(Record::merge_parts(vec![server_part.clone()]).is_err());
-        assert!(Record::merge_parts(vec![server_part.clone(), server_part.clone()]).is_err());
-
+        let commits = [(3200, build_commit(1, 2, 2)), (5200, build_commit(1, 4, 3)), (9000, build_commit(1, 4, 3))];
+        let record = build_record([(3700, saved)].into_iter().chain(commits).collect());
         let build_round = |round, outcome| Entry::Round { round, outcome, attempts: 1, live_servers: 10 };
         let expected = [
             build_round(0, Outcome::Committed),
@@ -200,13 +210,13 @@ mod tests {
             Entry::Delivered { round: 3, id: 7 },
             build_round(2, Outcome::Committed),
         ];
-        assert_eq!(Record::merge_parts(vec![server_part, client_part]).unwrap().assemble_history().entries, expected);
+        assert_eq!(record.assemble_history().entries, expected);
     }
 
     #[test]
     fn conflicting_or_repeated_commit_is_a_failure() {
         for second in [build_commit(1, 2, 1), build_commit(0, 3, 2)] {
-            let history = build_record(0, 1, vec![(3200, build_commit(0, 2, 2)), (4200, second)]).assemble_history();
+            let history = build_record(vec![(3200, build_commit(0, 2, 2)), (4200, second)]).assemble_history();
             assert_eq!(history.entries.iter().filter(|entry| matches!(entry, Entry::Failure { .. })).count(), 1);
         }
     }

@@ -1,19 +1,22 @@
 //! The raw observations of a run, from which its history and report are derived.
 
 mod assemble;
+mod external;
+mod file;
+mod merge;
+mod shard;
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
 
-use anyhow::{Context, Result, ensure};
+use qpost_protocol::codec::hash_value;
 use qpost_protocol::{Round, SubmissionId, SubmissionSet};
 use qpost_server::{ByteCounts, Phase};
 use serde::{Deserialize, Serialize};
 
-use crate::json_lines::write_line;
+pub use self::external::ExternalFault;
+pub(crate) use self::file::RecordWriter;
+pub(crate) use self::shard::{Hosts, Shard};
 use crate::workload::{Event, Header};
-
-const FORMAT_VERSION: u32 = 1;
 
 /// Maps the workload's rounds to Unix time and to the network's rounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,26 +45,6 @@ impl Timeline {
     }
 }
 
-/// The machine that runs every server and client whose index is `index` modulo `count`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Shard {
-    pub index: usize,
-    pub count: usize,
-}
-
-impl Shard {
-    pub const WHOLE: Self = Self { index: 0, count: 1 };
-
-    pub fn contains_node(self, node: usize) -> bool {
-        node % self.count == self.index
-    }
-
-    /// Iterates over this machine's indices below `node_count`.
-    pub fn iter_nodes(self, node_count: usize) -> impl Iterator<Item = usize> {
-        (self.index..node_count).step_by(self.count)
-    }
-}
-
 /// A server's report of a ledger commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Commit {
@@ -70,7 +53,17 @@ pub(crate) struct Commit {
     pub attempt_count: u32,
     pub live_count: usize,
     pub threshold: usize,
+    /// The hash of `delivered`.
+    pub digest: u64,
+    /// Empty if a record file has left it to another report of the same commit.
     pub delivered: SubmissionSet,
+}
+
+impl Commit {
+    pub fn compute_digest(delivered: &SubmissionSet) -> u64 {
+        let hash = hash_value("lab commit", delivered);
+        u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
+    }
 }
 
 /// The counters of a server process, at its start and at the middle of each round.
@@ -89,6 +82,8 @@ pub(crate) struct Usage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Observation {
     Applied(Event),
+    /// The driver has reached the time at which this is [`Record::round_count`].
+    RoundCount(u64),
     Failure {
         cause: String,
     },
@@ -139,53 +134,23 @@ pub(crate) type TimedObservation = (u64, Observation);
 /// What one machine observed, or, after [`Record::merge_parts`], what all of them did.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
-    version: u32,
     pub(crate) header: Header,
     pub(crate) timeline: Timeline,
     pub(crate) shard: Shard,
+    /// Empty for a run on one machine.
+    pub(crate) hosts: Hosts,
+    /// The workload's server events, which replace the observations of a lost machine.
+    pub(crate) planned_events: Vec<Event>,
     /// The rounds, drain included, whose outcome is known. Traffic is known for one more.
     pub(crate) round_count: u64,
+    #[serde(skip)]
     pub(crate) observations: Vec<TimedObservation>,
 }
 
 impl Record {
     pub(crate) fn new(header: Header, timeline: Timeline, shard: Shard) -> Self {
-        Self { version: FORMAT_VERSION, header, timeline, shard, round_count: 0, observations: Vec::new() }
-    }
-
-    /// Parses the output of [`Record::write_json`].
-    pub fn parse_bytes(bytes: &[u8]) -> Result<Self> {
-        let record: Self = serde_json::from_slice(bytes).context("not a record of `qpost-lab run`")?;
-        let version = record.version;
-        ensure!(version == FORMAT_VERSION, "format version is {version}, but this release reads {FORMAT_VERSION}");
-        record.header.validate_sizes()?;
-        Ok(record)
-    }
-
-    /// Writes the record as one JSON value.
-    pub fn write_json(&self, writer: &mut impl Write) -> io::Result<()> {
-        write_line(writer, self)
-    }
-
-    /// Combines the records of all machines of one run.
-    pub fn merge_parts(mut parts: Vec<Self>) -> Result<Self> {
-        parts.sort_by_key(|part| part.shard.index);
-        let count = parts.len();
-        let first = parts.first().context("no record was given")?;
-        let mut merged = Self::new(first.header.clone(), first.timeline, Shard::WHOLE);
-        merged.round_count = first.round_count;
-        for (index, part) in parts.into_iter().enumerate() {
-            let host_count = part.shard.count;
-            ensure!(host_count == count, "the run had {host_count} hosts, but {count} records were given");
-            ensure!(part.shard.index == index, "the record of host {index} is missing or repeated");
-            ensure!(
-                (&part.header, part.timeline, part.round_count)
-                    == (&merged.header, merged.timeline, merged.round_count),
-                "the records of hosts 0 and {index} differ in workload, start time, round length or round count"
-            );
-            merged.observations.extend(part.observations);
-        }
-        Ok(merged)
+        let (hosts, planned_events) = Default::default();
+        Self { header, timeline, shard, hosts, planned_events, round_count: 0, observations: Vec::new() }
     }
 
     /// Returns each server's first report of each committed round, earliest first. A restarted
@@ -199,7 +164,7 @@ impl Record {
         }
         for reports in commits.values_mut() {
             reports.sort_by_key(|&(unix_millis, commit)| (commit.server, unix_millis));
-            reports.dedup_by_key(|(_, commit)| (commit.server, &commit.delivered));
+            reports.dedup_by_key(|(_, commit)| (commit.server, commit.digest));
             reports.sort_by_key(|&(unix_millis, _)| unix_millis);
         }
         commits

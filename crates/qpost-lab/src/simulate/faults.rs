@@ -74,9 +74,10 @@ pub(super) fn draw_faults(workload: &Workload, faults: &[Fault], round_millis: u
         };
         let phase = PHASES.choose(rng).copied().filter(|_| fault == Fault::PhaseKill);
         match fault {
-            Fault::Partition => {
-                add_fault(Action::NetworkPartition { servers, one_way: rng.random() }, Action::NetworkHeal)
-            }
+            Fault::Partition => add_fault(
+                Action::NetworkPartition { servers, clients: Vec::new(), one_way: rng.random() },
+                Action::NetworkHeal,
+            ),
             Fault::Delay => {
                 let millis = rng.random_range(round_millis / 200..=round_millis / 10);
                 add_fault(Action::NetworkDelay { servers, millis }, Action::NetworkHeal);

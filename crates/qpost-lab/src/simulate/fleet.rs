@@ -75,6 +75,7 @@ impl SimulatedFleet {
             client_capacity: Some(header.clients),
             seed: Some(seed),
             thread_count: 1,
+            changes: header.get_parameter_changes(),
             ..ProvisionOptions::new(Duration::from_millis(round_millis))
         };
         let network = provision_network(&simulation.get_environment(organizer), &servers, &clients, &options)?;
@@ -237,7 +238,7 @@ impl Fleet for SimulatedFleet {
     fn apply_simulated_fault(&mut self, action: &Action) -> Result<()> {
         match action {
             Action::ClientCrash { client } => self.simulation.crash_host(self.clients[*client].0),
-            Action::NetworkPartition { servers, one_way } => {
+            Action::NetworkPartition { servers, one_way, .. } => {
                 let inside = self.list_hosts(|server| servers.contains(&server));
                 let outside = self.list_hosts(|server| !servers.contains(&server));
                 self.simulation.block_traffic(&inside, &outside);

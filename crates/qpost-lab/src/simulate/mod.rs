@@ -100,6 +100,7 @@ fn simulate_workload(
         genesis_timeline: fleet.genesis_timeline,
         shard: Shard::WHOLE,
         warmup_rounds: None,
+        storage: None,
         min_drain_rounds: MIN_DRAIN_ROUNDS,
         max_drain_rounds: options.max_drain_rounds,
         show_progress: |line| tracing::info!("{line}"),

@@ -1,5 +1,7 @@
 //! The events of a workload.
 
+use std::collections::BTreeSet;
+
 use qpost_server::Phase;
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +86,13 @@ pub enum Action {
     /// Simulation only: the client stops and loses its unsynced writes.
     ClientCrash { client: usize },
     /// Simulation only: `servers` cannot send to the other servers, nor, unless `one_way`, receive from them.
-    NetworkPartition { servers: Vec<usize>, one_way: bool },
+    NetworkPartition {
+        servers: Vec<usize>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        clients: Vec<usize>,
+        #[serde(default)]
+        one_way: bool,
+    },
     /// Simulation only: everything that `servers` send takes `millis` longer.
     NetworkDelay { servers: Vec<usize>, millis: u64 },
     /// Simulation only: ends every partition and delay.
@@ -113,6 +121,15 @@ impl Action {
             | Self::ClientOnline { client }
             | Self::ClientCrash { client } => Some(client),
             _ => None,
+        }
+    }
+
+    /// Adds the server that the action starts to `running_servers`, or removes the one that it ends.
+    pub(crate) fn update_running_servers(&self, running_servers: &mut BTreeSet<usize>) {
+        match *self {
+            Self::ServerKill { server, .. } => _ = running_servers.remove(&server),
+            Self::ServerRestart { server, .. } | Self::ServerJoin { server } => _ = running_servers.insert(server),
+            _ => {}
         }
     }
 

@@ -112,7 +112,7 @@ impl GeneratorOptions {
 /// Generates a workload. Every absent client returns, and every paused server resumes.
 pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload> {
     let name = format!("{:?}-seed-{}", options.load, options.seed).to_lowercase();
-    let header = Header { name, servers: options.servers, clients: options.clients, rounds: options.rounds };
+    let header = Header::from_sizes(&name, options.servers, options.clients, options.rounds);
     header.validate_sizes()?;
     options.validate_ranges()?;
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);

@@ -6,6 +6,7 @@ mod generate;
 use std::io::{self, Write};
 
 use anyhow::{Context, Result, ensure};
+use qpost_admin::ParameterChanges;
 use qpost_protocol::parameters::{MAX_TEXT_BYTES, MIN_SERVERS};
 use serde::{Deserialize, Serialize};
 
@@ -30,9 +31,25 @@ pub struct Header {
     pub clients: usize,
     /// The number of rounds before the drain.
     pub rounds: u64,
+    /// The longest lifetime of an epoch, if it is not the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch_rounds: Option<u64>,
+    /// The retention of the dropbox, if it is not the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention_rounds: Option<u64>,
 }
 
 impl Header {
+    /// Returns a header with the default parameters.
+    pub fn from_sizes(name: &str, servers: usize, clients: usize, rounds: u64) -> Self {
+        Self { name: name.to_owned(), servers, clients, rounds, epoch_rounds: None, retention_rounds: None }
+    }
+
+    pub(crate) fn get_parameter_changes(&self) -> ParameterChanges {
+        let Self { epoch_rounds, retention_rounds, .. } = *self;
+        ParameterChanges { epoch_rounds, retention_rounds, ..ParameterChanges::default() }
+    }
+
     pub(crate) fn validate_sizes(&self) -> Result<()> {
         let Self { servers, clients, rounds, .. } = self;
         ensure!(
@@ -61,9 +78,11 @@ impl Header {
                 ensure!((1..=MAX_TEXT_BYTES).contains(bytes), "bytes is {bytes}, expected 1 to {MAX_TEXT_BYTES}");
                 clients.push(*to);
             }
-            Action::NetworkPartition { servers: group, .. } | Action::NetworkDelay { servers: group, .. } => {
-                servers.extend(group);
+            Action::NetworkPartition { servers: server_group, clients: client_group, .. } => {
+                servers.extend(server_group);
+                clients.extend(client_group);
             }
+            Action::NetworkDelay { servers: group, .. } => servers.extend(group),
             _ => {}
         }
         ensure!(server_count <= MAX_SERVERS, "the workload exceeds {MAX_SERVERS} servers");
