@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use flate2::Compression;
-use flate2::read::GzDecoder;
+use flate2::bufread::GzDecoder;
 use flate2::write::GzEncoder;
 
 use super::{Commit, Observation, Record, TimedObservation};
@@ -77,7 +77,9 @@ impl RecordWriter {
 impl Record {
     /// Parses a record file up to its first incomplete or damaged observation.
     pub fn parse_bytes(bytes: &[u8]) -> Result<Self> {
-        let mut lines = BufReader::new(GzDecoder::new(bytes)).lines().map_while(Result::ok);
+        // The decoder discards the output of the input chunk in which it finds damage, so a chunk is one byte.
+        let mut lines =
+            BufReader::new(GzDecoder::new(BufReader::with_capacity(1, bytes))).lines().map_while(Result::ok);
         let first_line = lines.next().unwrap_or_default();
         let (version, value): (u32, serde_json::Value) =
             serde_json::from_str(&first_line).context("not a record of `qpost-lab run`")?;
