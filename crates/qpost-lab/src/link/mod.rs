@@ -96,7 +96,7 @@ fn record_run(options: &LinkOptions) -> Result<(Scenario, Transcript)> {
     if let Some(path) = &options.transcript {
         return read_file(path, |bytes| Ok(decode_record(TRANSCRIPT_VERSION, bytes)?));
     }
-    Header { name: String::new(), servers, clients, rounds }.validate_sizes()?;
+    Header::from_sizes("", servers, clients, rounds).validate_sizes()?;
     ensure!(clients >= MIN_CLIENTS, "--clients is {clients}, expected at least {MIN_CLIENTS}");
     let scenario = Scenario::generate_traffic(clients, WARMUP_ROUNDS..WARMUP_ROUNDS + rounds as usize, &mut rng);
     let thread_count = options.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
