@@ -12,6 +12,7 @@ use crate::contacts::Contacts;
 use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
 use crate::identity::Identity;
+use crate::passphrase::Passphrase;
 use crate::session::{Worker, run_session};
 use crate::store::{ALL_KEYS, COUNTERS, INBOX, MAILBOX, OUTBOX, Store};
 use crate::{
@@ -21,7 +22,7 @@ use crate::{
 /// What all parts of one client share.
 pub(crate) struct Context {
     pub environment: Environment,
-    pub identity: Identity,
+    pub identity: Arc<Identity>,
     pub store: Store,
     pub observer: Arc<dyn Observer>,
     /// `None` unless the round loop is running.
@@ -78,10 +79,19 @@ pub struct Client {
 }
 
 impl Client {
-    /// Opens the client that [`crate::init_client`] created, and locks its database. Blocks.
+    /// Opens a client that has no passphrase, and locks its database. Blocks.
     pub fn open(environment: Environment, observer: Arc<dyn Observer>) -> Result<Self> {
-        let identity = Identity::read(&environment)?;
-        let store = Store::open(&environment, observer.clone())?;
+        let identity = Identity::unlock(&environment, Passphrase::refuse_request)?;
+        Self::open_unlocked(environment, Arc::new(identity), observer)
+    }
+
+    /// Opens the client whose `identity` is in `environment`, and locks its database. Blocks.
+    pub fn open_unlocked(
+        environment: Environment,
+        identity: Arc<Identity>,
+        observer: Arc<dyn Observer>,
+    ) -> Result<Self> {
+        let store = Store::open(&environment, &identity.storage_key, observer.clone())?;
         let (network_status, worker) = Default::default();
         Ok(Self { context: Arc::new(Context { environment, identity, store, observer, network_status, worker }) })
     }
@@ -117,9 +127,7 @@ impl Client {
     /// Returns the messages of the inbox from `start_index` on, in reading order.
     pub async fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
         let keys = (start_index, 0, 0)..=*ALL_KEYS.end();
-        self.context
-            .run_blocking(|context| context.store.read(|records| records.list_values(INBOX, keys, usize::MAX)))
-            .await
+        self.context.run_blocking(|context| context.store.read(|records| records.list_erasable(INBOX, keys))).await
     }
 
     /// Returns the messages of the outbox, in send order.
@@ -166,6 +174,11 @@ impl Client {
         self.context
             .run_blocking(move |context| context.store.update(|records| records.delete_conversation(peer)))
             .await
+    }
+
+    /// Returns a backup for [`crate::restore_backup`], which the client's passphrase protects, if it has one.
+    pub async fn create_backup(&self) -> Result<Vec<u8>> {
+        self.context.run_blocking(crate::backup::create_backup).await
     }
 
     /// Returns the client's state.

@@ -6,7 +6,7 @@
 //! | 1120 | 4,340 bytes: the Elligator representative of an ephemeral key, then the AEAD ciphertext |
 //! | 1 | random; the servers replace it with the stamp of the index |
 //!
-//! The plaintext is an authenticator under the pair's key, a version, the [`Payload`] and zeros.
+//! The plaintext is an authenticator under the pair's key, a version, the [`Frame`] and zeros.
 
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
@@ -23,17 +23,17 @@ use rand::{Rng as _, RngExt};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use crate::conversation::Payload;
+use crate::conversation::Frame;
 use crate::directory::Contact;
 
-const ENVELOPE_VERSION: u8 = 1;
+const ENVELOPE_VERSION: u8 = 2;
 /// A multiple of 8, so that whole bytes fill all 31 bits of every element.
 const PACKED_ELEMENTS: usize = (BODY_ELEMENTS - 1) / 8 * 8;
 const PACKED_BYTES: usize = PACKED_ELEMENTS * 31 / 8;
 const REPRESENTATIVE_BYTES: usize = 32;
 const AEAD_TAG_BYTES: usize = 16;
 const AUTHENTICATOR_BYTES: usize = 16;
-/// The padded length of the version, the sender and the payload.
+/// The padded length of the version, the sender and the frame.
 const CONTENT_BYTES: usize = PACKED_BYTES - REPRESENTATIVE_BYTES - AEAD_TAG_BYTES - AUTHENTICATOR_BYTES;
 
 type Representative = [u8; REPRESENTATIVE_BYTES];
@@ -49,7 +49,7 @@ pub(crate) struct MessageSecret {
 /// A decrypted body whose sender is not authenticated yet.
 pub(crate) struct UnverifiedCell {
     pub claimed_sender: ClientId,
-    payload: Payload,
+    frame: Frame,
     representative: Representative,
     plaintext: Zeroizing<Vec<u8>>,
 }
@@ -66,11 +66,25 @@ impl MessageSecret {
         self.public_key
     }
 
-    /// Returns the body that carries `payload` to `recipient`, under a new ephemeral key.
-    pub fn seal_body(&self, recipient: &Contact, round: Round, payload: &Payload, rng: &mut Rng) -> Vec<Fp> {
+    pub fn get_id(&self) -> ClientId {
+        self.id
+    }
+
+    /// Returns the static key of the direction to `recipient`.
+    pub fn derive_outgoing_key(&self, recipient: &Contact) -> Secret {
+        self.derive_pair_key(&decode_point(recipient.message_key), self.id, recipient.id)
+    }
+
+    /// Returns the static key of the direction from `sender`.
+    pub fn derive_incoming_key(&self, sender: &Contact) -> Secret {
+        self.derive_pair_key(&decode_point(sender.message_key), sender.id, self.id)
+    }
+
+    /// Returns the body that carries `frame` to `recipient`, under a new ephemeral key.
+    pub fn seal_body(&self, recipient: &Contact, round: Round, frame: &Frame, rng: &mut Rng) -> Vec<Fp> {
         let recipient_point = decode_point(recipient.message_key);
         let pair_key = self.derive_pair_key(&recipient_point, self.id, recipient.id);
-        let mut content = Zeroizing::new(encode(&(ENVELOPE_VERSION, self.id, payload)));
+        let mut content = Zeroizing::new(encode(&(ENVELOPE_VERSION, self.id, frame)));
         assert!(content.len() <= CONTENT_BYTES, "a fragment has at most CELL_TEXT_BYTES");
         content.resize(CONTENT_BYTES, 0);
 
@@ -98,16 +112,16 @@ impl MessageSecret {
         let shared_point = *self.scalar * RistrettoPoint::map_to_curve(representative);
         let cipher = self.create_cipher(&shared_point, &representative, &self.public_key);
         let plaintext = Zeroizing::new(cipher.decrypt(&Nonce::default(), ciphertext).ok()?);
-        let (claimed_sender, payload) = parse_content(plaintext.get(AUTHENTICATOR_BYTES..)?)?;
-        Some(UnverifiedCell { claimed_sender, payload, representative, plaintext })
+        let (claimed_sender, frame) = parse_content(plaintext.get(AUTHENTICATOR_BYTES..)?)?;
+        Some(UnverifiedCell { claimed_sender, frame, representative, plaintext })
     }
 
-    /// Returns the payload of `cell` if `sender` created it for this client.
-    pub fn authenticate_cell(&self, cell: UnverifiedCell, sender: &Contact) -> Option<Payload> {
-        let pair_key = self.derive_pair_key(&decode_point(sender.message_key), sender.id, self.id);
+    /// Returns the frame of `cell` if `sender` created it for this client.
+    pub fn authenticate_cell(&self, cell: UnverifiedCell, sender: &Contact) -> Option<Frame> {
+        let pair_key = self.derive_incoming_key(sender);
         let (authenticator, content) = cell.plaintext.split_at_checked(AUTHENTICATOR_BYTES)?;
         let expected = compute_authenticator(&pair_key, &cell.representative, content);
-        bool::from(authenticator.ct_eq(&expected)).then_some(cell.payload)
+        bool::from(authenticator.ct_eq(&expected)).then_some(cell.frame)
     }
 
     /// Returns the key of the tags on the cells from `sender` to this client.
@@ -132,9 +146,9 @@ impl MessageSecret {
     }
 }
 
-fn parse_content(content: &[u8]) -> Option<(ClientId, Payload)> {
-    let ((version, sender, payload), _padding) = postcard::take_from_bytes::<(u8, ClientId, Payload)>(content).ok()?;
-    (version == ENVELOPE_VERSION && payload.is_well_formed()).then_some((sender, payload))
+fn parse_content(content: &[u8]) -> Option<(ClientId, Frame)> {
+    let ((version, sender, frame), _padding) = postcard::take_from_bytes::<(u8, ClientId, Frame)>(content).ok()?;
+    (version == ENVELOPE_VERSION).then_some((sender, frame))
 }
 
 /// An invalid key or the identity becomes a point with an unknown discrete logarithm, so that such
@@ -183,12 +197,12 @@ fn derive_tag_key(pair_key: &Secret) -> TagKey {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::{any, prop, prop_assert, proptest};
+    use proptest::prelude::{any, prop_assert, proptest};
     use qpost_protocol::parameters::CELL_TEXT_BYTES;
     use rand::SeedableRng;
 
     use super::*;
-    use crate::conversation::{Fragment, MessageHeader, Receipt};
+    use crate::conversation::{Fragment, MessageHeader, Payload, Ratchet, RatchetMessage, Receipt};
     use crate::testing::{create_proptest_config, get_network};
 
     fn create_party(index: u8) -> (MessageSecret, Contact) {
@@ -198,7 +212,7 @@ mod tests {
         (secret, Contact { id, name: String::new(), message_key })
     }
 
-    fn create_largest_payload() -> Payload {
+    fn create_largest_frame() -> Frame {
         let header = MessageHeader {
             sequence: u64::MAX,
             id: u64::MAX,
@@ -206,25 +220,30 @@ mod tests {
             fragment_count: 16,
             sent_unix_millis: u64::MAX,
         };
-        Payload {
+        let payload = Payload {
             round: u64::MAX,
             floor: u64::MAX,
             receipts: [Some(Receipt { id: u64::MAX, first_sequence: u64::MAX }); 2],
             fragment: Some(Fragment { header, index: 15, bytes: vec![0; CELL_TEXT_BYTES] }),
-        }
+        };
+        let message =
+            Ratchet::default().encrypt_payload(payload, &Secret::from_bytes([0; 32]), &mut Rng::seed_from_u64(0));
+        // The index in the chain takes up to 9 more bytes.
+        let ciphertext = [&message.ciphertext[..], &[0; 9]].concat();
+        Frame::Message(RatchetMessage { serial: u32::MAX, session_id: u32::MAX, ciphertext })
     }
 
     #[test]
     fn only_the_recipient_decrypts_a_full_cell() {
         let ((sender, sender_contact), (recipient, contact)) = (create_party(0), create_party(1));
-        let payload = create_largest_payload();
-        let body = sender.seal_body(&contact, 7, &payload, &mut Rng::seed_from_u64(1));
+        let frame = create_largest_frame();
+        let body = sender.seal_body(&contact, 7, &frame, &mut Rng::seed_from_u64(1));
         assert_eq!(body.len(), BODY_ELEMENTS);
         assert!(sender.decrypt_body(&body).is_none());
         let cell = recipient.decrypt_body(&body).unwrap();
         assert_eq!(cell.claimed_sender, sender_contact.id);
-        assert_eq!(encode(&recipient.authenticate_cell(cell, &sender_contact).unwrap()), encode(&payload));
-        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &payload)).len(), 66);
+        assert_eq!(encode(&recipient.authenticate_cell(cell, &sender_contact).unwrap()), encode(&frame));
+        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 9);
     }
 
     #[test]
@@ -232,7 +251,7 @@ mod tests {
         let ((_, victim), (recipient, contact), (mut impostor, _)) =
             (create_party(0), create_party(1), create_party(2));
         impostor.id = victim.id;
-        let body = impostor.seal_body(&contact, 7, &Payload::default(), &mut Rng::seed_from_u64(2));
+        let body = impostor.seal_body(&contact, 7, &Frame::Dummy, &mut Rng::seed_from_u64(2));
         assert!(recipient.authenticate_cell(recipient.decrypt_body(&body).unwrap(), &victim).is_none());
     }
 
@@ -240,10 +259,10 @@ mod tests {
     fn every_bit_of_a_body_is_balanced() {
         const BODY_COUNT: u64 = 1024;
         let ((sender, _), (_, contact)) = (create_party(0), create_party(1));
-        let (mut rng, payload) = (Rng::seed_from_u64(3), create_largest_payload());
+        let (mut rng, frame) = (Rng::seed_from_u64(3), create_largest_frame());
         let mut one_counts = vec![0u64; BODY_ELEMENTS * 31];
         for round in 0..BODY_COUNT {
-            let body = sender.seal_body(&contact, round, &payload, &mut rng);
+            let body = sender.seal_body(&contact, round, &frame, &mut rng);
             for (index, count) in one_counts.iter_mut().enumerate() {
                 *count += u64::from(body[index / 31].value() >> (index % 31) & 1);
             }
@@ -270,16 +289,15 @@ mod tests {
         #[test]
         fn refuses_a_changed_element(index in 1..=PACKED_ELEMENTS, difference in 1..Fp::MODULUS) {
             let ((sender, _), (recipient, contact)) = (create_party(0), create_party(1));
-            let mut body = sender.seal_body(&contact, 0, &Payload::default(), &mut Rng::seed_from_u64(5));
+            let mut body = sender.seal_body(&contact, 0, &Frame::Dummy, &mut Rng::seed_from_u64(5));
             body[index] += Fp::new(difference);
             prop_assert!(recipient.decrypt_body(&body).is_none());
         }
 
         #[test]
-        fn parses_only_well_formed_content(content in prop::collection::vec(0..3u8, 0..40), tail in any::<Vec<u8>>()) {
-            let parsed = parse_content(&[&[ENVELOPE_VERSION], &content[..], &tail].concat());
-            let fragment = parsed.and_then(|(_, payload)| payload.fragment);
-            prop_assert!(fragment.is_none_or(|fragment| fragment.index < fragment.header.fragment_count));
+        fn parses_content_without_panicking(kind in 0..4u8, tail in any::<Vec<u8>>()) {
+            let parsed = parse_content(&[&[ENVELOPE_VERSION, 7, kind], &tail[..]].concat());
+            prop_assert!(parsed.is_none_or(|(sender, _)| sender == ClientId(7) && kind < 3));
         }
     }
 }

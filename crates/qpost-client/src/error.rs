@@ -15,6 +15,23 @@ pub enum ClientError {
     /// The directory already has an identity file.
     #[error("the directory already holds a client, whose keys are never overwritten")]
     AlreadyInitialized,
+    /// The client has a passphrase, and none was supplied.
+    #[error("the client is encrypted; run the command on a terminal, or set QPOST_PASSPHRASE or QPOST_PASSPHRASE_FILE")]
+    PassphraseRequired,
+    /// The passphrase does not decrypt the identity.
+    #[error("wrong passphrase")]
+    WrongPassphrase,
+    /// The source of the passphrase has failed.
+    #[error("{0}")]
+    PassphraseInput(String),
+    /// The passphrase has no characters.
+    #[error("the passphrase is empty")]
+    EmptyPassphrase,
+    /// The database is absent or empty, although its key file shows that it had messages.
+    #[error(
+        "messages.redb is missing or empty; restore a backup, or remove conversations.key to start with no messages"
+    )]
+    MissingDatabase,
     /// A signature of the invitation is invalid.
     #[error("the invitation is not signed by the organizer of its network")]
     InvalidInvitation,
@@ -70,7 +87,7 @@ pub enum ClientError {
     #[error("I/O error: {0}")]
     Io(io::Error),
     /// The database reports an error.
-    #[error("message store error: {0}")]
+    #[error("cannot use messages.redb: {0}")]
     Database(Box<redb::Error>),
     /// The daemon refuses a request of the local API, or does not answer it.
     #[error("{0}")]

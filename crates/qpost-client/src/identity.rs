@@ -2,7 +2,7 @@
 
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{ClientAdmission, ClientKeys, Endpoint, Invitation};
-use qpost_protocol::codec::{decode_record, encode_record};
+use qpost_protocol::codec::{decode, decode_record, encode, encode_record};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
 use qpost_runtime::Environment;
 use serde::de::DeserializeOwned;
@@ -11,44 +11,80 @@ use zeroize::Zeroizing;
 
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
+use crate::passphrase::{Passphrase, Protected};
 
 /// The file that holds the client's private keys and admission.
 pub const IDENTITY_FILE: &str = "identity.key";
 /// The file that holds further servers to contact first. It is only ever replaced.
 pub const BOOTSTRAP_FILE: &str = "bootstrap.bin";
+/// The file that holds the accepted epoch.
+pub(crate) const EPOCH_FILE: &str = "epoch.bin";
 const FILE_VERSION: u8 = 1;
 
-/// The content of [`IDENTITY_FILE`].
+/// The decrypted content of [`IDENTITY_FILE`].
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Identity {
-    pub network: NetworkId,
-    pub seed: IdentitySeed,
-    pub admission: ClientAdmission,
-    pub min_threshold: usize,
-    pub bootstrap: Vec<Endpoint>,
+pub struct Identity {
+    pub(crate) network: NetworkId,
+    pub(crate) seed: IdentitySeed,
+    /// The root of the keys of the store and of backups.
+    pub(crate) storage_key: Secret,
+    pub(crate) admission: ClientAdmission,
+    pub(crate) min_threshold: usize,
+    pub(crate) bootstrap: Vec<Endpoint>,
 }
 
 impl Identity {
-    pub fn read(environment: &Environment) -> Result<Self> {
-        read_record_file(environment, IDENTITY_FILE)?.ok_or(ClientError::NotInitialized)
+    /// Reads the identity, and calls `get_passphrase` if it is encrypted. Blocks.
+    pub fn unlock(environment: &Environment, get_passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Self> {
+        Self::decrypt(read_protected_identity(environment)?, get_passphrase)
     }
 
-    pub fn get_id(&self) -> ClientId {
+    /// Returns whether the identity in `environment` has a passphrase.
+    pub fn is_encrypted(environment: &Environment) -> Result<bool> {
+        Ok(matches!(read_protected_identity(environment)?, Protected::Encrypted { .. }))
+    }
+
+    pub(crate) fn decrypt(protected: Protected, get_passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Self> {
+        decode(&protected.decrypt(get_passphrase)?).map_err(|cause| ClientError::Damaged { name: IDENTITY_FILE, cause })
+    }
+
+    pub(crate) fn write(&self, environment: &Environment, passphrase: Option<&Passphrase>) -> Result<()> {
+        let protected =
+            Protected::new(&Zeroizing::new(encode(self)), passphrase, &mut environment.entropy.create_rng())?;
+        write_record_file(environment, IDENTITY_FILE, &protected)
+    }
+
+    pub(crate) fn get_id(&self) -> ClientId {
         self.admission.get_id()
     }
 
-    pub fn derive_message_secret(&self) -> MessageSecret {
+    pub(crate) fn derive_message_secret(&self) -> MessageSecret {
         MessageSecret::derive(&self.seed, self.network, self.get_id())
     }
 }
 
-/// Generates a client's keys, binds them to `invitation` and stores them.
+pub(crate) fn read_protected_identity(environment: &Environment) -> Result<Protected> {
+    read_record_file(environment, IDENTITY_FILE)?.ok_or(ClientError::NotInitialized)
+}
+
+/// Calls [`init_protected_client`] without a passphrase. Whoever can read the files can read everything.
 pub fn init_client(environment: &Environment, invitation: &Invitation<ClientId>) -> Result<ClientAdmission> {
+    init_protected_client(environment, invitation, || Ok(None))
+}
+
+/// Generates a client's keys, binds them to `invitation`, and stores them under the passphrase that
+/// `choose_passphrase` returns.
+pub fn init_protected_client(
+    environment: &Environment,
+    invitation: &Invitation<ClientId>,
+    choose_passphrase: impl FnOnce() -> Result<Option<Passphrase>>,
+) -> Result<ClientAdmission> {
     if environment.disk.read_file(IDENTITY_FILE)?.is_some() {
         return Err(ClientError::AlreadyInitialized);
     }
     let network = invitation.network;
-    let seed = IdentitySeed(Secret::generate(&mut environment.entropy.create_rng()));
+    let mut rng = environment.entropy.create_rng();
+    let seed = IdentitySeed(Secret::generate(&mut rng));
     let admission = invitation.admit_keys(ClientKeys {
         transport_key: seed.get_transport_secret().get_public_key(),
         link_key: seed.get_link_secret().get_public_key(),
@@ -58,14 +94,22 @@ pub fn init_client(environment: &Environment, invitation: &Invitation<ClientId>)
         return Err(ClientError::InvalidInvitation);
     }
     let (min_threshold, bootstrap) = (invitation.min_threshold, invitation.bootstrap.clone());
-    let identity = Identity { network, seed, admission, min_threshold, bootstrap };
-    write_record_file(environment, IDENTITY_FILE, &identity)?;
+    let storage_key = Secret::generate(&mut rng);
+    let identity = Identity { network, seed, storage_key, admission, min_threshold, bootstrap };
+    identity.write(environment, choose_passphrase()?.as_ref())?;
     Ok(identity.admission)
 }
 
-/// Returns the admission that [`init_client`] stored.
-pub fn read_admission(environment: &Environment) -> Result<ClientAdmission> {
-    Ok(Identity::read(environment)?.admission)
+/// Encrypts `identity` under `passphrase`, or removes the passphrase. It is atomic, and a daemon may be running.
+pub fn change_passphrase(
+    environment: &Environment,
+    identity: &Identity,
+    passphrase: Option<&Passphrase>,
+) -> Result<()> {
+    let old_file = environment.disk.open_file(IDENTITY_FILE)?;
+    identity.write(environment, passphrase)?;
+    old_file.write_at(0, &vec![0; old_file.get_length()? as usize])?;
+    Ok(old_file.sync()?)
 }
 
 /// Stores servers that the client contacts in addition to those of its invitation.

@@ -4,21 +4,32 @@
 //! only those, so a sender that is restored from an old copy forks the chain and collides with nothing.
 
 mod incoming;
+mod olm;
 mod outgoing;
+mod ratchet;
 #[cfg(test)]
 mod tests;
 
 use qpost_protocol::Round;
+use qpost_protocol::codec::encode;
 use qpost_protocol::parameters::{CELL_TEXT_BYTES, MAX_TEXT_BYTES};
+use qpost_runtime::Rng;
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 pub use incoming::{Arrival, Horizon, Incoming, Step};
 pub use outgoing::{CellIndex, CellResult, Outgoing, Transition};
+pub use ratchet::{Frame, Ratchet, RatchetMessage};
 
 /// The random identifier of a message within one direction of a pair.
 pub type MessageId = u64;
 
 const MAX_FRAGMENTS: usize = MAX_TEXT_BYTES.div_ceil(CELL_TEXT_BYTES);
+/// Olm derives its IV from the message key, which a restored copy repeats. A random prefix makes the first block unique.
+const RANDOM_PREFIX_BYTES: usize = 15;
+/// Olm pads this to 4,192 bytes, the most that an envelope holds.
+const MAX_PLAINTEXT_BYTES: usize = 4191;
 
 /// What every fragment of a message repeats.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +70,23 @@ pub struct Payload {
 }
 
 impl Payload {
-    pub fn is_well_formed(&self) -> bool {
+    /// Returns the plaintext for the ratchet. Only numbers near 2^64 make it necessary to omit the receipts.
+    fn encode_plaintext(mut self, rng: &mut Rng) -> Zeroizing<Vec<u8>> {
+        let prefix: [u8; RANDOM_PREFIX_BYTES] = rng.random();
+        let plaintext = Zeroizing::new(encode(&(prefix, &self)));
+        if plaintext.len() <= MAX_PLAINTEXT_BYTES {
+            return plaintext;
+        }
+        self.receipts = [None; 2];
+        Zeroizing::new(encode(&(prefix, &self)))
+    }
+
+    /// Returns `None` unless `plaintext` holds a well-formed payload.
+    pub fn decode_plaintext(plaintext: &[u8]) -> Option<Self> {
+        postcard::from_bytes(plaintext.get(RANDOM_PREFIX_BYTES..)?).ok().filter(Self::is_well_formed)
+    }
+
+    fn is_well_formed(&self) -> bool {
         self.fragment.as_ref().is_none_or(|Fragment { header, index, bytes }| {
             *index < header.fragment_count
                 && usize::from(header.fragment_count) <= MAX_FRAGMENTS
@@ -92,6 +119,12 @@ impl Conversation {
         }
         let receipts = self.incoming.take_receipts(round, fragment.is_none());
         Ok((Payload { round, floor: self.outgoing.get_floor(), receipts, fragment }, cell))
+    }
+
+    /// Queues every message without a receipt again, and the receipts, because the peer could not decrypt a cell.
+    pub fn resend_all(&mut self, round: Round) -> Vec<Transition> {
+        self.incoming.repeat_receipts(round);
+        self.outgoing.requeue_messages()
     }
 
     /// Records what became of the submission of `round`, which carried `cell` or only receipts.

@@ -83,6 +83,16 @@ impl Outgoing {
         self.next_sequence += 1;
     }
 
+    /// Queues every submitted cell again.
+    pub(super) fn requeue_messages(&mut self) -> Vec<Transition> {
+        let submitted = self.messages.values_mut().filter(|message| message.iter_rounds().next().is_some());
+        let requeue = |message: &mut Message| {
+            message.cells.fill(None);
+            message.create_transition(MessageState::Resending)
+        };
+        submitted.map(requeue).collect()
+    }
+
     /// Stops sending every message that has no receipt.
     pub fn cancel_messages(&mut self) {
         self.messages.clear();

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use qpost_protocol::ClientId;
@@ -13,7 +13,7 @@ use super::api::{ErrorResponse, SendRequest, SendResponse};
 use super::guard::PageLink;
 use super::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file};
 use crate::error::{ClientError, Result};
-use crate::{Client, ClientStatus, ContactCard, InboxMessage, KeyApproval, OutboxMessage, check_text_length};
+use crate::{Client, ClientStatus, ContactCard, Identity, InboxMessage, Passphrase, PassphraseSource, KeyApproval, OutboxMessage, check_text_length};
 
 /// The longest wait for the store's lock or the daemon's answer.
 const ACCESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -23,6 +23,12 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 pub struct LocalClient {
     directory: PathBuf,
     agent: ureq::Agent,
+    passphrase_source: PassphraseSource,
+    identity: OnceLock<Arc<Identity>>,
+}
+
+fn parse_json<T: DeserializeOwned>(bytes: Vec<u8>) -> Result<T> {
+    Ok(serde_json::from_slice(&bytes).map_err(io::Error::from)?)
 }
 
 fn encode_parameter(value: &str) -> String {
@@ -34,7 +40,17 @@ impl LocalClient {
     pub fn new(directory: &Path) -> Self {
         let config = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
         let config = config.max_idle_connections(0).timeout_global(Some(ACCESS_TIMEOUT));
-        Self { directory: directory.to_owned(), agent: config.build().into() }
+        Self {
+            directory: directory.to_owned(),
+            agent: config.build().into(),
+            passphrase_source: Passphrase::refuse_request,
+            identity: OnceLock::new(),
+        }
+    }
+
+    /// Sets the source of the passphrase. It is called by the first operation that finds no daemon.
+    pub fn with_passphrase_source(self, passphrase_source: PassphraseSource) -> Self {
+        Self { passphrase_source, ..self }
     }
 
     /// See [`Client::queue_message`].
@@ -106,7 +122,13 @@ impl LocalClient {
         open_environment(&self.directory)?;
         let link = self.find_endpoint()?.map(|endpoint| self.send_request(&endpoint, "page-links", Some(&[])));
         let message = "the client is not running; start it with `qpost client run`";
-        link.transpose()?.flatten().map(|PageLink { url }| url).ok_or_else(|| ClientError::Daemon(message.to_owned()))
+        let PageLink { url } = parse_json(link.transpose()?.flatten().ok_or_else(|| ClientError::Daemon(message.to_owned()))?)?;
+Ok(url)
+    }
+
+    /// See [`Client::create_backup`].
+    pub fn create_backup(&self) -> Result<Vec<u8>> {
+        self.call_with_parser("backup", None, Ok, Client::create_backup)
     }
 
     /// Sends a request for `route` to the daemon, a POST if it has a `body`, or else runs `call_directly`.
@@ -116,14 +138,35 @@ impl LocalClient {
         body: Option<&[u8]>,
         call_directly: impl AsyncFnOnce(&Client) -> Result<T>,
     ) -> Result<T> {
+        self.call_with_parser(route, body, parse_json, call_directly)
+    }
+
+    fn call_with_parser<T>(
+        &self,
+        route: &str,
+        body: Option<&[u8]>,
+        parse_response: fn(Vec<u8>) -> Result<T>,
+        call_directly: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
         let environment = open_environment(&self.directory)?;
         let store_lock = open_private_file(&self.directory.join(STORE_LOCK_FILE))?;
-        let deadline = Instant::now() + ACCESS_TIMEOUT;
-        while !is_acquired(store_lock.try_lock())? {
+        let mut deadline = Instant::now() + ACCESS_TIMEOUT;
+        let identity = loop {
+            if is_acquired(store_lock.try_lock())? {
+                if let Some(identity) = self.identity.get() {
+                    break identity.clone();
+                }
+                // A prompt must not block other processes.
+                store_lock.unlock()?;
+                let identity = Identity::unlock(&environment, self.passphrase_source)?;
+                self.identity.get_or_init(|| Arc::new(identity));
+                deadline = Instant::now() + ACCESS_TIMEOUT;
+                continue;
+            }
             if let Some(endpoint) = self.find_endpoint()?
-                && let Some(output) = self.send_request(&endpoint, route, body)?
+                && let Some(bytes) = self.send_request(&endpoint, route, body)?
             {
-                return Ok(output);
+                return parse_response(bytes);
             }
             if Instant::now() > deadline {
                 let message =
@@ -131,8 +174,8 @@ impl LocalClient {
                 return Err(ClientError::Daemon(message));
             }
             std::thread::sleep(RETRY_DELAY);
-        }
-        let client = Client::open(environment, Arc::new(()))?;
+        };
+        let client = Client::open_unlocked(environment, identity, Arc::new(()))?;
         tokio::runtime::Builder::new_current_thread().build()?.block_on(call_directly(&client))
     }
 
@@ -147,12 +190,7 @@ impl LocalClient {
     }
 
     /// Returns `None` if the daemon did not answer and the request is safe to repeat.
-    fn send_request<T: DeserializeOwned>(
-        &self,
-        endpoint: &ApiEndpoint,
-        route: &str,
-        body: Option<&[u8]>,
-    ) -> Result<Option<T>> {
+    fn send_request(&self, endpoint: &ApiEndpoint, route: &str, body: Option<&[u8]>) -> Result<Option<Vec<u8>>> {
         let (url, authorization) =
             (format!("http://{}/v1/{route}", endpoint.address), format!("Bearer {}", endpoint.token));
         let response = match body {
@@ -164,9 +202,7 @@ impl LocalClient {
         let response =
             response.and_then(|mut response| Ok((response.status(), response.body_mut().with_config().read_to_vec()?)));
         match response {
-            Ok((status, bytes)) if status.is_success() => {
-                Ok(Some(serde_json::from_slice(&bytes).map_err(io::Error::from)?))
-            }
+            Ok((status, bytes)) if status.is_success() => Ok(Some(bytes)),
             Ok((status, bytes)) => {
                 let response = serde_json::from_slice::<ErrorResponse>(&bytes);
                 Err(ClientError::Daemon(

@@ -43,6 +43,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
     let guard = Guard::new(endpoint, client.context.environment.entropy.clone());
     Router::new()
         .route("/v1/status", get(get_status))
+        .route("/v1/backup", get(create_backup))
         .route("/v1/inbox", get(list_inbox))
         .route("/v1/outbox", get(list_outbox).post(queue_message))
         .route("/v1/outbox/{id}", get(get_outbox_message))
@@ -95,6 +96,10 @@ impl IntoResponse for ClientError {
 
 async fn get_status(State(client): State<Client>) -> Result<Json<ClientStatus>> {
     client.get_status().await.map(Json)
+}
+
+async fn create_backup(State(client): State<Client>) -> Result<Vec<u8>> {
+    client.create_backup().await
 }
 
 async fn list_inbox(State(client): State<Client>, Query(query): Query<InboxQuery>) -> Result<Json<Vec<InboxMessage>>> {

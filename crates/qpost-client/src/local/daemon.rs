@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_protocol::keys::Secret;
+use qpost_runtime::Socks5Sockets;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 
@@ -15,16 +16,40 @@ use super::api::create_router;
 use super::{
     API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file,
 };
-use crate::Client;
 use crate::error::{ClientError, Result};
+use crate::{Client, Identity, Passphrase, PassphraseSource};
 
 /// The time that requests in progress get to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Runs the client in `directory` and serves its API on loopback `port`, or any port if 0, until
-/// `shutdown` completes.
-pub async fn run_daemon(directory: &Path, port: u16, shutdown: impl Future<Output = ()> + Send) -> Result<()> {
-    let environment = open_environment(directory)?;
+/// The settings of [`run_daemon`].
+#[derive(Default)]
+pub struct DaemonOptions {
+    /// The loopback port of the local API, or 0 for any.
+    pub port: u16,
+    /// The `host:port` of a SOCKS5 proxy that carries every connection, and resolves every name.
+    pub socks5_address: Option<String>,
+    /// The result of [`unlock_identity`]. A client without a passphrase does not need it.
+    pub identity: Option<Identity>,
+}
+
+/// Decrypts the identity of the client in `directory`. Blocks.
+pub fn unlock_identity(directory: &Path, passphrase_source: PassphraseSource) -> Result<Identity> {
+    Identity::unlock(&open_environment(directory)?, passphrase_source)
+}
+
+/// Runs the client in `directory` and serves its local API until `shutdown` completes.
+pub async fn run_daemon(
+    directory: &Path,
+    options: DaemonOptions,
+    shutdown: impl Future<Output = ()> + Send,
+) -> Result<()> {
+    let DaemonOptions { port, socks5_address, identity } = options;
+    let mut environment = open_environment(directory)?;
+    if let Some(proxy_address) = socks5_address {
+        environment.sockets = Arc::new(Socks5Sockets { proxy_address });
+    }
+    let identity = identity.map_or_else(|| Identity::unlock(&environment, Passphrase::refuse_request), Ok)?;
     let daemon_lock = open_private_file(&directory.join(DAEMON_LOCK_FILE))?;
     if !is_acquired(daemon_lock.try_lock())? {
         return Err(ClientError::AlreadyRunning);
@@ -32,7 +57,7 @@ pub async fn run_daemon(directory: &Path, port: u16, shutdown: impl Future<Outpu
     let store_lock = open_private_file(&directory.join(STORE_LOCK_FILE))?;
     let _store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
     let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
-    let client = Client::open(environment, Arc::new(()))?;
+    let client = Client::open_unlocked(environment, Arc::new(identity), Arc::new(()))?;
 
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
         .await

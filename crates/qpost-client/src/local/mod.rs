@@ -28,7 +28,7 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 pub use access::LocalClient;
-pub use daemon::run_daemon;
+pub use daemon::{DaemonOptions, run_daemon, unlock_identity};
 
 use crate::IDENTITY_FILE;
 use crate::error::{ClientError, Result};

@@ -22,7 +22,12 @@ fn create_directory() -> TempDir {
 fn start_daemon(directory: &Path) -> (oneshot::Sender<()>, thread::JoinHandle<Result<()>>) {
     let ((sender, receiver), directory) = (oneshot::channel(), directory.to_owned());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    (sender, thread::spawn(move || runtime.block_on(run_daemon(&directory, 0, async { drop(receiver.await) }))))
+    (
+        sender,
+        thread::spawn(move || {
+            runtime.block_on(run_daemon(&directory, DaemonOptions::default(), async { drop(receiver.await) }))
+        }),
+    )
 }
 
 fn wait_until_running(client: &LocalClient) {

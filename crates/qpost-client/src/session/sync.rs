@@ -18,10 +18,9 @@ use super::view::{View, verify_epoch};
 use crate::client::Context;
 use crate::directory::Directory;
 use crate::error::Result;
-use crate::identity::{BOOTSTRAP_FILE, read_record_file, write_record_file};
+use crate::identity::{BOOTSTRAP_FILE, EPOCH_FILE, read_record_file, write_record_file};
 
 /// The accepted epoch. Its key holders are the first servers that a restarted client contacts.
-const EPOCH_FILE: &str = "epoch.bin";
 /// The longest delay between requests for the first epoch, while servers refuse them.
 const MAX_REFUSED_DELAY: Duration = Duration::from_secs(1);
 /// The same while no server answers.

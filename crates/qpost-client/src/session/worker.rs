@@ -19,7 +19,7 @@ use super::replies::ReplyPolicy;
 use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
-use crate::conversation::{Arrival, CellResult, Horizon, Payload};
+use crate::conversation::{Arrival, CellResult, Frame, Horizon};
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::Result;
@@ -187,11 +187,11 @@ impl Worker {
         let queries: Vec<Round> = self.state.unresolved.keys().copied().take(MAX_OUTCOME_QUERIES).collect();
 
         let own_contact = Contact { id: client, name: String::new(), message_key: self.secret.get_public_key() };
-        let (recipient, payload, cargo) = match records.take_payload(round)? {
-            Some((recipient, payload, cargo)) => (recipient, payload, Some(cargo)),
-            None => (own_contact, Payload::default(), None),
+        let (recipient, frame, cargo) = match records.take_frame(&self.secret, round)? {
+            Some((recipient, frame, cargo)) => (recipient, frame, Some(cargo)),
+            None => (own_contact, Frame::Dummy, None),
         };
-        let body = self.secret.seal_body(&recipient, round, &payload, &mut rng);
+        let body = self.secret.seal_body(&recipient, round, &frame, &mut rng);
         let cell = build_cell(parameters.get_cell_layout(), &body, cargo.map(|_| recipient.id));
         let committee = view.committees.get_committee(client, choice);
         let shares = split_submission(&view.epoch, id, &view.keys, &cell, &committee, &mut rng);
@@ -354,7 +354,7 @@ impl Worker {
         Ok(())
     }
 
-    /// Decrypts and authenticates `body`, and passes its payload to the sender's conversation.
+    /// Decrypts and authenticates `body`, and passes its frame to the sender's conversation.
     fn receive_cell(
         &self,
         context: &Context,
@@ -368,8 +368,8 @@ impl Worker {
             contact => contact,
         };
         let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
-        let Some(payload) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
-        records.record_payload(context.identity.get_id(), &sender, &payload, arrival)?;
+        let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
+        records.record_frame(&self.secret, &sender, frame, arrival)?;
         Ok(CellVerdict::Accepted)
     }
 
@@ -377,6 +377,8 @@ impl Worker {
         let (retention_rounds, lowest_pending_row) =
             (view.get_parameters().retention_rounds, self.mailbox.find_lowest_pending_row());
         let is_revoked = |id| Ok(context.open_directory()?.get_revoked().contains(id));
-        records.read_messages(Horizon { round, retention_rounds, lowest_pending_row }, is_revoked)
+        let horizon = Horizon { round, retention_rounds, lowest_pending_row };
+        records.decrypt_cells(&self.secret, horizon)?;
+        records.read_messages(horizon, is_revoked)
     }
 }

@@ -2,34 +2,49 @@
 
 mod agenda;
 mod approvals;
+mod erasure;
+mod export;
+mod key_file;
+mod pages;
+mod ratchets;
 mod receiving;
 mod sending;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use qpost_protocol::ClientId;
 use qpost_protocol::codec::{decode_record, encode_record};
-use qpost_runtime::{Clock, Environment, open_database};
+use qpost_protocol::keys::Secret;
+use qpost_protocol::{ClientId, Round};
+use qpost_runtime::{Environment, File, Rng};
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use export::ExportedRecord;
 pub use receiving::DeferredCell;
 pub use sending::{Cargo, Counters};
 
-use crate::conversation::Receipt;
+use crate::conversation::{Fragment, Ratchet, Receipt};
 use crate::error::{ClientError, Result};
 use crate::polling::Mailbox;
 use crate::session::WireState;
 use crate::{Event, InboxMessage, Observer, OutboxMessage};
 use agenda::Peer;
+use erasure::{Erasable, PeerKeys};
+use key_file::{ChainKey, KEY_FILE, KeyFile, Slot};
+use ratchets::WaitingCell;
 use timeline::{StoredSummary, TimelineEntry};
 
-const DATABASE_FILE: &str = "messages.redb";
-const CACHE_BYTES: usize = 128 << 10;
+pub const DATABASE_FILE: &str = "messages.redb";
+/// The file length from which each commit takes a second fsync, so that recovery need not read the file.
+const QUICK_REPAIR_BYTES: u64 = 8 << 20;
 const RECORD_VERSION: u8 = 1;
 const RECORDS: TableDefinition<RawKey, &[u8]> = TableDefinition::new("records");
 
@@ -65,19 +80,30 @@ const PEERS: Table<Peer> = Table::new(4);
 /// By outbox identifier.
 pub const OUTBOX: Table<OutboxMessage> = Table::new(5);
 /// By outbox identifier.
-const OUTBOX_TEXTS: Table<String> = Table::new(6);
+const OUTBOX_TEXTS: Table<Erasable<String>> = Table::new(6);
 /// By inbox index.
-pub const INBOX: Table<InboxMessage> = Table::new(7);
+pub const INBOX: Table<Erasable<InboxMessage>> = Table::new(7);
 /// By peer and message identifier, for every message that has been read.
 const HISTORY: Table<Receipt> = Table::new(8);
 /// By peer, message identifier and fragment index, until the message is read.
-const FRAGMENTS: Table<Vec<u8>> = Table::new(9);
+const FRAGMENTS: Table<Erasable<Fragment>> = Table::new(9);
 /// By dropbox row and column.
 pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
 /// By peer and position.
 const TIMELINE: Table<TimelineEntry> = Table::new(32);
 /// By peer.
 const SUMMARIES: Table<StoredSummary> = Table::new(33);
+/// By peer.
+const KEY_SLOTS: Table<PeerKeys> = Table::new(34);
+const SLOT_COUNT: Table<u32> = Table::new(35);
+/// By peer.
+const RATCHETS: Table<Erasable<Ratchet>> = Table::new(36);
+/// By sender, serial and digest.
+const WAITING_CELLS: Table<WaitingCell> = Table::new(37);
+/// By sender and digest. The ratchet alone cannot tell a replay from a restored sender's message.
+const SEEN_FRAMES: Table<()> = Table::new(38);
+/// By due round and peer.
+const DUE_REQUESTS: Table<(Round, ClientId)> = Table::new(39);
 
 /// The tables, within one transaction.
 pub struct Records<Raw> {
@@ -86,6 +112,11 @@ pub struct Records<Raw> {
     unix_millis: u64,
     is_modified: bool,
     events: Vec<Event>,
+    rng: Rng,
+    key_file: Arc<KeyFile>,
+    key_cache: RefCell<BTreeMap<Slot, ChainKey>>,
+    /// The generations before which keys are erased after the commit.
+    rotated_keys: BTreeMap<Slot, u64>,
 }
 
 /// The tables within a write transaction.
@@ -97,7 +128,16 @@ fn decode_value<Value: DeserializeOwned>(record: &[u8]) -> Result<Value> {
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     fn new(raw: Raw, store: &Store) -> Self {
-        Self { raw, unix_millis: store.clock.get_unix_millis(), is_modified: false, events: Vec::new() }
+        Self {
+            raw,
+            unix_millis: store.environment.clock.get_unix_millis(),
+            rng: store.environment.entropy.create_rng(),
+            key_file: store.key_file.clone(),
+            key_cache: RefCell::default(),
+            rotated_keys: BTreeMap::new(),
+            is_modified: false,
+            events: Vec::new(),
+        }
     }
 
     pub fn get<Value: DeserializeOwned>(&self, table: Table<Value>, key: Key) -> Result<Option<Value>> {
@@ -125,9 +165,12 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 
 impl Transaction<'_> {
     pub fn insert<Value: Serialize>(&mut self, table: Table<Value>, key: Key, value: &Value) -> Result<()> {
+        self.insert_record(table.to_raw_key(key), &encode_record(RECORD_VERSION, value))
+    }
+
+    fn insert_record(&mut self, key: RawKey, record: &[u8]) -> Result<()> {
         self.is_modified = true;
-        let record = encode_record(RECORD_VERSION, value);
-        self.raw.insert(table.to_raw_key(key), &record[..]).map(drop).map_err(ClientError::from_database)
+        self.raw.insert(key, record).map(drop).map_err(ClientError::from_database)
     }
 
     pub fn remove<Value>(&mut self, table: Table<Value>, key: Key) -> Result<()> {
@@ -139,17 +182,28 @@ impl Transaction<'_> {
 /// The database, and the observer of its commits.
 pub struct Store {
     database: Database,
-    clock: Clock,
+    file: Arc<dyn File>,
+    key_file: Arc<KeyFile>,
+    environment: Environment,
     observer: Arc<dyn Observer>,
 }
 
 impl Store {
-    pub fn open(environment: &Environment, observer: Arc<dyn Observer>) -> Result<Self> {
-        Ok(Self {
-            database: open_database(environment, DATABASE_FILE, CACHE_BYTES)?,
-            clock: environment.clock.clone(),
-            observer,
-        })
+    /// Opens or creates the store, and locks it.
+    pub fn open(environment: &Environment, key: &Secret, observer: Arc<dyn Observer>) -> Result<Self> {
+        let (file, key_file) = (environment.disk.open_file(DATABASE_FILE)?, environment.disk.open_file(KEY_FILE)?);
+        file.try_lock()?;
+        // A new database would overwrite the keys of the old one.
+        if file.get_length()? == 0 && key_file.get_length()? > 0 {
+            return Err(ClientError::MissingDatabase);
+        }
+        let database = pages::open_encrypted_database(
+            file.clone(),
+            key.derive_secret("pages", &()),
+            environment.entropy.create_rng(),
+        )?;
+        let key_file = Arc::new(KeyFile::new(key_file, key.derive_secret("key file", &())));
+        Ok(Self { database, file, key_file, environment: environment.clone(), observer })
     }
 
     /// Runs `function` on a snapshot, without blocking writers. An empty store gives the default.
@@ -166,15 +220,19 @@ impl Store {
 
     /// Runs `function` atomically. If it modifies a record, commits durably and reports its events.
     pub fn update<T>(&self, function: impl FnOnce(&mut Transaction) -> Result<T>) -> Result<T> {
-        let transaction = self.database.begin_write().map_err(ClientError::from_database)?;
-        let (output, is_modified, events) = {
+        let mut transaction = self.database.begin_write().map_err(ClientError::from_database)?;
+        transaction.set_quick_repair(self.file.get_length()? >= QUICK_REPAIR_BYTES);
+        let (output, is_modified, events, rotated_keys, mut rng) = {
             let mut records = Records::new(transaction.open_table(RECORDS).map_err(ClientError::from_database)?, self);
-            (function(&mut records)?, records.is_modified, records.events)
+            (function(&mut records)?, records.is_modified, records.events, records.rotated_keys, records.rng)
         };
         if is_modified {
             transaction.commit().map_err(ClientError::from_database)?;
         }
         events.into_iter().for_each(|event| self.observer.record_event(event));
+        for (slot, generation) in rotated_keys {
+            self.key_file.erase_older_keys(slot, generation, &mut rng)?;
+        }
         Ok(output)
     }
 }

@@ -5,6 +5,7 @@ use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
 use super::agenda::{Peer, Task};
+use super::key_file::KeyKind;
 use super::timeline::MessageReference;
 use super::{FRAGMENTS, HISTORY, INBOX, Transaction};
 use crate::conversation::{Arrival, Horizon, MessageHeader, Payload, Step};
@@ -23,7 +24,7 @@ pub struct DeferredCell {
 
 impl Transaction<'_> {
     /// Applies the receipts of an authenticated `payload`, and stores its fragment unless it is a duplicate.
-    pub fn record_payload(
+    pub(super) fn record_payload(
         &mut self,
         own_id: ClientId,
         sender: &Contact,
@@ -31,14 +32,15 @@ impl Transaction<'_> {
         arrival: Arrival,
     ) -> Result<()> {
         let sender_key = u64::from(sender.id.0);
-        self.add_contact(sender)?;
         self.update_peer(sender.id, |records, Peer { conversation, .. }| {
             for &receipt in payload.receipts.iter().flatten() {
                 records.apply_transitions(own_id, conversation.outgoing.apply_receipt(receipt))?;
             }
             let find_in_history = |id| records.get(HISTORY, (sender_key, id, 0));
             match conversation.incoming.record_payload(payload, arrival, find_in_history)? {
-                Some(new) => records.insert(FRAGMENTS, (sender_key, new.header.id, new.index.into()), &new.bytes),
+                Some(new) => {
+                    records.insert_text(FRAGMENTS, (sender_key, new.header.id, new.index.into()), sender.id, new)
+                }
                 None => Ok(()),
             }
         })?;
@@ -73,7 +75,7 @@ impl Transaction<'_> {
         self.append_to_timeline(sender, MessageReference::Inbox(index))?;
         let (from, from_id, sent_unix_millis) = (sender.name.clone(), sender.id, header.sent_unix_millis);
         let message = InboxMessage { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
-        self.insert(INBOX, (index, 0, 0), &message)?;
+        self.insert_text(INBOX, (index, 0, 0), from_id, &message)?;
         self.insert(HISTORY, (from_id.0.into(), header.id, 0), &receipt)?;
         self.events.push(Event::Read { from: from_id, text: message.text, missing_count });
         Ok(())
@@ -84,12 +86,22 @@ impl Transaction<'_> {
         self.remove(INBOX, (index, 0, 0))
     }
 
+    /// Erases the text key of `peer`, and keeps the fragments of its incomplete messages under the next.
+    pub(super) fn rotate_text_key(&mut self, peer: ClientId) -> Result<()> {
+        let peer_key = u64::from(peer.0);
+        let fragments = self.list_erasable(FRAGMENTS, (peer_key, 0, 0)..=(peer_key, u64::MAX, u64::MAX))?;
+        self.rotate_key(peer, KeyKind::Text)?;
+        fragments.iter().try_for_each(|fragment| {
+            self.insert_text(FRAGMENTS, (peer_key, fragment.header.id, fragment.index.into()), peer, fragment)
+        })
+    }
+
     /// Removes the fragments of a message, and returns their concatenation with invalid UTF-8 replaced.
     fn take_text(&mut self, sender: ClientId, header: MessageHeader) -> Result<String> {
         let mut bytes = Vec::new();
         for index in 0..header.fragment_count {
             let key = (sender.0.into(), header.id, index.into());
-            bytes.extend(self.get(FRAGMENTS, key)?.unwrap_or_default());
+            bytes.extend(self.get_erasable(FRAGMENTS, key)?.map(|fragment| fragment.bytes).unwrap_or_default());
             self.remove(FRAGMENTS, key)?;
         }
         Ok(String::from_utf8_lossy(&bytes).into_owned())

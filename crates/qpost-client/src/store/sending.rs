@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use super::agenda::Task;
 use super::timeline::MessageReference;
 use super::{COUNTERS, OUTBOX, OUTBOX_TEXTS, SINGLE_KEY, Transaction};
-use crate::conversation::{CellIndex, CellResult, MessageId, Payload, Transition};
+use crate::conversation::{CellIndex, CellResult, Frame, MessageId, Transition};
 use crate::directory::Contact;
+use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
 use crate::{Event, MessageState, OutboxMessage};
 
@@ -28,8 +29,9 @@ pub struct Counters {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Cargo {
     peer: ClientId,
-    /// `None` if the cell has only receipts.
+    /// `None` if the cell has only receipts or a session request.
     cell: Option<CellIndex>,
+    is_request: bool,
 }
 
 fn is_unsent(state: MessageState) -> bool {
@@ -63,7 +65,7 @@ impl Transaction<'_> {
         let message =
             OutboxMessage { id, to: to.name, to_id: to.id, state, byte_count, queued_unix_millis: unix_millis };
         self.insert(OUTBOX, (id, 0, 0), &message)?;
-        self.insert(OUTBOX_TEXTS, (id, 0, 0), &text)?;
+        self.insert_text(OUTBOX_TEXTS, (id, 0, 0), to.id, &text)?;
         self.events.push(Event::Queued { id, to: to.id });
         Ok(id)
     }
@@ -78,22 +80,33 @@ impl Transaction<'_> {
         self.remove(OUTBOX_TEXTS, (id, 0, 0))
     }
 
-    /// Returns what to submit in `round`: the oldest queued fragment, else the oldest due receipts,
-    /// else `None` for a dummy.
-    pub fn take_payload(&mut self, round: Round) -> Result<Option<(Contact, Payload, Cargo)>> {
+    /// Returns what to submit in `round`: the oldest queued fragment, else the oldest due session
+    /// request, else the oldest due receipts, else `None` for a dummy.
+    pub fn take_frame(&mut self, secret: &MessageSecret, round: Round) -> Result<Option<(Contact, Frame, Cargo)>> {
         let sending_peer = self.list_due_peers(Task::SendFragment, u64::MAX, 1)?.pop();
+        if sending_peer.is_none()
+            && let Some((contact, frame)) = self.take_request(round)?
+        {
+            let cargo = Cargo { peer: contact.id, cell: None, is_request: true };
+            return Ok(Some((contact, frame, cargo)));
+        }
         let Some(id) = sending_peer.or(self.list_due_peers(Task::SendReceipts, round, 1)?.pop()) else {
             return Ok(None);
         };
         self.update_peer(id, |records, peer| {
-            let read_text = |id| records.get(OUTBOX_TEXTS, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id));
+            let read_text = |id| records.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id));
             let (payload, cell) = peer.conversation.take_payload(round, read_text)?;
-            Ok((peer.contact.clone(), payload, Cargo { peer: id, cell }))
+            let frame = records.encrypt_payload(secret, &peer.contact, payload)?;
+            Ok((peer.contact.clone(), frame, Cargo { peer: id, cell, is_request: false }))
         })
     }
 
     /// Records what became of `submission`, which carried `cargo`.
     pub fn record_result(&mut self, submission: SubmissionId, cargo: Cargo, result: CellResult) -> Result<()> {
+        if cargo.is_request {
+            let is_failed = result == CellResult::Failed;
+            return if is_failed { self.schedule_request(cargo.peer, submission.round) } else { Ok(()) };
+        }
         let transitions = self.update_peer(cargo.peer, |_, peer| {
             Ok(peer.conversation.record_result(cargo.cell, submission.round, result))
         })?;

@@ -55,13 +55,13 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     fn load_message(&self, entry: TimelineEntry) -> Result<Option<ConversationMessage>> {
         let TimelineEntry { position, unix_millis, reference } = entry;
         let content = match reference {
-            MessageReference::Inbox(index) => self.get(INBOX, (index, 0, 0))?.map(|message| {
+            MessageReference::Inbox(index) => self.get_erasable(INBOX, (index, 0, 0))?.map(|message| {
                 let crate::InboxMessage { missing_count, is_sender_revoked, sent_unix_millis, .. } = message;
                 (message.text, Direction::Incoming { index, missing_count, is_sender_revoked, sent_unix_millis })
             }),
             MessageReference::Outbox(id) => {
                 let state = self.get(OUTBOX, (id, 0, 0))?.map(|message| message.state);
-                self.get(OUTBOX_TEXTS, (id, 0, 0))?.zip(state.map(|state| Direction::Outgoing { id, state }))
+                self.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.zip(state.map(|state| Direction::Outgoing { id, state }))
             }
         };
         Ok(content.map(|(text, direction)| ConversationMessage { position, unix_millis, text, direction }))
@@ -100,9 +100,9 @@ impl Transaction<'_> {
 
     /// Removes every message with `peer`, cancels those without a receipt, and returns the number removed.
     pub fn delete_conversation(&mut self, peer: ClientId) -> Result<u64> {
-        self.update_peer(peer, |_, peer| {
-            peer.conversation.outgoing.cancel_messages();
-            Ok(())
+        self.update_peer(peer, |records, stored| {
+            stored.conversation.outgoing.cancel_messages();
+            records.rotate_text_key(peer)
         })?;
         let entries = self.list_entries(peer, 0, u64::MAX)?;
         for entry in &entries {

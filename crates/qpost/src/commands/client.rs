@@ -1,18 +1,24 @@
 //! `qpost client`: creating, running and inspecting a client.
 
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use qpost_admin::{listen_for_shutdown, load_token};
-use qpost_client::local::{LocalClient, run_daemon};
-use qpost_client::{ClientStatus, MailboxHealth, init_client};
+use qpost_client::local::{DaemonOptions, run_daemon, unlock_identity};
+use qpost_client::{ClientStatus, Identity, MailboxHealth, change_passphrase, init_protected_client, restore_backup};
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::Invitation;
 use qpost_runtime::Environment;
 use serde::Serialize;
 
 use super::mail::escape_line;
+use super::passphrase::{
+    NEW_PASSPHRASE_VARIABLE, PASSPHRASE_VARIABLE, choose_passphrase, open_client, read_passphrase,
+};
 use crate::logging::{LogFormat, init_logging};
 use crate::output::{print_fields, print_json, print_line};
 
@@ -20,12 +26,18 @@ use crate::output::{print_fields, print_json, print_line};
 #[derive(Subcommand)]
 pub enum ClientCommand {
     /// Generate a client's keys from an invitation
+    ///
+    /// The passphrase comes from QPOST_PASSPHRASE, from the file that QPOST_PASSPHRASE_FILE names, or from a prompt.
+    /// Without any of these and without a terminal, the client has none.
     Init {
         /// The directory to create
         #[arg(long = "dir", value_name = "DIRECTORY")]
         directory: PathBuf,
         /// The invitation: the string itself, a file, or - for standard input
         invitation: String,
+        /// Use no passphrase, so that whoever can read the directory can read everything
+        #[arg(long)]
+        no_passphrase: bool,
     },
     /// Send and fetch in every round, and serve the local API, until SIGTERM or SIGINT
     Run {
@@ -35,6 +47,36 @@ pub enum ClientCommand {
         /// The loopback port of the local API; 0 selects a free one
         #[arg(long, value_name = "PORT", default_value_t = 0)]
         api_port: u16,
+        /// Connect to the servers only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050
+        #[arg(long, value_name = "ADDRESS", value_parser = parse_proxy_address)]
+        socks5: Option<String>,
+    },
+    /// Set, change or remove the passphrase
+    ///
+    /// The new one comes from QPOST_NEW_PASSPHRASE, from the file that QPOST_NEW_PASSPHRASE_FILE names, or from a prompt.
+    Passphrase {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+        /// Remove the passphrase
+        #[arg(long)]
+        remove: bool,
+    },
+    /// Write the keys and all messages to one file, under the client's passphrase
+    Backup {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+        /// The file to create
+        file: PathBuf,
+    },
+    /// Create a client from a backup; never run it and the original at the same time
+    Restore {
+        /// The directory to create
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+        /// The file that `qpost client backup` wrote
+        file: PathBuf,
     },
     /// Show the connection, the backlog and whether it is safe to go offline
     Status {
@@ -58,13 +100,25 @@ struct StatusOutput<'a> {
 /// Runs a subcommand of `qpost client`.
 pub fn run_client(command: ClientCommand) -> Result<()> {
     match command {
-        ClientCommand::Init { directory, invitation } => create_client(&directory, &invitation),
-        ClientCommand::Run { directory, api_port } => {
+        ClientCommand::Init { directory, invitation, no_passphrase } => {
+            create_client(&directory, &invitation, no_passphrase)
+        }
+        ClientCommand::Run { directory, api_port, socks5 } => {
+            // The prompt precedes the signal handler, so that SIGINT ends it.
+            let identity = Some(unlock_identity(&directory, read_passphrase)?);
+            let options = DaemonOptions { port: api_port, socks5_address: socks5, identity };
             init_logging(LogFormat::Text);
-            super::run_future(async { Ok(run_daemon(&directory, api_port, listen_for_shutdown()?).await?) })
+            super::run_future(async { Ok(run_daemon(&directory, options, listen_for_shutdown()?).await?) })
+        }
+        ClientCommand::Passphrase { directory, remove } => replace_passphrase(&directory, remove),
+        ClientCommand::Backup { directory, file } => write_backup(&directory, &file),
+        ClientCommand::Restore { directory, file } => {
+            let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+            restore_backup(&Environment::from_directory(&directory)?, &bytes, read_passphrase)?;
+            print_line(format!("Restored. Start the client with: qpost client run --dir {}", directory.display()))
         }
         ClientCommand::Status { directory, json } => {
-            let status = &LocalClient::new(&directory).get_status()?;
+            let status = &open_client(&directory).get_status()?;
             let epoch = status.network.as_ref().and_then(|network| network.epoch);
             match json {
                 true => print_json(&StatusOutput { is_running: status.network.is_some(), epoch, status }),
@@ -74,11 +128,49 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
     }
 }
 
-fn create_client(directory: &Path, invitation: &str) -> Result<()> {
+fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Result<()> {
     let invitation: Invitation<ClientId> = load_token(invitation)?;
-    let admission = init_client(&Environment::from_directory(directory)?, &invitation)?;
+    let environment = Environment::from_directory(directory)?;
+    let get_passphrase = || if no_passphrase { Ok(None) } else { choose_passphrase(PASSPHRASE_VARIABLE) };
+    let admission = init_protected_client(&environment, &invitation, get_passphrase)?;
+    if !Identity::is_encrypted(&environment)? {
+        print_line(
+            "The client has no passphrase, so its files are not protected. Set one with: qpost client passphrase",
+        )?;
+    }
     let name = escape_line(&admission.grant.value.name);
     print_line(format!("Created client {name}. Start it with: qpost client run --dir {}", directory.display()))
+}
+
+fn parse_proxy_address(address: &str) -> Result<String, &'static str> {
+    let is_valid = address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok());
+    is_valid.then(|| address.to_owned()).ok_or("expected HOST:PORT")
+}
+
+fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
+    let identity = unlock_identity(directory, read_passphrase)?;
+    let passphrase = if remove { None } else { choose_passphrase(NEW_PASSPHRASE_VARIABLE)? };
+    ensure!(remove || passphrase.is_some(), "no terminal to ask for the new passphrase; set {NEW_PASSPHRASE_VARIABLE}");
+    change_passphrase(&Environment::from_directory(directory)?, &identity, passphrase.as_ref())?;
+    print_line(if remove { "Removed the passphrase." } else { "Set the passphrase. Earlier backups keep the old one." })
+}
+
+fn write_backup(directory: &Path, path: &Path) -> Result<()> {
+    let bytes = open_client(directory).create_backup()?;
+    let describe_error = || format!("cannot write {}", path.display());
+    let mut file =
+        OpenOptions::new().write(true).create_new(true).mode(0o600).open(path).with_context(describe_error)?;
+    if let Err(error) = file.write_all(&bytes).and_then(|()| file.sync_all()) {
+        fs::remove_file(path).with_context(describe_error)?;
+        return Err(error).with_context(describe_error);
+    }
+    let protection = match Identity::is_encrypted(&Environment::from_directory(directory)?)? {
+        true => "Restoring it needs the current passphrase.",
+        false => "The client has no passphrase, so whoever has this file can read everything.",
+    };
+    print_line(format!("Wrote {} bytes to {}. {protection}", bytes.len(), path.display()))
 }
 
 fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {

@@ -8,6 +8,7 @@ use qpost_client::local::LocalClient;
 use qpost_client::{ClientError, ContactCard, KeyApproval, Trust};
 
 use super::mail::escape_line;
+use super::passphrase::open_client;
 use crate::output::{print_json, print_line};
 
 /// The arguments of `qpost contacts`.
@@ -38,7 +39,7 @@ pub struct ContactsArgs {
 
 /// Lists contacts, or approves the key of one.
 pub fn run_contacts(args: ContactsArgs) -> Result<()> {
-    let client = LocalClient::new(&args.directory);
+    let client = open_client(&args.directory);
     let name = args.name.unwrap_or_default();
     let cards = if args.own {
         vec![client.get_contact(client.get_status()?.id)?]

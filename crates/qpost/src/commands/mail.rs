@@ -10,6 +10,7 @@ use qpost_client::local::LocalClient;
 use qpost_client::{ClientError, InboxMessage, MessageState, Trust};
 use serde::Serialize;
 
+use super::passphrase::open_client;
 use crate::arguments::parse_seconds;
 use crate::output::{print_json, print_line};
 use crate::text_input::read_text;
@@ -78,7 +79,7 @@ pub struct OutboxArgs {
 
 /// Queues a message, prints its identifier, and waits for the requested state.
 pub fn run_send(args: SendArgs) -> Result<()> {
-    let client = LocalClient::new(&args.directory);
+    let client = open_client(&args.directory);
     let text = args.text.map_or_else(|| read_standard_input(&client, &args.recipient), Ok)?;
     if text.trim().is_empty() {
         return Err(ClientError::EmptyText.into());
@@ -131,7 +132,7 @@ fn read_inbox(client: &LocalClient, next_index: &mut u64) -> Result<Vec<InboxEnt
 
 /// Prints the messages that have been read, in reading order.
 pub fn run_inbox(args: InboxArgs) -> Result<()> {
-    let client = LocalClient::new(&args.directory);
+    let client = open_client(&args.directory);
     if args.follow {
         return follow_inbox(&client, args.json);
     }
@@ -183,7 +184,7 @@ fn write_message(output: &mut impl Write, entry: &InboxEntry) -> io::Result<()> 
 
 /// Prints each sent message and its state.
 pub fn run_outbox(args: OutboxArgs) -> Result<()> {
-    let messages = LocalClient::new(&args.directory).list_outbox()?;
+    let messages = open_client(&args.directory).list_outbox()?;
     if args.json {
         return print_json(&messages);
     }

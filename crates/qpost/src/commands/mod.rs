@@ -5,6 +5,7 @@ mod contacts;
 mod localnet;
 mod mail;
 mod network;
+mod passphrase;
 mod plan;
 mod server;
 mod web;

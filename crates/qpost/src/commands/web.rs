@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use qpost_client::local::LocalClient;
 
+use super::passphrase::open_client;
 use crate::output::print_line;
 
 const OPENER: &str = if cfg!(target_os = "macos") { "open" } else { "xdg-open" };
@@ -24,7 +25,7 @@ pub struct WebArgs {
 
 /// Prints a link to the daemon's web page, which works once.
 pub fn run_web(args: WebArgs) -> Result<()> {
-    let url = LocalClient::new(&args.directory).create_page_link()?;
+    let url = open_client(&args.directory).create_page_link()?;
     print_line(&url)?;
     if args.open {
         let status = Command::new(OPENER).arg(&url).stdin(Stdio::null()).status();

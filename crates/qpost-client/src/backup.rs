@@ -1,0 +1,79 @@
+//! A client in one file, which its passphrase protects.
+
+use std::sync::Arc;
+
+use qpost_protocol::codec::{DecodeError, decode, decode_record, encode, encode_record};
+use qpost_protocol::keys::Secret;
+use qpost_runtime::Environment;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::cipher::{decrypt_bytes, encrypt_bytes};
+use crate::client::Context;
+use crate::error::{ClientError, Result};
+use crate::identity::{EPOCH_FILE, Identity, read_protected_identity};
+use crate::passphrase::Protected;
+use crate::store::{DATABASE_FILE, ExportedRecord, Store};
+use crate::{BOOTSTRAP_FILE, DIRECTORY_FILE, IDENTITY_FILE, Passphrase};
+
+const BACKUP_VERSION: u8 = 1;
+/// The files that hold only what every client knows.
+const PUBLIC_FILES: [&str; 3] = [DIRECTORY_FILE, EPOCH_FILE, BOOTSTRAP_FILE];
+
+#[derive(Serialize, Deserialize)]
+struct Backup {
+    identity: Protected,
+    /// The encrypted [`Content`].
+    ciphertext: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Content {
+    public_files: [Option<Vec<u8>>; PUBLIC_FILES.len()],
+    records: Vec<ExportedRecord>,
+}
+
+fn derive_backup_key(identity: &Identity) -> Secret {
+    identity.storage_key.derive_secret("backup", &())
+}
+
+/// Returns a backup of one snapshot of the store. It does not block the round loop.
+pub(crate) fn create_backup(context: &Context) -> Result<Vec<u8>> {
+    let environment = &context.environment;
+    let records = context.store.read(|records| records.export_records())?;
+    let mut content = Content { public_files: Default::default(), records };
+    for (name, file) in PUBLIC_FILES.iter().zip(&mut content.public_files) {
+        *file = environment.disk.read_file(name)?;
+    }
+    let (key, plaintext) = (derive_backup_key(&context.identity), Zeroizing::new(encode(&content)));
+    drop(content);
+    let ciphertext = encrypt_bytes(&key, &[], &plaintext, &mut environment.entropy.create_rng());
+    Ok(encode_record(BACKUP_VERSION, &Backup { identity: read_protected_identity(environment)?, ciphertext }))
+}
+
+/// Creates a client from the output of [`crate::Client::create_backup`], under the same passphrase and
+/// a new storage key. Refuses a directory that holds a client or a store. Blocks.
+pub fn restore_backup(
+    environment: &Environment,
+    bytes: &[u8],
+    get_passphrase: impl FnOnce() -> Result<Passphrase>,
+) -> Result<()> {
+    if environment.disk.list_files("")?.iter().any(|name| name == IDENTITY_FILE || name == DATABASE_FILE) {
+        return Err(ClientError::AlreadyInitialized);
+    }
+    let to_error = |cause| ClientError::Damaged { name: "the backup", cause };
+    let backup: Backup = decode_record(BACKUP_VERSION, bytes).map_err(to_error)?;
+    let mut passphrase = None;
+    let mut identity = Identity::decrypt(backup.identity, || Ok(passphrase.insert(get_passphrase()?).clone()))?;
+    let plaintext =
+        decrypt_bytes(&derive_backup_key(&identity), &[], &backup.ciphertext).ok_or(DecodeError::ChecksumMismatch);
+    let Content { public_files, records } = plaintext.and_then(|plaintext| decode(&plaintext)).map_err(to_error)?;
+
+    identity.storage_key = Secret::generate(&mut environment.entropy.create_rng());
+    Store::open(environment, &identity.storage_key, Arc::new(()))?.update(|store| store.import_records(records))?;
+    for (name, file) in PUBLIC_FILES.iter().zip(public_files) {
+        file.map_or(Ok(()), |content| environment.disk.replace_file(name, &content))?;
+    }
+    // The identity is last, so that an interrupted restore leaves no client.
+    identity.write(environment, passphrase.as_ref())
+}

@@ -1,0 +1,161 @@
+//! Forward secrecy with one peer: the choice among its ratchet sessions, and their replacement.
+//!
+//! The first session starts from the pair's static key, so that the recipient need not be online. A
+//! recipient that cannot decrypt a cell sends a [`SessionRequest`] with a one-time prekey. The sender
+//! starts a session from that prekey, and resends every message that has no receipt.
+
+use qpost_protocol::Round;
+use qpost_protocol::keys::Secret;
+use qpost_runtime::Rng;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::Payload;
+use super::olm::{OlmSession, PublicKey, derive_public_key};
+
+const MAX_SESSIONS: usize = 4;
+const MAX_RETIRED_IDS: usize = 8 * MAX_SESSIONS;
+/// The least distance between two session requests to one peer.
+const REQUEST_INTERVAL_ROUNDS: u64 = 16;
+
+/// Names one end of a session. The initiator's is even, and the responder's is the next odd number.
+type SessionId = u32;
+
+/// The content of an envelope.
+#[derive(Serialize, Deserialize)]
+pub enum Frame {
+    Dummy,
+    Message(RatchetMessage),
+    SessionRequest(SessionRequest),
+}
+
+/// An encrypted [`Payload`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RatchetMessage {
+    /// Counts the sender's messages to this peer across sessions. It only orders their decryption.
+    pub serial: u32,
+    /// The sender's end.
+    pub session_id: SessionId,
+    pub ciphertext: Vec<u8>,
+}
+
+/// Asks for a new session, because messages from `failed_ids` could not be decrypted.
+#[derive(Serialize, Deserialize)]
+pub struct SessionRequest {
+    prekey: PublicKey,
+    failed_ids: Vec<SessionId>,
+}
+
+/// The sessions with one peer.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ratchet {
+    /// The session that was created or that decrypted most recently is last.
+    sessions: Vec<(SessionId, OlmSession)>,
+    /// The sessions that never send again, and whose messages have been resent.
+    retired_ids: Vec<SessionId>,
+    next_serial: u32,
+    expected_serial: u32,
+    /// The private key of the session request, until a session starts from it.
+    prekey: Option<Secret>,
+    failed_ids: Vec<SessionId>,
+    next_request_round: Round,
+}
+
+/// Appends `value`, and removes the first element if there are more than `max_length`.
+fn push_bounded<T>(values: &mut Vec<T>, value: T, max_length: usize) {
+    values.push(value);
+    values.drain(..values.len().saturating_sub(max_length));
+}
+
+fn derive_root_key(pair_key: &Secret, initiator_id: SessionId) -> Secret {
+    pair_key.derive_secret("ratchet root", &initiator_id)
+}
+
+fn derive_static_prekey(pair_key: &Secret) -> Secret {
+    pair_key.derive_secret("static prekey", &())
+}
+
+impl Ratchet {
+    /// Returns the serial that follows the latest message that was decrypted or has failed.
+    pub fn get_expected_serial(&self) -> u32 {
+        self.expected_serial
+    }
+
+    /// Encrypts `payload` in the most recent session. `pair_key` is that of the outgoing direction.
+    ///
+    /// If both sides have started a session, each thus continues in the other's, and both advance.
+    pub fn encrypt_payload(&mut self, payload: Payload, pair_key: &Secret, rng: &mut Rng) -> RatchetMessage {
+        let (plaintext, serial) = (payload.encode_plaintext(rng), self.next_serial);
+        self.next_serial = serial.wrapping_add(1);
+        self.encrypt_plaintext(serial, &plaintext, rng).unwrap_or_else(|| {
+            self.start_session(pair_key, derive_public_key(&derive_static_prekey(pair_key)), rng);
+            self.encrypt_plaintext(serial, &plaintext, rng).expect("a session from a valid prekey encrypts")
+        })
+    }
+
+    /// Returns the plaintext of `message`, and erases its key. `pair_key` is that of the incoming direction.
+    pub fn decrypt_message(&mut self, message: &RatchetMessage, pair_key: &Secret) -> Option<Zeroizing<Vec<u8>>> {
+        self.expected_serial = message.serial.wrapping_add(1);
+        let own_id = message.session_id ^ 1;
+        if let Some(index) = self.sessions.iter().position(|(id, _)| *id == own_id) {
+            let plaintext = self.sessions[index].1.decrypt(&message.ciphertext)?;
+            self.sessions[index..].rotate_left(1);
+            return Some(plaintext);
+        }
+        let root_key = derive_root_key(pair_key, message.session_id);
+        let respond = |prekey: &Secret| OlmSession::respond(&root_key, prekey, &message.ciphertext);
+        let (session, plaintext) = match self.prekey.as_ref().and_then(respond) {
+            Some(output) => {
+                (self.prekey, self.failed_ids) = (None, Vec::new());
+                output
+            }
+            None => respond(&derive_static_prekey(pair_key))?,
+        };
+        push_bounded(&mut self.sessions, (own_id, session), MAX_SESSIONS);
+        Some(plaintext)
+    }
+
+    /// Records that `message` could not be decrypted, and returns the round in which the request is due.
+    pub fn record_failure(&mut self, message: &RatchetMessage, rng: &mut Rng) -> Round {
+        self.prekey.get_or_insert_with(|| Secret::generate(rng));
+        self.failed_ids.retain(|&id| id != message.session_id);
+        push_bounded(&mut self.failed_ids, message.session_id, MAX_SESSIONS);
+        self.next_request_round
+    }
+
+    /// Returns the request to send in `round`, unless the peer has answered it.
+    pub fn take_request(&mut self, round: Round) -> Option<SessionRequest> {
+        let prekey = derive_public_key(self.prekey.as_ref()?);
+        self.next_request_round = round.saturating_add(REQUEST_INTERVAL_ROUNDS);
+        Some(SessionRequest { prekey, failed_ids: self.failed_ids.clone() })
+    }
+
+    /// Retires every session and starts a new one, unless the failed sessions are already retired.
+    /// Returns whether the caller must resend. `pair_key` is that of the outgoing direction.
+    pub fn answer_request(&mut self, request: &SessionRequest, pair_key: &Secret, rng: &mut Rng) -> bool {
+        let failed_ids = request.failed_ids.iter().copied().take(MAX_SESSIONS);
+        if failed_ids.clone().all(|id| self.retired_ids.contains(&id)) {
+            return false;
+        }
+        for id in failed_ids.chain(self.sessions.iter().map(|(id, _)| *id)) {
+            self.retired_ids.retain(|&retired_id| retired_id != id);
+            push_bounded(&mut self.retired_ids, id, MAX_RETIRED_IDS);
+        }
+        self.start_session(pair_key, request.prekey, rng);
+        true
+    }
+
+    fn start_session(&mut self, pair_key: &Secret, prekey: PublicKey, rng: &mut Rng) {
+        let id = rng.random::<SessionId>() & !1;
+        if let Some(session) = OlmSession::initiate(&derive_root_key(pair_key, id), prekey, rng) {
+            self.retired_ids.retain(|&retired_id| retired_id != id);
+            push_bounded(&mut self.sessions, (id, session), MAX_SESSIONS);
+        }
+    }
+
+    fn encrypt_plaintext(&mut self, serial: u32, plaintext: &[u8], rng: &mut Rng) -> Option<RatchetMessage> {
+        let (id, session) = self.sessions.iter_mut().rfind(|(id, _)| !self.retired_ids.contains(id))?;
+        Some(RatchetMessage { serial, session_id: *id, ciphertext: session.encrypt(plaintext, rng)? })
+    }
+}

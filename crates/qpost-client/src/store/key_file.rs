@@ -1,0 +1,117 @@
+//! The keys that can be erased: two hash chains per peer, in a file that is overwritten in place.
+//!
+//! The file has blocks of 32 slots, alternately of text keys and of ratchet keys, so that the frequent
+//! writes of the latter never touch a sector of the former.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
+use qpost_protocol::keys::Secret;
+use qpost_runtime::{File, Rng};
+use rand::Rng as _;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::cipher::{OVERHEAD_BYTES, decrypt_bytes, encrypt_bytes};
+use crate::error::{ClientError, Result};
+
+pub const KEY_FILE: &str = "conversations.key";
+const FILE_VERSION: u8 = 1;
+const SLOT_BYTES: usize = 128;
+const BLOCK_SLOTS: u64 = 32;
+const BLOCK_BYTES: u64 = BLOCK_SLOTS * SLOT_BYTES as u64;
+/// The version, the generation, the key and the checksum.
+const RECORD_BYTES: usize = 1 + 8 + 32 + 8;
+
+/// What a key encrypts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KeyKind {
+    Text,
+    Ratchet,
+}
+
+/// The position of a key in the file.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Slot {
+    pub index: u32,
+    pub kind: KeyKind,
+}
+
+impl Slot {
+    fn get_offset(self) -> u64 {
+        let index = u64::from(self.index);
+        (index / BLOCK_SLOTS * 2 + self.kind as u64) * BLOCK_BYTES + index % BLOCK_SLOTS * SLOT_BYTES as u64
+    }
+}
+
+/// An element of a hash chain. It gives the later generations, and no earlier one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ChainKey {
+    #[serde(with = "postcard::fixint::le")]
+    pub generation: u64,
+    pub secret: Secret,
+}
+
+impl ChainKey {
+    /// Returns the key of `generation`, or `self` if that is later.
+    pub fn advance_to(mut self, generation: u64) -> Self {
+        while self.generation < generation {
+            self = Self { generation: self.generation + 1, secret: self.secret.derive_secret("next generation", &()) };
+        }
+        self
+    }
+}
+
+pub struct KeyFile {
+    /// The lock keeps a read from overlapping a write.
+    file: Mutex<Arc<dyn File>>,
+    key: Secret,
+}
+
+impl KeyFile {
+    pub fn new(file: Arc<dyn File>, key: Secret) -> Self {
+        Self { file: Mutex::new(file), key }
+    }
+
+    pub fn read_key(&self, slot: Slot) -> Result<ChainKey> {
+        self.read_slot(&**self.file.lock(), slot)
+    }
+
+    /// Durably stores a new random key of `generation` in `slot`.
+    pub fn create_key(&self, slot: Slot, generation: u64, rng: &mut Rng) -> Result<()> {
+        let file = self.file.lock();
+        let (length, required_length) = (file.get_length()?, (slot.get_offset() + 1).next_multiple_of(2 * BLOCK_BYTES));
+        // Unused slots are random, so the file shows the number of peers only to a multiple of 32.
+        let mut padding = vec![0; required_length.saturating_sub(length) as usize];
+        rng.fill_bytes(&mut padding);
+        file.write_at(length, &padding)?;
+        self.write_slot(&**file, slot, &ChainKey { generation, secret: Secret::generate(rng) }, rng)?;
+        Ok(file.sync()?)
+    }
+
+    /// Overwrites the key of `slot` if it is older than `generation`. Only a text key is synced at once.
+    pub fn erase_older_keys(&self, slot: Slot, generation: u64, rng: &mut Rng) -> Result<()> {
+        let file = self.file.lock();
+        self.write_slot(&**file, slot, &self.read_slot(&**file, slot)?.advance_to(generation), rng)?;
+        if slot.kind == KeyKind::Text {
+            file.sync()?;
+        }
+        Ok(())
+    }
+
+    fn read_slot(&self, file: &dyn File, slot: Slot) -> Result<ChainKey> {
+        let (offset, mut bytes) = (slot.get_offset(), [0; RECORD_BYTES + OVERHEAD_BYTES]);
+        if offset + SLOT_BYTES as u64 <= file.get_length()? {
+            file.read_at(offset, &mut bytes)?;
+        }
+        let record = decrypt_bytes(&self.key, &offset.to_le_bytes(), &bytes).ok_or(DecodeError::ChecksumMismatch);
+        let key = record.and_then(|record| decode_record(FILE_VERSION, &record));
+        key.map_err(|cause| ClientError::Damaged { name: KEY_FILE, cause })
+    }
+
+    fn write_slot(&self, file: &dyn File, slot: Slot, key: &ChainKey, rng: &mut Rng) -> Result<()> {
+        let (offset, record) = (slot.get_offset(), Zeroizing::new(encode_record(FILE_VERSION, key)));
+        Ok(file.write_at(offset, &encrypt_bytes(&self.key, &offset.to_le_bytes(), &record, rng))?)
+    }
+}

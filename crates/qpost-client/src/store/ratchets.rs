@@ -1,0 +1,158 @@
+//! The stored ratchets, and the cells that wait to be decrypted in their sender's order.
+
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::{ClientId, Round};
+use serde::{Deserialize, Serialize};
+
+use super::key_file::KeyKind;
+use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, SEEN_FRAMES, Transaction, WAITING_CELLS};
+use crate::conversation::{Arrival, Frame, Horizon, Payload, Ratchet, RatchetMessage};
+use crate::directory::Contact;
+use crate::envelope::MessageSecret;
+use crate::error::{ClientError, Result};
+
+/// An authenticated cell that the ratchet has not decrypted yet.
+#[derive(Serialize, Deserialize)]
+pub struct WaitingCell {
+    sender: ClientId,
+    digest: u64,
+    arrival: Arrival,
+    message: RatchetMessage,
+}
+
+impl WaitingCell {
+    fn get_key(&self) -> Key {
+        (self.sender.0.into(), self.message.serial.into(), self.digest)
+    }
+
+    /// Returns whether the earlier cells of its sender have been fetched, or never will be.
+    fn is_released(&self, horizon: Horizon) -> bool {
+        horizon.lowest_pending_row.is_none_or(|row| row > self.arrival.row)
+            || horizon.round.saturating_sub(self.arrival.round) > horizon.retention_rounds
+    }
+}
+
+impl Transaction<'_> {
+    /// A ratchet whose key is erased or damaged starts again, as after a restore.
+    pub(super) fn load_ratchet(&self, peer: ClientId) -> Result<Ratchet> {
+        match self.get_erasable(RATCHETS, (peer.0.into(), 0, 0)) {
+            Err(ClientError::Damaged { .. }) => Ok(Ratchet::default()),
+            result => Ok(result?.unwrap_or_default()),
+        }
+    }
+
+    /// Stores `ratchet`, and erases its previous state.
+    fn store_ratchet(&mut self, peer: ClientId, ratchet: &Ratchet) -> Result<()> {
+        self.rotate_key(peer, KeyKind::Ratchet)?;
+        self.insert_erasable(RATCHETS, (peer.0.into(), 0, 0), peer, KeyKind::Ratchet, ratchet)
+    }
+
+    pub(super) fn encrypt_payload(
+        &mut self,
+        secret: &MessageSecret,
+        recipient: &Contact,
+        payload: Payload,
+    ) -> Result<Frame> {
+        let mut ratchet = self.load_ratchet(recipient.id)?;
+        let message = ratchet.encrypt_payload(payload, &secret.derive_outgoing_key(recipient), &mut self.rng);
+        self.store_ratchet(recipient.id, &ratchet)?;
+        Ok(Frame::Message(message))
+    }
+
+    /// Schedules the session request for `peer`, if its ratchet has one.
+    pub(super) fn schedule_request(&mut self, peer: ClientId, due_round: Round) -> Result<()> {
+        self.insert(DUE_REQUESTS, (due_round, peer.0.into(), 0), &(due_round, peer))
+    }
+
+    /// Returns the oldest session request that is due in `round`, and its recipient.
+    pub(super) fn take_request(&mut self, round: Round) -> Result<Option<(Contact, Frame)>> {
+        while let Some((due_round, peer)) = self.list_values(DUE_REQUESTS, (0, 0, 0)..=(round, u64::MAX, 0), 1)?.pop() {
+            self.remove(DUE_REQUESTS, (due_round, peer.0.into(), 0))?;
+            let mut ratchet = self.load_ratchet(peer)?;
+            if let Some((contact, request)) = self.find_contact(peer)?.zip(ratchet.take_request(round)) {
+                self.store_ratchet(peer, &ratchet)?;
+                return Ok(Some((contact, Frame::SessionRequest(request))));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Records an authenticated `frame` unless it is a replay. A message waits for [`Self::decrypt_cells`].
+    pub fn record_frame(
+        &mut self,
+        secret: &MessageSecret,
+        sender: &Contact,
+        frame: Frame,
+        arrival: Arrival,
+    ) -> Result<()> {
+        let hash = hash_value("frame", &frame);
+        let digest = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
+        if self.get(SEEN_FRAMES, (sender.id.0.into(), digest, 0))?.is_some() {
+            return Ok(());
+        }
+        self.add_contact(sender)?;
+        self.insert(SEEN_FRAMES, (sender.id.0.into(), digest, 0), &())?;
+        match frame {
+            Frame::Dummy => Ok(()),
+            Frame::Message(message) => {
+                let cell = WaitingCell { sender: sender.id, digest, arrival, message };
+                self.insert(WAITING_CELLS, cell.get_key(), &cell)
+            }
+            Frame::SessionRequest(request) => {
+                let mut ratchet = self.load_ratchet(sender.id)?;
+                if !ratchet.answer_request(&request, &secret.derive_outgoing_key(sender), &mut self.rng) {
+                    return Ok(());
+                }
+                self.store_ratchet(sender.id, &ratchet)?;
+                let transitions =
+                    self.update_peer(sender.id, |_, peer| Ok(peer.conversation.resend_all(arrival.round)))?;
+                self.apply_transitions(secret.get_id(), transitions.unwrap_or_default())
+            }
+        }
+    }
+
+    /// Decrypts every waiting cell whose predecessors are decrypted or unavailable.
+    ///
+    /// The ratchet keeps the keys of only 40 skipped messages, and a backlog is fetched in random order.
+    pub fn decrypt_cells(&mut self, secret: &MessageSecret, horizon: Horizon) -> Result<()> {
+        let mut start_key = *ALL_KEYS.start();
+        while let Some(cell) = self.list_values(WAITING_CELLS, start_key..=*ALL_KEYS.end(), 1)?.pop() {
+            if let Some(sender) = self.find_contact(cell.sender)? {
+                self.decrypt_cells_from(secret, &sender, horizon)?;
+            }
+            start_key = (u64::from(cell.sender.0) + 1, 0, 0);
+        }
+        Ok(())
+    }
+
+    fn decrypt_cells_from(&mut self, secret: &MessageSecret, sender: &Contact, horizon: Horizon) -> Result<()> {
+        let (mut ratchet, mut pair_key) = (self.load_ratchet(sender.id)?, None);
+        while let Some(cell) = self.find_next_cell(sender.id, ratchet.get_expected_serial(), horizon)? {
+            self.remove(WAITING_CELLS, cell.get_key())?;
+            let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
+            match ratchet.decrypt_message(&cell.message, pair_key) {
+                Some(plaintext) => {
+                    if let Some(payload) = Payload::decode_plaintext(&plaintext) {
+                        self.record_payload(secret.get_id(), sender, &payload, cell.arrival)?;
+                    }
+                }
+                None => {
+                    let due_round = ratchet.record_failure(&cell.message, &mut self.rng);
+                    self.schedule_request(sender.id, due_round)?;
+                }
+            }
+        }
+        pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &ratchet))
+    }
+
+    fn find_next_cell(&self, sender: ClientId, expected_serial: u32, horizon: Horizon) -> Result<Option<WaitingCell>> {
+        let find_first = |first_serial: u32, last_serial: u32| {
+            let keys = (sender.0.into(), first_serial.into(), 0)..=(sender.0.into(), last_serial.into(), u64::MAX);
+            self.list_values(WAITING_CELLS, keys, 1).map(|mut cells| cells.pop())
+        };
+        match find_first(expected_serial, expected_serial)? {
+            None => Ok(find_first(0, u32::MAX)?.filter(|cell| cell.is_released(horizon))),
+            cell => Ok(cell),
+        }
+    }
+}

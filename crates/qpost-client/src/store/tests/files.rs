@@ -1,0 +1,165 @@
+use proptest::prelude::{prop, prop_assert, proptest};
+use qpost_protocol::parameters::CELL_TEXT_BYTES;
+use qpost_runtime::Disk;
+
+use super::*;
+use crate::testing::create_proptest_config;
+use crate::{Direction, IDENTITY_FILE, Identity, Passphrase, change_passphrase, restore_backup};
+
+fn create_conversation() -> (Party, Party) {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "secret question");
+    bob.queue_message(&alice, "secret answer");
+    exchange_cells(&alice, &bob, 0..10);
+    (alice, bob)
+}
+
+fn set_passphrase(party: &Party, text: &str) {
+    let context = &party.client.context;
+    change_passphrase(&context.environment, &context.identity, Some(&Passphrase::new(text).unwrap())).unwrap();
+}
+
+fn assert_hidden(bytes: &[u8]) {
+    for word in ["secret", "client0", "client1", "records"] {
+        assert!(!bytes.windows(word.len()).any(|window| window == word.as_bytes()), "{word} is visible");
+    }
+}
+
+#[test]
+fn pages_cover_both_directions_and_count_unread_messages() {
+    let (alice, bob) = create_conversation();
+    alice.receive_cell(&bob, &bob.send_message(&alice, "later", 10), None);
+    let (client, peer) = (&alice.client, bob.contact.id);
+    let list_page = |end_position| {
+        let page = run_call(client.list_messages(peer, end_position, 2));
+        page.into_iter()
+            .map(|message| (message.position, matches!(message.direction, Direction::Incoming { .. })))
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(
+        (list_page(u64::MAX), list_page(1), list_page(0)),
+        (vec![(1, true), (2, true)], vec![(0, false)], vec![])
+    );
+    for (end_position, unread_count) in [(1, 2), (2, 1), (1, 1), (u64::MAX, 0)] {
+        run_call(client.mark_read(peer, end_position));
+        assert_eq!(run_call(client.list_conversations())[0].unread_count, unread_count);
+    }
+}
+
+#[test]
+fn deletion_erases_the_key_of_old_records_and_keeps_everything_else() {
+    let ((alice, bob), carol) = (create_conversation(), Party::create(2));
+    alice.receive_cell(&carol, &carol.send_message(&alice, "kept", 10), None);
+    let long_text = "x".repeat(CELL_TEXT_BYTES + 1);
+    alice.receive_cell(&bob, &bob.send_message(&alice, &long_text, 10), None);
+    alice.queue_message(&bob, "cancelled");
+    let old_record = alice.update(|records| records.get(INBOX, (0, 0, 0))).unwrap();
+    assert_eq!(run_call(alice.client.delete_conversation(bob.contact.id)), 3);
+
+    let disk = alice.disk.copy_contents();
+    disk.lose_random_unsynced_writes(&mut Rng::seed_from_u64(0));
+    let alice = Party::open(disk, 7);
+    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none());
+    let status = run_call(alice.client.get_status());
+    assert_eq!((status.inbox_count, status.outbox_count, status.unsent_message_count), (1, 0, 0));
+    alice.receive_cell(&bob, &bob.submit_cell(11, CellResult::Delivered).unwrap(), None);
+    assert_eq!(alice.list_texts(), ["kept", &long_text]);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "new", 12), None);
+    assert_eq!(bob.list_texts(), ["secret question", "new"]);
+}
+
+#[test]
+fn a_passphrase_hides_names_and_texts_and_can_be_changed() {
+    let (alice, _) = create_conversation();
+    set_passphrase(&alice, "old");
+    set_passphrase(&alice, "caf\u{e9}");
+    let disk = alice.disk.copy_contents();
+    disk.list_files("").unwrap().iter().for_each(|name| assert_hidden(&disk.read_file(name).unwrap().unwrap()));
+
+    let environment = create_environment(&disk, 7);
+    assert!(matches!(Client::open(environment.clone(), Arc::new(())), Err(ClientError::PassphraseRequired)));
+    assert!(matches!(Identity::unlock(&environment, || Passphrase::new("old")), Err(ClientError::WrongPassphrase)));
+    let identity = Identity::unlock(&environment, || Passphrase::new("cafe\u{301}")).unwrap();
+    let client = Client::open_unlocked(environment, Arc::new(identity), Arc::new(())).unwrap();
+    assert_eq!(Party::from_client(client, disk).list_texts(), ["secret answer"]);
+}
+
+#[test]
+fn a_restored_backup_has_no_ratchet_and_recovers_the_cells_in_transit() {
+    let (alice, bob) = create_conversation();
+    set_passphrase(&alice, "words");
+    let backup = run_call(alice.client.create_backup());
+    assert_hidden(&backup);
+    let (disk, get_passphrase) = (MemoryDisk::new(), || Passphrase::new("words"));
+    let environment = create_environment(&disk, 7);
+    let restore = |bytes, passphrase| restore_backup(&environment, bytes, || Passphrase::new(passphrase));
+    assert!(matches!(restore(&backup, "wrong"), Err(ClientError::WrongPassphrase)));
+    assert!(matches!(restore(&backup[1..], "words"), Err(ClientError::Damaged { .. })));
+    restore(&backup, "words").unwrap();
+    assert!(matches!(restore(&backup, "words"), Err(ClientError::AlreadyInitialized)));
+
+    let identity = Arc::new(Identity::unlock(&environment, get_passphrase).unwrap());
+    let alice = Party::from_client(Client::open_unlocked(environment, identity, Arc::new(())).unwrap(), disk);
+    assert!(alice.update(|records| records.get(RATCHETS, (1, 0, 0))).is_none());
+    bob.queue_message(&alice, "in the old session");
+    alice.queue_message(&bob, "restored");
+    exchange_cells(&alice, &bob, 10..60);
+    assert_eq!(alice.list_texts(), ["secret answer", "in the old session"]);
+    assert_eq!(bob.list_texts(), ["secret question", "restored"]);
+    assert!(alice.is_everything_read() && bob.is_everything_read());
+}
+
+#[test]
+fn a_missing_database_does_not_overwrite_the_keys() {
+    let disk = create_conversation().0.disk;
+    disk.remove_file(DATABASE_FILE).unwrap();
+    assert!(matches!(Client::open(create_environment(&disk, 7), Arc::new(())), Err(ClientError::MissingDatabase)));
+}
+
+proptest! {
+    #![proptest_config(create_proptest_config(128))]
+    #[test]
+    fn damage_is_harmless_or_names_its_file_and_loses_nothing(
+        name in prop::sample::select(&[IDENTITY_FILE, DATABASE_FILE, KEY_FILE][..]),
+        index: prop::sample::Index,
+        is_truncated: bool,
+    ) {
+        let disk = create_conversation().0.disk;
+        let (original, mut damaged) = (disk.read_file(name).unwrap().unwrap(), disk.read_file(name).unwrap().unwrap());
+        // The used part of a file is at its start.
+        let offset = index.index(damaged.len().min(64 << 10));
+        if is_truncated { damaged.truncate(offset) } else { damaged[offset] ^= 1 }
+        disk.replace_file(name, &damaged).unwrap();
+        let count_messages = || {
+            let client = Client::open(create_environment(&disk, 7), Arc::new(()))?;
+            client.context.store.read(|records| records.list_messages(ClientId(1), u64::MAX, 9)).map(|page| page.len())
+        };
+        match count_messages() {
+            Ok(count) => prop_assert!(count == 2),
+            Err(error) => prop_assert!(error.to_string().contains(name), "{error}"),
+        }
+        disk.replace_file(name, &original).unwrap();
+        prop_assert!(count_messages().unwrap() == 2);
+    }
+
+    #[test]
+    fn a_power_loss_within_a_commit_keeps_the_previous_commit(seed: u64) {
+        let (disk, mut rng) = (MemoryDisk::new(), Rng::seed_from_u64(seed));
+        let open_store = |disk: Arc<dyn Disk>| {
+            let environment = Environment { entropy: Entropy::from_seed(seed), ..Environment::from_disk(disk) };
+            Store::open(&environment, &Secret::from_bytes([1; 32]), Arc::new(())).unwrap()
+        };
+        let write_values = |store: &Store, value: u32| {
+            store.update(|records| (0..500).try_for_each(|index| records.insert(SLOT_COUNT, (index, 0, 0), &value))).unwrap()
+        };
+        let store = open_store(Arc::new(disk.clone()));
+        (1..=3).for_each(|value| write_values(&store, value));
+        let torn_disk = disk.copy_contents();
+        write_values(&store, 4);
+        // Applies the last commit without a sync.
+        torn_disk.open_file(DATABASE_FILE).unwrap().write_at(0, &disk.read_file(DATABASE_FILE).unwrap().unwrap()).unwrap();
+        torn_disk.lose_random_unsynced_writes(&mut rng);
+        let values = open_store(Arc::new(torn_disk)).read(|records| records.list_values(SLOT_COUNT, ALL_KEYS, 999)).unwrap();
+        prop_assert!(values == [3; 500] || values == [4; 500]);
+    }
+}

@@ -1,0 +1,115 @@
+//! Tests of whole stores that exchange frames directly.
+
+mod files;
+mod ratchets;
+mod scale;
+
+use futures::executor::block_on;
+use qpost_protocol::codec::{decode, encode};
+use qpost_runtime::{Entropy, MemoryDisk};
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::conversation::{Arrival, CellResult, Horizon};
+use crate::directory::Contact;
+use crate::envelope::MessageSecret;
+use crate::testing::create_client;
+use crate::{Client, MessageState};
+
+/// A client without a network.
+struct Party {
+    disk: MemoryDisk,
+    client: Client,
+    secret: MessageSecret,
+    contact: Contact,
+}
+
+/// An encoded frame, and its round, which also serves as its row.
+type Cell = (Round, Vec<u8>);
+
+fn create_environment(disk: &MemoryDisk, seed: u64) -> Environment {
+    Environment { entropy: Entropy::from_seed(seed), ..Environment::from_disk(Arc::new(disk.clone())) }
+}
+
+impl Party {
+    fn create(index: usize) -> Self {
+        let disk = MemoryDisk::new();
+        create_client(&create_environment(&disk, index as u64), index);
+        Self::open(disk, 100 + index as u64)
+    }
+
+    fn open(disk: MemoryDisk, seed: u64) -> Self {
+        Self::from_client(Client::open(create_environment(&disk, seed), Arc::new(())).unwrap(), disk)
+    }
+
+    fn from_client(client: Client, disk: MemoryDisk) -> Self {
+        let secret = client.context.identity.derive_message_secret();
+        let name = client.context.identity.admission.grant.value.name.clone();
+        let contact = Contact { id: secret.get_id(), name, message_key: secret.get_public_key() };
+        Self { disk, client, secret, contact }
+    }
+
+    fn update<T>(&self, function: impl FnOnce(&mut Transaction) -> Result<T>) -> T {
+        self.client.context.store.update(function).unwrap()
+    }
+
+    fn queue_message(&self, to: &Party, text: &str) {
+        self.update(|records| {
+            let message_id = records.rng.random();
+            records.queue_message(to.contact.clone(), text.to_owned(), message_id, 0)
+        });
+    }
+
+    fn submit_cell(&self, round: Round, result: CellResult) -> Option<Cell> {
+        self.update(|records| {
+            let Some((_, frame, cargo)) = records.take_frame(&self.secret, round)? else { return Ok(None) };
+            records.record_result(qpost_protocol::SubmissionId { round, client: self.contact.id }, cargo, result)?;
+            Ok(Some((round, encode(&frame))))
+        })
+    }
+
+    fn send_message(&self, to: &Party, text: &str, round: Round) -> Cell {
+        self.queue_message(to, text);
+        self.submit_cell(round, CellResult::Delivered).unwrap()
+    }
+
+    fn receive_cell(&self, from: &Party, cell: &Cell, lowest_pending_row: Option<u64>) {
+        let horizon = Horizon { round: cell.0, retention_rounds: 100_000, lowest_pending_row };
+        self.update(|records| {
+            let arrival = Arrival { round: cell.0, row: cell.0 };
+            records.record_frame(&self.secret, &from.contact, decode(&cell.1).unwrap(), arrival)?;
+            records.decrypt_cells(&self.secret, horizon)?;
+            records.read_messages(horizon, |_| Ok(false))
+        });
+    }
+
+    fn list_texts(&self) -> Vec<String> {
+        let inbox = self.client.context.store.read(|records| records.list_erasable(INBOX, ALL_KEYS)).unwrap();
+        inbox.into_iter().map(|message| message.text).collect()
+    }
+
+    fn is_everything_read(&self) -> bool {
+        let outbox = self.update(|records| records.list_values(OUTBOX, ALL_KEYS, usize::MAX));
+        outbox.iter().all(|message| message.state == MessageState::Read)
+    }
+}
+
+/// Delivers every cell of `rounds` in both directions, and returns their number.
+fn exchange_cells(first: &Party, second: &Party, rounds: std::ops::Range<Round>) -> usize {
+    let mut cell_count = 0;
+    for round in rounds {
+        let cells = [first, second].map(|party| party.submit_cell(round, CellResult::Delivered));
+        for (cell, (from, to)) in cells.iter().zip([(first, second), (second, first)]) {
+            cell.iter().for_each(|cell| to.receive_cell(from, cell, None));
+        }
+        cell_count += cells.iter().flatten().count();
+    }
+    cell_count
+}
+
+/// Runs an asynchronous method of [`Client`].
+fn run_call<T>(future: impl Future<Output = Result<T>>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let _guard = runtime.enter();
+    block_on(future).unwrap()
+}

@@ -1,0 +1,166 @@
+use proptest::prelude::{any, prop_assert, proptest};
+use rand::seq::SliceRandom;
+
+use super::*;
+use crate::conversation::{Frame, Payload, RatchetMessage};
+use crate::testing::create_proptest_config;
+
+/// Returns whether the keys that `party` holds now decrypt `cell`.
+fn can_decrypt(party: &Party, from: &Party, cell: &Cell) -> bool {
+    let Ok(Frame::Message(message)) = decode(&cell.1) else { panic!("the cell has no message") };
+    let pair_key = party.secret.derive_incoming_key(&from.contact);
+    let ratchets = [party.update(|records| records.load_ratchet(from.contact.id)), Ratchet::default()];
+    ratchets.into_iter().any(|mut ratchet| ratchet.decrypt_message(&message, &pair_key).is_some())
+}
+
+#[test]
+fn only_cells_before_the_first_reply_stay_decryptable_even_if_both_sides_start() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    for round in 0..6 {
+        let cells = [alice.send_message(&bob, "ping", round), bob.send_message(&alice, "pong", round)];
+        for (cell, (from, to)) in cells.iter().zip([(&alice, &bob), (&bob, &alice)]) {
+            assert!(can_decrypt(to, from, cell));
+            to.receive_cell(from, cell, None);
+            assert_eq!(can_decrypt(to, from, cell), round == 0);
+        }
+    }
+    assert_eq!((alice.list_texts().len(), bob.list_texts().len()), (6, 6));
+}
+
+#[test]
+fn old_ratchet_records_are_unreadable() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "first", 0);
+    let old_record = alice.update(|records| records.get(RATCHETS, (1, 0, 0))).unwrap();
+    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_some());
+    alice.send_message(&bob, "second", 1);
+    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none());
+}
+
+#[test]
+fn a_backlog_in_shuffled_batches_needs_no_resend() {
+    // More than the 2,000 messages that the library can skip.
+    const CELL_COUNT: u64 = 2304;
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let mut cells = Vec::new();
+    for round in 0..CELL_COUNT {
+        cells.push(alice.send_message(&bob, &round.to_string(), round));
+        alice.update(|records| records.delete_conversation(bob.contact.id));
+    }
+    let mut pending_rows: std::collections::BTreeSet<u64> = (0..CELL_COUNT).collect();
+    for batch in cells.chunks_mut(256) {
+        batch.shuffle(&mut Rng::seed_from_u64(batch[0].0));
+        for cell in batch {
+            pending_rows.remove(&cell.0);
+            bob.receive_cell(&alice, cell, pending_rows.first().copied());
+        }
+    }
+    assert_eq!(bob.list_texts(), (0..CELL_COUNT).map(|round| round.to_string()).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_replay_causes_no_request() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let cell = alice.send_message(&bob, "text", 0);
+    bob.receive_cell(&alice, &cell, None);
+    assert_eq!(exchange_cells(&alice, &bob, 1..30), 1);
+    bob.receive_cell(&alice, &cell, None);
+    assert_eq!((exchange_cells(&alice, &bob, 30..60), bob.list_texts().len()), (0, 1));
+}
+
+#[test]
+fn a_restored_sender_resends_with_forward_secrecy_although_a_request_is_lost() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "first");
+    exchange_cells(&alice, &bob, 0..10);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "second", 10), None);
+    let copy = alice.disk.copy_contents();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "third", 11), None);
+
+    let alice = Party::open(copy, 7);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "fourth", 12), None);
+    assert_eq!(bob.list_texts().len(), 3);
+    bob.submit_cell(13, CellResult::Failed).unwrap();
+    alice.receive_cell(&bob, &bob.submit_cell(14, CellResult::Delivered).unwrap(), None);
+    for round in 15..17 {
+        let cell = alice.submit_cell(round, CellResult::Delivered).unwrap();
+        bob.receive_cell(&alice, &cell, None);
+        assert!(!can_decrypt(&bob, &alice, &cell));
+    }
+    assert_eq!(bob.list_texts(), ["first", "second", "third", "fourth"]);
+}
+
+#[test]
+fn a_seeded_exchange_repeats_exactly() {
+    let run_exchange = || {
+        let (alice, bob) = (Party::create(0), Party::create(1));
+        bob.receive_cell(&alice, &alice.send_message(&bob, "ping", 0), None);
+        bob.send_message(&alice, "pong", 1)
+    };
+    assert_eq!(run_exchange(), run_exchange());
+}
+
+proptest! {
+    #![proptest_config(create_proptest_config(24))]
+    #[test]
+    fn nothing_is_lost_or_repeated_despite_failures_delays_power_losses_and_restores(seed: u64) {
+        let mut rng = Rng::seed_from_u64(seed);
+        let mut parties = [Party::create(0), Party::create(1)];
+        let mut copies = [0, 1].map(|side| parties[side].disk.copy_contents());
+        let mut in_transit: [Vec<Cell>; 2] = Default::default();
+        // The texts that are queued after the last restore.
+        let mut expected: [Vec<String>; 2] = Default::default();
+        for round in 0..120 {
+            for (side, other) in [(0, 1), (1, 0)] {
+                match rng.random_range(0..40) {
+                    0 => copies[side] = parties[side].disk.copy_contents(),
+                    1 | 2 if round < 100 => {
+                        parties[side] = Party::open(copies[side].copy_contents(), rng.random());
+                        expected = Default::default();
+                    }
+                    3..8 => {
+                        let disk = parties[side].disk.copy_contents();
+                        disk.lose_random_unsynced_writes(&mut rng);
+                        parties[side] = Party::open(disk, rng.random());
+                    }
+                    8..20 => {
+                        parties[side].queue_message(&parties[other], &round.to_string());
+                        expected[other].push(round.to_string());
+                    }
+                    _ => {}
+                }
+                let is_saved = rng.random_bool(0.8);
+                let cell = parties[side].submit_cell(round, if is_saved { CellResult::Delivered } else { CellResult::Failed });
+                in_transit[other].extend(cell.filter(|_| is_saved || rng.random()));
+                while !in_transit[side].is_empty() && rng.random_bool(0.4) {
+                    let cell = in_transit[side].swap_remove(rng.random_range(0..in_transit[side].len()));
+                    parties[side].receive_cell(&parties[other], &cell, in_transit[side].iter().map(|cell| cell.0).min());
+                }
+            }
+        }
+        for (side, other) in [(0, 1), (1, 0)] {
+            in_transit[side].sort();
+            in_transit[side].iter().for_each(|cell| parties[side].receive_cell(&parties[other], cell, None));
+        }
+        // A cell that a restore has discarded is resent when its retention ends.
+        for party in &parties {
+            party.update(|records| records.apply_retention(party.contact.id, 120));
+        }
+        exchange_cells(&parties[0], &parties[1], 120..400);
+        prop_assert!(exchange_cells(&parties[0], &parties[1], 400..440) == 0);
+        for (party, expected) in parties.iter().zip(expected) {
+            let texts = party.list_texts();
+            prop_assert!(texts.iter().collect::<std::collections::BTreeSet<_>>().len() == texts.len());
+            prop_assert!(expected.iter().all(|text| texts.contains(text)), "{texts:?} lacks one of {expected:?}");
+            prop_assert!(party.is_everything_read());
+        }
+    }
+
+    #[test]
+    fn arbitrary_bytes_do_not_decrypt_or_panic(ciphertext in any::<Vec<u8>>(), session_id: u32) {
+        let message = RatchetMessage { serial: u32::MAX, session_id, ciphertext };
+        prop_assert!(Ratchet::default().decrypt_message(&message, &Secret::from_bytes([0; 32])).is_none());
+        let fragment = Payload::decode_plaintext(&message.ciphertext).and_then(|payload| payload.fragment);
+        prop_assert!(fragment.is_none_or(|fragment| fragment.index < fragment.header.fragment_count));
+    }
+}

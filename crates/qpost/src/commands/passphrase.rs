@@ -1,0 +1,60 @@
+//! The sources of a client's passphrase: the environment, a file, or a prompt on the terminal.
+
+use std::io::{self, IsTerminal};
+use std::path::Path;
+use std::{env, fs};
+
+use qpost_client::local::LocalClient;
+use qpost_client::{ClientError, Passphrase};
+use zeroize::Zeroizing;
+
+/// Holds the passphrase. With the suffix `_FILE`, it names a file whose first line does.
+pub const PASSPHRASE_VARIABLE: &str = "QPOST_PASSPHRASE";
+/// The same for the replacement of a passphrase.
+pub const NEW_PASSPHRASE_VARIABLE: &str = "QPOST_NEW_PASSPHRASE";
+
+/// Refers to the client in `directory`. Its passphrase is read only if it has one and no daemon runs.
+pub fn open_client(directory: &Path) -> LocalClient {
+    LocalClient::new(directory).with_passphrase_source(read_passphrase)
+}
+
+/// Returns the passphrase of an existing client.
+pub fn read_passphrase() -> Result<Passphrase, ClientError> {
+    match read_variable(PASSPHRASE_VARIABLE)? {
+        Some(text) => Passphrase::new(&text),
+        None if io::stderr().is_terminal() => Passphrase::new(&prompt_text("Passphrase: ")?),
+        None => Err(ClientError::PassphraseRequired),
+    }
+}
+
+/// Returns a new passphrase from `variable`, or from two prompts, or `None` if there is no terminal either.
+pub fn choose_passphrase(variable: &str) -> Result<Option<Passphrase>, ClientError> {
+    if let Some(text) = read_variable(variable)? {
+        return Passphrase::new(&text).map(Some);
+    }
+    if !io::stderr().is_terminal() {
+        return Ok(None);
+    }
+    let text = prompt_text("New passphrase (six random words are enough; it cannot be recovered): ")?;
+    let passphrase = Passphrase::new(&text)?;
+    match prompt_text("Repeat it: ")? == text {
+        true => Ok(Some(passphrase)),
+        false => Err(ClientError::PassphraseInput("the two passphrases differ".to_owned())),
+    }
+}
+
+fn prompt_text(prompt: &str) -> io::Result<Zeroizing<String>> {
+    rpassword::prompt_password(prompt).map(Zeroizing::new)
+}
+
+fn read_variable(variable: &str) -> Result<Option<Zeroizing<String>>, ClientError> {
+    if let Some(value) = env::var_os(variable) {
+        let text = value.into_string().map_err(|_| ClientError::PassphraseInput(format!("{variable} is not UTF-8")))?;
+        return Ok(Some(Zeroizing::new(text)));
+    }
+    let Some(path) = env::var_os(format!("{variable}_FILE")) else { return Ok(None) };
+    let content = fs::read_to_string(&path).map(Zeroizing::new).map_err(|error| {
+        ClientError::PassphraseInput(format!("cannot read the passphrase from {}: {error}", path.display()))
+    })?;
+    Ok(Some(Zeroizing::new(content.lines().next().unwrap_or_default().to_owned())))
+}
