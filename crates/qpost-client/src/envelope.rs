@@ -243,7 +243,7 @@ mod tests {
         let cell = recipient.decrypt_body(&body).unwrap();
         assert_eq!(cell.claimed_sender, sender_contact.id);
         assert_eq!(encode(&recipient.authenticate_cell(cell, &sender_contact).unwrap()), encode(&frame));
-        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 9);
+        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 8);
     }
 
     #[test]

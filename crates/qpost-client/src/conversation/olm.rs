@@ -27,8 +27,13 @@ pub struct OlmSession {
 /// The pickle of a sending ratchet that has received a new key, and has not sent since.
 #[derive(Deserialize)]
 struct InactiveRatchet {
-    root_key: Secret,
+    root_key: RootKey,
     ratchet_key: PublicKey,
+}
+
+#[derive(Deserialize)]
+struct RootKey {
+    key: Secret,
 }
 
 pub fn derive_public_key(secret: &Secret) -> PublicKey {
@@ -73,12 +78,13 @@ impl OlmSession {
         Some((session, plaintext))
     }
 
+    /// Fails only if the pickle is invalid, because a decryption refuses every ratchet key of small order.
     pub fn encrypt(&mut self, plaintext: &[u8], rng: &mut Rng) -> Option<Vec<u8>> {
         let mut pickle: Value = serde_json::from_slice(&self.pickle).ok()?;
         let ratchet = pickle.get_mut(SENDING_RATCHET_FIELD)?;
         if ratchet["type"] == "inactive" {
             let InactiveRatchet { root_key, ratchet_key } = serde_json::from_value(ratchet.take()).ok()?;
-            let active = start_sending_chain(&root_key, ratchet_key, rng)?.pickle();
+            let active = start_sending_chain(&root_key.key, ratchet_key, rng)?.pickle();
             *ratchet = serde_json::to_value(active).ok()?.get_mut(SENDING_RATCHET_FIELD)?.take();
         }
         let mut session = Session::from_pickle(serde_json::from_value(pickle).ok()?);

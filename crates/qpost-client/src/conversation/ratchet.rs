@@ -88,10 +88,13 @@ impl Ratchet {
     pub fn encrypt_payload(&mut self, payload: Payload, pair_key: &Secret, rng: &mut Rng) -> RatchetMessage {
         let (plaintext, serial) = (payload.encode_plaintext(rng), self.next_serial);
         self.next_serial = serial.wrapping_add(1);
-        self.encrypt_plaintext(serial, &plaintext, rng).unwrap_or_else(|| {
+        if self.find_sending_session().is_none() {
             self.start_session(pair_key, derive_public_key(&derive_static_prekey(pair_key)), rng);
-            self.encrypt_plaintext(serial, &plaintext, rng).expect("a session from a valid prekey encrypts")
-        })
+        }
+        // A failure must not select the static prekey, which would silently end forward secrecy.
+        let (id, session) = self.find_sending_session().expect("the static prekey starts a session");
+        let ciphertext = session.encrypt(&plaintext, rng).expect("the library wrote the authenticated pickle");
+        RatchetMessage { serial, session_id: *id, ciphertext }
     }
 
     /// Returns the plaintext of `message`, and erases its key. `pair_key` is that of the incoming direction.
@@ -154,8 +157,7 @@ impl Ratchet {
         }
     }
 
-    fn encrypt_plaintext(&mut self, serial: u32, plaintext: &[u8], rng: &mut Rng) -> Option<RatchetMessage> {
-        let (id, session) = self.sessions.iter_mut().rfind(|(id, _)| !self.retired_ids.contains(id))?;
-        Some(RatchetMessage { serial, session_id: *id, ciphertext: session.encrypt(plaintext, rng)? })
+    fn find_sending_session(&mut self) -> Option<&mut (SessionId, OlmSession)> {
+        self.sessions.iter_mut().rfind(|(id, _)| !self.retired_ids.contains(id))
     }
 }

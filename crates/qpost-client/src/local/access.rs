@@ -13,7 +13,10 @@ use super::api::{ErrorResponse, SendRequest, SendResponse};
 use super::guard::PageLink;
 use super::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file};
 use crate::error::{ClientError, Result};
-use crate::{Client, ClientStatus, ContactCard, Identity, InboxMessage, Passphrase, PassphraseSource, KeyApproval, OutboxMessage, check_text_length};
+use crate::{
+    Client, ClientStatus, ContactCard, Identity, InboxMessage, KeyApproval, OutboxMessage, Passphrase,
+    PassphraseSource, check_text_length,
+};
 
 /// The longest wait for the store's lock or the daemon's answer.
 const ACCESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -122,8 +125,9 @@ impl LocalClient {
         open_environment(&self.directory)?;
         let link = self.find_endpoint()?.map(|endpoint| self.send_request(&endpoint, "page-links", Some(&[])));
         let message = "the client is not running; start it with `qpost client run`";
-        let PageLink { url } = parse_json(link.transpose()?.flatten().ok_or_else(|| ClientError::Daemon(message.to_owned()))?)?;
-Ok(url)
+        let PageLink { url } =
+            parse_json(link.transpose()?.flatten().ok_or_else(|| ClientError::Daemon(message.to_owned()))?)?;
+        Ok(url)
     }
 
     /// See [`Client::create_backup`].

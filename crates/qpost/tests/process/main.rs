@@ -5,4 +5,5 @@ mod demo;
 mod guides;
 mod localnet;
 mod mail;
+mod protection;
 mod support;

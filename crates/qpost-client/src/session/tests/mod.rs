@@ -271,7 +271,7 @@ fn resumes_after_the_servers_lose_power() {
 
 #[test]
 fn refuses_older_unattested_and_weaker_epochs() {
-    let mut identity = Identity::read(&create_clients(1).0[0]).unwrap();
+    let mut identity = Identity::unlock(&create_clients(1).0[0], crate::Passphrase::refuse_request).unwrap();
     let [old, new] = [1, 2].map(|number| create_epoch(number, create_parameters()));
     assert!(verify_epoch(&identity, Some(&old), &new, &attest_epoch(&new, 3)).is_ok());
     assert!(matches!(verify_epoch(&identity, Some(&new), &old, &attest_epoch(&old, 3)), Err(EpochError::Outdated)));

@@ -142,16 +142,22 @@ proptest! {
             in_transit[side].sort();
             in_transit[side].iter().for_each(|cell| parties[side].receive_cell(&parties[other], cell, None));
         }
-        // A cell that a restore has discarded is resent when its retention ends.
-        for party in &parties {
-            party.update(|records| records.apply_retention(party.contact.id, 120));
-        }
         exchange_cells(&parties[0], &parties[1], 120..400);
         prop_assert!(exchange_cells(&parties[0], &parties[1], 400..440) == 0);
         for (party, expected) in parties.iter().zip(expected) {
+            // A restore leaves gaps, which time out. No resend after retention has happened yet.
+            let horizon = Horizon { round: 440, retention_rounds: 0, lowest_pending_row: None };
+            party.update(|records| records.read_messages(horizon, |_| Ok(false)));
+            let texts = party.list_texts();
+            prop_assert!(expected.iter().all(|text| texts.contains(text)), "{texts:?} lacks one of {expected:?}");
+        }
+        for first_round in [500, 1000] {
+            parties.iter().for_each(|party| party.update(|records| records.apply_retention(party.contact.id, first_round)));
+            exchange_cells(&parties[0], &parties[1], first_round..first_round + 200);
+        }
+        for party in &parties {
             let texts = party.list_texts();
             prop_assert!(texts.iter().collect::<std::collections::BTreeSet<_>>().len() == texts.len());
-            prop_assert!(expected.iter().all(|text| texts.contains(text)), "{texts:?} lacks one of {expected:?}");
             prop_assert!(party.is_everything_read());
         }
     }

@@ -1,0 +1,104 @@
+//! Passphrases, backups and the SOCKS5 proxy, on a local network.
+
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{fs, thread};
+
+use crate::localnet::NetworkDirectory;
+use crate::support::{
+    assert_failure, create_command, list_strings, lock_network, query_json, run_qpost, run_successfully, wait_until,
+};
+
+struct Daemon(Child);
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Serves one CONNECT request for a loopback address, and counts the bytes to the server.
+fn relay_connection(mut client: TcpStream, byte_count: &AtomicU64) -> io::Result<()> {
+    let (mut greeting, mut request) = ([0; 3], [0; 10]);
+    client.read_exact(&mut greeting)?;
+    client.write_all(&[5, 0])?;
+    client.read_exact(&mut request)?;
+    assert_eq!((greeting, &request[..8]), ([5, 1, 0], &[5, 1, 0, 1, 127, 0, 0, 1][..]));
+    let mut server = TcpStream::connect((Ipv4Addr::LOCALHOST, u16::from_be_bytes([request[8], request[9]])))?;
+    client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])?;
+    let (mut server_reader, mut client_writer) = (server.try_clone()?, client.try_clone()?);
+    thread::spawn(move || io::copy(&mut server_reader, &mut client_writer));
+    let mut buffer = [0; 16 << 10];
+    while let length @ 1.. = client.read(&mut buffer)? {
+        byte_count.fetch_add(length as u64, Ordering::Relaxed);
+        server.write_all(&buffer[..length])?;
+    }
+    server.shutdown(Shutdown::Both)
+}
+
+/// Returns the port of a SOCKS5 proxy, and the count of the bytes that clients have sent through it.
+fn start_proxy() -> io::Result<(u16, Arc<AtomicU64>)> {
+    let (listener, byte_count) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, Arc::new(AtomicU64::new(0)));
+    let output = (listener.local_addr()?.port(), byte_count.clone());
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let byte_count = byte_count.clone();
+            thread::spawn(move || relay_connection(client, &byte_count));
+        }
+    });
+    Ok(output)
+}
+
+fn create_unlocked_command(root: &Path, arguments: &str) -> Command {
+    let mut command = create_command(root, arguments);
+    command.env("QPOST_PASSPHRASE_FILE", "passphrase.txt");
+    command
+}
+
+#[test]
+fn an_encrypted_client_is_restored_from_a_live_backup_and_converses_through_a_proxy() {
+    let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
+    let root = directory.0.path();
+    let (original, peer) = ("--dir net/clients/client0", "--dir net/clients/client1");
+    run_qpost(root, "localnet up --dir net --servers 10 --clients 2 --round-seconds 1");
+    fs::write(root.join("passphrase.txt"), "six random words\n").unwrap();
+    assert_failure(root, &format!("client passphrase {original}"), "QPOST_NEW_PASSPHRASE");
+    run_successfully(
+        create_command(root, &format!("client passphrase {original}")).env("QPOST_NEW_PASSPHRASE", "six random words"),
+    );
+
+    // The daemon runs, so no command needs the passphrase.
+    run_qpost(root, &format!("send {original} client1 question"));
+    run_qpost(root, &format!("inbox {peer} --wait-count 1 --timeout 60"));
+    run_qpost(root, &format!("send {peer} client0 answer"));
+    run_qpost(root, &format!("inbox {original} --wait-count 1 --timeout 60"));
+    run_qpost(root, &format!("client backup {original} backup.bin"));
+    assert_failure(root, &format!("client backup {original} backup.bin"), "backup.bin");
+    run_qpost(root, "localnet stop --dir net --client client0");
+
+    assert_failure(root, &format!("inbox {original}"), "QPOST_PASSPHRASE");
+    let output = create_command(root, &format!("inbox {original}")).env("QPOST_PASSPHRASE", "other").output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).trim().ends_with("wrong passphrase"));
+    assert!(run_successfully(&mut create_unlocked_command(root, &format!("inbox {original}"))).contains("answer"));
+    assert_failure(root, &format!("client restore {original} backup.bin"), "already holds a client");
+    assert_failure(root, "client restore --dir restored passphrase.txt", "the backup");
+    run_successfully(&mut create_unlocked_command(root, "client restore --dir restored backup.bin"));
+
+    // The restored client has no key for this message, and must ask for it again.
+    run_qpost(root, &format!("send {peer} client0 later --wait delivered --timeout 60"));
+    let (proxy_port, byte_count) = start_proxy().unwrap();
+    let mut command =
+        create_unlocked_command(root, &format!("client run --dir restored --socks5 127.0.0.1:{proxy_port}"));
+    let _daemon = Daemon(command.stderr(Stdio::null()).spawn().unwrap());
+    wait_until("the daemon listens", || root.join("restored/api.json").exists());
+    let inbox = query_json(root, "inbox --dir restored --wait-count 2 --timeout 60");
+    assert_eq!(list_strings(&inbox, "text"), ["answer", "later"]);
+    run_qpost(root, "send --dir restored client1 restored");
+    let inbox = query_json(root, &format!("inbox {peer} --wait-count 2 --timeout 60"));
+    assert_eq!(list_strings(&inbox, "text"), ["question", "restored"]);
+    assert!(byte_count.load(Ordering::Relaxed) > 2 * 4096);
+}
