@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{ArgGroup, Args};
-use qpost_client::local::LocalClient;
 use qpost_client::{ClientError, ContactCard, KeyApproval, Trust};
 
 use super::mail::escape_line;

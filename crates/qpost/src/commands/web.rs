@@ -5,7 +5,6 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use qpost_client::local::LocalClient;
 
 use super::passphrase::open_client;
 use crate::output::print_line;
