@@ -12,6 +12,7 @@ import { chromium } from "playwright-core";
 
 const WORKSPACE = fileURLToPath(new URL("../../../..", import.meta.url));
 const PROGRAM = resolve(WORKSPACE, process.env.CARGO_TARGET_DIR ?? "target", "debug/qpost");
+const ENVIRONMENT = { ...process.env, QPOST_PASSPHRASE: "the passphrase of each invited client" };
 
 export class Localnet {
   /** @type {import("node:child_process").ChildProcess[]} */
@@ -32,7 +33,7 @@ export class Localnet {
    * @param {string[]} lastArguments Further arguments, which may contain spaces.
    */
   async runQpost(command, ...lastArguments) {
-    const options = { cwd: this.directory };
+    const options = { cwd: this.directory, env: ENVIRONMENT };
     return (await promisify(execFile)(PROGRAM, [...command.split(" "), ...lastArguments], options)).stdout.trim();
   }
 
@@ -44,7 +45,11 @@ export class Localnet {
   async addClient(directory, name) {
     await this.runQpost(`network invite-client --dir net/organizer --output ${directory}.txt --name`, name);
     await this.runQpost(`client init --dir ${directory} ${directory}.txt`);
-    const daemon = spawn(PROGRAM, ["client", "run", "--dir", directory], { cwd: this.directory, stdio: "ignore" });
+    const daemon = spawn(PROGRAM, ["client", "run", "--dir", directory], {
+      cwd: this.directory,
+      env: ENVIRONMENT,
+      stdio: "ignore",
+    });
     this.#daemons.push(daemon);
   }
 
