@@ -7,7 +7,7 @@ const FETCH_CELLS = 6;
 
 /** @type {Record<string, string>} */
 const MAILBOX_PROBLEMS = {
-  overflow: "Your mailbox has overflowed, so new mail may be late.",
+  overflow: "Much mail has arrived, and finding all of it takes more rounds.",
   corrupt: "The last mailbox reply was damaged. The next round reads it again.",
 };
 
