@@ -7,6 +7,7 @@ mod order;
 mod organizer;
 pub mod plan;
 mod provision;
+pub mod restart;
 mod signal;
 #[cfg(test)]
 mod test_support;

@@ -37,6 +37,7 @@ struct Queue {
     messages: VecDeque<(ServerId, Bytes)>,
     usages: BTreeMap<ServerId, Usage>,
     has_changed: bool,
+    snapshot: Option<Bytes>,
 }
 
 #[derive(Default)]
@@ -84,6 +85,13 @@ impl Handle {
         self.shared.wakeup.notify_one();
     }
 
+    /// Makes the engine pass `snapshot` to [`crate::Application::install_snapshot`], and on success store
+    /// it and serve it to peers. It needs no quorum, so it can replace validators that are gone for good.
+    pub fn offer_snapshot(&self, snapshot: Bytes) {
+        self.shared.queue.lock().snapshot = Some(snapshot);
+        self.shared.wakeup.notify_one();
+    }
+
     /// Subscribes to the engine's status. The sender closes when the engine ends.
     pub fn watch_status(&self) -> watch::Receiver<Status> {
         self.status.clone()
@@ -110,6 +118,10 @@ impl Inbox {
     /// Returns whether [`Handle::notify_change`] was called since the last call.
     pub(crate) fn take_change(&self) -> bool {
         std::mem::take(&mut self.shared.queue.lock().has_changed)
+    }
+
+    pub(crate) fn take_snapshot(&self) -> Option<Bytes> {
+        self.shared.queue.lock().snapshot.take()
     }
 
     pub(crate) fn publish_status(&self, status: Status) {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use crate::parameters::Parameters;
+use crate::restart::Restart;
 use crate::{ClientId, Round, ServerId};
 
 /// The size limit of a client name, an operator name and a server address.
@@ -98,6 +99,19 @@ impl Signable for KeyAnnouncement {
     const DOMAIN: &'static str = "key announcement";
 }
 
+/// A member's notice that it is about to stop.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departure {
+    /// The server, whose signing key signs this.
+    pub server: ServerId,
+    /// The round of the notice. The ledger accepts only recent ones, in increasing order.
+    pub round: Round,
+}
+
+impl Signable for Departure {
+    const DOMAIN: &'static str = "departure";
+}
+
 /// The public keys of a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientKeys {
@@ -167,9 +181,11 @@ pub enum Order {
     RevokeServer(ServerId),
     /// Removes a client permanently.
     RevokeClient(ClientId),
-    /// Replaces the parameters. Only `min_threshold`, `epoch_rounds`, `retention_rounds` and
-    /// `storage_budget_bytes` may differ, and `serial` must increase.
+    /// Replaces the parameters. Only `min_threshold`, `threshold_serial`, `epoch_rounds`,
+    /// `retention_rounds` and `storage_budget_bytes` may differ, and `serial` must increase.
     SetParameters(Signed<Parameters>),
+    /// Restarts a network that has lost too many servers or shares.
+    Restart(Restart),
 }
 
 impl Signable for Order {

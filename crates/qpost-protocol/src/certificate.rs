@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::ServerAdmission;
 use crate::codec::{encode, hash_value};
-use crate::epoch::Epoch;
+use crate::epoch::{Epoch, FormerServers};
 use crate::keys::{NetworkId, Signature};
 use crate::parameters::get_threshold;
 use crate::{Digest, ServerId, ServerSet};
@@ -73,6 +73,37 @@ pub struct Attestation {
     pub signers: Vec<(ServerAdmission, Signature)>,
 }
 
+/// The epoch lifetimes for which a verifier ignores the signatures of servers that had departed at the
+/// start of its epoch. After that they count again, since they may have returned and replaced all others.
+pub const DEPARTED_EXCLUSION_EPOCHS: u64 = 2;
+
+/// What a verifier already knows, and so requires of an attestation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrustAnchor {
+    /// The lowest acceptable privacy threshold.
+    pub threshold: usize,
+    /// Only parameters with a greater `threshold_serial` lift `threshold`.
+    pub serial: u32,
+    /// The servers whose signatures do not count.
+    pub excluded_signers: ServerSet,
+}
+
+impl TrustAnchor {
+    /// Returns the anchor of a verifier that knows no epoch.
+    pub fn from_threshold(threshold: usize, serial: u32) -> Self {
+        Self { threshold, serial, excluded_signers: ServerSet::default() }
+    }
+
+    /// Returns the anchor of a verifier whose latest epoch is `epoch`, and whose clock reads `unix_millis`.
+    pub fn from_epoch(epoch: &Epoch, unix_millis: u64) -> Self {
+        let (parameters, FormerServers { departed, revoked }) = (&epoch.parameters.value, &epoch.former_servers);
+        let age = parameters.get_round_at(unix_millis).saturating_sub(epoch.first_round);
+        let is_recent = age <= parameters.epoch_rounds.saturating_mul(DEPARTED_EXCLUSION_EPOCHS);
+        let excluded_signers = if is_recent { revoked.union(departed) } else { revoked.clone() };
+        Self { threshold: epoch.threshold, serial: parameters.serial, excluded_signers }
+    }
+}
+
 /// The reason that an attestation is refused.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 pub enum AttestationError {
@@ -101,26 +132,22 @@ pub enum AttestationError {
 }
 
 impl Attestation {
-    /// Verifies that more than `threshold` distinct admitted servers signed the header.
-    pub fn verify_signers(&self, network: NetworkId, threshold: usize) -> Result<(), AttestationError> {
+    /// Counts the distinct admitted servers outside `excluded` that signed the header.
+    fn count_signers(&self, network: NetworkId, excluded: &ServerSet) -> usize {
         let value_id = Some(self.header.compute_value_id());
         let vote = encode_vote(network, VoteKind::Precommit, self.height, self.consensus_round, value_id);
         let valid_signers = self.signers.iter().filter(|(admission, signature)| {
             admission.is_authentic(network) && admission.keys.value.verifying_key.verify_bytes(&vote, signature)
         });
-        let signer_count = valid_signers.map(|(admission, _)| admission.get_id()).collect::<ServerSet>().len();
-        if signer_count > threshold { Ok(()) } else { Err(AttestationError::TooFewSigners { signer_count, threshold }) }
+        valid_signers.map(|(admission, _)| admission.get_id()).collect::<ServerSet>().difference(excluded).len()
     }
 
-    /// Verifies that the ledger decided `epoch`, and that its threshold is at least
-    /// `known_threshold`, the highest that the caller has accepted under parameters of serial number
-    /// `known_serial`. Only newer parameters of the organizer lift that bound.
+    /// Verifies that the ledger decided `epoch`, and that it meets the bounds of `anchor`.
     pub fn verify_epoch(
         &self,
         network: NetworkId,
         epoch: &Epoch,
-        known_threshold: usize,
-        known_serial: u32,
+        anchor: &TrustAnchor,
     ) -> Result<(), AttestationError> {
         if self.header.epoch_digest != epoch.compute_digest() {
             return Err(AttestationError::DigestMismatch);
@@ -128,12 +155,13 @@ impl Attestation {
         if !epoch.parameters.is_signed_by(network, &network) {
             return Err(AttestationError::UnsignedParameters);
         }
-        let parameters = &epoch.parameters.value;
-        let known_bound = if parameters.serial > known_serial { 0 } else { known_threshold };
+        let (parameters, threshold) = (&epoch.parameters.value, epoch.threshold);
+        let known_bound = if parameters.threshold_serial > anchor.serial { 0 } else { anchor.threshold };
         let required = known_bound.max(parameters.min_threshold).max(get_threshold(epoch.holders.len()));
-        if epoch.threshold < required {
-            return Err(AttestationError::ThresholdTooLow { threshold: epoch.threshold, required });
+        if threshold < required {
+            return Err(AttestationError::ThresholdTooLow { threshold, required });
         }
-        self.verify_signers(network, epoch.threshold)
+        let signer_count = self.count_signers(network, &anchor.excluded_signers);
+        if signer_count > threshold { Ok(()) } else { Err(AttestationError::TooFewSigners { signer_count, threshold }) }
     }
 }

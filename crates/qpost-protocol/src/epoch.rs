@@ -8,7 +8,7 @@ use crate::admission::Endpoint;
 use crate::codec::hash_value;
 use crate::keys::{ExchangeKey, Signed};
 use crate::parameters::{CommitteeSizes, Parameters, get_dealer_quorum, get_degree};
-use crate::{ClientId, Digest, Round, ServerId};
+use crate::{ClientId, Digest, Round, ServerId, ServerSet};
 
 /// The entry committees that a client may use in one epoch. It tries them cyclically.
 pub const COMMITTEE_CHOICES: u8 = 4;
@@ -22,6 +22,15 @@ pub struct KeyHolder {
     pub endpoint: Endpoint,
     /// The key from which clients derive their link keys with it.
     pub epoch_key: ExchangeKey,
+}
+
+/// The servers that the organizer once admitted, and that are not in the membership.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerServers {
+    /// These may return.
+    pub departed: ServerSet,
+    /// These never return.
+    pub revoked: ServerSet,
 }
 
 /// The membership and sharing parameters that clients use for a range of rounds.
@@ -41,6 +50,8 @@ pub struct Epoch {
     pub holders: Vec<KeyHolder>,
     /// The joint coin that orders the key holders into committees.
     pub committee_coin: Digest,
+    /// The servers whose signatures do not attest the epochs that follow.
+    pub former_servers: FormerServers,
 }
 
 impl Epoch {
@@ -109,6 +120,13 @@ impl Committees {
             (0..COMMITTEE_CHOICES)
                 .any(|choice| (index + length - self.get_start_index(client, choice)) % length < self.member_count)
         })
+    }
+
+    /// Returns the largest number of servers in one committee for which `predicate` holds.
+    pub fn count_most_members(&self, predicate: impl Fn(ServerId) -> bool) -> usize {
+        let ring = self.ring.iter().chain(&self.ring[..self.member_count]);
+        let flags: Vec<usize> = ring.map(|&server| predicate(server).into()).collect();
+        flags.windows(self.member_count.max(1)).map(|committee| committee.iter().sum()).max().unwrap_or(0)
     }
 
     /// Returns the members of a committee in the order in which the client tries them as the gateway

@@ -16,6 +16,7 @@ pub mod parameters;
 pub mod poll;
 pub mod position;
 pub mod reply;
+pub mod restart;
 pub mod submission;
 pub mod window;
 pub mod wire;

@@ -49,6 +49,8 @@ pub struct Parameters {
     pub round_millis: u64,
     /// The lower bound of the privacy threshold.
     pub min_threshold: usize,
+    /// The latest `serial` with which the organizer let the privacy threshold fall to `min_threshold`.
+    pub threshold_serial: u32,
     /// The number of mailboxes. Every `ClientId` is below it.
     pub client_capacity: usize,
     /// Z, the columns of the dropbox.
@@ -84,6 +86,7 @@ impl Parameters {
             start_unix_millis,
             round_millis: round_duration.as_millis() as u64,
             min_threshold,
+            threshold_serial: 0,
             client_capacity,
             column_count,
             code_lanes,
@@ -217,11 +220,11 @@ pub fn get_holder_quorum(server_count: usize, threshold: usize, lanes: usize) ->
 
 /// Returns the fewest live servers with which a round starts. Bytes grow with the inverse square of
 /// the lanes, so this also refuses a round that would cost over 16 times a healthy one.
-pub fn get_round_quorum(server_count: usize, threshold: usize) -> usize {
+pub fn get_round_quorum(server_count: usize, threshold: usize, code_lanes: usize) -> usize {
     let min_lanes = 3 * threshold / 16;
     let affordable_count = if min_lanes > 1 { (20 * min_lanes + 30 * threshold).div_ceil(9) } else { 0 };
     let consensus_quorum = 2 * server_count / 3 + 1;
-    let sharing_quorum = get_product_quorum(threshold, 1).max(get_holder_quorum(server_count, threshold, 1));
+    let sharing_quorum = get_product_quorum(threshold, code_lanes).max(get_holder_quorum(server_count, threshold, 1));
     affordable_count.max(consensus_quorum).max(sharing_quorum)
 }
 

@@ -11,6 +11,7 @@ use crate::epoch::Epoch;
 use crate::keys::Signed;
 use crate::poll::FetchUpload;
 use crate::reply::{PaddedReply, ReplyEncoding};
+use crate::restart::{ServerReport, SurveyPermit};
 use crate::submission::EntryShare;
 use crate::{ClientId, ClientSet, Round};
 
@@ -38,6 +39,10 @@ pub enum Hello {
     /// The bearer of an order of the organizer, with any static key. The server proposes the order,
     /// and sends [`Response::OrderApplied`] once it is in effect.
     Order(Box<Signed<Order>>),
+    /// A member that tells an absent server its own address. No frame follows.
+    Introduction(Box<ServerAdmission>),
+    /// The bearer of the organizer's permit, with any static key. The server sends [`Response::Report`].
+    Survey(Signed<SurveyPermit>),
 }
 
 /// A guest's request.
@@ -132,6 +137,8 @@ pub enum Response {
     Snapshot(Vec<u8>),
     /// The order of the [`Hello`] is in effect.
     OrderApplied,
+    /// Answers [`Hello::Survey`].
+    Report(Box<ServerReport>),
     /// Answers any request other than [`Request::Submit`] that the server does not serve.
     Refused(Refusal),
 }
@@ -181,7 +188,7 @@ pub enum Refusal {
     /// The client should stay with this committee, and resend in a later round.
     #[error("the dropbox has reached its storage budget")]
     StorageFull,
-    /// The server is catching up, or cannot write to its disk.
+    /// The server is catching up, or about to stop.
     #[error("the server is unavailable")]
     Unavailable,
     /// The request has a wrong length, or names a committee that the server is not in.
@@ -205,4 +212,10 @@ pub enum Refusal {
     /// The ledger's rules do not allow the admission or order.
     #[error("the ledger does not accept the admission or order")]
     Rejected,
+    /// The server resumes once it can write again.
+    #[error("the server's disk is full or failing")]
+    DiskFailed,
+    /// The server's operator would run more members than the privacy threshold.
+    #[error("the operator already runs 20% of the servers")]
+    OperatorLimit,
 }

@@ -37,9 +37,9 @@ pub enum ServerError {
     /// Every bootstrap server that answered refused the admission.
     #[error("the network refuses this server: {0}")]
     Refused(Refusal),
-    /// The stored snapshot of the ledger does not verify.
-    #[error("cannot restore the ledger: {0}")]
-    InvalidSnapshot(String),
+    /// The task that accepts connections has ended.
+    #[error("the listener has stopped")]
+    ListenerStopped,
     /// The database of saved submissions failed.
     #[error("the submission database failed: {0}")]
     Database(#[from] redb::Error),
@@ -49,4 +49,20 @@ pub enum ServerError {
     /// The dropbox's store failed.
     #[error(transparent)]
     Dropbox(#[from] qpost_dropbox::DropboxError),
+}
+
+impl ServerError {
+    /// Returns whether the disk is full, failing or damaged, so that a later start can succeed.
+    pub(crate) fn is_disk_failure(&self) -> bool {
+        match self {
+            Self::Io(error)
+            | Self::Consensus(qpost_consensus::Error::Disk { source: error, .. })
+            | Self::Dropbox(qpost_dropbox::DropboxError::Disk(error)) => {
+                // Another process holds the lock, or the directory belongs to another user.
+                !matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::PermissionDenied)
+            }
+            Self::Database(_) => true,
+            _ => false,
+        }
+    }
 }

@@ -20,7 +20,7 @@ pub const GENESIS_FILE: &str = "genesis.bin";
 /// The rows that `prefill_dropbox` writes at a time.
 const PREFILL_BATCH_ROWS: usize = 512;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
     pub network: NetworkId,
     pub seed: IdentitySeed,

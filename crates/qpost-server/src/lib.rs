@@ -10,6 +10,7 @@ mod ledger;
 mod membership;
 mod node;
 mod observer;
+mod outage;
 mod round;
 mod routing;
 mod server;

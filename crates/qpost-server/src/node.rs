@@ -15,7 +15,7 @@ use crate::entry::EntryStore;
 use crate::gateway::Gateway;
 use crate::identity::Identity;
 use crate::ledger::{Ledger, LedgerView};
-use crate::membership::EpochKeys;
+use crate::membership::{EpochKeys, Presence};
 use crate::round::ResultStore;
 use crate::routing::Topic;
 use crate::{Observer, Phase, ServerEvent};
@@ -41,6 +41,7 @@ pub struct Node {
     pub traffic: Traffic,
     pub ledger: Ledger,
     pub epoch_keys: EpochKeys,
+    pub presence: Arc<Presence>,
     pub entry: EntryStore,
     pub gateway: Gateway,
     pub results: ResultStore,

@@ -1,9 +1,9 @@
-//! Starts a server's tasks, and runs them until one fails or the server is told to stop.
+//! Starts a server's tasks, restarts them after a disk failure, and stops them on request.
 
 use std::convert::Infallible;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use qpost_dropbox::{Dropbox, RepairConfig, create_repair_channel, run_repair};
 use qpost_net::{Mesh, Traffic};
 use qpost_protocol::admission::Endpoint;
@@ -13,10 +13,15 @@ use tokio::task::JoinSet;
 
 use crate::attempt::{Timeouts, run_accusations};
 use crate::entry::EntryStore;
+use crate::guest::{GuestQueue, serve_guests_in_standby};
 use crate::identity::{Identity, parse_port};
-use crate::ledger::{Ledger, LedgerApplication};
-use crate::membership::{EpochKeys, load_base_view, run_membership};
+use crate::ledger::{Ledger, LedgerApplication, LedgerView};
+use crate::membership::{
+    EpochKeys, Presence, check_first_start, download_base_view, leave_network, read_base_view, run_introductions,
+    run_membership,
+};
 use crate::node::Node;
+use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
 use crate::round::{ResultStore, build_repair_view, run_rounds, run_settlement};
 use crate::routing::{Topic, route_message};
 use crate::{Observer, ServerError, gateway, guest, status};
@@ -37,52 +42,138 @@ pub struct ServerOptions {
 
 type Tasks = JoinSet<Result<Infallible, ServerError>>;
 
-/// Runs the server in `environment`'s directory until `shutdown` completes or its disk fails.
+/// The parts of a server that outlive a restart of its tasks.
+struct Process {
+    environment: Environment,
+    identity: Identity,
+    bootstrap: Vec<Endpoint>,
+    observer: Arc<dyn Observer>,
+    mesh: Mesh,
+    guests: Arc<GuestQueue>,
+    traffic: Traffic,
+    presence: Arc<Presence>,
+    /// Receives the mesh's messages. The mesh has peers only while the node exists.
+    node: Arc<RwLock<Weak<Node>>>,
+}
+
+/// Runs the server in `environment`'s directory.
+///
+/// When `shutdown` completes, the server hands over its submissions and returns, within two rounds and
+/// at most 80 s. Dropping the future stops it at once, and is as safe as a crash. While the disk is
+/// full or failing, the server refuses all work and keeps retrying.
 pub async fn run_server(
     environment: Environment,
     options: ServerOptions,
     shutdown: impl Future<Output = ()> + Send,
 ) -> Result<(), ServerError> {
-    let mut tasks = Tasks::new();
-    let run_tasks = async {
-        start_tasks(environment, options, &mut tasks).await?;
-        match tasks.join_next().await {
-            Some(Ok(Err(error))) => Err(error),
-            Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            _ => Ok(()),
+    let (process, mut tasks) = (Process::start_listening(environment, options).await?, Tasks::new());
+    let leave = async {
+        shutdown.await;
+        if let Some(node) = process.find_node() {
+            leave_network(&node).await;
         }
     };
     let result = tokio::select! {
         biased;
-        () = shutdown => Ok(()),
-        result = run_tasks => result,
+        () = leave => Ok(()),
+        Err(error) = process.supervise_tasks(&mut tasks) => Err(error),
     };
     tasks.shutdown().await;
     result
 }
 
-async fn start_tasks(environment: Environment, options: ServerOptions, tasks: &mut Tasks) -> Result<(), ServerError> {
-    let identity = Identity::read_identity(&environment)?;
-    let (id, traffic) = (identity.admission.get_id(), Traffic::default());
-    let default_address = format!("0.0.0.0:{}", parse_port(&identity.admission.keys.value.endpoint.address)?);
-    let listen_address = options.listen_address.unwrap_or(default_address);
-
-    // The mesh has no peers, and so no messages, until the node exists.
-    let node_slot: Arc<OnceLock<Weak<Node>>> = Arc::default();
-    let handler_slot = node_slot.clone();
-    let handler = Arc::new(move |from, topic, message| {
-        if let Some(node) = handler_slot.get().and_then(Weak::upgrade) {
-            route_message(&node, from, topic, message);
+impl Process {
+    async fn start_listening(environment: Environment, options: ServerOptions) -> Result<Self, ServerError> {
+        let identity = Identity::read_identity(&environment)?;
+        let bootstrap = [options.bootstrap, identity.bootstrap.clone()].concat();
+        if bootstrap.is_empty() {
+            check_first_start(&environment, &identity)?;
         }
-    });
-    let (mesh, guests) =
-        Mesh::start(&environment, identity.get_credentials(), id, &listen_address, handler, traffic.clone()).await?;
+        let (id, traffic) = (identity.admission.get_id(), Traffic::default());
+        let default_address = format!("0.0.0.0:{}", parse_port(&identity.admission.keys.value.endpoint.address)?);
+        let listen_address = options.listen_address.unwrap_or(default_address);
+        let node: Arc<RwLock<Weak<Node>>> = Arc::default();
+        let handler_node = node.clone();
+        let handler = Arc::new(move |from, topic, message| {
+            let node = handler_node.read().upgrade();
+            node.inspect(|node| route_message(node, from, topic, message));
+        });
+        let credentials = identity.get_credentials();
+        let (mesh, guests) =
+            Mesh::start(&environment, credentials, id, &listen_address, handler, traffic.clone()).await?;
+        let (guests, observer, presence) = (Arc::new(GuestQueue::new(guests)), options.observer, Arc::default());
+        Ok(Self { environment, identity, bootstrap, observer, mesh, guests, traffic, presence, node })
+    }
 
-    let bootstrap = [options.bootstrap, identity.bootstrap.clone()].concat();
-    let base_view = load_base_view(&environment, &identity, &bootstrap, &traffic).await?;
+    fn find_node(&self) -> Option<Arc<Node>> {
+        self.node.read().upgrade()
+    }
+
+    /// Runs the tasks, and starts them again from the disk's content after each disk failure.
+    async fn supervise_tasks(&self, tasks: &mut Tasks) -> Result<Infallible, ServerError> {
+        let mut backoff = RestartBackoff::new();
+        loop {
+            let (environment, disk_users) = track_disk_users(&self.environment);
+            let (error, node) = match start_tasks(self, environment, tasks).await {
+                Ok(node) => (wait_for_failure(tasks).await, Some(node)),
+                Err(error) => (error, None),
+            };
+            if !error.is_disk_failure() {
+                return Err(error);
+            }
+            tracing::error!(%error, "the disk failed; the server resumes once it can write again");
+            let outage = node.map(|node| Outage::new(&node, &error));
+            *self.node.write() = Weak::new();
+            tasks.shutdown().await;
+            self.mesh.set_peers(Vec::new());
+            let recover = async {
+                tokio::select! {
+                    biased;
+                    () = wait_for_disk(&self.environment, disk_users, &mut backoff) => Ok(()),
+                    () = report_outage(outage.as_ref(), &*self.observer, &self.environment.clock) => Ok(()),
+                }
+            };
+            self.run_in_standby(outage.as_ref().map(Outage::get_view), recover).await?;
+        }
+    }
+
+    /// Runs `work` while the server has no node. See [`serve_guests_in_standby`] for `last_view`.
+    async fn run_in_standby<T>(
+        &self,
+        last_view: Option<Arc<LedgerView>>,
+        work: impl Future<Output = Result<T, ServerError>>,
+    ) -> Result<T, ServerError> {
+        let (network, clock) = (self.identity.network, &self.environment.clock);
+        tokio::select! {
+            biased;
+            result = work => result,
+            Err(error) = serve_guests_in_standby(network, clock, &self.presence, last_view, &self.guests) => Err(error),
+        }
+    }
+}
+
+async fn wait_for_failure(tasks: &mut Tasks) -> ServerError {
+    match tasks.join_next().await {
+        Some(Ok(Err(error))) => error,
+        Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop the calling task.
+        _ => std::future::pending().await,
+    }
+}
+
+async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Tasks) -> Result<Arc<Node>, ServerError> {
+    let (identity, bootstrap, mesh) = (process.identity.clone(), process.bootstrap.clone(), process.mesh.clone());
+    let (id, traffic, guests) = (identity.admission.get_id(), process.traffic.clone(), process.guests.clone());
+    let base_view = match read_base_view(&environment, &identity)? {
+        Some(view) => view,
+        None => {
+            let download = download_base_view(&environment, &identity, &bootstrap, &process.presence, &traffic);
+            process.run_in_standby(None, download).await?
+        }
+    };
     let parameters = base_view.state.get_parameters().clone();
     let mut application = LedgerApplication::new(environment.clock.clone(), base_view);
-    let consensus_store = qpost_consensus::restore_application(&environment, &mut application).await?;
+    let consensus_store = application.restore_state(&environment).await?;
     let (consensus, consensus_inbox) = qpost_consensus::create_channel();
     let (repair, repair_inbox) = create_repair_channel();
     let round_duration = parameters.get_round_duration();
@@ -93,11 +184,12 @@ async fn start_tasks(environment: Environment, options: ServerOptions, tasks: &m
         id,
         identity,
         timeouts,
-        observer: options.observer,
+        observer: process.observer.clone(),
         mesh: mesh.clone(),
         traffic,
         ledger: Ledger::new(&application, consensus),
         epoch_keys: EpochKeys::open(&environment, id)?,
+        presence: process.presence.clone(),
         entry: EntryStore::open(&environment)?,
         gateway: Default::default(),
         results: ResultStore::new(&environment),
@@ -112,7 +204,7 @@ async fn start_tasks(environment: Environment, options: ServerOptions, tasks: &m
         parameters,
         environment: environment.clone(),
     });
-    node_slot.get_or_init(|| Arc::downgrade(&node));
+    *process.node.write() = Arc::downgrade(&node);
 
     let consensus_config = qpost_consensus::Config {
         network: node.identity.network,
@@ -149,6 +241,7 @@ async fn start_tasks(environment: Environment, options: ServerOptions, tasks: &m
         }};
     }
     spawn_task!(|node| run_membership(&node, bootstrap));
+    spawn_task!(|node| run_introductions(&node));
     spawn_task!(|node| node.entry.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
     spawn_task!(|node| run_settlement(&node, mailbox_sender, repair_view_sender));
     spawn_task!(|node| run_rounds(&node));
@@ -157,5 +250,5 @@ async fn start_tasks(environment: Environment, options: ServerOptions, tasks: &m
     spawn_task!(|node| gateway::run_mailbox_reads(&node, mailboxes, fetches));
     spawn_task!(|node| guest::serve_guests(node, guests));
     spawn_task!(|node| status::run_status_reports(&node));
-    Ok(())
+    Ok(node)
 }

@@ -21,6 +21,10 @@ fn count_sent_bytes_by_step(node: &Node) -> BTreeMap<String, u64> {
 }
 
 pub fn report_status(node: &Node) {
+    node.observer.observe_status(&build_status(node));
+}
+
+pub fn build_status(node: &Node) -> ServerStatus {
     let state = &node.get_view().state;
     let totals = node.traffic.get_totals();
     let sent_bytes_by_step = count_sent_bytes_by_step(node);
@@ -28,7 +32,7 @@ pub fn report_status(node: &Node) {
         let progress = node.progress.lock();
         (progress.rounds_served, progress.waiting_reason.clone())
     };
-    node.observer.observe_status(&ServerStatus {
+    ServerStatus {
         id: node.id,
         unix_millis: node.environment.clock.get_unix_millis(),
         round: node.get_round(),
@@ -49,7 +53,7 @@ pub fn report_status(node: &Node) {
         waiting_reason,
         socket_bytes: ByteCounts { sent: totals.bytes_sent, received: totals.bytes_received },
         sent_bytes_by_step,
-    });
+    }
 }
 
 /// Reports the status at start-up and at the middle of each round.

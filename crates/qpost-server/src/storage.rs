@@ -1,4 +1,6 @@
-//! Files that hold one versioned, checksummed record each.
+//! Files that hold one versioned, checksummed record each, and the handling of damaged files.
+
+use std::io;
 
 use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_runtime::Disk;
@@ -9,6 +11,12 @@ use crate::ServerError;
 
 /// The format version of the server's files and database records.
 pub const STORAGE_VERSION: u8 = 1;
+
+/// Holds the latest damaged copy of each file, for diagnosis.
+const DAMAGED_DIRECTORY: &str = "damaged/";
+const PROBE_FILE: &str = "space-probe";
+/// The free space with which a server resumes after a disk failure.
+const PROBE_BYTES: usize = 4 << 20;
 
 /// Replaces the file `name` atomically and durably.
 pub fn write_record<T: Serialize>(disk: &dyn Disk, name: &str, value: &T) -> Result<(), ServerError> {
@@ -24,4 +32,20 @@ pub fn read_record<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<O
 /// Returns the name of the file in `directory` that belongs to a hash or a public key.
 pub fn get_file_name(directory: &str, key: &[u8; 32]) -> String {
     format!("{directory}{}", blake3::Hash::from_bytes(*key))
+}
+
+/// Checks that the disk accepts writes and has some free space.
+pub fn probe_disk(disk: &dyn Disk) -> io::Result<()> {
+    disk.remove_file(PROBE_FILE)?;
+    disk.replace_file(PROBE_FILE, &vec![1; PROBE_BYTES])?;
+    disk.remove_file(PROBE_FILE)
+}
+
+/// Moves the damaged file `name` to `damaged/`. It fails on a full disk, which may be the only
+/// reason that the file appears damaged.
+pub fn quarantine_file(disk: &dyn Disk, name: &str, cause: impl std::fmt::Display) -> io::Result<()> {
+    probe_disk(disk)?;
+    tracing::warn!(name, %cause, "moving a damaged file to {DAMAGED_DIRECTORY}");
+    disk.replace_file(&format!("{DAMAGED_DIRECTORY}{name}"), &disk.read_file(name)?.unwrap_or_default())?;
+    disk.remove_file(name)
 }

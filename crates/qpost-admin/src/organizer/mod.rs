@@ -2,6 +2,7 @@
 
 mod name;
 mod registry;
+mod restart;
 mod roster;
 mod settings;
 #[cfg(test)]

@@ -53,6 +53,7 @@ impl ParameterChanges {
     /// Applies the changes, and refuses values with which `server_count` servers cannot run a round.
     pub(super) fn apply_changes(&self, parameters: &mut Parameters, server_count: usize) -> Result<(), AdminError> {
         parameters.min_threshold = self.min_threshold.unwrap_or(parameters.min_threshold);
+        parameters.threshold_serial = self.min_threshold.map_or(parameters.threshold_serial, |_| parameters.serial);
         parameters.epoch_rounds = self.epoch_rounds.unwrap_or(parameters.epoch_rounds);
         parameters.retention_rounds = self.retention_rounds.unwrap_or(parameters.retention_rounds);
         parameters.storage_budget_bytes = self.storage_budget_bytes.unwrap_or(parameters.storage_budget_bytes);

@@ -112,7 +112,7 @@ impl Quorums {
             holders: get_holder_quorum(server_count, threshold, lanes),
             mailboxes: get_reshare_quorum(get_lanes(server_count, threshold)),
             poll: get_reply_degree(threshold, code_lanes) + 1,
-            round: get_round_quorum(server_count, threshold),
+            round: get_round_quorum(server_count, threshold, code_lanes),
         }
     }
 

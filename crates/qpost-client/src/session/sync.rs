@@ -124,7 +124,13 @@ impl Synchronizer<'_> {
             return Ok(Ok(()));
         }
         let create_view = move |Context { environment, identity, .. }: &Context| -> Result<_> {
-            if let Err(error) = verify_epoch(identity, current.as_ref().map(|view| &view.epoch), &epoch, &attestation) {
+            if let Err(error) = verify_epoch(
+                identity,
+                current.as_ref().map(|view| &view.epoch),
+                &epoch,
+                &attestation,
+                environment.clock.get_unix_millis(),
+            ) {
                 return Ok(Err(error.to_string()));
             }
             write_record_file(environment, EPOCH_FILE, &epoch)?;

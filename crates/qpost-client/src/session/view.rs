@@ -2,7 +2,7 @@
 
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::Endpoint;
-use qpost_protocol::certificate::{Attestation, AttestationError};
+use qpost_protocol::certificate::{Attestation, AttestationError, TrustAnchor};
 use qpost_protocol::epoch::{Committees, Epoch};
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::parameters::{FETCH_CELLS, MIN_SERVERS, Parameters};
@@ -50,21 +50,22 @@ impl View {
     }
 }
 
-/// Verifies that the ledger decided `epoch`, and that it may replace `current`.
+/// Verifies that the ledger decided `epoch`, and that it may replace `current` at the local time `unix_millis`.
 pub fn verify_epoch(
     identity: &Identity,
     current: Option<&Epoch>,
     epoch: &Epoch,
     attestation: &Attestation,
+    unix_millis: u64,
 ) -> Result<(), EpochError> {
     let parameters = &epoch.parameters.value;
     if current.is_some_and(|old| epoch.number <= old.number || parameters.serial < old.parameters.value.serial) {
         return Err(EpochError::Outdated);
     }
     // An invitation names no serial number, so no parameters lift its bound.
-    let (threshold, serial) =
-        current.map_or((identity.min_threshold, u32::MAX), |old| (old.threshold, old.parameters.value.serial));
-    attestation.verify_epoch(identity.network, epoch, threshold, serial)?;
+    let invitation_anchor = TrustAnchor::from_threshold(identity.min_threshold, u32::MAX);
+    let anchor = current.map_or(invitation_anchor, |old| TrustAnchor::from_epoch(old, unix_millis));
+    attestation.verify_epoch(identity.network, epoch, &anchor)?;
     let has_valid_sizes = parameters.round_millis > 0
         && parameters.column_count >= FETCH_CELLS
         && epoch.holders.len() >= MIN_SERVERS / 2

@@ -126,7 +126,7 @@ impl<A: Application> Engine<A> {
         Ok(())
     }
 
-    async fn import_snapshot(&mut self, from: ServerId, snapshot: Bytes) -> Result<(), Error> {
+    pub(super) async fn import_snapshot(&mut self, from: ServerId, snapshot: Bytes) -> Result<(), Error> {
         if let Err(reason) = self.application.install_snapshot(&snapshot) {
             tracing::debug!(peer = %from, reason, "peer's snapshot is outdated or not authentic");
             return Ok(());

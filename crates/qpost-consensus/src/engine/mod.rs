@@ -148,6 +148,9 @@ impl<A: Application> Engine<A> {
         if inbox.take_change() {
             self.instance.pool.invalidate_endorsements();
         }
+        if let Some(snapshot) = inbox.take_snapshot() {
+            self.import_snapshot(self.config.own_id, snapshot).await?;
+        }
         for (from, payload) in std::iter::from_fn(|| inbox.take_message()).take(MESSAGES_PER_ITERATION) {
             self.receive_payload(from, &payload).await?;
         }

@@ -163,7 +163,7 @@ impl Dropbox {
     }
 
     /// Returns the missing parts of `rows` that are within retention, in ascending order.
-    pub(crate) fn find_missing_rows(&self, rows: Range<u64>) -> Vec<Range<u64>> {
+    pub fn find_missing_rows(&self, rows: Range<u64>) -> Vec<Range<u64>> {
         self.0.index.lock().find_retained_gaps(rows)
     }
 

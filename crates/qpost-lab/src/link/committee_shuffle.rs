@@ -144,6 +144,7 @@ impl CommitteeNetwork {
             let group = InputGroup {
                 dealers: members.clone(),
                 lanes: self.sharing.lanes,
+                threshold,
                 submission_count: cells.len(),
                 shares,
             };

@@ -31,12 +31,11 @@ pub(super) fn create_requests(
     grid: Grid,
     mut slots: &[Slot],
     cell_layout: CellLayout,
-    threshold: usize,
 ) -> Result<Vec<Request>, MpcError> {
     let shape = [grid.input_plane_count, grid.block_count, cell_layout.get_element_count()];
     let create_request = |group: InputGroup| {
         require_argument(group.lanes > 0, "the lanes of an input group must be positive")?;
-        let layout = Layout::new(shape, group.lanes, get_degree(threshold, group.lanes));
+        let layout = Layout::new(shape, group.lanes, get_degree(group.threshold, group.lanes));
         let group_slots;
         (group_slots, slots) = slots.split_at(group.submission_count);
         let source = group.shares.map(|shares| arrange_shares(&shares, group_slots, layout)).transpose()?;

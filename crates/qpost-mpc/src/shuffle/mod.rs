@@ -26,8 +26,11 @@ use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare, re
 pub struct InputGroup {
     /// The servers that hold a share of every submission of the group.
     pub dealers: ServerSet,
-    /// l_in. Each client's sharing has degree `threshold + lanes - 1`, with the session's threshold.
+    /// l_in.
     pub lanes: usize,
+    /// The threshold of the group's epoch, which may differ from the session's. Each client's sharing
+    /// has degree `threshold + lanes - 1`.
+    pub threshold: usize,
     /// The number of submissions.
     pub submission_count: usize,
     /// This server's shares of each submission, or `None` unless it is a dealer.
@@ -82,7 +85,7 @@ async fn run_shuffle<C: Channel>(
     let submission_count = groups.iter().map(|group| group.submission_count).sum();
     let grid = Grid::choose(submission_count, filler_count, max_lanes);
     let slots = grid.assign_slots(submission_count, session.get_transcript());
-    let mut requests = input::create_requests(groups, grid, &slots, cell_layout, threshold)?;
+    let mut requests = input::create_requests(groups, grid, &slots, cell_layout)?;
     requests.extend([
         PowerTable::request_keys(grid.block_size, grid.block_count, grid.lanes),
         PowerTable::request_keys(grid.block_count, grid.block_size, grid.lanes),

@@ -129,10 +129,11 @@ impl World {
     }
 
     pub async fn run_shuffle(&mut self, groups: &[SharedGroup]) -> Results<Shuffled> {
-        let (leader, parameters, lanes) = (self.get_leader(), &self.parameters, self.lanes);
+        let (leader, parameters, lanes, threshold) = (self.get_leader(), &self.parameters, self.lanes, self.threshold);
         let create_input = |group: &SharedGroup, own_id| InputGroup {
             dealers: group.shares.keys().copied().collect(),
             lanes: group.lanes,
+            threshold,
             submission_count: group.shares.values().next().map_or(0, Vec::len),
             shares: group.shares.get(&own_id).cloned(),
         };

@@ -127,6 +127,11 @@ impl AttemptInbox {
         state.queued_bytes.clear();
     }
 
+    /// Returns whether this server is in an attempt.
+    pub fn is_active(&self) -> bool {
+        self.state.lock().active_attempt.is_some()
+    }
+
     /// Forgets the senders that have left the membership.
     pub fn retain_peers(&self, members: &ServerSet) {
         self.state.lock().peers.retain(|&id, _| members.contains(id));

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::ServerError;
 use crate::ledger::LedgerState;
-use crate::storage::STORAGE_VERSION;
+use crate::storage::{STORAGE_VERSION, quarantine_file};
 
 const DATABASE_FILE: &str = "submissions.redb";
 const CACHE_BYTES: usize = 4 << 20;
@@ -31,6 +33,8 @@ pub struct SavedShare {
     pub epoch: u64,
     pub share: EntryShare,
 }
+
+type Shares = BTreeMap<(ClientId, Round), Arc<SavedShare>>;
 
 /// The changes of one database transaction.
 #[derive(Default)]
@@ -47,18 +51,25 @@ pub struct EntryStore {
     environment: Environment,
     database: Arc<Database>,
     /// The shares that are durable or in a batch, by client and then round.
-    shares: Mutex<BTreeMap<(ClientId, Round), Arc<SavedShare>>>,
+    shares: Mutex<Shares>,
     next_batch: Mutex<WriteBatch>,
     batch_changed: Notify,
 }
 
 impl EntryStore {
+    /// Opens the database. A damaged one is replaced by an empty one, which costs each of its
+    /// submissions one committee member.
     pub fn open(environment: &Environment) -> Result<Self, ServerError> {
-        let database = open_database(environment, DATABASE_FILE, CACHE_BYTES)?;
-        write_batch(&database, &WriteBatch::default())?;
+        let (database, shares) = match load_database(environment) {
+            Err(error) if is_damage(&error) => {
+                quarantine_file(&*environment.disk, DATABASE_FILE, error)?;
+                load_database(environment)?
+            }
+            result => result?,
+        };
         Ok(Self {
             environment: environment.clone(),
-            shares: Mutex::new(read_shares(&database)?),
+            shares: Mutex::new(shares),
             database: Arc::new(database),
             next_batch: Mutex::default(),
             batch_changed: Notify::new(),
@@ -113,7 +124,7 @@ impl EntryStore {
     /// Returns whether the archive shows that `id` was delivered.
     pub fn is_archived(&self, id: SubmissionId) -> bool {
         let read_clients = || read_delivered(&self.database.begin_read()?.open_table(DELIVERED)?, id.round);
-        read_clients().is_ok_and(|clients| clients.contains(id.client))
+        catch_corruption(read_clients).is_ok_and(|clients| clients.contains(id.client))
     }
 
     /// Writes the queued changes, at most one transaction per `batch_interval`.
@@ -121,15 +132,41 @@ impl EntryStore {
         loop {
             self.batch_changed.notified().await;
             let (database, batch) = (self.database.clone(), std::mem::take(&mut *self.next_batch.lock()));
-            let batch = self.environment.run_blocking(move || write_batch(&database, &batch).map(|()| batch)).await?;
+            let write = move || catch_corruption(|| write_batch(&database, &batch)).map(|()| batch);
+            let batch = self.environment.run_blocking(write).await?;
             batch.waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
             tokio::time::sleep(batch_interval).await;
         }
     }
 }
 
+/// `redb` verifies checksums only in an integrity check, and can panic on a damaged page.
+fn catch_corruption<T, E: From<redb::Error>>(access: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    let result = catch_unwind(AssertUnwindSafe(access));
+    result.unwrap_or_else(|_| Err(redb::Error::Corrupted("a page is malformed".to_owned()).into()))
+}
+
+fn is_damage(error: &ServerError) -> bool {
+    match error {
+        ServerError::Io(error) | ServerError::Database(redb::Error::Io(error)) => {
+            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        _ => true,
+    }
+}
+
+fn load_database(environment: &Environment) -> Result<(Database, Shares), ServerError> {
+    catch_corruption(|| {
+        let mut database = open_database(environment, DATABASE_FILE, CACHE_BYTES)?;
+        database.check_integrity().map_err(redb::Error::from)?;
+        write_batch(&database, &WriteBatch::default())?;
+        let shares = read_shares(&database)?;
+        Ok((database, shares))
+    })
+}
+
 /// Loads the stored shares. A damaged one is left out, since other members of its committee have theirs.
-fn read_shares(database: &Database) -> Result<BTreeMap<(ClientId, Round), Arc<SavedShare>>, redb::Error> {
+fn read_shares(database: &Database) -> Result<Shares, redb::Error> {
     let mut shares = BTreeMap::new();
     for entry in database.begin_read()?.open_table(SHARES)?.iter()? {
         let (key, record) = entry?;
@@ -164,4 +201,53 @@ fn write_batch(database: &Database, batch: &WriteBatch) -> Result<(), redb::Erro
         delivered.retain_in(..batch.first_archived_round, |_, _| false)?;
     }
     Ok(transaction.commit()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_runtime::{Disk, MemoryDisk, Rng};
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn open_store(disk: &MemoryDisk) -> Result<EntryStore, ServerError> {
+        EntryStore::open(&Environment::from_disk(Arc::new(disk.clone())))
+    }
+
+    /// Returns a disk whose archive holds the submissions of client 3 in rounds 0 to 999.
+    fn create_archive() -> MemoryDisk {
+        let disk = MemoryDisk::new();
+        let delivered = (0..1000).map(|round| SubmissionId { round, client: ClientId(3) }).collect();
+        write_batch(&open_store(&disk).unwrap().database, &WriteBatch { delivered, ..WriteBatch::default() }).unwrap();
+        disk
+    }
+
+    #[test]
+    fn damaged_database_opens_and_invents_no_delivery() {
+        let (original, mut rng) = (create_archive().read_file(DATABASE_FILE).unwrap().unwrap(), Rng::seed_from_u64(1));
+        let used_indices: Vec<_> = (0..original.len()).filter(|&index| original[index] != 0).collect();
+        for case in 0..60 {
+            let (disk, mut content) = (MemoryDisk::new(), original.clone());
+            let limit = [100, used_indices.len()][case % 2];
+            let index = used_indices[rng.random_range(0..limit)];
+            if case % 5 == 0 {
+                content.truncate(index)
+            } else {
+                content[index] ^= rng.random_range(1..=255)
+            }
+            disk.replace_file(DATABASE_FILE, &content).unwrap();
+            let store = open_store(&disk).unwrap_or_else(|error| panic!("case {case}: {error}"));
+            assert!((0..1000).all(|round| !store.is_archived(SubmissionId { round, client: ClientId(2) })));
+            write_batch(&store.database, &WriteBatch::default()).unwrap();
+        }
+    }
+
+    #[test]
+    fn full_disk_does_not_discard_the_database() {
+        let disk = create_archive();
+        disk.set_capacity(Some(0));
+        assert!(open_store(&disk).err().is_none_or(|error| error.is_disk_failure()));
+        disk.set_capacity(None);
+        assert!(open_store(&disk).unwrap().is_archived(SubmissionId { round: 999, client: ClientId(3) }));
+    }
 }

@@ -30,7 +30,7 @@ fn is_storage_full(state: &LedgerState) -> bool {
 fn check_submission(node: &Node, id: SubmissionId, choice: u8, saved: &SavedShare) -> Result<(), Refusal> {
     let view = node.get_view();
     let state = &view.state;
-    if !node.ledger.is_caught_up() {
+    if !node.ledger.is_caught_up() || node.presence.is_leaving() {
         return Err(Refusal::Unavailable);
     }
     if id.round.abs_diff(node.get_round()) > 1 {

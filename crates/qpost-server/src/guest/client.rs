@@ -4,6 +4,7 @@ use qpost_net::Connection;
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, MAX_OUTCOME_QUERIES, PublicStatus, Refusal, Request, Response};
 use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_runtime::Clock;
 use tokio::sync::mpsc;
 
 use super::quota::{Quotas, Resource};
@@ -15,13 +16,13 @@ use crate::node::Node;
 /// The responses that may wait for a client that reads slowly. Further replies are dropped.
 const RESPONSE_QUEUE_LENGTH: usize = 8;
 /// The limits per client and round.
-const MAX_CONNECTIONS: usize = 64;
+pub const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUESTS: usize = 128;
 const MAX_EPOCH_REQUESTS: usize = 4;
 
-fn get_public_status(node: &Node, state: &LedgerState) -> PublicStatus {
+fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
     PublicStatus {
-        unix_millis: node.environment.clock.get_unix_millis(),
+        unix_millis: clock.get_unix_millis(),
         epoch: state.epoch.number,
         first_row: state.rows.start,
         row_count: state.rows.end,
@@ -48,7 +49,12 @@ fn build_acknowledgement(node: &Node, id: SubmissionId, result: Result<(), Refus
     let state = &node.get_view().state;
     let queried = queries.iter().take(MAX_OUTCOME_QUERIES).map(|&round| SubmissionId { round, ..id });
     let outcomes = queried.map(|id| get_outcome(node, state, id)).collect();
-    Response::Acknowledgement { round: id.round, result, status: get_public_status(node, state), outcomes }
+    Response::Acknowledgement {
+        round: id.round,
+        result,
+        status: get_public_status(&node.environment.clock, state),
+        outcomes,
+    }
 }
 
 fn build_epoch_response(node: &Node, quotas: &Quotas, client: ClientId) -> Result<Response, Refusal> {
@@ -58,7 +64,7 @@ fn build_epoch_response(node: &Node, quotas: &Quotas, client: ClientId) -> Resul
         return Err(Refusal::OverQuota);
     }
     let epoch = Box::new((*view.state.epoch).clone());
-    Ok(Response::Epoch { epoch, attestation, status: get_public_status(node, &view.state) })
+    Ok(Response::Epoch { epoch, attestation, status: get_public_status(&node.environment.clock, &view.state) })
 }
 
 fn build_directory_response(
@@ -110,6 +116,13 @@ async fn handle_request(
         (Request::GetSnapshot | Request::Join(_), _) => Err(Refusal::Malformed),
     };
     Some(result.unwrap_or_else(Response::Refused))
+}
+
+/// Returns the response with which a server whose disk has failed refuses `request`.
+pub fn build_disk_refusal(clock: &Clock, state: &LedgerState, request: &Request) -> Response {
+    let &Request::Submit { round, .. } = request else { return Response::Refused(Refusal::DiskFailed) };
+    let status = get_public_status(clock, state);
+    Response::Acknowledgement { round, result: Err(Refusal::DiskFailed), status, outcomes: Vec::new() }
 }
 
 /// Serves a client whose `admission` is authentic and matches the connection's key.

@@ -1,8 +1,10 @@
 //! Connections from outside the mesh: clients, joining servers and bearers of the organizer's orders.
 
 mod client;
+mod organizer;
 mod quota;
 mod sponsor;
+mod standby;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,11 +13,12 @@ use std::time::Duration;
 use qpost_net::{FrameReceiver, FrameSender, Guest, NetError};
 use qpost_protocol::codec::{DecodeError, decode, encode};
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Request, Response};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use self::quota::Quotas;
+pub use self::standby::serve_guests_in_standby;
 use crate::ServerError;
 use crate::node::Node;
 
@@ -23,6 +26,9 @@ use crate::node::Node;
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// The rounds without a request after which a guest is disconnected.
 const IDLE_ROUNDS: u32 = 4;
+
+/// The connections that wait to be served. They outlive a restart of the server's tasks.
+pub type GuestQueue = Mutex<mpsc::Receiver<Guest>>;
 
 /// The reason that a guest's connection ended. All are the guest's or the network's doing.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +43,8 @@ enum GuestError {
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the guest exceeds its quota of connections or requests")]
     OverQuota,
+    #[error("this server is about to stop")]
+    Leaving,
 }
 
 async fn send_response(sender: &mut FrameSender, response: &Response) -> Result<(), GuestError> {
@@ -52,6 +60,8 @@ async fn serve_guest(node: &Node, quotas: &Quotas, guest: Guest) -> Result<(), G
     let network = node.identity.network;
     let Guest { remote_key, hello, connection } = guest;
     match decode(&hello)? {
+        // Clients choose another gateway only if they have no connection.
+        Hello::Client(_) | Hello::JoiningClient(_) if node.presence.is_leaving() => Err(GuestError::Leaving),
         Hello::Client(id) => {
             let admission = node.get_view().state.directory.find_client(id).cloned();
             let admission = admission.filter(|client| client.keys.value.transport_key == remote_key);
@@ -71,15 +81,24 @@ async fn serve_guest(node: &Node, quotas: &Quotas, guest: Guest) -> Result<(), G
             sponsor::serve_joining_server(node, quotas, *server, connection).await
         }
         Hello::Order(order) if order.is_signed_by(network, &network) => {
-            sponsor::serve_order(node, *order, connection).await
+            organizer::serve_order(node, *order, connection).await
         }
-        Hello::Order(_) => Err(GuestError::Stranger),
+        Hello::Survey(permit) if permit.is_signed_by(network, &network) => {
+            organizer::serve_survey(node, quotas, &permit.value, connection).await
+        }
+        Hello::Order(_) | Hello::Survey(_) => Err(GuestError::Stranger),
+        Hello::Introduction(member) => {
+            node.presence.record_introduction(network, remote_key, &member).then_some(()).ok_or(GuestError::Stranger)
+        }
     }
 }
 
-/// Serves each guest in a task of its own.
-pub async fn serve_guests(node: Arc<Node>, mut guests: mpsc::Receiver<Guest>) -> Result<Infallible, ServerError> {
-    let (quotas, mut tasks) = (Arc::new(Quotas::default()), JoinSet::new());
+/// Runs `serve` for each guest, in a task of its own.
+async fn dispatch_guests<Task>(guests: &GuestQueue, serve: impl Fn(Guest) -> Task) -> Result<Infallible, ServerError>
+where
+    Task: Future<Output = Result<(), GuestError>> + Send + 'static,
+{
+    let (mut guests, mut tasks) = (guests.lock().await, JoinSet::new());
     loop {
         tokio::select! {
             biased;
@@ -88,11 +107,17 @@ pub async fn serve_guests(node: Arc<Node>, mut guests: mpsc::Receiver<Guest>) ->
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                 _ => {}
             },
-            guest = guests.recv() => {
-                let guest = guest.ok_or_else(|| std::io::Error::other("the listener has stopped"))?;
-                let (node, quotas) = (node.clone(), quotas.clone());
-                tasks.spawn(async move { serve_guest(&node, &quotas, guest).await });
-            }
+            guest = guests.recv() => drop(tasks.spawn(serve(guest.ok_or(ServerError::ListenerStopped)?))),
         }
     }
+}
+
+/// Serves the guests of a running server.
+pub async fn serve_guests(node: Arc<Node>, guests: Arc<GuestQueue>) -> Result<Infallible, ServerError> {
+    let quotas = Arc::new(Quotas::default());
+    let serve = |guest| {
+        let (node, quotas) = (node.clone(), quotas.clone());
+        async move { serve_guest(&node, &quotas, guest).await }
+    };
+    dispatch_guests(&guests, serve).await
 }

@@ -14,6 +14,8 @@ pub enum Resource {
     Directory(ClientId),
     ServerRequest(ServerId),
     Snapshot(ServerId),
+    /// Counted per permit, which its expiry identifies.
+    Survey(u64),
 }
 
 #[derive(Default)]

@@ -1,13 +1,11 @@
-//! Proposes joining servers and the organizer's orders to the ledger.
+//! Gives joining servers the ledger's state, and proposes them for the membership.
 
 use qpost_net::Connection;
-use qpost_protocol::admission::{Order, ServerAdmission};
-use qpost_protocol::keys::Signed;
+use qpost_protocol::admission::ServerAdmission;
 use qpost_protocol::wire::{Refusal, Request, Response};
-use tokio::time::timeout;
 
 use super::quota::{Quotas, Resource};
-use super::{GuestError, SEND_TIMEOUT, receive_request, send_response};
+use super::{GuestError, receive_request, send_response};
 use crate::ledger::{Transaction, propose_transaction};
 use crate::node::Node;
 
@@ -22,10 +20,13 @@ fn handle_request(
     request: Request,
 ) -> Result<Response, Refusal> {
     let view = node.get_view();
-    if !node.ledger.is_caught_up() || view.attestation.is_none() {
+    if view.attestation.is_none() {
         return Err(Refusal::Unavailable);
     }
-    view.state.check_server_admission(admission, node.get_round())?;
+    // A server that has not caught up serves its state too: the guest may be needed for the quorum
+    // that catching up waits for. Only its refusals are unreliable.
+    let checked = view.state.check_server_admission(admission, node.get_round());
+    checked.map_err(|refusal| if node.ledger.is_caught_up() { refusal } else { Refusal::Unavailable })?;
     match request {
         Request::Join(announcement) => {
             propose_transaction(node, &Transaction::JoinServer(Box::new(admission.clone()), announcement))?;
@@ -54,23 +55,4 @@ pub async fn serve_joining_server(
         send_response(&mut sender, &response).await?;
     }
     Err(GuestError::OverQuota)
-}
-
-async fn apply_order(node: &Node, order: Signed<Order>) -> Result<Response, Refusal> {
-    let transaction = Transaction::ApplyOrder(Box::new(order.clone()));
-    loop {
-        node.ledger.wait_until_caught_up().await;
-        let view = node.get_view();
-        if view.state.is_order_applied(&order.value) {
-            return Ok(Response::OrderApplied);
-        }
-        propose_transaction(node, &transaction)?;
-        node.ledger.wait_for_block(view.state.height).await;
-    }
-}
-
-/// Proposes an authentic `order`, and answers once the ledger has recorded it.
-pub async fn serve_order(node: &Node, order: Signed<Order>, connection: Connection) -> Result<(), GuestError> {
-    let result = timeout(SEND_TIMEOUT, apply_order(node, order)).await.unwrap_or(Err(Refusal::Unavailable));
-    send_response(&mut connection.split().0, &result.unwrap_or_else(Response::Refused)).await
 }

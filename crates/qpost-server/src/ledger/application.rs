@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qpost_consensus::{Application, Validators, Verdict};
-use qpost_protocol::certificate::{Certificate, Header};
+use qpost_consensus::{Application, Store, Validators, Verdict};
+use qpost_protocol::certificate::{Certificate, Header, TrustAnchor};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::{Digest, Round};
-use qpost_runtime::Clock;
+use qpost_runtime::{Clock, Environment};
 use tokio::sync::watch;
 
 use super::block::{Block, MAX_BLOCK_TRANSACTIONS};
@@ -29,11 +29,26 @@ pub struct LedgerApplication {
     proposals: Arc<Mutex<Proposals>>,
     /// The engine evaluates a proposal again whenever its endorsement may have changed.
     last_evaluation: Option<Evaluation>,
+    /// Whether snapshots come from this server's disk, where it put them after it had verified them.
+    is_restoring: bool,
 }
 
 impl LedgerApplication {
     pub fn new(clock: Clock, view: LedgerView) -> Self {
-        Self { clock, view: watch::Sender::new(Arc::new(view)), proposals: Arc::default(), last_evaluation: None }
+        Self {
+            clock,
+            view: watch::Sender::new(Arc::new(view)),
+            proposals: Arc::default(),
+            last_evaluation: None,
+            is_restoring: true,
+        }
+    }
+
+    /// Applies the stored snapshot and blocks.
+    pub async fn restore_state(&mut self, environment: &Environment) -> Result<Store, qpost_consensus::Error> {
+        let store = qpost_consensus::restore_application(environment, self).await?;
+        self.is_restoring = false;
+        Ok(store)
     }
 
     pub fn watch_view(&self) -> watch::Receiver<Arc<LedgerView>> {
@@ -86,9 +101,10 @@ impl Application for LedgerApplication {
     }
 
     fn has_work(&self) -> bool {
-        let (state, proposals) = (&self.get_view().state, self.proposals.lock());
-        // Clients accept the first epoch only with the signatures of a block.
-        state.height == 0
+        let (view, proposals) = (self.get_view(), self.proposals.lock());
+        let state = &view.state;
+        // After the genesis or a restart, clients accept an epoch only with the signatures of a block.
+        view.attestation.is_none()
             || proposals.find_ready_action(state).is_some()
             || state.exclusions.has_expired_entry(self.get_block_round(state))
             || proposals.has_urgent_transaction(state, self.get_block_round(state))
@@ -133,9 +149,12 @@ impl Application for LedgerApplication {
 
     fn install_snapshot(&mut self, snapshot: &[u8]) -> Result<(), String> {
         let current = &self.get_view().state;
-        let (threshold, serial) = (current.epoch.threshold, current.epoch.parameters.value.serial);
-        let view = LedgerView::decode_snapshot(snapshot, current.network, threshold, serial)
-            .map_err(|error| error.to_string())?;
+        let anchor = match self.is_restoring {
+            true => TrustAnchor::from_threshold(0, 0),
+            false => TrustAnchor::from_epoch(&current.epoch, self.clock.get_unix_millis()),
+        };
+        let view =
+            LedgerView::decode_snapshot(snapshot, current.network, &anchor).map_err(|error| error.to_string())?;
         if view.state.height < current.height {
             return Err(format!(
                 "snapshot height {} is below the current height {}",

@@ -1,7 +1,7 @@
 //! What the ledger records.
 
 use qpost_mpc::{MailboxLayout, ShuffledLayout};
-use qpost_protocol::admission::{ClientAdmission, KeyAnnouncement, Order, ServerAdmission};
+use qpost_protocol::admission::{ClientAdmission, Departure, KeyAnnouncement, Order, ServerAdmission};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
@@ -34,6 +34,8 @@ pub enum Transaction {
     AnnounceKey(Signed<KeyAnnouncement>),
     /// Opens disputes between a member and the members that it has seen cheat.
     Accuse(Signed<Accusation>),
+    /// Marks a member as inactive without waiting for it to miss a commit.
+    LeaveServer(Signed<Departure>),
     /// Applies an order of the organizer.
     ApplyOrder(Box<Signed<Order>>),
 }
@@ -41,7 +43,7 @@ pub enum Transaction {
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Action {
-    /// The number of earlier actions on the ledger.
+    /// The number of earlier actions and restarts on the ledger.
     pub stage: u64,
     /// The servers that took part.
     pub participants: ServerSet,

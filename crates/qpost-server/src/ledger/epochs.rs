@@ -2,19 +2,25 @@
 
 use std::sync::Arc;
 
-use qpost_protocol::epoch::{Epoch, KeyHolder};
+use qpost_protocol::epoch::{Epoch, FormerServers, KeyHolder};
 use qpost_protocol::keys::Signed;
 use qpost_protocol::parameters::{Parameters, get_input_lanes, get_product_quorum};
-use qpost_protocol::{Digest, Round};
+use qpost_protocol::{Digest, Round, ServerSet};
 
 use super::block::Seal;
-use super::state::{LedgerState, Member, OpenEpoch};
+use super::members::Member;
+use super::state::{LedgerState, OpenEpoch};
 
 /// The rounds after the start of an epoch in which the previous epoch still accepts submissions.
 /// It is also the shortest lifetime of an epoch.
 pub const EPOCH_OVERLAP_ROUNDS: Round = 2;
 /// The consecutive seals without one of its submissions after which a superseded epoch closes.
 const EPOCH_IDLE_SEALS: u32 = 10;
+/// The seals after which a superseded epoch closes in any case. Otherwise one client and its committee
+/// could keep it open with late submissions, and so prevent the erasure of its keys.
+const EPOCH_MAX_SEALS: u32 = 40;
+/// The superseded epochs at which no further one starts, unless the organizer changes the parameters.
+const MAX_EARLIER_EPOCHS: usize = 32;
 
 pub fn build_epoch<'a>(
     number: u64,
@@ -23,6 +29,7 @@ pub fn build_epoch<'a>(
     threshold: usize,
     members: impl Iterator<Item = &'a Member>,
     committee_coin: Digest,
+    former_servers: FormerServers,
 ) -> Epoch {
     let holders: Vec<_> = members
         .map(|member| KeyHolder {
@@ -32,39 +39,64 @@ pub fn build_epoch<'a>(
         })
         .collect();
     let input_lanes = get_input_lanes(holders.len(), threshold);
-    Epoch { number, first_round, parameters: parameters.clone(), threshold, input_lanes, holders, committee_coin }
+    Epoch {
+        number,
+        first_round,
+        parameters: parameters.clone(),
+        threshold,
+        input_lanes,
+        holders,
+        committee_coin,
+        former_servers,
+    }
 }
 
 impl LedgerState {
-    /// Returns whether the current epoch is too old, or differs from the active membership by 10%.
+    /// Returns whether some entry committee of the current epoch has too few active members to save.
+    fn has_failing_committee(&self) -> bool {
+        let active: ServerSet = self.get_active_members().into_iter().collect();
+        let is_gone = |id| !active.contains(id);
+        let sizes = self.epoch.get_committee_sizes();
+        let tolerated_count = sizes.member_count - sizes.save_count;
+        self.epoch.holders.iter().filter(|holder| is_gone(holder.id)).count() > tolerated_count
+            && self.epoch.assign_committees().count_most_members(is_gone) > tolerated_count
+    }
+
+    /// Returns whether the current epoch is too old, differs from the active membership by 10%, or
+    /// does not reflect an order.
     fn is_epoch_outdated(&self) -> bool {
         let epoch = &self.epoch;
         let excluded = self.exclusions.get_excluded();
         let usable_count = (epoch.holders.iter().filter(|holder| !excluded.contains(holder.id)))
             .filter_map(|holder| self.members.get(&holder.id))
-            .filter(|member| member.missed_commit_count == 0 && !member.is_current_key_lost)
+            .filter(|member| member.is_active() && !member.is_current_key_lost)
             .count();
         let gone_count = epoch.holders.len() - usable_count;
         let unused_count = self.get_active_members().len() - usable_count;
-        self.round >= epoch.first_round + self.get_parameters().epoch_rounds
+        self.round - epoch.first_round >= self.get_parameters().epoch_rounds
             || 10 * gone_count.max(unused_count) >= epoch.holders.len()
             || epoch.threshold != self.threshold
             || epoch.parameters != self.parameters
-            || epoch.holders.iter().any(|holder| self.revoked_servers.contains(holder.id))
+            || epoch.former_servers.revoked != self.revoked_servers
+            || self.has_failing_committee()
     }
 
     /// Starts a new epoch among the active members if the current one is outdated.
     pub(super) fn renew_epoch(&mut self) {
         let has_enough_holders = self.get_active_members().len() >= get_product_quorum(self.threshold, 1);
-        let is_overlap_over = self.round >= self.epoch.first_round + EPOCH_OVERLAP_ROUNDS;
-        if !(has_enough_holders && is_overlap_over && self.is_epoch_outdated()) {
+        let is_overlap_over = self.round - self.epoch.first_round >= EPOCH_OVERLAP_ROUNDS;
+        let is_below_limit = self.earlier_epochs.len() < MAX_EARLIER_EPOCHS || self.epoch.parameters != self.parameters;
+        if !(has_enough_holders && is_overlap_over && is_below_limit && self.is_epoch_outdated()) {
             return;
         }
         let holders = self.get_active_members().into_iter().filter_map(|id| self.members.get(&id));
+        let departed = self.departed_servers.keys().copied().collect();
+        let former_servers = FormerServers { departed, revoked: self.revoked_servers.clone() };
+        let number = self.epoch.number + 1;
         let epoch =
-            build_epoch(self.epoch.number + 1, self.round, &self.parameters, self.threshold, holders, self.coin);
+            build_epoch(number, self.round, &self.parameters, self.threshold, holders, self.coin, former_servers);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
-        self.earlier_epochs.push(OpenEpoch { epoch: previous, idle_seal_count: 0 });
+        self.earlier_epochs.push(OpenEpoch { epoch: previous, idle_seal_count: 0, seal_count: 0 });
         self.members.values_mut().for_each(|member| member.is_current_key_lost = false);
     }
 
@@ -73,11 +105,18 @@ impl LedgerState {
         for open in &mut self.earlier_epochs {
             let is_used = seal.epochs.contains(&open.epoch.number);
             open.idle_seal_count = if is_used { 0 } else { open.idle_seal_count + 1 };
+            open.seal_count += 1;
         }
-        self.earlier_epochs.retain(|open| open.idle_seal_count < EPOCH_IDLE_SEALS);
-        // Entry committees accept the previous round, and their clocks may lag by one more.
+        self.earlier_epochs.retain(|open| open.idle_seal_count < EPOCH_IDLE_SEALS && open.seal_count < EPOCH_MAX_SEALS);
         let oldest_epoch = self.earlier_epochs.first().map_or(&self.epoch, |open| &open.epoch);
-        let first_open_round = oldest_epoch.first_round.saturating_sub(2);
+        let first_open_round = if oldest_epoch.number > 0 && seal.epochs.contains(&oldest_epoch.number) {
+            // Its own submissions of the overlap have had `EPOCH_IDLE_SEALS` seals. What remains of those
+            // rounds belongs to the closed predecessor, and its senders must learn that it is lost.
+            oldest_epoch.first_round.saturating_add(EPOCH_OVERLAP_ROUNDS + 1)
+        } else {
+            // Entry committees accept the previous round, and their clocks may lag by one more.
+            oldest_epoch.first_round.saturating_sub(2)
+        };
         if first_open_round > self.first_open_round {
             self.first_open_round = first_open_round;
             self.delivered.remove_rounds_before(first_open_round);

@@ -5,8 +5,12 @@ mod block;
 mod directory;
 mod epochs;
 mod exclusions;
+mod members;
 mod proposals;
+mod restart;
 mod state;
+#[cfg(test)]
+mod tests;
 mod transactions;
 mod transition;
 mod view;
@@ -27,7 +31,7 @@ pub use self::exclusions::Accusation;
 use self::proposals::Proposals;
 pub use self::state::{LedgerState, SealedRound};
 pub use self::transactions::ANNOUNCEMENT_ROUNDS;
-pub use self::view::LedgerView;
+pub use self::view::{LedgerView, SnapshotError};
 use crate::node::Node;
 use crate::routing::Topic;
 

@@ -19,6 +19,8 @@ enum TransactionKey {
     RevokeClient(ClientId),
     SetParameters(u32),
     Accuse(ServerId),
+    Restart(u32),
+    LeaveServer(ServerId),
     JoinServer(ServerId),
     AnnounceKey(ServerId),
     JoinClient(ClientId),
@@ -31,10 +33,12 @@ impl TransactionKey {
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),
             Transaction::AnnounceKey(announcement) => Self::AnnounceKey(announcement.value.server),
             Transaction::Accuse(accusation) => Self::Accuse(accusation.value.accuser),
+            Transaction::LeaveServer(departure) => Self::LeaveServer(departure.value.server),
             Transaction::ApplyOrder(order) => match &order.value {
                 Order::RevokeServer(id) => Self::RevokeServer(*id),
                 Order::RevokeClient(id) => Self::RevokeClient(*id),
                 Order::SetParameters(parameters) => Self::SetParameters(parameters.value.serial),
+                Order::Restart(restart) => Self::Restart(restart.parameters.value.serial),
             },
         }
     }
@@ -76,6 +80,8 @@ impl Proposals {
 
     /// Records an action whose shares this server has fsynced.
     pub fn add_own_action(&mut self, action: Action) {
+        // The announcements of older actions have been displaced, so they cannot become ready.
+        self.own_actions.drain(..self.own_actions.len().saturating_sub(HELD_DIGESTS_PER_SERVER - 1));
         self.own_actions.push((action.compute_digest(), action));
     }
 

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_mpc::MailboxLayout;
-use qpost_protocol::admission::{Genesis, ServerAdmission};
+use qpost_protocol::admission::Genesis;
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::epoch::Epoch;
-use qpost_protocol::keys::{ExchangeKey, NetworkId, Signed, VerifyingKey};
+use qpost_protocol::epoch::{Epoch, FormerServers};
+use qpost_protocol::keys::{NetworkId, Signed};
 use qpost_protocol::parameters::{Parameters, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold};
 use qpost_protocol::wire::Outcome;
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
@@ -17,32 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::block::Seal;
 use super::directory::Directory;
 use super::exclusions::Exclusions;
-
-/// A server in the membership.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Member {
-    pub admission: Arc<ServerAdmission>,
-    /// The key that the next epoch will use.
-    pub epoch_key: ExchangeKey,
-    /// The round of the latest key announcement.
-    pub announcement_round: Option<Round>,
-    /// Whether the server has lost its key of the current epoch.
-    pub is_current_key_lost: bool,
-    /// The consecutive commits that the server took no part in.
-    pub missed_commit_count: u32,
-}
-
-impl Member {
-    pub fn from_admission(admission: ServerAdmission) -> Self {
-        Self {
-            epoch_key: admission.keys.value.first_epoch_key,
-            admission: Arc::new(admission),
-            announcement_round: None,
-            is_current_key_lost: false,
-            missed_commit_count: 0,
-        }
-    }
-}
+use super::members::{DepartedServer, Member};
 
 /// An epoch whose submissions can still be shuffled.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,11 +25,15 @@ pub struct OpenEpoch {
     pub epoch: Arc<Epoch>,
     /// The consecutive seals without a submission of this epoch, since a newer epoch started.
     pub idle_seal_count: u32,
+    /// All seals since a newer epoch started.
+    pub seal_count: u32,
 }
 
 /// A round that is sealed but not committed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SealedRound {
+    /// The stage of the seal.
+    pub stage: u64,
     /// The digest under which holders store their shuffled shares.
     pub digest: Digest,
     pub attempt_count: u32,
@@ -64,6 +43,8 @@ pub struct SealedRound {
 /// The latest committed round.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CommittedRound {
+    /// The stage of the commit.
+    pub stage: u64,
     /// The digest under which holders store their mailbox shares.
     pub digest: Digest,
     pub round: Round,
@@ -83,9 +64,11 @@ pub struct LedgerState {
     pub parameters: Signed<Parameters>,
     /// t, the privacy threshold.
     pub threshold: usize,
+    /// The threshold at the latest commit, which limits how far joins may raise `threshold`.
+    pub committed_threshold: usize,
     pub members: BTreeMap<ServerId, Member>,
-    /// The signing keys of former members, which may return.
-    pub departed_servers: BTreeMap<ServerId, VerifyingKey>,
+    /// The former members that may return.
+    pub departed_servers: BTreeMap<ServerId, DepartedServer>,
     pub revoked_servers: ServerSet,
     pub revoked_clients: ClientSet,
     pub exclusions: Exclusions,
@@ -98,13 +81,15 @@ pub struct LedgerState {
     pub epoch: Arc<Epoch>,
     /// The latest joint coin.
     pub coin: Digest,
-    /// The number of seals and commits so far.
+    /// The number of seals, commits and restarts so far.
     pub stage: u64,
     pub sealed: Option<SealedRound>,
     pub committed: Option<CommittedRound>,
+    /// The mailboxes sum the positions in this row and later ones. Only a restart raises it.
+    pub mailbox_first_row: u64,
     /// The committed submissions from `first_open_round` on.
     pub delivered: SubmissionSet,
-    /// The invalid submissions from `first_open_round` on.
+    /// The invalid and the voided submissions from `first_open_round` on.
     pub rejected: SubmissionSet,
     /// No submission of an earlier round is shuffled any more.
     pub first_open_round: Round,
@@ -117,17 +102,29 @@ pub struct LedgerState {
 impl LedgerState {
     /// Returns the state at height 0.
     pub fn from_genesis(network: NetworkId, genesis: &Genesis) -> Self {
-        let members: BTreeMap<_, _> =
-            genesis.servers.iter().map(|server| (server.get_id(), Member::from_admission(server.clone()))).collect();
+        let members: BTreeMap<_, _> = genesis
+            .servers
+            .iter()
+            .map(|server| (server.get_id(), Member::from_admission(server.clone(), None)))
+            .collect();
         let threshold = get_threshold(members.len()).max(genesis.parameters.value.min_threshold);
         let coin = hash_value("genesis", genesis);
-        let epoch = super::epochs::build_epoch(0, 0, &genesis.parameters, threshold, members.values(), coin);
+        let epoch = super::epochs::build_epoch(
+            0,
+            0,
+            &genesis.parameters,
+            threshold,
+            members.values(),
+            coin,
+            FormerServers::default(),
+        );
         Self {
             network,
             height: 0,
             round: 0,
             parameters: genesis.parameters.clone(),
             threshold,
+            committed_threshold: threshold,
             members,
             departed_servers: BTreeMap::new(),
             revoked_servers: ServerSet::default(),
@@ -140,6 +137,7 @@ impl LedgerState {
             stage: 0,
             sealed: None,
             committed: None,
+            mailbox_first_row: 0,
             delivered: SubmissionSet::default(),
             rejected: SubmissionSet::default(),
             first_open_round: 0,
@@ -164,7 +162,7 @@ impl LedgerState {
     pub fn get_active_members(&self) -> Vec<ServerId> {
         let excluded = self.exclusions.get_excluded();
         let members = self.members.iter().filter(|&(&id, _)| !excluded.contains(id));
-        members.filter(|(_, member)| member.missed_commit_count == 0).map(|(&id, _)| id).collect()
+        members.filter(|(_, member)| member.is_active()).map(|(&id, _)| id).collect()
     }
 
     /// Returns the servers that must fsync shares with `lanes` lanes before the ledger records them.
@@ -174,7 +172,7 @@ impl LedgerState {
 
     /// Returns the fewest servers with which a round can commit.
     pub fn get_round_quorum(&self) -> usize {
-        get_round_quorum(self.members.len(), self.threshold)
+        get_round_quorum(self.members.len(), self.threshold, self.get_parameters().code_lanes)
     }
 
     /// Returns the dealers that a client's sharing of `epoch` needs under the current threshold.
@@ -204,7 +202,8 @@ impl LedgerState {
         } else if self.rejected.contains(id) {
             Some(Outcome::Lost)
         } else {
-            (id.round >= self.first_open_round).then_some(Outcome::Pending)
+            let is_sealed = self.sealed.as_ref().is_some_and(|sealed| sealed.seal.accepted.contains(id));
+            (is_sealed || id.round >= self.first_open_round).then_some(Outcome::Pending)
         }
     }
 

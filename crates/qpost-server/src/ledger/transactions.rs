@@ -5,17 +5,19 @@ use std::sync::Arc;
 use qpost_protocol::Round;
 use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAME_BYTES, Order, ServerAdmission};
 use qpost_protocol::keys::Signed;
-use qpost_protocol::parameters::{Parameters, get_product_quorum, get_threshold};
+use qpost_protocol::parameters::{Parameters, get_product_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::restart::Restart;
 use qpost_protocol::wire::Refusal;
 
 use super::block::Transaction;
 use super::exclusions::Accusation;
-use super::state::{LedgerState, Member};
+use super::members::Member;
+use super::state::LedgerState;
 
 /// The largest difference between the rounds of a key announcement and of the block that holds it.
 pub const ANNOUNCEMENT_ROUNDS: Round = 3;
 
-fn require_condition(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
+pub(super) fn require_condition(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
     condition.then_some(()).ok_or(refusal)
 }
 
@@ -36,10 +38,14 @@ impl LedgerState {
             Transaction::Accuse(accusation) => (self.members.get(&accusation.value.accuser)).is_some_and(|member| {
                 accusation.is_signed_by(self.network, &member.admission.keys.value.verifying_key)
             }),
+            Transaction::LeaveServer(departure) => (self.members.get(&departure.value.server))
+                .is_some_and(|member| departure.is_signed_by(self.network, &member.admission.keys.value.verifying_key)),
             Transaction::ApplyOrder(order) => {
                 order.is_signed_by(self.network, &self.network)
                     && match &order.value {
-                        Order::SetParameters(parameters) => parameters.is_signed_by(self.network, &self.network),
+                        Order::SetParameters(parameters) | Order::Restart(Restart { parameters, .. }) => {
+                            parameters.is_signed_by(self.network, &self.network)
+                        }
                         Order::RevokeServer(_) | Order::RevokeClient(_) => true,
                     }
             }
@@ -49,12 +55,13 @@ impl LedgerState {
 
     /// Checks that an authentic `transaction` is allowed in a block of `round`, and has an effect.
     pub fn check_transaction(&self, transaction: &Transaction, round: Round) -> Result<(), Refusal> {
-        let is_recent = |announcement: &KeyAnnouncement| announcement.round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS;
+        let is_recent = |signed_round: Round| signed_round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS;
         match transaction {
             Transaction::JoinServer(server, announcement) => {
                 self.check_server_admission(server, round)?;
                 let is_new = !self.members.contains_key(&server.get_id());
-                require_condition(is_new && is_recent(&announcement.value), Refusal::Rejected)
+                require_condition(is_new && is_recent(announcement.value.round), Refusal::Rejected)?;
+                self.check_join(server)
             }
             Transaction::JoinClient(client) => {
                 self.check_client_admission(client, round)?;
@@ -63,7 +70,10 @@ impl LedgerState {
             Transaction::AnnounceKey(Signed { value: announcement, .. }) => {
                 let member = self.members.get(&announcement.server).ok_or(Refusal::Rejected)?;
                 let is_newer = Some(announcement.round) > member.announcement_round;
-                require_condition(is_newer && is_recent(announcement), Refusal::Rejected)
+                require_condition(is_newer && is_recent(announcement.round), Refusal::Rejected)
+            }
+            Transaction::LeaveServer(Signed { value: departure, .. }) => {
+                require_condition(is_recent(departure.round) && self.is_departure_allowed(departure), Refusal::Rejected)
             }
             Transaction::Accuse(Signed { value: Accusation { accuser, round: accusation_round, accused }, .. }) => {
                 let are_members = self.members.contains_key(accuser) && accused.is_subset(&self.get_member_set());
@@ -88,7 +98,7 @@ impl LedgerState {
         let is_key_taken = self.members.iter().any(|(&other, member)| other != id && has_same_transport_key(member));
         require_condition(!is_key_taken, Refusal::Rejected)?;
         let member_key = self.members.get(&id).map(|member| &member.admission.keys.value.verifying_key);
-        match member_key.or(self.departed_servers.get(&id)) {
+        match member_key.or(self.departed_servers.get(&id).map(|departed| &departed.verifying_key)) {
             Some(known_key) => require_condition(*known_key == keys.verifying_key, Refusal::InvitationUsed),
             None => self.check_grant(&server.grant.value, round),
         }
@@ -117,7 +127,9 @@ impl LedgerState {
         match order {
             Order::RevokeServer(id) => self.revoked_servers.contains(*id),
             Order::RevokeClient(id) => self.revoked_clients.contains(*id),
-            Order::SetParameters(parameters) => parameters.value == self.parameters.value,
+            Order::SetParameters(parameters) | Order::Restart(Restart { parameters, .. }) => {
+                parameters.value == self.parameters.value
+            }
         }
     }
 
@@ -125,36 +137,53 @@ impl LedgerState {
     fn is_order_allowed(&self, order: &Order) -> bool {
         match order {
             Order::RevokeServer(id) => {
-                !self.members.contains_key(id) || self.members.len() > get_product_quorum(self.threshold, 1)
+                !self.members.contains_key(id)
+                    || self.members.len() > get_product_quorum(self.threshold, self.get_parameters().code_lanes)
             }
             Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
-            Order::SetParameters(Signed { value: new, .. }) => {
-                let old = self.get_parameters();
-                let expected = Parameters {
-                    serial: new.serial,
-                    min_threshold: new.min_threshold,
-                    epoch_rounds: new.epoch_rounds,
-                    retention_rounds: new.retention_rounds,
-                    storage_budget_bytes: new.storage_budget_bytes,
-                    ..old.clone()
-                };
-                *new == expected
-                    && new.serial > old.serial
-                    && new.min_threshold <= self.members.len()
-                    && get_product_quorum(new.min_threshold, 1) <= self.members.len()
-                    && (1..=u64::from(u32::MAX)).contains(&new.epoch_rounds)
-                    && new.retention_rounds > 0
-            }
+            Order::SetParameters(parameters) => self.are_parameters_allowed(&parameters.value, self.members.len()),
+            Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
         }
+    }
+
+    /// Returns the threshold of `member_count` members under the `new` parameters.
+    fn get_next_threshold(&self, new: &Parameters, member_count: usize) -> usize {
+        let kept_threshold = if new.threshold_serial > self.get_parameters().serial { 0 } else { self.threshold };
+        kept_threshold.max(new.min_threshold).max(get_threshold(member_count))
+    }
+
+    /// Returns whether the `new` parameters may replace the current ones in a network of `member_count` members.
+    pub(super) fn are_parameters_allowed(&self, new: &Parameters, member_count: usize) -> bool {
+        let old = self.get_parameters();
+        let expected = Parameters {
+            serial: new.serial,
+            min_threshold: new.min_threshold,
+            threshold_serial: new.threshold_serial,
+            epoch_rounds: new.epoch_rounds,
+            retention_rounds: new.retention_rounds,
+            storage_budget_bytes: new.storage_budget_bytes,
+            ..old.clone()
+        };
+        *new == expected
+            && new.serial > old.serial
+            && new.threshold_serial <= new.serial
+            && (1..=member_count).contains(&new.min_threshold)
+            && get_round_quorum(member_count, self.get_next_threshold(new, member_count), new.code_lanes)
+                <= member_count
+            && (1..=u64::from(u32::MAX)).contains(&new.epoch_rounds)
+            && new.retention_rounds > 0
+    }
+
+    pub(super) fn apply_parameters(&mut self, parameters: &Signed<Parameters>) {
+        self.threshold = self.get_next_threshold(&parameters.value, self.members.len());
+        self.parameters = parameters.clone();
     }
 
     /// Applies a transaction that passed both checks.
     pub(super) fn apply_transaction(&mut self, transaction: &Transaction) {
         match transaction {
             Transaction::JoinServer(server, announcement) => {
-                self.departed_servers.remove(&server.get_id());
-                self.members.insert(server.get_id(), Member::from_admission((**server).clone()));
-                self.threshold = self.threshold.max(get_threshold(self.members.len()));
+                self.add_member(server);
                 self.record_announcement(&announcement.value);
             }
             Transaction::JoinClient(client) => Arc::make_mut(&mut self.directory).append_client((**client).clone()),
@@ -162,6 +191,7 @@ impl LedgerState {
             Transaction::Accuse(accusation) => {
                 self.exclusions.add_accusation(&accusation.value, self.round, self.threshold)
             }
+            Transaction::LeaveServer(departure) => self.record_departure(&departure.value),
             Transaction::ApplyOrder(order) => self.apply_order(&order.value),
         }
     }
@@ -184,10 +214,8 @@ impl LedgerState {
             Order::RevokeClient(id) => {
                 self.revoked_clients.insert(*id);
             }
-            Order::SetParameters(parameters) => {
-                self.threshold = parameters.value.min_threshold.max(get_threshold(self.members.len()));
-                self.parameters = parameters.clone();
-            }
+            Order::SetParameters(parameters) => self.apply_parameters(parameters),
+            Order::Restart(restart) => self.apply_restart(restart),
         }
     }
 }

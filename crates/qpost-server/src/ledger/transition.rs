@@ -1,13 +1,10 @@
 //! The state transition of one block.
 
-use qpost_protocol::ServerSet;
 use qpost_protocol::wire::Refusal;
 
 use super::block::{Action, ActionKind, Block, Commit, MAX_BLOCK_TRANSACTIONS, Seal};
 use super::state::{CommittedRound, LedgerState, SealedRound};
 
-/// The consecutive commits that a server may miss before it leaves the membership.
-const DEPARTURE_COMMITS: u32 = 5;
 /// The checkpoints per retention period. A row outlives retention by at most one interval.
 const RETENTION_CHECKPOINTS: u64 = 120;
 
@@ -66,7 +63,7 @@ impl LedgerState {
         self.rejected = self.rejected.union(&seal.rejected);
         self.close_idle_epochs(seal);
         let (digest, attempt_count) = (action.compute_digest(), action.attempt_count);
-        self.sealed = Some(SealedRound { digest, attempt_count, seal: seal.clone() });
+        self.sealed = Some(SealedRound { stage: action.stage, digest, attempt_count, seal: seal.clone() });
     }
 
     fn apply_commit(&mut self, action: &Action, commit: &Commit, sealed: SealedRound) {
@@ -75,7 +72,9 @@ impl LedgerState {
         self.expire_rows();
         // An excluded member is not silent: it stays in the membership, and in its disputes.
         self.record_participation(&action.participants.union(&self.exclusions.get_excluded()));
+        self.committed_threshold = self.threshold;
         self.committed = Some(CommittedRound {
+            stage: action.stage,
             digest: action.compute_digest(),
             round: sealed.seal.round,
             attempt_count: sealed.attempt_count.saturating_add(action.attempt_count).saturating_sub(1),
@@ -95,19 +94,7 @@ impl LedgerState {
         while let Some((_, row_count)) =
             self.row_checkpoints.pop_front_if(|(round, _)| current_round - *round > retention_rounds)
         {
-            self.rows.start = row_count;
+            self.rows.start = self.rows.start.max(row_count);
         }
-    }
-
-    /// Removes the members that have been silent for too long. The threshold stays.
-    fn record_participation(&mut self, participants: &ServerSet) {
-        self.members.retain(|&id, member| {
-            member.missed_commit_count = if participants.contains(id) { 0 } else { member.missed_commit_count + 1 };
-            let has_departed = member.missed_commit_count >= DEPARTURE_COMMITS;
-            if has_departed {
-                self.departed_servers.insert(id, member.admission.keys.value.verifying_key);
-            }
-            !has_departed
-        });
     }
 }

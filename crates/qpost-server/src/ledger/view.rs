@@ -3,20 +3,31 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qpost_protocol::admission::ClientAdmission;
-use qpost_protocol::certificate::{Attestation, AttestationError, Certificate, Header};
+use qpost_protocol::admission::{ClientAdmission, Order};
+use qpost_protocol::certificate::{
+    Attestation, AttestationError, Certificate, DEPARTED_EXCLUSION_EPOCHS, Header, TrustAnchor,
+};
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_protocol::epoch::{Committees, Epoch};
-use qpost_protocol::keys::NetworkId;
+use qpost_protocol::keys::{NetworkId, Signed};
+use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
 
 const SNAPSHOT_VERSION: u8 = 1;
 
+/// What makes the state in a snapshot trustworthy.
+#[derive(Serialize, Deserialize)]
+enum Proof {
+    Attestation(Attestation),
+    /// An order that names the state's hash. The snapshot stands for the state after the order.
+    Restart(Signed<Order>),
+}
+
 /// What the ledger publishes to the server's other tasks after each block.
 pub struct LedgerView {
     pub state: LedgerState,
-    /// The proof of `state`. The genesis has none.
+    /// The proof of `state`. The genesis has none, nor has the state directly after a restart without a vote.
     pub attestation: Option<Attestation>,
     /// The committees of each open epoch.
     committees: BTreeMap<u64, Committees>,
@@ -31,6 +42,10 @@ pub enum SnapshotError {
     Unattested,
     #[error("the snapshot's attestation is invalid: {0}")]
     Attestation(#[from] AttestationError),
+    #[error("the snapshot has older parameters than the known state")]
+    Outdated,
+    #[error("the snapshot's restart order is not the organizer's, or is for another state")]
+    InvalidRestart,
 }
 
 impl LedgerView {
@@ -44,41 +59,69 @@ impl LedgerView {
         &self.committees[&epoch.number]
     }
 
-    /// Attests `state` with the fewest signers of `certificate` that a client accepts. `previous` is
-    /// the state whose members voted.
+    /// Attests `state` with signers of `certificate`. `previous` is the state whose members voted.
+    ///
+    /// t + 1 signers suffice if no verifier excludes them as departed. Otherwise all are kept.
     pub fn from_decision(
         previous: &LedgerState,
         state: LedgerState,
         header: Header,
         certificate: &Certificate,
     ) -> Self {
-        let signers = (certificate.signatures.iter())
+        // The additional epoch covers a verifier whose clock is slow.
+        let exclusion_rounds = state.get_parameters().epoch_rounds.saturating_mul(DEPARTED_EXCLUSION_EPOCHS + 1);
+        let is_established = |id| {
+            let member = state.members.get(id);
+            member.is_some_and(|member| member.return_round.is_none_or(|round| state.round - round > exclusion_rounds))
+        };
+        let established = certificate.signatures.iter().filter(|(id, _)| is_established(id));
+        let mut signatures: Vec<_> = established.take(state.epoch.threshold + 1).collect();
+        if signatures.len() <= state.epoch.threshold {
+            signatures = certificate.signatures.iter().collect();
+        }
+        let signers = (signatures.into_iter())
             .filter_map(|(id, signature)| Some(((*previous.members.get(id)?.admission).clone(), *signature)))
-            .take(state.epoch.threshold + 1)
             .collect();
         let Certificate { height, consensus_round, .. } = *certificate;
         Self::new(state, Some(Attestation { header, height, consensus_round, signers }))
     }
 
-    pub fn encode_snapshot(&self) -> Vec<u8> {
-        encode_record(SNAPSHOT_VERSION, &(&self.state, self.state.directory.get_admissions(), &self.attestation))
+    fn encode_state(&self, proof: Option<Proof>) -> Vec<u8> {
+        encode_record(SNAPSHOT_VERSION, &(&self.state, self.state.directory.get_admissions(), proof))
     }
 
-    /// Decodes and verifies a snapshot. See [`Attestation::verify_epoch`] for the last two arguments.
-    pub fn decode_snapshot(
-        snapshot: &[u8],
-        network: NetworkId,
-        known_threshold: usize,
-        known_serial: u32,
-    ) -> Result<Self, SnapshotError> {
-        let (mut state, clients, attestation): (LedgerState, Vec<ClientAdmission>, Option<Attestation>) =
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        self.encode_state(self.attestation.clone().map(Proof::Attestation))
+    }
+
+    /// Returns the snapshot of the state after the restart `order`, whose base must be this state.
+    pub fn encode_restart_snapshot(&self, order: Signed<Order>) -> Vec<u8> {
+        self.encode_state(Some(Proof::Restart(order)))
+    }
+
+    /// Decodes and verifies a snapshot.
+    pub fn decode_snapshot(snapshot: &[u8], network: NetworkId, anchor: &TrustAnchor) -> Result<Self, SnapshotError> {
+        let (mut state, clients, proof): (LedgerState, Vec<ClientAdmission>, Option<Proof>) =
             decode_record(SNAPSHOT_VERSION, snapshot)?;
-        let attestation = attestation.ok_or(SnapshotError::Unattested)?;
-        attestation.verify_epoch(network, &state.epoch, known_threshold, known_serial)?;
         state.directory = Arc::new(clients.into_iter().collect());
-        if attestation.header.state_digest != state.compute_digest() {
-            return Err(AttestationError::DigestMismatch.into());
+        let (state, attestation) = match proof.ok_or(SnapshotError::Unattested)? {
+            Proof::Attestation(attestation) => {
+                attestation.verify_epoch(network, &state.epoch, anchor)?;
+                if attestation.header.state_digest != state.compute_digest() {
+                    return Err(AttestationError::DigestMismatch.into());
+                }
+                (state, Some(attestation))
+            }
+            Proof::Restart(order) => match &order.value {
+                Order::Restart(restart) if order.is_signed_by(network, &network) => {
+                    (state.force_restart(restart).or(Err(SnapshotError::InvalidRestart))?, None)
+                }
+                _ => return Err(SnapshotError::InvalidRestart),
+            },
+        };
+        if state.get_parameters().serial < anchor.serial {
+            return Err(SnapshotError::Outdated);
         }
-        Ok(Self::new(state, Some(attestation)))
+        Ok(Self::new(state, attestation))
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use qpost_protocol::codec::DecodeError;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, LinkKey, Secret};
 use qpost_protocol::{ClientId, ServerId};
@@ -20,6 +21,11 @@ pub fn store_new_epoch_key(environment: &Environment) -> Result<ExchangeSecret, 
     let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
     write_record(&*environment.disk, &get_file_name(KEY_DIRECTORY, &secret.get_public_key().0), &secret)?;
     Ok(secret)
+}
+
+/// Returns whether the private half of `public_key` is on the disk.
+pub fn is_epoch_key_stored(environment: &Environment, public_key: &ExchangeKey) -> Result<bool, ServerError> {
+    Ok(!environment.disk.list_files(&get_file_name(KEY_DIRECTORY, &public_key.0))?.is_empty())
 }
 
 /// One epoch key, with a cache of its link keys.
@@ -52,7 +58,11 @@ impl EpochKeys {
         for name in environment.disk.list_files(KEY_DIRECTORY)? {
             match read_record(&*environment.disk, &name) {
                 Ok(secret) => secret.into_iter().for_each(|secret| _ = keys.insert_key(secret)),
-                Err(error) => tracing::warn!(%error, "an epoch key is lost"),
+                Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => {
+                    tracing::warn!(name, "erasing a damaged epoch key");
+                    environment.disk.erase_file(&name)?;
+                }
+                Err(error) => return Err(error),
             }
         }
         Ok(keys)

@@ -2,17 +2,24 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use qpost_net::{FrameReceiver, FrameSender, NetError, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
-use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::certificate::TrustAnchor;
+use qpost_protocol::codec::{DecodeError, decode, encode};
 use qpost_protocol::keys::Signed;
 use qpost_protocol::wire::{Hello, MAX_SNAPSHOT_BYTES, Refusal, Request, Response};
 use qpost_runtime::Environment;
+use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
+use super::Presence;
+use super::epoch_keys::is_epoch_key_stored;
 use crate::ServerError;
-use crate::identity::{Identity, read_genesis};
-use crate::ledger::{LedgerState, LedgerView};
+use crate::identity::{GENESIS_FILE, Identity, read_genesis};
+use crate::ledger::{LedgerState, LedgerView, SnapshotError};
+use crate::storage::quarantine_file;
 
 /// The snapshot on which a server that is not a founder builds its copy of the ledger.
 const BASE_SNAPSHOT_FILE: &str = "base-snapshot.bin";
@@ -20,6 +27,10 @@ const BASE_SNAPSHOT_FILE: &str = "base-snapshot.bin";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The delays between passes over the bootstrap servers, which double.
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(30));
+/// The time after which a second server is contacted while the first has not answered. It doubles with
+/// each further server, so that a slow download is not repeated many times.
+const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(250);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum JoinError {
@@ -67,72 +78,114 @@ impl Sponsor {
         }
     }
 
-    /// Downloads and verifies the member's state. See `Attestation::verify_epoch` for the bounds.
-    pub async fn fetch_view(
-        &mut self,
-        identity: &Identity,
-        threshold: usize,
-        serial: u32,
-    ) -> Result<LedgerView, JoinError> {
+    /// Downloads and verifies the member's state.
+    pub async fn fetch_view(&mut self, identity: &Identity, anchor: &TrustAnchor) -> Result<LedgerView, JoinError> {
         let Response::Snapshot(snapshot) = self.send_request(&Request::GetSnapshot).await? else {
             return Err(JoinError::InvalidResponse("expected a snapshot".to_owned()));
         };
-        LedgerView::decode_snapshot(&snapshot, identity.network, threshold, serial)
+        LedgerView::decode_snapshot(&snapshot, identity.network, anchor)
             .map_err(|error| JoinError::InvalidResponse(error.to_string()))
     }
 }
 
-/// Returns the state on which this server replays its stored blocks: the genesis, or the snapshot that
-/// it downloaded from one of `bootstrap` at its first start.
-pub async fn load_base_view(
-    environment: &Environment,
-    identity: &Identity,
-    bootstrap: &[Endpoint],
-    traffic: &Traffic,
-) -> Result<LedgerView, ServerError> {
-    if let Some(snapshot) = environment.disk.read_file(BASE_SNAPSHOT_FILE)? {
-        return LedgerView::decode_snapshot(&snapshot, identity.network, identity.min_threshold, 0)
-            .map_err(|error| ServerError::InvalidSnapshot(format!("{BASE_SNAPSHOT_FILE}: {error}")));
+/// Runs `contact` on one endpoint after another until one succeeds. The next starts when an earlier
+/// one fails or is slow. Returns all failures otherwise.
+pub async fn contact_servers<T, Contact: Future<Output = Result<T, JoinError>>>(
+    mut next_endpoint: impl FnMut() -> Option<Endpoint>,
+    contact: impl Fn(Endpoint) -> Contact,
+) -> Result<T, Vec<(Endpoint, JoinError)>> {
+    let (mut pending, mut failures, mut hedge_delay) = (FuturesUnordered::new(), Vec::new(), FIRST_HEDGE_DELAY);
+    loop {
+        if let Some(endpoint) = next_endpoint() {
+            let result = contact(endpoint.clone());
+            pending.push(async move { result.await.map_err(|error| (endpoint, error)) });
+        }
+        tokio::select! {
+            biased;
+            result = pending.next() => match result {
+                Some(Ok(value)) => return Ok(value),
+                Some(Err((endpoint, error))) => {
+                    tracing::debug!(address = endpoint.address, %error, "cannot join through this server");
+                    failures.push((endpoint, error));
+                }
+                None => return Err(failures),
+            },
+            () = sleep(hedge_delay) => hedge_delay = (2 * hedge_delay).min(MAX_HEDGE_DELAY),
+        }
     }
-    if let Some(genesis) = read_genesis(environment)? {
-        return Ok(LedgerView::new(LedgerState::from_genesis(identity.network, &genesis), None));
-    }
-    if bootstrap.is_empty() {
-        return Err(ServerError::NoGenesis);
-    }
-    let view = download_view(environment, identity, bootstrap, traffic).await?;
-    environment.disk.replace_file(BASE_SNAPSHOT_FILE, &view.encode_snapshot())?;
-    Ok(view)
 }
 
-async fn download_view(
+fn get_invitation_anchor(identity: &Identity) -> TrustAnchor {
+    TrustAnchor::from_threshold(identity.min_threshold, 0)
+}
+
+/// Returns the stored state on which this server replays its blocks: the snapshot that it downloaded
+/// at its first start, or the genesis. Damaged files are moved away.
+pub fn read_base_view(environment: &Environment, identity: &Identity) -> Result<Option<LedgerView>, ServerError> {
+    let disk = &*environment.disk;
+    if let Some(snapshot) = disk.read_file(BASE_SNAPSHOT_FILE)? {
+        match LedgerView::decode_snapshot(&snapshot, identity.network, &get_invitation_anchor(identity)) {
+            Ok(view) => return Ok(Some(view)),
+            Err(SnapshotError::Unreadable(cause @ DecodeError::UnsupportedVersion { .. })) => {
+                return Err(ServerError::UnreadableFile { name: BASE_SNAPSHOT_FILE.to_owned(), cause });
+            }
+            Err(error) => quarantine_file(disk, BASE_SNAPSHOT_FILE, error)?,
+        }
+    }
+    let genesis = match read_genesis(environment) {
+        Err(ServerError::UnreadableFile { cause: cause @ DecodeError::ChecksumMismatch, .. }) => {
+            quarantine_file(disk, GENESIS_FILE, cause)?;
+            None
+        }
+        result => result?,
+    };
+    Ok(genesis.map(|genesis| LedgerView::new(LedgerState::from_genesis(identity.network, &genesis), None)))
+}
+
+/// Fails for a founder that has never run and lacks the genesis. No member would ever dial it.
+pub fn check_first_start(environment: &Environment, identity: &Identity) -> Result<(), ServerError> {
+    let mut names = environment.disk.list_files("")?;
+    names.retain(|name| name.ends_with(GENESIS_FILE) || name.ends_with(BASE_SNAPSHOT_FILE));
+    let is_unused =
+        names.is_empty() && is_epoch_key_stored(environment, &identity.admission.keys.value.first_epoch_key)?;
+    if is_unused { Err(ServerError::NoGenesis) } else { Ok(()) }
+}
+
+/// Downloads and stores the state of a server in `bootstrap`, or of a member that introduces itself.
+pub async fn download_base_view(
     environment: &Environment,
     identity: &Identity,
     bootstrap: &[Endpoint],
+    presence: &Presence,
     traffic: &Traffic,
 ) -> Result<LedgerView, ServerError> {
     let (mut delay, max_delay) = RETRY_DELAYS;
     loop {
-        let mut final_refusal = None;
-        for endpoint in bootstrap {
-            let fetch_view = async {
-                let mut sponsor = Sponsor::connect_to(environment, identity, endpoint, traffic).await?;
-                sponsor.fetch_view(identity, identity.min_threshold, 0).await
-            };
-            match fetch_view.await {
-                Ok(view) => return Ok(view),
-                Err(JoinError::Refused(
-                    refusal @ (Refusal::InvitationUsed | Refusal::InvitationExpired | Refusal::Revoked),
-                )) => {
-                    final_refusal = Some(refusal);
+        let mut remaining = bootstrap.to_vec();
+        remaining.shuffle(&mut environment.entropy.create_rng());
+        let fetch_view = |endpoint| async move {
+            let mut sponsor = Sponsor::connect_to(environment, identity, &endpoint, traffic).await?;
+            sponsor.fetch_view(identity, &get_invitation_anchor(identity)).await
+        };
+        let failures =
+            match contact_servers(|| presence.take_introduction().or_else(|| remaining.pop()), fetch_view).await {
+                Ok(view) => {
+                    environment.disk.replace_file(BASE_SNAPSHOT_FILE, &view.encode_snapshot())?;
+                    return Ok(view);
                 }
-                Err(error) => tracing::info!(address = endpoint.address, %error, "cannot get the ledger's state"),
+                Err(failures) => failures,
+            };
+        for (endpoint, error) in failures {
+            tracing::info!(address = endpoint.address, %error, "cannot get the ledger's state");
+            // Any former server can introduce itself, so its refusal must not stop this one.
+            if let JoinError::Refused(refusal) = error
+                && matches!(refusal, Refusal::InvitationUsed | Refusal::InvitationExpired | Refusal::Revoked)
+                && bootstrap.contains(&endpoint)
+            {
+                return Err(ServerError::Refused(refusal));
             }
         }
-        if let Some(refusal) = final_refusal {
-            return Err(ServerError::Refused(refusal));
-        }
-        sleep(delay).await;
+        _ = timeout(delay, presence.wait_for_introduction()).await;
         delay = (2 * delay).min(max_delay);
     }
 }

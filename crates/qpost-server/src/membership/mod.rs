@@ -2,21 +2,29 @@
 
 mod epoch_keys;
 mod join;
+mod leave;
+mod presence;
 
 use std::convert::Infallible;
 
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
+use qpost_protocol::certificate::TrustAnchor;
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::{Round, ServerId};
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
-pub use self::join::load_base_view;
-use self::join::{JoinError, Sponsor};
+use self::join::{JoinError, Sponsor, contact_servers};
+pub use self::join::{check_first_start, download_base_view, read_base_view};
+pub use self::leave::leave_network;
+pub use self::presence::{Presence, run_introductions};
 use crate::ServerError;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState, Transaction, propose_transaction};
 use crate::node::Node;
+
+/// The known servers that one attempt to join tries.
+const MAX_SPONSOR_CANDIDATES: usize = 16;
 
 fn list_peers(node: &Node, state: &LedgerState) -> Vec<(ServerId, Endpoint)> {
     let peers = state.members.iter().filter(|&(&id, _)| id != node.id);
@@ -94,34 +102,42 @@ impl Membership<'_> {
             .await
     }
 
-    /// Asks a random known server to propose this one, and learns the current members from it.
+    /// Asks the members that introduced themselves, and then random known servers, to propose this one.
+    /// It learns the current members from the first that answers.
     async fn contact_sponsor(&mut self, state: &LedgerState) -> Result<(), ServerError> {
         let node = self.node;
-        let known: Vec<_> = self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap).cloned().collect();
-        let Some(endpoint) = known.choose(&mut node.environment.entropy.create_rng()) else { return Ok(()) };
+        let mut known: Vec<_> =
+            self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap).cloned().collect();
+        known.shuffle(&mut node.environment.entropy.create_rng());
+        known.truncate(MAX_SPONSOR_CANDIDATES);
+        let anchor = &TrustAnchor::from_epoch(&state.epoch, node.environment.clock.get_unix_millis());
         let has_current_key = node.epoch_keys.find_epoch_key(&state.epoch).is_some();
-        let announcement = self.sign_announcement(!has_current_key).await?;
-        let contact = async {
-            let mut sponsor = Sponsor::connect_to(&node.environment, &node.identity, endpoint, &node.traffic).await?;
-            sponsor.request_join(announcement).await?;
-            sponsor.fetch_view(&node.identity, state.epoch.threshold, state.epoch.parameters.value.serial).await
+        let announcement = &self.sign_announcement(!has_current_key).await?;
+        let contact = |endpoint| async move {
+            let mut sponsor = Sponsor::connect_to(&node.environment, &node.identity, &endpoint, &node.traffic).await?;
+            sponsor.request_join(announcement.clone()).await?;
+            sponsor.fetch_view(&node.identity, anchor).await
         };
         let result = tokio::select! {
             biased;
             // A new block may add peers, which must not wait for a slow sponsor.
             _ = node.ledger.wait_for_block(state.height) => return Ok(()),
-            result = contact => result,
-            () = sleep(node.parameters.get_round_duration().max(4 * node.timeouts.step)) => Err(JoinError::Timeout),
+            result = contact_servers(|| node.presence.take_introduction().or_else(|| known.pop()), contact) => result,
+            () = sleep(node.parameters.get_round_duration().max(4 * node.timeouts.step)) => Err(Vec::new()),
         };
         match result {
             Ok(view) => {
                 self.update_peers(&view.state);
                 self.next_join_time = Instant::now() + 2 * node.timeouts.step;
             }
-            Err(error) => {
-                tracing::info!(address = endpoint.address, %error, "cannot join through this server");
-                node.progress.lock().waiting_reason =
-                    Some(format!("cannot join through {}: {error}", endpoint.address));
+            Err(failures) => {
+                self.next_join_time = Instant::now() + node.timeouts.step;
+                let failure = failures.into_iter().max_by_key(|(_, error)| matches!(error, JoinError::Refused(_)));
+                let reason = failure.map_or("cannot join: no known server answers".to_owned(), |(endpoint, error)| {
+                    format!("cannot join through {}: {error}", endpoint.address)
+                });
+                tracing::info!("{reason}");
+                node.progress.lock().waiting_reason = Some(reason);
             }
         }
         Ok(())

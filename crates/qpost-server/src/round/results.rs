@@ -41,13 +41,12 @@ fn get_result_name(stage: u64, digest: &Digest) -> String {
 
 /// Returns the file of the sealed round's shuffled shares.
 fn find_sealed_name(state: &LedgerState) -> Option<String> {
-    state.sealed.as_ref().map(|sealed| get_result_name(state.stage - 1, &sealed.digest))
+    state.sealed.as_ref().map(|sealed| get_result_name(sealed.stage, &sealed.digest))
 }
 
 /// Returns the file of the latest commit's shares.
 fn find_committed_name(state: &LedgerState) -> Option<String> {
-    let later_action_count = u64::from(state.sealed.is_some());
-    state.committed.as_ref().map(|committed| get_result_name(state.stage - 1 - later_action_count, &committed.digest))
+    state.committed.as_ref().map(|committed| get_result_name(committed.stage, &committed.digest))
 }
 
 impl ResultStore {

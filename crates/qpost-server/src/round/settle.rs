@@ -57,7 +57,7 @@ async fn store_commit(node: &Node, state: &LedgerState) -> Result<Option<Committ
     Ok(Some(CommittedMailboxes {
         round: committed.round,
         version: state.rows.end,
-        first_row: 0,
+        first_row: state.mailbox_first_row,
         shares: published.mailboxes,
     }))
 }

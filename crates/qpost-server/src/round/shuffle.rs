@@ -90,7 +90,7 @@ fn build_input_groups(
             shares = Some(inputs.submissions.iter().map(|id| held.remove(&id)).collect::<Option<_>>()?);
         }
         let (dealers, submission_count) = (inputs.dealers.clone(), inputs.submissions.len());
-        Some(InputGroup { dealers, lanes: epoch.input_lanes, submission_count, shares })
+        Some(InputGroup { dealers, lanes: epoch.input_lanes, threshold: epoch.threshold, submission_count, shares })
     };
     inputs
         .iter()

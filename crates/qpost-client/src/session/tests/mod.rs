@@ -273,12 +273,12 @@ fn resumes_after_the_servers_lose_power() {
 fn refuses_older_unattested_and_weaker_epochs() {
     let mut identity = Identity::unlock(&create_clients(1).0[0], crate::Passphrase::refuse_request).unwrap();
     let [old, new] = [1, 2].map(|number| create_epoch(number, create_parameters()));
-    assert!(verify_epoch(&identity, Some(&old), &new, &attest_epoch(&new, 3)).is_ok());
-    assert!(matches!(verify_epoch(&identity, Some(&new), &old, &attest_epoch(&old, 3)), Err(EpochError::Outdated)));
+    assert!(verify_epoch(&identity, Some(&old), &new, &attest_epoch(&new, 3), 0).is_ok());
+    assert!(matches!(verify_epoch(&identity, Some(&new), &old, &attest_epoch(&old, 3), 0), Err(EpochError::Outdated)));
     assert!(matches!(
-        verify_epoch(&identity, Some(&old), &new, &attest_epoch(&new, 2)),
+        verify_epoch(&identity, Some(&old), &new, &attest_epoch(&new, 2), 0),
         Err(EpochError::Attestation(_))
     ));
     identity.min_threshold = 3;
-    assert!(matches!(verify_epoch(&identity, None, &new, &attest_epoch(&new, 10)), Err(EpochError::Attestation(_))));
+    assert!(matches!(verify_epoch(&identity, None, &new, &attest_epoch(&new, 10), 0), Err(EpochError::Attestation(_))));
 }

@@ -103,6 +103,7 @@ pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
         input_lanes: get_input_lanes(SERVER_COUNT.into(), 2),
         holders: (0..SERVER_COUNT).map(create_holder).collect(),
         committee_coin: [number as u8; 32],
+        former_servers: Default::default(),
     }
 }
 

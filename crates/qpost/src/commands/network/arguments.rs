@@ -75,6 +75,9 @@ pub enum NetworkCommand {
         #[command(flatten)]
         changes: ChangeArgs,
     },
+    /// Restart a network that has lost too many servers or shares
+    #[command(subcommand)]
+    Restart(super::restart::RestartCommand),
     /// Submit a signed order to the servers; this needs no key
     Submit {
         /// The order file, or - for standard input

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod list;
+mod restart;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -81,6 +82,7 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
         NetworkCommand::SetParameters { signing, changes } => write_signed(&signing, |organizer| {
             Ok((encode_token(&organizer.set_parameters(&changes.into())?), ORDER_REMARK.into()))
         }),
+        NetworkCommand::Restart(command) => restart::run_restart(command),
         NetworkCommand::Submit { order } => {
             let order: OrderFile = load_token(&order)?;
             let spinner = start_spinner("Waiting for the servers to confirm the order");

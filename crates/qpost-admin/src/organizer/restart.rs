@@ -1,0 +1,60 @@
+//! The signatures of a restart.
+
+use std::time::Duration;
+
+use qpost_protocol::admission::Order;
+use qpost_protocol::restart::{Restart, SurveyPermit};
+use qpost_protocol::{ServerId, ServerSet};
+
+use super::Organizer;
+use crate::error::AdminError;
+use crate::order::OrderFile;
+use crate::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest};
+
+const PERMIT_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+
+impl Organizer {
+    /// Signs the permit to survey the servers for one week.
+    pub fn request_survey(&self) -> Result<SurveyRequest, AdminError> {
+        self.registry.get_parameters()?;
+        let (network, expiry_unix_millis) = (self.get_network(), self.compute_expiry(PERMIT_LIFETIME));
+        let permit = self.signing_key.sign_value(network, SurveyPermit { expiry_unix_millis });
+        Ok(SurveyRequest { network, permit, bootstrap: self.registry.list_endpoints() })
+    }
+
+    /// Signs the restart of the network among the servers that answered `survey`.
+    pub fn restart_network(
+        &mut self,
+        survey: &Survey,
+        options: &RestartOptions,
+    ) -> Result<(OrderFile, RestartPlan), AdminError> {
+        let network = self.get_network();
+        if survey.network != network {
+            return Err(AdminError::InvalidInput("the survey belongs to another network".into()));
+        }
+        let servers = self.registry.servers.iter().zip(0..=u16::MAX);
+        let revoked: ServerSet = servers.filter(|(server, _)| server.is_revoked).map(|(_, id)| ServerId(id)).collect();
+        let plan = survey.plan_restart(&revoked, options)?;
+        let parameters = self.update_registry(|registry| {
+            let mut parameters = registry.get_parameters()?.clone();
+            parameters.serial = parameters.serial.saturating_add(1);
+            if options.min_threshold.is_some() {
+                (parameters.min_threshold, parameters.threshold_serial) = (plan.threshold, parameters.serial);
+            }
+            Ok(registry.parameters.insert(parameters).clone())
+        })?;
+        let restart = Restart {
+            parameters: self.signing_key.sign_value(network, parameters),
+            stage: survey.ledger.stage,
+            base: (!plan.has_consensus_quorum).then_some(survey.ledger.id),
+            survivors: plan.survivors.clone(),
+            is_sealed_round_voided: plan.is_sealed_round_voided,
+            are_mailboxes_reset: plan.are_mailboxes_reset,
+            first_row: plan.discarded_rows.end,
+        };
+        let survivors = survey.ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id));
+        let bootstrap = survivors.map(|(_, endpoint)| endpoint.clone()).collect();
+        let order = self.signing_key.sign_value(network, Order::Restart(restart));
+        Ok((OrderFile { network, order, bootstrap, threshold: plan.threshold }, plan))
+    }
+}

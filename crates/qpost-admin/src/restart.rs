@@ -1,0 +1,275 @@
+//! The survey of a stalled network, and the plan for its restart.
+//!
+//! The organizer signs a [`SurveyRequest`] offline. An online machine runs [`survey_network`], and the
+//! organizer signs the restart from the resulting [`Survey`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::StreamExt;
+use qpost_net::{Credentials, Traffic, connect};
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::codec::{decode, encode, hash_value};
+use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, NetworkId, Secret, Signed};
+use qpost_protocol::parameters::{MIN_SERVERS, get_dealer_quorum, get_reply_degree, get_round_quorum, get_threshold};
+use qpost_protocol::restart::{Holdings, LedgerSummary, ServerReport, SurveyPermit};
+use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Response};
+use qpost_protocol::{ServerId, ServerSet};
+use qpost_runtime::Environment;
+use serde::{Deserialize, Serialize};
+
+use crate::error::AdminError;
+use crate::token::Token;
+
+const SERVER_TIMEOUT: Duration = Duration::from_secs(20);
+const CONCURRENT_SERVERS: usize = 128;
+/// The fewest key holders that clients accept.
+const MIN_SURVIVORS: usize = MIN_SERVERS / 2;
+
+/// The organizer's permit for a survey, and the servers to ask first. It holds no secret key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyRequest {
+    /// The organizer's public key.
+    pub network: NetworkId,
+    /// The permit.
+    pub permit: Signed<SurveyPermit>,
+    /// The confirmed servers.
+    pub bootstrap: Vec<Endpoint>,
+}
+
+impl Token for SurveyRequest {
+    const KIND: &'static str = "survey-request";
+}
+
+/// The state of the ledger, and what the reachable members hold of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    /// The organizer's public key.
+    pub network: NetworkId,
+    /// The state that most servers reported.
+    pub ledger: LedgerSummary,
+    /// The members that answered.
+    pub holdings: BTreeMap<ServerId, Holdings>,
+}
+
+impl Token for Survey {
+    const KIND: &'static str = "survey";
+}
+
+async fn request_reports(
+    environment: &Environment,
+    request: &SurveyRequest,
+    endpoints: Vec<Endpoint>,
+) -> BTreeMap<ExchangeKey, ServerReport> {
+    let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
+    let credentials = &Credentials { network: request.network, secret };
+    let hello = &encode(&Hello::Survey(request.permit.clone()));
+    let request_report = |endpoint: Endpoint| async move {
+        let connection = connect(environment, credentials, &endpoint, hello, &Traffic::default()).await.ok()?;
+        let (_sender, mut receiver) = connection.split();
+        let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await.ok()?;
+        let Response::Report(report) = decode(&frame).ok()? else { return None };
+        Some((endpoint.transport_key, *report))
+    };
+    let results = futures::stream::iter(endpoints)
+        .map(|endpoint| tokio::time::timeout(SERVER_TIMEOUT, request_report(endpoint)))
+        .buffer_unordered(CONCURRENT_SERVERS);
+    results.collect::<Vec<_>>().await.into_iter().flatten().flatten().collect()
+}
+
+/// Returns the state that more than half of `reports` name.
+fn find_agreed_summary(reports: &BTreeMap<ExchangeKey, ServerReport>) -> Result<LedgerSummary, AdminError> {
+    let mut counts = BTreeMap::new();
+    for report in reports.values() {
+        counts.entry(hash_value("ledger summary", &report.ledger)).or_insert((0, &report.ledger)).0 += 1;
+    }
+    let agreed = counts.into_values().find(|(count, _)| 2 * count > reports.len());
+    agreed.map(|(_, summary)| summary.clone()).ok_or_else(|| {
+        AdminError::Unavailable(match reports.len() {
+            0 => "no server answered the survey: check the connection, and that the request has not expired".into(),
+            count => format!("no majority of the {count} servers that answered has the same ledger state: try again"),
+        })
+    })
+}
+
+/// Asks the confirmed servers, and then all other members, for their state.
+pub async fn survey_network(environment: &Environment, request: &SurveyRequest) -> Result<Survey, AdminError> {
+    let mut reports = request_reports(environment, request, request.bootstrap.clone()).await;
+    let ledger = find_agreed_summary(&reports)?;
+    let unconfirmed = ledger.members.iter().map(|(_, endpoint)| endpoint).filter(|&e| !request.bootstrap.contains(e));
+    reports.extend(request_reports(environment, request, unconfirmed.cloned().collect()).await);
+    let holdings = ledger.members.iter().filter_map(|(id, endpoint)| {
+        let report = reports.remove(&endpoint.transport_key)?;
+        // The holdings of another stage say nothing about this one.
+        let unknown = Holdings { missing_rows: vec![ledger.rows.clone()], ..Holdings::default() };
+        Some((*id, if report.ledger.stage == ledger.stage { report.holdings } else { unknown }))
+    });
+    Ok(Survey { network: request.network, holdings: holdings.collect(), ledger })
+}
+
+/// The organizer's choices for a restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RestartOptions {
+    /// The privacy threshold after the restart. `None` keeps it.
+    pub min_threshold: Option<usize>,
+    /// Voids the sealed round and resets the mailboxes although enough servers claim to hold them.
+    pub is_discarding_shares: bool,
+}
+
+/// What a restart keeps and discards.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RestartPlan {
+    /// The members that stay.
+    pub survivors: ServerSet,
+    /// The privacy threshold after the restart.
+    pub threshold: usize,
+    /// Whether the survivors are more than two thirds of the members, and so can vote on the order.
+    pub has_consensus_quorum: bool,
+    /// Whether a sealed round is voided.
+    pub is_sealed_round_voided: bool,
+    /// Whether the mailboxes are reset.
+    pub are_mailboxes_reset: bool,
+    /// The dropbox rows that are given up.
+    pub discarded_rows: Range<u64>,
+    /// The servers that must join before polls are answered again.
+    pub poll_shortfall: usize,
+}
+
+/// Returns the end of the last row in `rows` that more than `max_gap_count` of `holdings` lack.
+fn find_first_recoverable_row(holdings: &[&Holdings], rows: &Range<u64>, max_gap_count: usize) -> u64 {
+    let mut changes: BTreeMap<u64, isize> = BTreeMap::new();
+    for holding in holdings {
+        // The clamp keeps one server from counting twice for a row.
+        let mut previous_end = rows.start;
+        for range in &holding.missing_rows {
+            let start = range.start.max(previous_end).min(rows.end);
+            previous_end = range.end.max(start).min(rows.end);
+            *changes.entry(start).or_default() += 1;
+            *changes.entry(previous_end).or_default() -= 1;
+        }
+    }
+    let (mut gap_count, mut first_row) = (0, rows.start);
+    for (row, change) in changes {
+        if gap_count > max_gap_count as isize {
+            first_row = row;
+        }
+        gap_count += change;
+    }
+    first_row
+}
+
+impl Survey {
+    /// Plans a restart among the members that answered and are not in `revoked`.
+    pub fn plan_restart(&self, revoked: &ServerSet, options: &RestartOptions) -> Result<RestartPlan, AdminError> {
+        let ledger = &self.ledger;
+        let survivors = self.holdings.keys().copied().collect::<ServerSet>().difference(revoked);
+        let holdings: Vec<_> = survivors.iter().map(|id| &self.holdings[&id]).collect();
+        let survivor_count = survivors.len();
+        if survivor_count < MIN_SURVIVORS {
+            let message = format!("a restart needs {MIN_SURVIVORS} servers, but only {survivor_count} answered");
+            return Err(AdminError::InvalidState(message));
+        }
+        let (min_threshold, code_lanes) = (get_threshold(survivor_count), ledger.code_lanes.clamp(1, survivor_count));
+        let is_feasible =
+            |&threshold: &usize| get_round_quorum(survivor_count, threshold, code_lanes) <= survivor_count;
+        let max_threshold = (min_threshold..survivor_count).take_while(is_feasible).last().ok_or_else(|| {
+            AdminError::InvalidState(format!(
+                "{survivor_count} servers are too few for a dropbox code with {code_lanes} lanes"
+            ))
+        })?;
+        let threshold = options.min_threshold.unwrap_or(ledger.threshold).max(min_threshold);
+        if threshold > max_threshold {
+            return Err(AdminError::InvalidInput(format!(
+                "{survivor_count} servers cannot run a round with privacy threshold {threshold}: \
+                 pass --min-threshold with {min_threshold} to {max_threshold}, or wait for more servers"
+            )));
+        }
+        let is_lost = |degree: Option<usize>, has_shares: fn(&Holdings) -> bool| {
+            let holder_count = holdings.iter().filter(|holding| has_shares(holding)).count();
+            let quorum = degree.map(|degree| get_dealer_quorum(threshold, degree.min(survivor_count)));
+            quorum.is_some_and(|quorum| options.is_discarding_shares || holder_count < quorum)
+        };
+        // Repair verifies a row against k + t shares.
+        let first_row = find_first_recoverable_row(&holdings, &ledger.rows, survivor_count - code_lanes - threshold);
+        Ok(RestartPlan {
+            threshold,
+            has_consensus_quorum: 3 * self.holdings.len() > 2 * ledger.members.len(),
+            is_sealed_round_voided: is_lost(ledger.sealed_degree, |holding| holding.has_sealed_shares),
+            are_mailboxes_reset: is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares),
+            discarded_rows: ledger.rows.start..first_row,
+            poll_shortfall: (get_reply_degree(threshold, code_lanes) + 1).saturating_sub(survivor_count),
+            survivors,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use qpost_protocol::keys::VerifyingKey;
+    use qpost_protocol::restart::StateId;
+
+    use super::*;
+    use crate::test_support::create_proptest_config;
+
+    /// Returns the survey of 500 members, of which `answer_count` answered and `holder_count` hold everything.
+    fn create_survey(answer_count: u16, holder_count: u16) -> Survey {
+        let endpoint = Endpoint { address: String::new(), transport_key: ExchangeKey([0; 32]) };
+        let ledger = LedgerSummary {
+            id: StateId { height: 9, digest: [0; 32] },
+            stage: 5,
+            threshold: 100,
+            code_lanes: 32,
+            members: (0..500).map(|id| (ServerId(id), endpoint.clone())).collect(),
+            rows: 10..90,
+            sealed_degree: Some(174),
+            mailbox_degree: Some(150),
+        };
+        let create_holdings = |id| {
+            let is_holder = id < holder_count;
+            let missing_rows = Vec::from_iter((!is_holder).then_some(10..50));
+            (ServerId(id), Holdings { has_sealed_shares: is_holder, has_mailbox_shares: is_holder, missing_rows })
+        };
+        Survey { network: VerifyingKey([0; 32]), ledger, holdings: (0..answer_count).map(create_holdings).collect() }
+    }
+
+    fn plan_restart(survey: &Survey, min_threshold: Option<usize>) -> Result<RestartPlan, AdminError> {
+        survey.plan_restart(&ServerSet::default(), &RestartOptions { min_threshold, is_discarding_shares: false })
+    }
+
+    #[test]
+    fn threshold_falls_only_on_request() {
+        let error = plan_restart(&create_survey(300, 300), None).unwrap_err().to_string();
+        assert!(error.contains("pass --min-threshold with 60 to 79"), "{error}");
+        let plan = plan_restart(&create_survey(400, 400), None).unwrap();
+        assert_eq!((plan.threshold, plan.has_consensus_quorum), (100, true));
+        let plan = plan_restart(&create_survey(300, 300), Some(1)).unwrap();
+        assert_eq!((plan.threshold, plan.has_consensus_quorum, plan.poll_shortfall), (60, false, 0));
+    }
+
+    #[test]
+    fn plan_discards_only_what_too_few_servers_hold() {
+        for (holder_count, expected) in [
+            (235, (false, false, 10..10)),
+            (234, (true, false, 10..10)),
+            (210, (true, true, 10..10)),
+            (92, (true, true, 10..10)),
+            (91, (true, true, 10..50)),
+        ] {
+            let plan = plan_restart(&create_survey(300, holder_count), Some(60)).unwrap();
+            assert_eq!((plan.is_sealed_round_voided, plan.are_mailboxes_reset, plan.discarded_rows), expected);
+        }
+    }
+
+    proptest! {
+        #![proptest_config(create_proptest_config())]
+
+        #[test]
+        fn one_false_report_discards_no_row(ranges in prop::collection::vec((0..100u64, 0..100u64), 0..400)) {
+            let mut survey = create_survey(300, 93);
+            survey.holdings.get_mut(&ServerId(0)).unwrap().missing_rows = ranges.iter().map(|&(a, b)| a..b).collect();
+            prop_assert!(plan_restart(&survey, Some(60)).unwrap().discarded_rows.is_empty());
+        }
+    }
+}

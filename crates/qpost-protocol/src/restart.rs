@@ -1,0 +1,94 @@
+//! The organizer's restart of a network that cannot continue by itself, and the survey that precedes it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::admission::Endpoint;
+use crate::keys::{Signable, Signed};
+use crate::parameters::Parameters;
+use crate::{Digest, ServerId, ServerSet};
+
+/// The most ranges of missing rows in a [`ServerReport`].
+pub const MAX_REPORTED_RANGES: usize = 1024;
+
+/// The organizer's permission to ask servers for their [`ServerReport`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyPermit {
+    /// The Unix time after which servers refuse it.
+    pub expiry_unix_millis: u64,
+}
+
+impl Signable for SurveyPermit {
+    const DOMAIN: &'static str = "survey permit";
+}
+
+/// Identifies one state of the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateId {
+    /// The height of the last block.
+    pub height: u64,
+    /// The hash of the state.
+    pub digest: Digest,
+}
+
+/// The part of a ledger state from which a restart is planned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerSummary {
+    /// The state.
+    pub id: StateId,
+    /// The number of seals, commits and restarts so far.
+    pub stage: u64,
+    /// t, the privacy threshold.
+    pub threshold: usize,
+    /// k, the lanes of the dropbox code.
+    pub code_lanes: usize,
+    /// The membership.
+    pub members: Vec<(ServerId, Endpoint)>,
+    /// The dropbox rows within retention.
+    pub rows: Range<u64>,
+    /// The degree of the shares of a round that is sealed but not committed.
+    pub sealed_degree: Option<usize>,
+    /// The degree of the mailbox shares, once a round has committed.
+    pub mailbox_degree: Option<usize>,
+}
+
+/// What one server holds of the data that its [`LedgerSummary`] names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// Whether it holds its shares of the sealed round.
+    pub has_sealed_shares: bool,
+    /// Whether it holds its shares of the mailboxes.
+    pub has_mailbox_shares: bool,
+    /// The retained rows that it lacks, in ascending order. The first range may cover held rows too.
+    pub missing_rows: Vec<Range<u64>>,
+}
+
+/// A server's answer to a survey.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerReport {
+    /// Its latest state of the ledger.
+    pub ledger: LedgerSummary,
+    /// Its data.
+    pub holdings: Holdings,
+}
+
+/// Reduces the membership to the surviving servers, and discards what they cannot reconstruct.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restart {
+    /// The new parameters, with the restrictions of [`crate::admission::Order::SetParameters`].
+    pub parameters: Signed<Parameters>,
+    /// The stage at which the survey found the ledger. The order is void at any other.
+    pub stage: u64,
+    /// `None` if the survivors can decide a block, which then records the order. Otherwise the state
+    /// to which each survivor applies the order without a vote.
+    pub base: Option<StateId>,
+    /// The members that stay. The others may join again.
+    pub survivors: ServerSet,
+    /// Whether the sealed round is voided, so that its senders resend.
+    pub is_sealed_round_voided: bool,
+    /// Whether all mailboxes are reset to zero.
+    pub are_mailboxes_reset: bool,
+    /// The dropbox rows before this one leave retention.
+    pub first_row: u64,
+}

@@ -1,0 +1,137 @@
+//! How servers enter and leave the membership, and how the threshold follows its size.
+
+use std::sync::Arc;
+
+use qpost_protocol::admission::{Departure, Endpoint, ServerAdmission};
+use qpost_protocol::keys::{ExchangeKey, VerifyingKey};
+use qpost_protocol::parameters::get_threshold;
+use qpost_protocol::wire::Refusal;
+use qpost_protocol::{Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
+
+use super::state::LedgerState;
+use super::transactions::require_condition;
+
+/// The consecutive commits that a server may miss before it leaves the membership.
+const DEPARTURE_COMMITS: u32 = 5;
+
+/// A server in the membership.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    pub admission: Arc<ServerAdmission>,
+    /// The key that the next epoch will use.
+    pub epoch_key: ExchangeKey,
+    /// The round of the latest key announcement.
+    pub announcement_round: Option<Round>,
+    /// The round of the latest notice of departure.
+    pub departure_round: Option<Round>,
+    /// The round in which the server last returned after it had left the membership.
+    pub return_round: Option<Round>,
+    /// Whether the server has lost its key of the current epoch.
+    pub is_current_key_lost: bool,
+    /// The consecutive commits that the server took no part in. A notice of departure counts as one.
+    pub missed_commit_count: u32,
+}
+
+impl Member {
+    pub fn from_admission(admission: ServerAdmission, return_round: Option<Round>) -> Self {
+        Self {
+            epoch_key: admission.keys.value.first_epoch_key,
+            admission: Arc::new(admission),
+            announcement_round: None,
+            departure_round: None,
+            return_round,
+            is_current_key_lost: false,
+            missed_commit_count: 0,
+        }
+    }
+
+    /// Returns whether the server took part in the latest commit, or has joined since.
+    pub fn is_active(&self) -> bool {
+        self.missed_commit_count == 0
+    }
+
+    pub fn get_endpoint(&self) -> &Endpoint {
+        &self.admission.keys.value.endpoint
+    }
+}
+
+/// A former member, which may return.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DepartedServer {
+    pub verifying_key: VerifyingKey,
+    /// Where it listened, and the round in which it left. Forgotten after one retention period.
+    pub last_contact: Option<(Endpoint, Round)>,
+}
+
+impl LedgerState {
+    /// Returns the inactive member that a joining server replaces. Without the replacement, servers
+    /// that have vanished would inflate the quorums, and raise the threshold permanently.
+    fn find_replaced_member(&self) -> Option<ServerId> {
+        let inactive = self.members.iter().filter(|(_, member)| !member.is_active());
+        inactive.max_by_key(|(_, member)| member.missed_commit_count).map(|(&id, _)| id)
+    }
+
+    /// Checks the limits on adding `server`, which is not a member.
+    pub(super) fn check_join(&self, server: &ServerAdmission) -> Result<(), Refusal> {
+        let replaced = self.find_replaced_member();
+        let threshold = self.threshold.max(get_threshold(self.members.len() + usize::from(replaced.is_none())));
+        let operator = server.grant.value.name.to_lowercase();
+        let remaining = self.members.iter().filter(|&(&id, _)| Some(id) != replaced);
+        let operator_count =
+            remaining.filter(|(_, member)| member.admission.grant.value.name.to_lowercase() == operator).count();
+        require_condition(operator_count < threshold, Refusal::OperatorLimit)?;
+        // Resharing needs t surplus dealers, and only earlier members hold the stored shares.
+        let max_threshold = self.committed_threshold + (self.committed_threshold / 10).max(1);
+        require_condition(threshold <= max_threshold.max(self.threshold), Refusal::Rejected)
+    }
+
+    pub(super) fn add_member(&mut self, server: &ServerAdmission) {
+        if let Some(replaced) = self.find_replaced_member() {
+            self.remove_members(|id, _| id == replaced);
+        }
+        let return_round = self.departed_servers.remove(&server.get_id()).map(|_| self.round);
+        self.members.insert(server.get_id(), Member::from_admission(server.clone(), return_round));
+        self.threshold = self.threshold.max(get_threshold(self.members.len()));
+    }
+
+    /// Moves the members that satisfy `predicate` to the departed servers. The threshold stays.
+    pub(super) fn remove_members(&mut self, predicate: impl Fn(ServerId, &Member) -> bool) {
+        for (id, member) in self.members.extract_if(.., |&id, member| predicate(id, member)) {
+            let verifying_key = member.admission.keys.value.verifying_key;
+            let last_contact = Some((member.get_endpoint().clone(), self.round));
+            self.departed_servers.insert(id, DepartedServer { verifying_key, last_contact });
+        }
+    }
+
+    /// Refuses a repeated notice, and one that leaves under 80% of the members active. The latter
+    /// keeps a shutdown of all servers from starting an epoch among the last few.
+    pub(super) fn is_departure_allowed(&self, departure: &Departure) -> bool {
+        let is_new = |member: &Member| member.is_active() && Some(departure.round) > member.departure_round;
+        self.members.get(&departure.server).is_some_and(is_new)
+            && 5 * (self.get_active_members().len() - 1) >= 4 * self.members.len()
+    }
+
+    pub(super) fn record_departure(&mut self, departure: &Departure) {
+        if let Some(member) = self.members.get_mut(&departure.server) {
+            (member.departure_round, member.missed_commit_count) = (Some(departure.round), 1);
+        }
+    }
+
+    /// Removes the members that have been silent for too long.
+    pub(super) fn record_participation(&mut self, participants: &ServerSet) {
+        for (&id, member) in &mut self.members {
+            member.missed_commit_count = if participants.contains(id) { 0 } else { member.missed_commit_count + 1 };
+        }
+        self.remove_members(|_, member| member.missed_commit_count >= DEPARTURE_COMMITS);
+        let first_retained_round = self.round.saturating_sub(self.get_parameters().retention_rounds);
+        for departed in self.departed_servers.values_mut() {
+            departed.last_contact.take_if(|(_, round)| *round < first_retained_round);
+        }
+    }
+
+    /// Iterates over the addresses of the recently departed servers.
+    pub fn iter_departed_endpoints(&self) -> impl Iterator<Item = &Endpoint> {
+        self.departed_servers.values().filter_map(|departed| Some(&departed.last_contact.as_ref()?.0))
+    }
+}

@@ -1,0 +1,64 @@
+//! The organizer's restart: the rules of the order, and the summary from which it is planned.
+
+use qpost_protocol::restart::{LedgerSummary, Restart, StateId};
+use qpost_protocol::wire::Refusal;
+
+use super::state::LedgerState;
+use super::transactions::require_condition;
+
+/// A restart without a vote continues at the next multiple of this height. Its state thus supersedes
+/// every block that the earlier membership may have decided, and no height gets two sets of votes.
+const RESTART_HEIGHT_STRIDE: u64 = 1 << 32;
+
+impl LedgerState {
+    pub fn compute_id(&self) -> StateId {
+        StateId { height: self.height, digest: self.compute_digest() }
+    }
+
+    pub fn build_summary(&self) -> LedgerSummary {
+        LedgerSummary {
+            id: self.compute_id(),
+            stage: self.stage,
+            threshold: self.threshold,
+            code_lanes: self.get_parameters().code_lanes,
+            members: self.members.iter().map(|(&id, member)| (id, member.get_endpoint().clone())).collect(),
+            rows: self.rows.clone(),
+            sealed_degree: self.sealed.as_ref().map(|sealed| sealed.seal.layout.get_degree()),
+            mailbox_degree: self.committed.as_ref().map(|committed| committed.mailbox_layout.degree),
+        }
+    }
+
+    /// Refuses a restart of a network that has made progress since the survey, or after which no
+    /// round could commit.
+    pub(super) fn is_restart_allowed(&self, restart: &Restart) -> bool {
+        let survivor_count = self.get_member_set().intersection(&restart.survivors).len();
+        restart.stage == self.stage
+            && restart.first_row <= self.rows.end
+            && self.are_parameters_allowed(&restart.parameters.value, survivor_count)
+    }
+
+    /// Applies an allowed restart. The changed parameters start a new epoch.
+    pub(super) fn apply_restart(&mut self, restart: &Restart) {
+        self.remove_members(|id, _| !restart.survivors.contains(id));
+        self.members.values_mut().for_each(|member| member.missed_commit_count = 0);
+        self.apply_parameters(&restart.parameters);
+        self.committed_threshold = self.threshold;
+        if let Some(voided) = self.sealed.take_if(|_| restart.is_sealed_round_voided) {
+            self.rejected = self.rejected.union(&voided.seal.accepted);
+        }
+        if restart.are_mailboxes_reset {
+            (self.committed, self.mailbox_first_row) = (None, self.rows.end);
+        }
+        self.rows.start = self.rows.start.max(restart.first_row);
+        self.stage += 1;
+    }
+
+    /// Returns the state after an authentic `restart` whose base is this state.
+    pub fn force_restart(&self, restart: &Restart) -> Result<Self, Refusal> {
+        let is_allowed = restart.base == Some(self.compute_id()) && self.is_restart_allowed(restart);
+        require_condition(is_allowed, Refusal::Rejected)?;
+        let mut state = Self { height: (self.height + 1).next_multiple_of(RESTART_HEIGHT_STRIDE), ..self.clone() };
+        state.apply_restart(restart);
+        Ok(state)
+    }
+}

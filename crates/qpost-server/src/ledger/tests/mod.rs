@@ -1,0 +1,146 @@
+//! Tests of the ledger's rules, on states that are built without consensus.
+
+mod properties;
+mod rules;
+mod snapshots;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use qpost_mpc::MailboxLayout;
+use qpost_protocol::admission::{
+    Departure, Endpoint, Genesis, Grant, KeyAnnouncement, Order, ServerAdmission, ServerKeys,
+};
+use qpost_protocol::codec::{decode, encode, hash_value};
+use qpost_protocol::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey};
+use qpost_protocol::parameters::{CellLayout, Parameters};
+use qpost_protocol::restart::Restart;
+use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
+
+use super::block::{Action, ActionKind, Block, Commit, Seal, Transaction};
+use super::state::LedgerState;
+use super::transition::InvalidBlock;
+
+const ROUND_MILLIS: u64 = 1000;
+const ORGANIZER: u16 = u16::MAX;
+
+fn get_key(id: u16) -> SigningKey {
+    SigningKey::from_seed(&Secret::from_bytes(hash_value("test key", &id)))
+}
+
+fn get_network() -> NetworkId {
+    get_key(ORGANIZER).get_verifying_key()
+}
+
+fn sign_value<T: Signable>(signer: u16, value: T) -> Signed<T> {
+    get_key(signer).sign_value(get_network(), value)
+}
+
+fn create_set(ids: Range<u16>) -> ServerSet {
+    ids.map(ServerId).collect()
+}
+
+fn create_admission(id: u16, operator: &str) -> ServerAdmission {
+    let (verifying_key, key) = (get_key(id).get_verifying_key(), ExchangeKey(hash_value("test key", &id)));
+    let grant =
+        Grant { id: ServerId(id), name: operator.into(), invitation_key: verifying_key, expiry_unix_millis: u64::MAX };
+    let endpoint = Endpoint { address: format!("server{id}:1"), transport_key: key };
+    let keys = ServerKeys { endpoint, verifying_key, first_epoch_key: key };
+    ServerAdmission { grant: sign_value(ORGANIZER, grant), keys: sign_value(id, keys) }
+}
+
+fn create_genesis_state(server_count: u16) -> LedgerState {
+    let parameters = Parameters {
+        retention_rounds: 50,
+        ..Parameters::derive_defaults(server_count.into(), 8, Duration::from_millis(ROUND_MILLIS), 0)
+    };
+    let servers = (0..server_count).map(|id| create_admission(id, &format!("operator{id}"))).collect();
+    let genesis = Genesis { parameters: sign_value(ORGANIZER, parameters), servers, clients: Vec::new(), row_count: 0 };
+    LedgerState::from_genesis(get_network(), &genesis)
+}
+
+fn create_announcement(id: u16, round: Round) -> Signed<KeyAnnouncement> {
+    let epoch_key = ExchangeKey(hash_value("test epoch key", &(id, round)));
+    sign_value(id, KeyAnnouncement { server: ServerId(id), round, epoch_key, is_current_key_lost: false })
+}
+
+fn create_order(order: Order) -> Transaction {
+    Transaction::ApplyOrder(Box::new(sign_value(ORGANIZER, order)))
+}
+
+fn get_submission(round: Round) -> SubmissionId {
+    SubmissionId { round, client: ClientId(1) }
+}
+
+impl LedgerState {
+    fn try_transaction(&mut self, transaction: Transaction) -> Result<(), InvalidBlock> {
+        *self = self.apply_block(&Block { round: self.round, action: None, transactions: vec![transaction] })?;
+        Ok(())
+    }
+
+    fn try_join_as(&mut self, id: u16, operator: &str) -> Result<(), InvalidBlock> {
+        let admission = Box::new(create_admission(id, operator));
+        self.try_transaction(Transaction::JoinServer(admission, create_announcement(id, self.round)))
+    }
+
+    fn try_join(&mut self, id: u16) -> Result<(), InvalidBlock> {
+        self.try_join_as(id, &format!("operator{id}"))
+    }
+
+    fn try_leave(&mut self, id: u16) -> Result<(), InvalidBlock> {
+        let departure = Departure { server: ServerId(id), round: self.round };
+        self.try_transaction(Transaction::LeaveServer(sign_value(id, departure)))
+    }
+
+    /// Returns the next parameters, which let the threshold fall to `min_threshold` if that is given.
+    fn sign_next_parameters(&self, min_threshold: Option<usize>) -> Signed<Parameters> {
+        let mut parameters = self.get_parameters().clone();
+        parameters.serial += 1;
+        if let Some(min_threshold) = min_threshold {
+            (parameters.min_threshold, parameters.threshold_serial) = (min_threshold, parameters.serial);
+        }
+        sign_value(ORGANIZER, parameters)
+    }
+
+    /// Returns a restart without a vote that discards nothing.
+    fn create_restart(&self, survivors: ServerSet, min_threshold: usize) -> Restart {
+        Restart {
+            parameters: self.sign_next_parameters(Some(min_threshold)),
+            stage: self.stage,
+            base: Some(self.compute_id()),
+            survivors,
+            is_sealed_round_voided: false,
+            are_mailboxes_reset: false,
+            first_row: 0,
+        }
+    }
+
+    /// Returns the block of the next seal or commit. A seal starts a round, and uses every open epoch.
+    fn create_action_block(&self, participants: &ServerSet) -> Block {
+        let kind = match self.sealed {
+            Some(_) => ActionKind::Commit(Commit {
+                added_row_count: 1,
+                mailbox_layout: MailboxLayout { client_count: 8, lanes: 1, degree: self.threshold },
+            }),
+            None => ActionKind::Seal(Seal {
+                round: self.round,
+                epochs: self.iter_open_epochs().map(|epoch| epoch.number).collect(),
+                accepted: [get_submission(self.round)].into_iter().collect(),
+                rejected: SubmissionSet::default(),
+                coin: hash_value("test coin", &self.round),
+                layout: decode(&encode(&(1u8, 1u8, CellLayout::from_capacity(8), 1u8, self.threshold))).unwrap(),
+            }),
+        };
+        let participants = participants.clone();
+        let action = Action { stage: self.stage, participants, lanes: 1, transcript: [0; 32], attempt_count: 1, kind };
+        Block { round: self.round + u64::from(self.sealed.is_none()), action: Some(action), transactions: Vec::new() }
+    }
+
+    fn run_action(&mut self, participants: &ServerSet) {
+        *self = self.apply_block(&self.create_action_block(participants)).unwrap();
+    }
+
+    fn run_rounds(&mut self, round_count: usize, participants: &ServerSet) {
+        (0..2 * round_count).for_each(|_| self.run_action(participants));
+    }
+}

@@ -1,0 +1,170 @@
+//! One test per rule.
+
+use qpost_protocol::wire::{Outcome, Refusal};
+
+use super::*;
+
+const REJECTED: Result<(), InvalidBlock> = Err(InvalidBlock::Transaction(Refusal::Rejected));
+
+#[test]
+fn actions_alternate_and_are_not_replayed() {
+    let (mut state, all) = (create_genesis_state(10), create_set(0..10));
+    let seal = state.create_action_block(&all);
+    state.run_action(&all);
+    assert_eq!(state.apply_block(&seal).err(), Some(InvalidBlock::WrongStage));
+    assert_eq!(state.apply_block(&Block { round: 0, ..seal }).err(), Some(InvalidBlock::RoundDecreased));
+    assert_eq!(state.find_outcome(get_submission(0)), Some(Outcome::Pending));
+    state.run_action(&all);
+    assert_eq!((state.find_outcome(get_submission(0)), state.rows), (Some(Outcome::Delivered), 0..1));
+}
+
+#[test]
+fn transactions_need_their_signers_signature() {
+    let mut state = create_genesis_state(10);
+    let forged_admission =
+        ServerAdmission { grant: sign_value(3, create_admission(10, "a").grant.value), ..create_admission(10, "a") };
+    for transaction in [
+        Transaction::JoinServer(Box::new(forged_admission), create_announcement(10, 0)),
+        Transaction::JoinServer(Box::new(create_admission(10, "a")), create_announcement(3, 0)),
+        Transaction::AnnounceKey(sign_value(3, create_announcement(4, 0).value)),
+        Transaction::LeaveServer(sign_value(3, Departure { server: ServerId(4), round: 0 })),
+        Transaction::ApplyOrder(Box::new(sign_value(3, Order::RevokeServer(ServerId(4))))),
+        create_order(Order::SetParameters(sign_value(3, state.sign_next_parameters(None).value))),
+    ] {
+        assert_eq!(state.try_transaction(transaction), REJECTED);
+    }
+}
+
+#[test]
+fn silent_member_departs_after_five_commits_and_may_return_until_revoked() {
+    let mut state = create_genesis_state(11);
+    state.run_rounds(4, &create_set(0..10));
+    assert_eq!((state.members.len(), state.get_active_members().len()), (11, 10));
+    state.run_rounds(1, &create_set(0..10));
+    assert_eq!((state.members.len(), state.iter_departed_endpoints().count()), (10, 1));
+    state.run_rounds(51, &create_set(0..10));
+    assert_eq!(state.iter_departed_endpoints().count(), 0);
+    state.try_join(10).unwrap();
+    state.try_transaction(create_order(Order::RevokeServer(ServerId(10)))).unwrap();
+    assert_eq!(state.try_join(10), Err(Refusal::Revoked.into()));
+}
+
+#[test]
+fn threshold_does_not_ratchet_when_one_server_is_replaced_per_round() {
+    for server_count in [10, 14, 19, 24] {
+        let mut state = create_genesis_state(server_count);
+        for replaced in 0..30 {
+            state.run_rounds(1, &create_set(replaced + 1..replaced + server_count));
+            state.try_join(replaced + server_count).unwrap();
+        }
+        assert_eq!((state.members.len(), state.threshold), (server_count.into(), usize::from(server_count / 5)));
+    }
+}
+
+#[test]
+fn joins_raise_the_threshold_gradually() {
+    let mut state = create_genesis_state(10);
+    (10..19).for_each(|id| state.try_join(id).unwrap());
+    assert_eq!((state.try_join(19), state.threshold), (REJECTED, 3));
+    state.run_rounds(1, &create_set(0..19));
+    assert_eq!((state.try_join(19), state.threshold), (Ok(()), 4));
+}
+
+#[test]
+fn operator_runs_at_most_a_fifth_of_the_members() {
+    let mut state = create_genesis_state(10);
+    state.try_join_as(10, "operator0").unwrap();
+    assert_eq!(state.try_join_as(11, "Operator0"), Err(Refusal::OperatorLimit.into()));
+    (12..15).for_each(|id| state.try_join(id).unwrap());
+    assert_eq!((state.try_join_as(11, "operator0"), state.members.len()), (Ok(()), 15));
+}
+
+#[test]
+fn departure_notice_is_not_replayed_and_leaves_most_members_active() {
+    let mut state = create_genesis_state(10);
+    let notice = Transaction::LeaveServer(sign_value(0, Departure { server: ServerId(0), round: 0 }));
+    state.try_transaction(notice.clone()).unwrap();
+    assert_eq!((state.try_leave(1), state.try_leave(2), state.get_active_members().len()), (Ok(()), REJECTED, 8));
+    state.run_rounds(1, &create_set(0..10));
+    assert_eq!((state.try_transaction(notice), state.get_active_members().len()), (REJECTED, 10));
+}
+
+#[test]
+fn epoch_starts_early_when_a_committee_cannot_save() {
+    let (mut state, all) = (create_genesis_state(100), create_set(0..100));
+    state.run_rounds(2, &all);
+    let committee = state.epoch.assign_committees().get_committee(ClientId(7), 0);
+    for (absent_count, expected_epoch) in [(4, 0), (5, 1)] {
+        state.run_rounds(1, &all.difference(&committee[..absent_count].iter().copied().collect()));
+        assert_eq!(state.epoch.number, expected_epoch);
+    }
+    assert_eq!(state.epoch.holders.len(), 95);
+}
+
+#[test]
+fn threshold_falls_only_when_the_organizer_sets_it() {
+    let mut state = create_genesis_state(10);
+    (10..15).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(5, &create_set(0..12));
+    for (min_threshold, expected) in [(None, 3), (Some(1), 2)] {
+        state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(min_threshold)))).unwrap();
+        assert_eq!((state.members.len(), state.threshold), (12, expected));
+    }
+    let infeasible = create_order(Order::SetParameters(state.sign_next_parameters(Some(4))));
+    assert_eq!(state.try_transaction(infeasible), REJECTED);
+}
+
+#[test]
+fn state_stays_flat_over_thousands_of_rounds_with_late_submissions() {
+    let mut state = create_genesis_state(11);
+    let mut measure_peak_bytes = || {
+        let measure_bytes = |round| {
+            // Server 10 departs and returns, and every seal keeps all open epochs in use.
+            state.run_rounds(1, &create_set(0..10));
+            if round % 20 == 19 {
+                state.try_join(10).unwrap();
+            }
+            assert!(state.rows.end - state.rows.start <= 52);
+            encode(&state).len()
+        };
+        (0..1500).map(measure_bytes).max().unwrap()
+    };
+    let (first_bytes, second_bytes) = (measure_peak_bytes(), measure_peak_bytes());
+    assert!(second_bytes <= first_bytes + 100, "{first_bytes} bytes, then {second_bytes}");
+}
+
+#[test]
+fn restart_discards_only_what_it_names() {
+    let mut state = create_genesis_state(10);
+    state.run_rounds(3, &create_set(0..10));
+    state.run_action(&create_set(0..10));
+    let restart = state.create_restart(create_set(4..10), 1);
+    let kept = state.force_restart(&restart).unwrap();
+    assert!(kept.sealed.is_some() && kept.committed.is_some());
+    assert_eq!((kept.get_member_set(), kept.threshold, kept.rows), (create_set(4..10), 1, 0..3));
+
+    let discarding = Restart { is_sealed_round_voided: true, are_mailboxes_reset: true, first_row: 2, ..restart };
+    let mut reset = state.force_restart(&discarding).unwrap();
+    assert!(reset.sealed.is_none() && reset.committed.is_none() && reset.mailbox_first_row == 3);
+    assert_eq!(
+        [2, 3].map(|round| reset.find_outcome(get_submission(round))),
+        [Outcome::Delivered, Outcome::Lost].map(Some)
+    );
+    reset.run_rounds(1, &create_set(4..10));
+    assert_eq!((reset.epoch.holders.len(), reset.epoch.threshold, reset.rows), (6, 1, 2..4));
+}
+
+#[test]
+fn restart_is_refused_for_another_state_or_too_few_survivors() {
+    let mut state = create_genesis_state(10);
+    assert!(state.force_restart(&state.create_restart(create_set(4..10), 2)).is_err());
+    let forced = state.create_restart(create_set(2..10), 2);
+    let voted = Restart { base: None, ..forced.clone() };
+    assert!(state.force_restart(&voted).is_err());
+    assert_eq!(state.try_transaction(create_order(Order::Restart(forced.clone()))), REJECTED);
+    state.try_leave(0).unwrap();
+    assert!(state.force_restart(&forced).is_err());
+    state.clone().try_transaction(create_order(Order::Restart(voted.clone()))).unwrap();
+    state.run_action(&create_set(0..10));
+    assert_eq!(state.try_transaction(create_order(Order::Restart(voted))), REJECTED);
+}

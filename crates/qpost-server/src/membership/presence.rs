@@ -1,0 +1,131 @@
+//! Introductions: members dial absent servers, which may know no address that is still in use.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use qpost_net::connect;
+use qpost_protocol::admission::{Endpoint, MAX_NAME_BYTES, ServerAdmission};
+use qpost_protocol::codec::encode;
+use qpost_protocol::keys::{ExchangeKey, NetworkId};
+use qpost_protocol::wire::Hello;
+use qpost_protocol::{Round, ServerId};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::ServerError;
+use crate::ledger::LedgerState;
+use crate::node::Node;
+
+/// The introductions that are kept. A further one replaces the oldest.
+const MAX_INTRODUCTIONS: usize = 16;
+/// The fraction of a round at which members dial, away from the deadline.
+const INTRODUCTION_FRACTION: f64 = 0.6;
+
+/// What a process knows of its membership apart from the ledger.
+#[derive(Default)]
+pub struct Presence {
+    is_leaving: AtomicBool,
+    /// Oldest first, and at most one per server.
+    introductions: Mutex<VecDeque<(ServerId, Endpoint)>>,
+    introduction_added: Notify,
+}
+
+impl Presence {
+    /// Returns whether the server has been told to stop.
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn start_leaving(&self) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+    }
+
+    /// Keeps the address of `member`, and returns whether it is an admitted server that holds `remote_key`.
+    pub fn record_introduction(&self, network: NetworkId, remote_key: ExchangeKey, member: &ServerAdmission) -> bool {
+        let endpoint = &member.keys.value.endpoint;
+        let is_valid = endpoint.transport_key == remote_key
+            && endpoint.address.len() <= MAX_NAME_BYTES
+            && member.is_authentic(network);
+        let mut introductions = self.introductions.lock();
+        if is_valid && introductions.iter().all(|(id, _)| *id != member.get_id()) {
+            if introductions.len() == MAX_INTRODUCTIONS {
+                introductions.pop_front();
+            }
+            introductions.push_back((member.get_id(), endpoint.clone()));
+            self.introduction_added.notify_one();
+        }
+        is_valid
+    }
+
+    /// Removes the oldest introduction, so that a server that repeats its own cannot starve the others.
+    pub(super) fn take_introduction(&self) -> Option<Endpoint> {
+        self.introductions.lock().pop_front().map(|(_, endpoint)| endpoint)
+    }
+
+    /// May return spuriously.
+    pub(super) async fn wait_for_introduction(&self) {
+        self.introduction_added.notified().await;
+    }
+}
+
+/// Returns the index of the absent server that the member with `member_index` dials in `round`. The
+/// members take turns, so that about two of them at most dial each absent server per round.
+fn select_absent_index(member_index: usize, member_count: usize, absent_count: usize, round: Round) -> Option<usize> {
+    let slot_count = absent_count.max(member_count.div_ceil(2)) as u64;
+    // The rotation changes the pairing even if `slot_count` divides `member_count`.
+    let member_count = member_count as u64;
+    let slot = round % slot_count * member_count + (member_index as u64 + round % member_count) % member_count;
+    Some((slot % slot_count) as usize).filter(|&index| index < absent_count)
+}
+
+/// Selects among the disconnected members, which may have lost their state, and the departed servers.
+fn select_absent_endpoint<'a>(node: &Node, state: &'a LedgerState, round: Round) -> Option<&'a Endpoint> {
+    let connected = node.mesh.get_connected();
+    let disconnected = state.members.iter().filter(|&(&id, _)| !connected.contains(id));
+    let absent: Vec<_> =
+        disconnected.map(|(_, member)| member.get_endpoint()).chain(state.iter_departed_endpoints()).collect();
+    let member_index =
+        connected.iter().position(|id| id == node.id).filter(|_| state.members.contains_key(&node.id))?;
+    Some(absent[select_absent_index(member_index, connected.len(), absent.len(), round)?])
+}
+
+/// Introduces this server to one absent server per round at most.
+pub async fn run_introductions(node: &Node) -> Result<Infallible, ServerError> {
+    let hello = encode(&Hello::Introduction(Box::new(node.identity.admission.clone())));
+    loop {
+        let round = node.get_round() + 1;
+        node.sleep_until_round_time(round, INTRODUCTION_FRACTION).await;
+        let view = node.get_view();
+        if let Some(endpoint) = select_absent_endpoint(node, &view.state, round) {
+            let credentials = node.identity.get_credentials();
+            let dial = connect(&node.environment, &credentials, endpoint, &hello, &node.traffic);
+            // Most absent servers are unreachable.
+            _ = timeout(node.timeouts.step, dial).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_absent_server_is_dialed_soon_and_by_few_members() {
+        for (member_count, absent_count) in [(1, 9), (4, 6), (10, 1), (9, 10), (10, 35), (500, 3), (500, 2000)] {
+            let mut total_counts = vec![0; absent_count];
+            for round in 1000..1001 + 2 * absent_count.div_ceil(member_count) as u64 {
+                let mut dial_counts = vec![0; absent_count];
+                let indices =
+                    (0..member_count).filter_map(|i| select_absent_index(i, member_count, absent_count, round));
+                for index in indices {
+                    dial_counts[index] += 1;
+                    total_counts[index] += 1;
+                }
+                assert!(dial_counts.iter().all(|&count| count <= 2));
+            }
+            assert!(!total_counts.contains(&0), "{member_count} members, {absent_count} absent");
+        }
+    }
+}

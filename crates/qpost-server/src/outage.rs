@@ -1,0 +1,115 @@
+//! The time between a disk failure and the restart of the server's tasks.
+//!
+//! After a failed write, the tasks' memory may differ from the disk. The server therefore drops all of
+//! it, as in a crash, and recovers by the same code.
+
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use qpost_runtime::{Clock, Disk, Environment, File};
+use tokio::time::{Instant, sleep};
+
+use crate::ledger::LedgerView;
+use crate::node::Node;
+use crate::status::build_status;
+use crate::storage::probe_disk;
+use crate::{Observer, ServerError, ServerStatus};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The delays before a restart, which double while the tasks keep failing.
+const RESTART_DELAYS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(120));
+/// A run of this length resets the delay.
+const STABLE_DURATION: Duration = Duration::from_secs(600);
+
+/// Forwards to a disk. Its reference count shows whether a task or a blocking call still uses it.
+struct TrackedDisk(Arc<dyn Disk>);
+
+impl Disk for TrackedDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open_file(name)
+    }
+
+    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        self.0.read_file(name)
+    }
+
+    fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        self.0.replace_file(name, content)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.0.remove_file(name)
+    }
+
+    fn erase_file(&self, name: &str) -> io::Result<()> {
+        self.0.erase_file(name)
+    }
+
+    fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
+        self.0.list_files(prefix)
+    }
+}
+
+/// Returns an environment for one run of the tasks, and a reference that is alive while they use its disk.
+pub fn track_disk_users(environment: &Environment) -> (Environment, Weak<dyn Disk>) {
+    let disk: Arc<dyn Disk> = Arc::new(TrackedDisk(environment.disk.clone()));
+    let users = Arc::downgrade(&disk);
+    (Environment { disk, ..environment.clone() }, users)
+}
+
+pub struct RestartBackoff {
+    delay: Duration,
+    start_time: Instant,
+}
+
+impl RestartBackoff {
+    pub fn new() -> Self {
+        Self { delay: RESTART_DELAYS.0, start_time: Instant::now() }
+    }
+}
+
+/// Waits until the previous tasks have released the disk, and it accepts writes.
+pub async fn wait_for_disk(environment: &Environment, users: Weak<dyn Disk>, backoff: &mut RestartBackoff) {
+    let delay = if backoff.start_time.elapsed() >= STABLE_DURATION { RESTART_DELAYS.0 } else { backoff.delay };
+    sleep(delay).await;
+    loop {
+        let disk = environment.disk.clone();
+        if users.strong_count() == 0 && environment.run_blocking(move || probe_disk(&*disk)).await.is_ok() {
+            break;
+        }
+        sleep(PROBE_INTERVAL).await;
+    }
+    *backoff = RestartBackoff { delay: (2 * delay).min(RESTART_DELAYS.1), start_time: Instant::now() };
+    tracing::info!("the disk accepts writes again");
+}
+
+/// What a server still knows after a disk failure.
+pub struct Outage {
+    view: Arc<LedgerView>,
+    status: ServerStatus,
+}
+
+impl Outage {
+    pub fn new(node: &Node, error: &ServerError) -> Self {
+        let waiting_reason = Some(format!("the disk is full or failing: {error}"));
+        let status = ServerStatus { is_caught_up: false, connected_count: 1, waiting_reason, ..build_status(node) };
+        Self { view: node.get_view(), status }
+    }
+
+    pub fn get_view(&self) -> Arc<LedgerView> {
+        self.view.clone()
+    }
+}
+
+/// Reports the status of `outage` once per round. It never returns.
+pub async fn report_outage(outage: Option<&Outage>, observer: &dyn Observer, clock: &Clock) {
+    let Some(Outage { view, status }) = outage else { return std::future::pending().await };
+    let parameters = view.state.get_parameters();
+    loop {
+        let unix_millis = clock.get_unix_millis();
+        let round = parameters.get_round_at(unix_millis);
+        observer.observe_status(&ServerStatus { unix_millis, round, ..status.clone() });
+        clock.sleep_until(parameters.get_round_time(round + 1, 0.5)).await;
+    }
+}

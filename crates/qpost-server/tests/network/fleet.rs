@@ -1,0 +1,250 @@
+//! A simulated network of servers and clients.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qpost_admin::{
+    AdminError, Network, OrderFile, ParameterChanges, ProvisionOptions, ServerHost, StartTime, format_client_name,
+    provision_network, submit_order,
+};
+use qpost_client::{Client, ClientError, Event};
+use qpost_protocol::Round;
+use qpost_runtime::Disk;
+use qpost_server::{IDENTITY_FILE, Observer, Phase, ServerEvent, ServerOptions, ServerStatus, run_server};
+use qpost_simulation::{HostId, Options, Simulation};
+use tokio::sync::watch;
+
+pub const ROUND: Duration = Duration::from_secs(10);
+
+/// What one server has reported, over all of its processes.
+#[derive(Default)]
+pub struct ServerLog {
+    pub status: Option<ServerStatus>,
+    pub phase: Option<Phase>,
+    /// Each committed round, with its attempt count.
+    pub commits: Vec<(Round, u32)>,
+    pub has_exited: bool,
+}
+
+struct LogObserver(Arc<Mutex<ServerLog>>);
+
+impl Observer for LogObserver {
+    fn observe_event(&self, event: &ServerEvent) {
+        match *event {
+            ServerEvent::PhaseStarted { phase: phase @ (Phase::Shuffle | Phase::Publish | Phase::Commit), .. } => {
+                self.0.lock().phase = Some(phase);
+            }
+            ServerEvent::RoundCommitted { round, attempt_count, .. } => {
+                self.0.lock().commits.push((round, attempt_count))
+            }
+            _ => {}
+        }
+    }
+
+    fn observe_status(&self, status: &ServerStatus) {
+        self.0.lock().status = Some(status.clone());
+    }
+}
+
+pub struct Server {
+    pub host: HostId,
+    pub log: Arc<Mutex<ServerLog>>,
+    shutdown: watch::Sender<bool>,
+}
+
+/// What one client has reported.
+#[derive(Default)]
+pub struct ClientLog {
+    pub handle: Option<Client>,
+    pub saved_count: usize,
+    pub resend_count: usize,
+    pub read_texts: Vec<String>,
+}
+
+pub struct Fleet {
+    pub simulation: Simulation,
+    pub network: Network,
+    pub organizer_host: HostId,
+    pub servers: Vec<Server>,
+    pub clients: Vec<(HostId, Arc<Mutex<ClientLog>>)>,
+    /// The texts that were sent to each client, in order.
+    sent_texts: Vec<Vec<String>>,
+}
+
+fn add_server_host(simulation: &mut Simulation, index: usize) -> (HostId, ServerHost) {
+    let host = simulation.add_host(&format!("server{index}"));
+    (host, ServerHost { environment: simulation.get_environment(host), address: format!("server{index}:7400") })
+}
+
+impl Fleet {
+    /// Starts `server_count` servers and two clients, and waits for the first commits.
+    pub fn start_network(seed: u64, server_count: usize, changes: ParameterChanges) -> Self {
+        let filter = tracing_subscriber::EnvFilter::builder().with_default_directive("off".parse().unwrap());
+        _ = tracing_subscriber::fmt()
+            .with_env_filter(filter.from_env_lossy())
+            .without_time()
+            .with_test_writer()
+            .try_init();
+        let latency = Duration::from_millis(25);
+        let options = Options { min_latency: latency, max_latency: 2 * latency, ..Options::default() };
+        let mut simulation = Simulation::with_options(seed, options);
+        let organizer_host = simulation.add_host("organizer");
+        let (hosts, servers): (Vec<_>, Vec<_>) = (0..server_count).map(|i| add_server_host(&mut simulation, i)).unzip();
+        let client_hosts = [0, 1].map(|index| simulation.add_host(&format_client_name(index)));
+        let options = ProvisionOptions {
+            start: StartTime::At(simulation.get_unix_millis()),
+            client_capacity: Some(client_hosts.len()),
+            changes,
+            seed: Some(seed),
+            thread_count: 1,
+            ..ProvisionOptions::new(ROUND)
+        };
+        let clients = client_hosts.map(|host| simulation.get_environment(host));
+        let network =
+            provision_network(&simulation.get_environment(organizer_host), &servers, &clients, &options).unwrap();
+        let sent_texts = vec![Vec::new(); client_hosts.len()];
+        let mut fleet =
+            Self { simulation, network, organizer_host, servers: Vec::new(), clients: Vec::new(), sent_texts };
+        hosts.into_iter().for_each(|host| fleet.install_server(host));
+        client_hosts.into_iter().for_each(|host| fleet.install_client(host));
+        fleet.run_rounds(3);
+        fleet
+    }
+
+    fn install_server(&mut self, host: HostId) {
+        let (log, shutdown) = (Arc::<Mutex<ServerLog>>::default(), watch::Sender::new(false));
+        self.servers.push(Server { host, log: log.clone(), shutdown: shutdown.clone() });
+        self.simulation.start_program(host, move |environment| {
+            let (log, mut shutdown) = (log.clone(), shutdown.subscribe());
+            let observer = Arc::new(LogObserver(log.clone()));
+            let options = ServerOptions { listen_address: None, bootstrap: Vec::new(), observer };
+            async move {
+                let shutdown = async move { _ = shutdown.wait_for(|&is_requested| is_requested).await };
+                run_server(environment, options, shutdown).await.inspect(|()| log.lock().has_exited = true)
+            }
+        });
+    }
+
+    pub fn install_client(&mut self, host: HostId) {
+        let log = Arc::<Mutex<ClientLog>>::default();
+        self.clients.push((host, log.clone()));
+        self.sent_texts.resize(self.sent_texts.len().max(self.clients.len()), Vec::new());
+        self.simulation.start_program(host, move |environment| {
+            let (log, observer_log) = (log.clone(), log.clone());
+            let record_event = move |event| match event {
+                Event::Saved { .. } => observer_log.lock().saved_count += 1,
+                Event::Resend { .. } => observer_log.lock().resend_count += 1,
+                Event::Read { text, .. } => observer_log.lock().read_texts.push(text),
+                _ => {}
+            };
+            async move {
+                let client = Client::open(environment, Arc::new(record_event))?;
+                log.lock().handle = Some(client.clone());
+                client.run(std::future::pending()).await?;
+                Ok::<_, ClientError>(())
+            }
+        });
+    }
+
+    /// Invites and starts a server, and returns its index.
+    pub fn add_server(&mut self) -> usize {
+        let (host, server_host) = add_server_host(&mut self.simulation, self.servers.len());
+        self.network.add_server(&server_host).unwrap();
+        self.install_server(host);
+        self.servers.len() - 1
+    }
+
+    pub fn crash_servers(&mut self, servers: Range<usize>) {
+        servers.for_each(|server| self.simulation.crash_host(self.servers[server].host));
+    }
+
+    pub fn restart_server(&mut self, server: usize) {
+        let Server { host, log, shutdown, .. } = &self.servers[server];
+        shutdown.send_replace(false);
+        let mut log = log.lock();
+        (log.status, log.has_exited) = (None, false);
+        self.simulation.restart_host(*host);
+    }
+
+    /// Restarts a server with only its identity.
+    pub fn wipe_server(&mut self, server: usize) {
+        self.crash_servers(server..server + 1);
+        let disk = self.simulation.get_disk(self.servers[server].host);
+        let names = disk.list_files("").unwrap();
+        names.iter().filter(|&name| name != IDENTITY_FILE).for_each(|name| disk.remove_file(name).unwrap());
+        self.restart_server(server);
+    }
+
+    /// Stops servers gracefully, and fails unless they exit within `timeout`.
+    pub fn stop_servers(&mut self, servers: Range<usize>, timeout: Duration) {
+        let stopping = &self.servers[servers.clone()];
+        stopping.iter().for_each(|server| _ = server.shutdown.send_replace(true));
+        self.simulation.run_until(timeout, || stopping.iter().all(|server| server.log.lock().has_exited)).unwrap();
+        self.crash_servers(servers);
+    }
+
+    pub fn run_rounds(&mut self, round_count: u32) {
+        self.simulation.run_for(round_count * ROUND).unwrap();
+    }
+
+    #[track_caller]
+    pub fn wait_for_status(&mut self, server: usize, round_count: u32, predicate: impl Fn(&ServerStatus) -> bool) {
+        let log = self.servers[server].log.clone();
+        let result =
+            self.simulation.run_until(round_count * ROUND, || log.lock().status.as_ref().is_some_and(&predicate));
+        assert!(result.is_ok(), "{result:?}: {:#?}", log.lock().status);
+    }
+
+    /// Waits until `server` has taken part in a further commit, and holds the whole dropbox.
+    #[track_caller]
+    pub fn wait_until_serving(&mut self, server: usize, round_count: u32) {
+        let served_count = self.servers[server].log.lock().status.as_ref().map_or(0, |status| status.rounds_served);
+        self.wait_for_status(server, round_count, |status| {
+            status.is_member && status.rounds_served > served_count && status.missing_row_count == 0
+        });
+    }
+
+    pub fn get_status(&self, server: usize) -> ServerStatus {
+        self.servers[server].log.lock().status.clone().unwrap()
+    }
+
+    pub fn submit_order(&mut self, order: OrderFile) -> Result<(), AdminError> {
+        let submit = |environment| async move { submit_order(&environment, &order).await };
+        self.simulation.run_task(self.organizer_host, 30 * ROUND, submit).unwrap()
+    }
+
+    /// Queues a new text from client `from` to client `to`.
+    pub fn send_text(&mut self, from: usize, to: usize) {
+        let text = format!("text {}", self.sent_texts[to].len());
+        self.sent_texts[to].push(text.clone());
+        let (host, client) = (self.clients[from].0, self.clients[from].1.lock().handle.clone().unwrap());
+        let queue = |_| async move { client.queue_message(&format_client_name(to), &text).await };
+        self.simulation.run_task(host, ROUND, queue).unwrap().unwrap();
+    }
+
+    /// Waits until client 0 has had `saved_count` messages saved.
+    pub fn wait_until_saved(&mut self, saved_count: usize) {
+        let log = self.clients[0].1.clone();
+        self.simulation.run_until(10 * ROUND, || log.lock().saved_count >= saved_count).unwrap();
+    }
+
+    pub fn stop_client(&mut self, client: usize) {
+        self.simulation.crash_host(self.clients[client].0);
+        self.clients[client].1.lock().handle = None;
+    }
+
+    pub fn start_client(&mut self, client: usize) {
+        self.simulation.restart_host(self.clients[client].0);
+        self.simulation.run_for(ROUND / 10).unwrap();
+    }
+
+    /// Fails unless every client reads exactly the texts that were sent to it, in order, within `round_count`.
+    #[track_caller]
+    pub fn assert_all_read(&mut self, round_count: u32) {
+        let list_read = || self.clients.iter().map(|(_, log)| log.lock().read_texts.clone()).collect::<Vec<_>>();
+        let result = self.simulation.run_until(round_count * ROUND, || list_read() == self.sent_texts);
+        assert_eq!(list_read(), self.sent_texts, "{result:?}");
+    }
+}

@@ -1,0 +1,8 @@
+//! Runs real servers and clients in the simulation. `RUST_LOG` shows their logs.
+
+#![allow(clippy::unwrap_used)]
+
+mod disk;
+mod fleet;
+mod membership;
+mod restart;

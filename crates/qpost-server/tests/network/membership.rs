@@ -1,0 +1,112 @@
+//! Servers that join, leave, return and are revoked.
+
+use qpost_admin::ParameterChanges;
+use qpost_protocol::ServerId;
+
+use crate::fleet::{Fleet, ROUND};
+
+fn start_network(seed: u64, server_count: usize) -> Fleet {
+    Fleet::start_network(seed, server_count, ParameterChanges::default())
+}
+
+#[test]
+fn rolling_restart_stops_no_round() {
+    let mut fleet = start_network(1, 11);
+    for server in 0..10 {
+        fleet.send_text(0, 1);
+        // The signal arrives in a different phase each time.
+        fleet.simulation.run_for(ROUND * server as u32 / 10).unwrap();
+        fleet.stop_servers(server..server + 1, 2 * ROUND);
+        fleet.restart_server(server);
+        fleet.wait_until_serving(server, 3);
+    }
+    fleet.assert_all_read(5);
+    let commits = fleet.servers[10].log.lock().commits.clone();
+    assert_eq!(commits, Vec::from_iter((0..commits.len() as u64).map(|round| (round, 1))));
+    assert_eq!(fleet.clients[0].1.lock().resend_count, 0);
+}
+
+#[test]
+fn leaving_servers_hand_over_a_saved_message() {
+    let mut fleet = start_network(2, 10);
+    fleet.send_text(0, 1);
+    fleet.wait_until_saved(1);
+    fleet.stop_client(0);
+    // Without the handover, the remaining 6 servers could not shuffle it.
+    fleet.stop_servers(0..4, 2 * ROUND);
+    fleet.assert_all_read(5);
+}
+
+#[test]
+fn network_resumes_after_all_servers_stop_together() {
+    let mut fleet = start_network(3, 10);
+    fleet.send_text(0, 1);
+    fleet.stop_servers(0..10, 2 * ROUND);
+    (0..10).for_each(|server| fleet.restart_server(server));
+    fleet.send_text(0, 1);
+    fleet.assert_all_read(8);
+}
+
+#[test]
+fn silent_server_departs_and_returns_but_a_revoked_one_stays_out() {
+    let mut fleet = start_network(4, 12);
+    fleet.crash_servers(0..1);
+    let order = fleet.network.organizer.revoke_server(ServerId(1)).unwrap();
+    fleet.submit_order(order).unwrap();
+    fleet.wait_for_status(2, 8, |status| status.member_count == 10);
+    fleet.send_text(0, 1);
+    fleet.restart_server(0);
+    fleet.wait_until_serving(0, 5);
+    fleet.wait_for_status(1, 5, |status| status.waiting_reason.as_ref().is_some_and(|text| text.contains("revoked")));
+    fleet.assert_all_read(5);
+    assert_eq!((fleet.get_status(2).member_count, fleet.get_status(2).threshold), (11, 2));
+}
+
+#[test]
+fn absent_servers_and_clients_return_after_the_fleet_is_replaced_twice() {
+    let mut fleet = start_network(5, 10);
+    fleet.stop_client(1);
+    for server in 0..20 {
+        if server % 5 == 0 {
+            fleet.send_text(0, 1);
+        }
+        fleet.crash_servers(server..server + 1);
+        let joined = fleet.add_server();
+        fleet.wait_until_serving(joined, 5);
+        assert_eq!(fleet.get_status(joined).threshold, 2);
+    }
+    // Neither server knows an address that is in use.
+    fleet.restart_server(0);
+    fleet.wipe_server(1);
+    for server in [0, 1] {
+        fleet.wait_until_serving(server, 20);
+    }
+    // The client knows only the founders, and learns the current epoch from those that returned.
+    fleet.start_client(1);
+    fleet.assert_all_read(15);
+}
+
+#[test]
+fn join_does_not_wait_for_paused_bootstrap_servers() {
+    let mut fleet = start_network(7, 10);
+    (0..2).for_each(|server| fleet.simulation.pause_host(fleet.servers[server].host));
+    // Each also has the earlier ones, which have no state yet, among its bootstrap servers.
+    let joined: Vec<_> = (0..4).map(|_| fleet.add_server()).collect();
+    fleet.simulation.run_for(ROUND / 2).unwrap();
+    assert!(joined.iter().all(|&server| fleet.servers[server].log.lock().status.is_some()));
+    joined.into_iter().for_each(|server| fleet.wait_for_status(server, 2, |status| status.is_member));
+}
+
+#[test]
+fn network_triples_at_once() {
+    let mut fleet = start_network(6, 10);
+    fleet.send_text(0, 1);
+    fleet.wait_until_saved(1);
+    fleet.stop_client(0);
+    for _ in 0..20 {
+        fleet.add_server();
+    }
+    fleet.wait_for_status(0, 12, |status| (status.member_count, status.threshold) == (30, 6));
+    fleet.wait_until_serving(29, 4);
+    fleet.assert_all_read(8);
+}

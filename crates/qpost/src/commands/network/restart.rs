@@ -1,0 +1,87 @@
+//! `qpost network restart`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::Subcommand;
+use qpost_admin::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest, survey_network};
+use qpost_admin::{OutputFile, encode_token, load_token};
+use qpost_runtime::{Environment, MemoryDisk};
+
+use super::arguments::SigningArgs;
+use super::{ORDER_REMARK, write_signed};
+use crate::commands::run_interruptibly;
+use crate::output::{print_line, start_spinner};
+
+#[derive(Subcommand)]
+pub enum RestartCommand {
+    /// Step 1, offline: sign the request for a survey of the servers
+    Request(SigningArgs),
+    /// Step 2, online: ask the servers what they still hold; this needs no key and changes nothing
+    Survey {
+        /// The request file, or - for standard input
+        request: String,
+        /// Write the survey to this new file
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Step 3, offline: sign the order that restarts the network among the servers that answered
+    Sign {
+        #[command(flatten)]
+        signing: SigningArgs,
+        /// The survey file, or - for standard input
+        survey: String,
+        /// Set the privacy threshold; required if too few servers remain for the current one
+        #[arg(long, value_name = "SERVERS")]
+        min_threshold: Option<usize>,
+        /// Void the sealed round and reset the mailboxes although enough servers claim to hold them
+        #[arg(long)]
+        discard_shares: bool,
+    },
+}
+
+pub fn run_restart(command: RestartCommand) -> Result<()> {
+    match command {
+        RestartCommand::Request(signing) => write_signed(&signing, |organizer| {
+            let remark = "Run `qpost network restart survey` with this request on an online machine, within a week.";
+            Ok((encode_token(&organizer.request_survey()?), remark.into()))
+        }),
+        RestartCommand::Survey { request, output } => {
+            let (request, output): (SurveyRequest, _) = (load_token(&request)?, OutputFile::create(&output)?);
+            let spinner = start_spinner("Surveying the servers");
+            let environment = Environment::from_disk(Arc::new(MemoryDisk::new()));
+            let survey = run_interruptibly(survey_network(&environment, &request))?;
+            drop(spinner);
+            output.commit_content(&format!("{}\n", encode_token(&survey)))?;
+            let (answer_count, member_count) = (survey.holdings.len(), survey.ledger.members.len());
+            print_line(format!("{answer_count} of {member_count} members answered."))
+        }
+        RestartCommand::Sign { signing, survey, min_threshold, discard_shares } => {
+            write_signed(&signing, |organizer| {
+                let survey: Survey = load_token(&survey)?;
+                let options = RestartOptions { min_threshold, is_discarding_shares: discard_shares };
+                let (order, plan) = organizer.restart_network(&survey, &options)?;
+                Ok((encode_token(&order), describe_plan(&survey, &plan)))
+            })
+        }
+    }
+}
+
+fn describe_plan(survey: &Survey, plan: &RestartPlan) -> String {
+    let (ledger, row_count) = (&survey.ledger, plan.discarded_rows.end.saturating_sub(plan.discarded_rows.start));
+    let describe_shares =
+        |degree: Option<usize>, is_lost, loss| degree.map_or("none", |_| if is_lost { loss } else { "kept" });
+    let mut lines = vec![
+        format!("Members: {} of {} stay", plan.survivors.len(), ledger.members.len()),
+        format!("Privacy threshold: {}, was {}", plan.threshold, ledger.threshold),
+        format!("Sealed round: {}", describe_shares(ledger.sealed_degree, plan.is_sealed_round_voided, "voided")),
+        format!("Mailboxes: {}", describe_shares(ledger.mailbox_degree, plan.are_mailboxes_reset, "reset")),
+        format!("Dropbox: {row_count} of {} rows discarded", ledger.rows.end.saturating_sub(ledger.rows.start)),
+    ];
+    if plan.poll_shortfall > 0 {
+        lines.push(format!("warning: no message can be read until {} more servers join", plan.poll_shortfall));
+    }
+    lines.push(ORDER_REMARK.into());
+    lines.join("\n")
+}
