@@ -33,19 +33,60 @@ million; the whole body is then drawn again, since reducing the chunk would lose
 |---|---|
 | 32 | representative of the ephemeral key |
 | 16 | authenticator: keyed BLAKE3 of the representative and the content, under the static key of that direction of the pair |
-| 114 at most | version, sender, round, floor, two receipts, fragment header |
-| 4,096 | text |
-| 66 at least | zeros, free for a ratchet's header |
+| 19 at most | version, sender, kind of frame, serial, session, length |
+| 57 at most | Olm's header and MAC |
+| 4,192 at most | Olm's ciphertext: 15 random bytes, up to 80 for round, floor, receipts and fragment header, and 4,096 of text |
+| the rest | zeros |
 | 16 | ChaCha20-Poly1305 tag, under the ephemeral-static key |
 
 The ephemeral key alone opens the envelope, which names the sender; one more key agreement verifies it. Each cell has a
 new key from the entropy source, so no counter can be reused after a restore, and a resend shares nothing with the
 original. A signature would cost 48 more bytes and let a seized phone prove to others who wrote what. The price is that
-whoever steals a client's key can impersonate others to that client, and can decrypt its past cells. A ratchet inside
-the envelope is the remedy. A dummy is sealed to the client itself by the same code.
+whoever steals a client's key can impersonate others to that client, and can open its past envelopes. The ratchet inside
+the envelope protects their text. A dummy is sealed to the client itself by the same code.
 
 Sealing took 1.4 ms and opening 0.14 ms (mean of 1,000, test profile, one run on a machine with three runnable
-threads per core).
+threads per core), without the ratchet.
+
+## The ratchet
+
+`vodozemac` implements Olm, a Double Ratchet. Its source sets three limits: 40 skipped keys per chain, a gap of 2,000,
+and 5 receiving chains. This network fetches batches of 256 cells in random order, and has no server for prekeys.
+
+**Starting a session.**
+
+| option | verdict |
+|---|---|
+| A handshake before the first text | The sender could not go offline once its first message is saved. |
+| Olm's own handshake | Its pre-key message adds three keys, over 100 bytes. A full cell has 8 to spare. |
+| A new session at each start, from a prekey that the peer advertises | No key repeats after a restore. But the prekey must outlive the session's first chain, and a reporter who opens the client, sends and closes it sends only first chains. |
+| **A root key from the pair's static key, through the library's low-level constructor** | Every message has the short header. Cells before the first reply or receipt have no forward secrecy. |
+
+If both sides start at once, each continues in the session that last decrypted, and both sessions advance. Four are kept.
+
+**Order.** Decrypting on arrival would discard keys whenever a cell overtakes more than 40 others. Keeping an old copy of
+the session for the stragglers would keep the keys of read messages. So each message has a serial number outside the
+ratchet, and waits in the store until its predecessor is decrypted or no earlier row is left to poll. Messages are shown
+in order anyway. A test reads 2,304 cells in shuffled batches of 256 without a resend.
+
+**Failure.** A recipient that cannot decrypt an authentic cell sends a request with a one-time prekey, at most once in 16
+rounds. The sender retires its sessions, starts one from that prekey, and resends all that has no receipt. The request
+names the failed sessions, so a backlog of failures causes one resend. Falling back to the static key would have been
+simpler, but a server could then end forward secrecy by replaying a cell. Replays are dropped by their digest, because
+to the ratchet a replay and a restored sender's new message look the same.
+
+**Restores.** `client restore` drops the ratchets, so no key repeats. A copied directory cannot be detected, and repeats
+Olm's message keys, from which Olm also derives the CBC IV. Each plaintext therefore starts with 15 random bytes, which
+act as the IV, and the envelope's key is new in any case. The recipient has erased those message keys, so the failure
+path follows. It needs the sender online once more.
+
+**Randomness.** The library draws ratchet keys from the operating system, which would make a seeded simulation
+unrepeatable. The client takes that one step itself (X25519 and HKDF, as Olm defines it), and puts the result into the
+library's serialized session. The library's receiving side checks the result in every test.
+
+**What failed.** The first version started a session from the static key whenever encryption failed. It also misread one
+field of the serialized session, so every reply silently took that path. Every delivery test passed. Only the test that
+tries to decrypt old cells with the current keys noticed. There is no such fallback now.
 
 ## Order and deduplication
 
@@ -73,7 +114,8 @@ A receipt takes a cell of its own only if no text is queued, 4 rounds after the 
 per peer. Only a fragment causes one, so receipts are never answered. An editor sends at most one cell per round, and thus
 receives on average at most one such cell per round, against 6 polls. The delays are a judgment, not a measurement.
 
-A receipt that arrives tells the sender that the recipient was online. A lost receipt costs one resend after retention.
+A receipt that arrives tells the sender that the recipient was online. A lost receipt costs one resend after retention. So does
+one that a late message from before a restore has displaced from the two slots.
 
 ## Crashes
 
