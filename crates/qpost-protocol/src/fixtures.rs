@@ -62,9 +62,9 @@ impl Fixture {
     }
 }
 
-/// Returns polls that are not in the order of their columns.
+/// Returns polls that are not in the order of their columns, and repeat one.
 pub fn list_polls() -> [(PollTarget, u64); FETCH_CELLS] {
-    [(9, 0), (2, 74), (200, 75), (5, 5624), (1, 5625), (30, 40_000)]
+    [(9, 0), (2, 74), (200, 75), (5, 5624), (9, 5625), (30, 40_000)]
         .map(|(column, row)| (PollTarget { window: Window::Recent, column }, row))
 }
 

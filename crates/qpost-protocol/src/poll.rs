@@ -110,7 +110,7 @@ fn describe_sharing(epoch: &Epoch, id: SubmissionId) -> InputSharing<'_> {
 }
 
 fn are_targets_valid(epoch: &Epoch, targets: &[PollTarget; FETCH_CELLS]) -> bool {
-    targets.is_sorted_by(|left, right| left.column < right.column)
+    targets.is_sorted_by(|left, right| left.column <= right.column)
         && targets.iter().all(|target| target.column < epoch.parameters.value.column_count)
 }
 
@@ -118,7 +118,7 @@ fn are_targets_valid(epoch: &Epoch, targets: &[PollTarget; FETCH_CELLS]) -> bool
 ///
 /// The upload lists the polls by column, whatever their order in `polls`. Each digit is scaled by a
 /// secret random factor, so an altered reply cannot equal another row's. Panics unless there are
-/// [`FETCH_CELLS`] polls on distinct columns and `keys` is parallel to `epoch.holders`.
+/// [`FETCH_CELLS`] polls on columns in range and `keys` is parallel to `epoch.holders`.
 pub fn split_fetch(
     epoch: &Epoch,
     id: SubmissionId,
@@ -127,15 +127,17 @@ pub fn split_fetch(
     rng: &mut impl CryptoRng,
 ) -> (FetchUpload, FetchSecrets) {
     assert_eq!(polls.len(), FETCH_CELLS, "polls has a wrong length");
-    let mut targets: [PollTarget; FETCH_CELLS] = std::array::from_fn(|index| polls[index].0);
-    targets.sort_unstable_by_key(|target| target.column);
-    assert!(are_targets_valid(epoch, &targets), "the columns of polls must be distinct and in range");
+    let get_sort_key = |index: usize| (polls[index].0.column, polls[index].0.window, index);
+    let mut sort_keys: [_; FETCH_CELLS] = std::array::from_fn(get_sort_key);
+    sort_keys.sort_unstable();
+    let targets = sort_keys.map(|(column, window, _)| PollTarget { window, column });
+    assert!(are_targets_valid(epoch, &targets), "the columns of polls must be in range");
 
     let nonce = generate_nonce(rng);
     let mut digits = [Fp::ZERO; FETCH_CELLS * DIGIT_ELEMENTS];
     let mut secrets = FetchSecrets { id, nonce, challenge_key: rng.random(), polls: Vec::with_capacity(FETCH_CELLS) };
-    for &(PollTarget { column, .. }, row) in polls {
-        let wire_index = targets.partition_point(|target| target.column < column);
+    for (index, &(PollTarget { column, .. }, row)) in polls.iter().enumerate() {
+        let wire_index = sort_keys.partition_point(|&key| key < get_sort_key(index));
         let [high_digit, low_digit] = get_row_digits(row);
         let (high_factor, low_factor) = (Fp::random_nonzero(rng), Fp::random_nonzero(rng));
         digits[wire_index * DIGIT_ELEMENTS + high_digit] = high_factor;
@@ -149,7 +151,7 @@ pub fn split_fetch(
 }
 
 impl FetchUpload {
-    /// Returns whether the length is right, and the columns are ascending and in range.
+    /// Returns whether the length is right, and the columns are sorted and in range.
     pub fn is_well_formed(&self, epoch: &Epoch, id: SubmissionId) -> bool {
         self.envelopes.len() == describe_sharing(epoch, id).get_total_length()
             && are_targets_valid(epoch, &self.targets)
@@ -203,12 +205,12 @@ mod tests {
     }
 
     #[test]
-    fn repeated_unsorted_and_out_of_range_columns_are_refused_despite_a_valid_mac() {
+    fn unsorted_and_out_of_range_columns_are_refused_despite_a_valid_mac() {
         let Fixture { epoch, keys, mut rng } = Fixture::new(10);
         let (valid, _) = split_fetch(&epoch, ID, &keys, &list_polls(), &mut rng);
         let digits =
             DigitLayout::from_epoch(&epoch).get_packing().pack_elements(&[Fp::ZERO; FETCH_CELLS * DIGIT_ELEMENTS]);
-        for last_column in [valid.targets[4].column, 0, epoch.parameters.value.column_count] {
+        for last_column in [0, epoch.parameters.value.column_count] {
             let mut upload = valid.clone();
             upload.targets[5].column = last_column;
             upload.envelopes =

@@ -17,9 +17,11 @@ use crate::MailboxHealth;
 
 /// The gaps at which an overflow keeps the snapshot, which bounds the record's size.
 const MAX_GAPS: usize = 16;
-/// The cells at which a batch ends with its current row. Larger batches waste fewer polls, and
+/// The cells per column at which a batch ends with its current row. Larger batches waste fewer polls, and
 /// smaller ones keep closer to the order of rows.
-const BATCH_CELLS: usize = 256;
+const BATCH_CELLS_PER_COLUMN: usize = 16;
+/// A row is sparse if at most one column in this many is pending. Polled alone, it wastes under 15% of its polls.
+const SPARSE_ROW_DIVISOR: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum CellState {
@@ -213,16 +215,22 @@ impl Mailbox {
         }
     }
 
-    /// Marks the new cells of the lowest of `rows` as planned, and returns them.
-    pub(super) fn take_batch(&mut self, rows: Range<u64>) -> Vec<CellAddress> {
-        let mut batch: Vec<CellAddress> = Vec::new();
+    /// Marks the new cells of the lowest of `rows` as planned, and returns them. A sparse row ends the batch.
+    pub(super) fn take_batch(&mut self, rows: Range<u64>, column_count: usize) -> Vec<CellAddress> {
+        let (mut batch, mut row_cell_count): (Vec<CellAddress>, usize) = (Vec::new(), 0);
         for (&address, state) in self.pending.range_mut(to_addresses(rows)) {
-            if batch.len() >= BATCH_CELLS && batch.last().is_some_and(|last| last.0 != address.0) {
-                break;
+            if batch.last().is_some_and(|last| last.0 != address.0) && row_cell_count > 0 {
+                if batch.len() >= BATCH_CELLS_PER_COLUMN * column_count
+                    || row_cell_count <= column_count / SPARSE_ROW_DIVISOR
+                {
+                    break;
+                }
+                row_cell_count = 0;
             }
             if *state == CellState::New {
                 *state = CellState::Planned;
                 batch.push(address);
+                row_cell_count += 1;
             }
         }
         batch

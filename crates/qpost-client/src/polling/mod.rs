@@ -24,7 +24,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 pub use columns::CellAddress;
-use columns::{Slot, plan_rounds};
+use columns::{Slot, plan_polls};
 pub use mailbox::{Mailbox, MailboxReading};
 pub use windows::Extent;
 use windows::WindowSchedule;
@@ -63,7 +63,7 @@ struct Fetch {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Poller {
     schedule: WindowSchedule,
-    plans: BTreeMap<Window, VecDeque<[Slot; FETCH_CELLS]>>,
+    plans: BTreeMap<Window, VecDeque<Slot>>,
     unanswered: BTreeMap<Round, Fetch>,
     retries: VecDeque<Fetch>,
 }
@@ -125,7 +125,7 @@ impl Poller {
     /// Removes the plans and retries of windows that have no rows.
     fn cancel_empty_windows(&mut self, extent: Extent, mailbox: &mut Mailbox) {
         let is_empty = |window| extent.get_rows(window).is_empty();
-        let planned = self.plans.extract_if(.., |&window, _| is_empty(window)).flat_map(|(_, plan)| plan).flatten();
+        let planned = self.plans.extract_if(.., |&window, _| is_empty(window)).flat_map(|(_, plan)| plan);
         let retried = self.retries.iter().filter(|fetch| is_empty(fetch.window)).flat_map(|fetch| &fetch.polls);
         planned.chain(retried.map(|poll| poll.slot)).for_each(|slot| mailbox.record_unanswered_poll(slot));
         self.retries.retain(|fetch| !is_empty(fetch.window));
@@ -140,11 +140,14 @@ impl Poller {
     ) -> Fetch {
         let window = self.schedule.choose_window(extent);
         let plan = self.plans.entry(window).or_default();
-        if plan.is_empty() {
-            let rows = get_real_rows(extent, window, mailbox);
-            plan.extend(plan_rounds(mailbox.take_batch(rows), column_count, rng));
+        while plan.len() < FETCH_CELLS {
+            let batch = mailbox.take_batch(get_real_rows(extent, window, mailbox), column_count);
+            if batch.is_empty() {
+                break;
+            }
+            plan.extend(plan_polls(batch, column_count, rng));
         }
-        let polls = plan.pop_front().into_iter().flatten().map(|slot| Poll { slot, page: None, attempt_count: 0 });
+        let polls = plan.drain(..plan.len().min(FETCH_CELLS)).map(|slot| Poll { slot, page: None, attempt_count: 0 });
         Fetch { window, polls: polls.collect() }
     }
 
@@ -203,13 +206,11 @@ fn get_dummy_rows(extent: Extent, window: Window, mailbox: &Mailbox) -> Range<u6
     }
 }
 
-/// Adds dummies on random unused columns until there are [`FETCH_CELLS`] polls, and sorts by column.
+/// Adds dummies on random columns until there are [`FETCH_CELLS`] polls, and sorts by column.
 fn add_dummies(mut polls: Vec<Poll>, column_count: usize, rng: &mut Rng) -> Vec<Poll> {
     while polls.len() < FETCH_CELLS {
         let column = rng.random_range(0..column_count);
-        if polls.iter().all(|poll| poll.slot.column != column) {
-            polls.push(Poll { slot: Slot { column, row: None }, page: None, attempt_count: 0 });
-        }
+        polls.push(Poll { slot: Slot { column, row: None }, page: None, attempt_count: 0 });
     }
     polls.sort_by_key(|poll| poll.slot.column);
     polls

@@ -4,6 +4,7 @@ use qpost_protocol::mailbox::compute_power_sums;
 use qpost_protocol::parameters::MAILBOX_ELEMENTS;
 use qpost_protocol::position::Position;
 use rand::SeedableRng;
+use rand::seq::index::sample;
 
 use super::*;
 use crate::MailboxHealth;
@@ -35,7 +36,7 @@ proptest! {
         let mut rng = Rng::seed_from_u64(seed);
         for round in 0..300 {
             let polls = choose_polls(&mut poller, &mut mailbox, round, &mut rng);
-            prop_assert!(polls.len() == FETCH_CELLS && polls.is_sorted_by(|left, right| left.0.column < right.0.column));
+            prop_assert!(polls.len() == FETCH_CELLS && polls.is_sorted_by(|left, right| left.0.column <= right.0.column));
             prop_assert!(polls.iter().all(|&(_, row)| row < ROW_COUNT));
             if rng.random_bool(0.7) {
                 let bodies = polls.iter().map(|(target, row)| rng.random_bool(0.9).then_some((*row, target.column)));
@@ -46,6 +47,59 @@ proptest! {
             }
         }
         prop_assert_eq!(mailbox.get_pending_count(), 0);
+    }
+}
+
+/// Returns the rows that each round polls, until the backlog is empty.
+fn drain_backlog(row_count: u64, cells_per_row: usize, column_count: usize, rng: &mut Rng) -> Vec<Vec<u64>> {
+    let parameters = Parameters { column_count, retention_rounds: u64::MAX, ..create_parameters() };
+    let draw_row = |row| sample(rng, column_count, cells_per_row).into_iter().map(move |column| (row, column));
+    let (mut poller, mut mailbox) = (Poller::default(), create_mailbox((0..row_count).flat_map(draw_row)));
+    let mut rows_by_round = Vec::new();
+    while mailbox.get_pending_count() > 0 {
+        let round = rows_by_round.len() as u64;
+        poller.record_status(round, Extent { first_row: 0, row_count: 1000 }, &parameters);
+        poller.choose_polls(round, &mut mailbox, &parameters, rng);
+        let mut rows = Vec::new();
+        for (item, ()) in poller.record_reply(round, vec![Some(()); FETCH_CELLS], &mut mailbox) {
+            let PolledItem::Cell(address) = item else { panic!("a mailbox without a gap reads an index page") };
+            mailbox.remove_cell(address);
+            rows.push(address.0);
+        }
+        rows.sort_unstable();
+        rows_by_round.push(rows);
+    }
+    rows_by_round
+}
+
+#[test]
+fn backlog_of_one_cell_per_row_drains_in_order_at_six_per_round() {
+    let expected = Vec::from_iter(0..600);
+    assert!(drain_backlog(600, 1, 16, &mut Rng::seed_from_u64(1)).iter().eq(expected.chunks(FETCH_CELLS)));
+}
+
+/// Prints the table of `journal/poll-columns.md` under `--nocapture`.
+#[test]
+fn backlogs_drain_at_more_than_half_of_the_poll_rate() {
+    let mut rng = Rng::seed_from_u64(3);
+    for (column_count, row_count, cells_per_row) in [
+        (256, 6, 1),
+        (256, 1, 25),
+        (256, 10, 25),
+        (256, 256, 1),
+        (256, 4, 200),
+        (16, 6, 1),
+        (16, 12, 4),
+        (16, 64, 4),
+        (16, 32, 15),
+    ] {
+        let drain = |_| drain_backlog(row_count, cells_per_row, column_count, &mut rng).len();
+        let mut lengths: Vec<usize> = (0..200).map(drain).collect();
+        lengths.sort_unstable();
+        let (mean, least) =
+            (lengths.iter().sum::<usize>() as f64 / 200.0, (row_count as usize * cells_per_row).div_ceil(FETCH_CELLS));
+        println!("| {column_count} | {row_count} x {cells_per_row} | {least} | {mean:.1} | {} |", lengths[197]);
+        assert!(mean < 2.0 * least as f64);
     }
 }
 

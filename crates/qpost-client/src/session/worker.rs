@@ -307,6 +307,8 @@ impl Worker {
         }
         for (item, body) in items {
             match item {
+                // A fetch that repeats a column can return one cell twice.
+                PolledItem::Cell(address) if !self.mailbox.is_pending(address) => {}
                 PolledItem::Cell(address) => self.store_polled_cell(context, records, round, address, body)?,
                 PolledItem::Page(page, column) => self.search_page(context, &view, round, (page, column), &body)?,
             }

@@ -197,7 +197,7 @@ fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
     match status.mailbox {
         MailboxHealth::Ok => {}
         MailboxHealth::Overflow => {
-            add_field("mailbox", "overflowed: more new cells than it can name, so none of them is fetched")
+            add_field("mailbox", "overflowed: the client is searching the index for older cells; keep it online")
         }
         MailboxHealth::Corrupt => add_field("mailbox", "the latest reply was corrupt; the next round reads it again"),
     }

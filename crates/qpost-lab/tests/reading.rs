@@ -1,0 +1,90 @@
+//! Runs the real servers and clients on virtual time, with long absences and with wrong replies.
+
+use std::collections::BTreeMap;
+
+use qpost_lab::check::check_history;
+use qpost_lab::history::Entry;
+use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
+use qpost_lab::workload::Workload;
+use qpost_protocol::parameters::WINDOW_ROWS;
+use serde_json::{Value, json};
+
+/// Asserts that every message is read and every promise kept. Returns the rounds in which each
+/// message was queued and read.
+fn simulate_events(server_count: usize, client_count: usize, mut events: Vec<Value>) -> Vec<(u64, u64)> {
+    events.sort_by_key(|event| event["round"].as_u64());
+    let round_count = events.last().and_then(|event| event["round"].as_u64()).expect("events have rounds") + 1;
+    let header = json!({"type": "header", "servers": server_count, "clients": client_count, "rounds": round_count});
+    let lines: Vec<String> = [header].iter().chain(&events).map(Value::to_string).collect();
+    let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).expect("the workload is valid");
+    let options = SimulationOptions { round_seconds: 6, max_drain_rounds: 2000, ..Default::default() };
+    let (_, record) = simulate_seeds(0..1, Some(&workload), &options, |_, _, record| record).remove(0);
+    let history = record.expect("the simulation runs").assemble_history();
+    let verdict = check_history(&history);
+    assert!(verdict.violations.is_empty(), "{:#?}", verdict.violations);
+    assert!(verdict.messages_queued > 0 && verdict.messages_read == verdict.messages_queued, "{verdict}");
+
+    let (mut queue_rounds, mut rounds) = (BTreeMap::new(), Vec::new());
+    for entry in &history.entries {
+        match entry {
+            Entry::Queued { sha256, round, .. } => _ = queue_rounds.insert(sha256, *round),
+            Entry::Read { sha256, round, .. } => rounds.push((queue_rounds[sha256], *round)),
+            _ => {}
+        }
+    }
+    rounds
+}
+
+/// Client 0 is away until `return_round`. Meanwhile each sender writes to it and leaves, and all servers restart.
+fn simulate_absence(sender_count: usize, messages_per_sender: u64, return_round: u64) {
+    let mut events = vec![json!({"type": "client_offline", "round": 0, "client": 0})];
+    for sender in 1..=sender_count {
+        let send = json!({"type": "send", "round": 1, "from": sender, "to": 0, "bytes": 1000});
+        events.extend(vec![send; messages_per_sender as usize]);
+        events.push(json!({"type": "client_offline", "round": messages_per_sender + 5, "client": sender}));
+    }
+    let restart_round = messages_per_sender + 6;
+    events.extend((0..10).map(|server| json!({"type": "server_restart", "round": restart_round, "server": server})));
+    events.push(json!({"type": "client_online", "round": return_round, "client": 0}));
+    let rounds = simulate_events(10, sender_count + 1, events);
+    let [first, last] = [rounds[0], rounds[rounds.len() - 1]].map(|(_, read_round)| read_round - return_round);
+    println!("{} messages are read {first} to {last} rounds after the return", rounds.len());
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn overflowed_mailbox_is_read_in_order_after_every_server_restarts() {
+    simulate_absence(40, 13, 22);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn five_thousand_messages_are_read_in_order_after_every_server_restarts() {
+    simulate_absence(200, 25, 35);
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn overflowed_mailbox_is_read_from_an_archive_window() {
+    simulate_absence(30, 20, WINDOW_ROWS);
+}
+
+/// Returns the most rounds from queuing to reading, if `liar_count` servers start to alter all their reply shares.
+fn measure_latency_with_liars(server_count: usize, liar_count: usize, mode: &str) -> u64 {
+    let steps = ["poll return", "mailbox return"];
+    let corrupt =
+        |server| json!({"type": "server_corrupt", "round": 4, "server": server, "steps": steps, "mode": mode});
+    let send = |round, from| json!({"type": "send", "round": round, "from": from, "to": (from + 1) % 3, "bytes": 100});
+    let sends = (0..14).flat_map(|round| (0..3).map(move |from| send(round, from)));
+    let rounds = simulate_events(server_count, 3, (0..liar_count).map(corrupt).chain(sends).collect());
+    rounds.iter().map(|(queue_round, read_round)| read_round - queue_round).max().expect("messages are read")
+}
+
+#[test]
+fn reading_resumes_within_five_rounds_while_a_tenth_of_the_servers_alter_their_replies() {
+    for (server_count, mode) in [(10, "second_half"), (10, "last_element"), (10, "omit"), (20, "second_half")] {
+        let latency = measure_latency_with_liars(server_count, server_count / 10, mode);
+        println!("{server_count} servers, {mode}: at most {latency} rounds from queuing to reading");
+        assert!(latency <= 5);
+    }
+}
