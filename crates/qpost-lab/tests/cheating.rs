@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
-use qpost_lab::check::{Verdict, check_history};
+use qpost_lab::check::{MAX_DELIVERY_ROUNDS, Promise, Verdict, check_history};
 use qpost_lab::history::{self, Entry};
 use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
 use qpost_lab::workload::{Action, Corruption, CorruptionMode, Workload};
@@ -11,20 +11,29 @@ use qpost_mpc::Step;
 use rayon::prelude::*;
 use serde_json::json;
 
-const CLIENT_COUNT: usize = 4;
 /// The rounds in which each client sends one message. The cheating starts with the first.
 const SEND_ROUNDS: u64 = 4;
 /// The steps that are not part of a multi-party computation.
 const SERVER_STEPS: [&str; 5] = ["ready", "manifest", "forward", "poll forward", "ledger"];
 
+/// The servers whose messages a cheater corrupts.
+#[derive(Clone, Copy, Debug)]
+enum Receivers {
+    All,
+    /// One server, a different one for each cheater.
+    One,
+    /// The servers with the lowest indices.
+    First(usize),
+}
+
 #[derive(Clone, Debug)]
 struct Scenario {
     server_count: usize,
     cheater_count: usize,
+    client_count: usize,
     /// Empty means all.
     steps: Vec<&'static str>,
-    /// Whether each cheater corrupts only the messages to one server, a different one for each cheater.
-    has_single_receiver: bool,
+    receivers: Receivers,
     mode: CorruptionMode,
     seed: u64,
 }
@@ -37,27 +46,42 @@ struct Outcome {
     participant_count: usize,
     /// The most attempts that a round needed.
     max_attempt_count: u32,
+    /// The raw record, which has the reason of each abort.
+    record_json: String,
 }
 
 impl Scenario {
     fn new(server_count: usize, cheater_count: usize, steps: &[&'static str], mode: CorruptionMode) -> Self {
-        Self { server_count, cheater_count, steps: steps.to_vec(), has_single_receiver: false, mode, seed: 1 }
+        Self {
+            server_count,
+            cheater_count,
+            steps: steps.to_vec(),
+            client_count: 4,
+            receivers: Receivers::All,
+            mode,
+            seed: 1,
+        }
     }
 
     fn build_workload(&self) -> Workload {
+        let client_count = self.client_count;
         let corrupt_server = |index: usize| {
             // Consecutive servers get seeds instead of shares, so each victim precedes its cheater.
             let server = (index + 1) * self.server_count / self.cheater_count - 1;
-            let receivers = self.has_single_receiver.then_some(server - 1).into_iter().collect();
+            let receivers = match self.receivers {
+                Receivers::All => Vec::new(),
+                Receivers::One => vec![server - 1],
+                Receivers::First(count) => (0..count).collect(),
+            };
             let steps = self.steps.iter().map(|&step| step.into()).collect();
             (0, Action::ServerCorrupt { server, corruption: Corruption { steps, receivers, mode: self.mode } })
         };
         let send_messages = |round| {
-            (0..CLIENT_COUNT).map(move |from| (round, Action::Send { from, to: (from + 1) % CLIENT_COUNT, bytes: 100 }))
+            (0..client_count).map(move |from| (round, Action::Send { from, to: (from + 1) % client_count, bytes: 100 }))
         };
         let events = (0..self.cheater_count).map(corrupt_server).chain((0..SEND_ROUNDS).flat_map(send_messages));
         let header =
-            json!({"type": "header", "servers": self.server_count, "clients": CLIENT_COUNT, "rounds": SEND_ROUNDS});
+            json!({"type": "header", "servers": self.server_count, "clients": client_count, "rounds": SEND_ROUNDS});
         let lines = events.map(|(round, action)| {
             let mut event = json!(action);
             event["round"] = round.into();
@@ -73,7 +97,9 @@ impl Scenario {
         let seeds = self.seed..self.seed + 1;
         let (_, record) =
             simulate_seeds(seeds, Some(&self.build_workload()), &options, |_, _, record| record).remove(0);
-        let history = record.unwrap_or_else(|error| panic!("{self:?}: {error:#}")).assemble_history();
+        let record = record.unwrap_or_else(|error| panic!("{self:?}: {error:#}"));
+        let (history, mut record_json) = (record.assemble_history(), Vec::new());
+        record.write_json(&mut record_json).expect("a vector accepts every write");
         let verdict = check_history(&history);
         let mut queue_rounds = BTreeMap::new();
         let (mut max_latency, mut participant_count, mut max_attempt_count) = (0, 0, 0);
@@ -92,6 +118,7 @@ impl Scenario {
             verdict,
             participant_count,
             max_attempt_count,
+            record_json: String::from_utf8(record_json).expect("JSON is UTF-8"),
         }
     }
 }
@@ -100,6 +127,85 @@ impl Scenario {
 fn list_step_scenarios(server_count: usize, cheater_count: usize, mode: CorruptionMode) -> Vec<Scenario> {
     let steps = Step::ALL.iter().map(|step| step.get_name()).chain(SERVER_STEPS);
     steps.map(|step| Scenario::new(server_count, cheater_count, &[step], mode)).collect()
+}
+
+/// Asserts that every promise holds, and that every message is read within 5 rounds.
+fn assert_delivery(scenario: &Scenario) -> Outcome {
+    let outcome = scenario.simulate();
+    assert!(outcome.verdict.violations.is_empty(), "{scenario:?}: {:#?}", outcome.verdict.violations);
+    let max_latency = outcome.max_latency;
+    assert!(max_latency.is_some_and(|rounds| rounds <= MAX_DELIVERY_ROUNDS), "{scenario:?}: latency {max_latency:?}");
+    outcome
+}
+
+/// Asserts that no message is read wrongly, although some may never be read.
+fn assert_integrity(scenario: &Scenario) -> Outcome {
+    let outcome = scenario.simulate();
+    let violations = &outcome.verdict.violations;
+    let is_liveness = |promise: &Promise| matches!(promise, Promise::NoLoss | Promise::Latency);
+    assert!(violations.keys().all(is_liveness), "{scenario:?}: {violations:#?}");
+    outcome
+}
+
+#[test]
+fn servers_that_corrupt_every_message_are_excluded_alone() {
+    let outcome = assert_delivery(&Scenario::new(20, 2, &[], CorruptionMode::LastElement));
+    assert_eq!(outcome.participant_count, 18);
+}
+
+#[test]
+fn dealer_with_one_victim_is_excluded_together_with_it() {
+    let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
+    assert_eq!(assert_delivery(&Scenario { receivers: Receivers::One, ..scenario }).participant_count, 8);
+}
+
+#[test]
+fn dealer_that_corrupts_only_polls_is_excluded() {
+    for step in ["poll_digits", "poll_replies"] {
+        assert_eq!(assert_delivery(&Scenario::new(10, 1, &[step], CorruptionMode::LastElement)).participant_count, 9);
+    }
+}
+
+#[test]
+fn leader_that_omits_or_replays_submissions_costs_an_attempt() {
+    let cases = [
+        (CorruptionMode::OmitSenders, "it leaves out more than 10% of the submissions"),
+        (CorruptionMode::ReplaySubmissions, "it names a submission that is not pending"),
+    ];
+    for (mode, expected_reason) in cases {
+        let outcome = assert_delivery(&Scenario::new(10, 2, &["manifest"], mode));
+        assert!(outcome.record_json.contains(expected_reason), "no server refused a manifest of mode {mode:?}");
+        assert_eq!(outcome.participant_count, 10);
+    }
+}
+
+#[test]
+fn whole_entry_committee_that_lies_causes_no_wrong_delivery() {
+    let outcome = assert_integrity(&Scenario::new(10, 10, &["forward"], CorruptionMode::SecondHalf));
+    // Without faults, a message is read two rounds after it was sent.
+    assert!(outcome.max_latency.is_none_or(|rounds| rounds > 2), "the corruption had no effect");
+}
+
+#[test]
+fn submissions_that_reach_too_few_servers_do_not_stop_the_round() {
+    let scenario = Scenario::new(10, 10, &["forward"], CorruptionMode::SecondHalf);
+    let outcome = assert_integrity(&Scenario { client_count: 12, receivers: Receivers::First(4), ..scenario });
+    assert!(outcome.verdict.messages_read > 0 && outcome.participant_count == 10);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn corrupting_any_step_keeps_the_promises() {
+    let with_receivers = |scenario: Scenario| {
+        [Receivers::All, Receivers::One].map(|receivers| Scenario { receivers, ..scenario.clone() })
+    };
+    let list_scenarios = |cheater_count| {
+        Vec::from_iter(
+            list_step_scenarios(20, cheater_count, CorruptionMode::LastElement).into_iter().flat_map(with_receivers),
+        )
+    };
+    list_scenarios(2).par_iter().for_each(|scenario| _ = assert_delivery(scenario));
+    list_scenarios(4).par_iter().for_each(|scenario| _ = assert_integrity(scenario));
 }
 
 #[test]
@@ -114,9 +220,9 @@ fn measure_latency_under_cheating() {
             scenarios.extend(list_step_scenarios(server_count, cheater_count, mode));
         }
     }
-    scenarios.extend(scenarios.clone().into_iter().map(|scenario| Scenario { has_single_receiver: true, ..scenario }));
+    scenarios.extend(scenarios.clone().into_iter().map(|scenario| Scenario { receivers: Receivers::One, ..scenario }));
     scenarios.par_iter().for_each(|scenario| {
-        let Outcome { verdict, max_latency, participant_count, max_attempt_count } = scenario.simulate();
+        let Outcome { verdict, max_latency, participant_count, max_attempt_count, .. } = scenario.simulate();
         let violations = verdict.violations.keys();
         println!("{scenario:?}: latency {max_latency:?}, {participant_count} participants, {max_attempt_count} attempts, {violations:?}");
     });

@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::session::get_server_points;
-use crate::{Channel, Event, Layout, MpcError, Session, SessionConfig, Step, Tensor};
+use crate::{Channel, Event, Evidence, Layout, MpcError, Session, SessionConfig, Step, Tensor};
 
 /// The grace period of every session.
 pub const GRACE: Duration = Duration::from_secs(1);
@@ -73,6 +73,7 @@ struct State {
     failed: ServerSet,
     event_count: u64,
     sent_bytes: BTreeMap<(ServerId, Step), u64>,
+    evidence: Vec<(ServerId, Evidence)>,
 }
 
 impl State {
@@ -152,6 +153,7 @@ impl MemoryNetwork {
             failed: ServerSet::default(),
             event_count: 0,
             sent_bytes: BTreeMap::new(),
+            evidence: Vec::new(),
         };
         Self { seed, run_count: 0, state: Arc::new(Mutex::new(state)) }
     }
@@ -164,6 +166,11 @@ impl MemoryNetwork {
     /// Returns the payload bytes that each server has sent in each step, over all runs.
     pub fn get_sent_bytes(&self) -> BTreeMap<(ServerId, Step), u64> {
         self.state.lock().sent_bytes.clone()
+    }
+
+    /// Removes and returns each server's evidence from each run so far, unless it is empty.
+    pub fn take_evidence(&mut self) -> Vec<(ServerId, Evidence)> {
+        std::mem::take(&mut self.state.lock().evidence)
     }
 
     /// Runs `protocol` on each of `participants` in a new attempt. Returns the result of every server
@@ -183,7 +190,11 @@ impl MemoryNetwork {
         }
         let run_server = async |own_id| {
             let mut session = self.create_session(own_id, participants, leader, threshold);
-            (own_id, protocol(&mut session).await)
+            let result = protocol(&mut session).await;
+            if session.evidence != Evidence::default() {
+                self.state.lock().evidence.push((own_id, session.evidence));
+            }
+            (own_id, result)
         };
         let servers: FuturesUnordered<_> = participants.iter().map(run_server).collect();
         let mut results: BTreeMap<_, _> = servers.collect().await;

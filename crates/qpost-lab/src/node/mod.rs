@@ -1,6 +1,7 @@
 //! Runs the real server and client code, and turns their events into observations.
 
 pub(crate) mod client;
+mod corruption;
 pub(crate) mod server;
 
 use std::sync::Arc;

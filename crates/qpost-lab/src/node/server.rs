@@ -9,10 +9,9 @@ use qpost_server::{Observer, Phase, ServerEvent, ServerStatus};
 use serde::{Deserialize, Serialize};
 
 use super::Sink;
+use super::corruption::corrupt_payload;
 use crate::record::{Commit, Observation, Timeline, Usage};
-use crate::workload::{Corruption, CorruptionMode};
-
-const ELEMENT_BYTES: usize = 4;
+use crate::workload::Corruption;
 
 /// The faults that a server process injects into itself. Times are Unix milliseconds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,18 +104,5 @@ impl Observer for LabObserver {
         if is_selected && *start <= self.clock.get_unix_millis() {
             corrupt_payload(payload, *mode);
         }
-    }
-}
-
-/// Headers come first and shares last, so a payload with flipped bits usually still parses, and only an
-/// integrity check can reject it.
-fn corrupt_payload(payload: &mut Vec<u8>, mode: CorruptionMode) {
-    let first_index = match mode {
-        CorruptionMode::SecondHalf => payload.len() / 2,
-        CorruptionMode::LastElement => payload.len().saturating_sub(ELEMENT_BYTES),
-        CorruptionMode::Omit => return payload.clear(),
-    };
-    for element in payload[first_index..].rchunks_exact_mut(ELEMENT_BYTES) {
-        element[0] ^= 1;
     }
 }

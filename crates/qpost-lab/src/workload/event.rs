@@ -43,6 +43,10 @@ pub enum CorruptionMode {
     LastElement,
     /// Empties the payload, so that the receiver discards it.
     Omit,
+    /// Leaves all submissions but one out of a shuffle's manifest.
+    OmitSenders,
+    /// Adds the previous round's submissions to a shuffle's manifest.
+    ReplaySubmissions,
 }
 
 /// What happens at an [`Event`]. `server`, `client`, `from` and `to` are indices.

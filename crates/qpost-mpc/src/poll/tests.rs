@@ -312,6 +312,59 @@ async fn server_with_an_inconsistent_digit_share_leaves_the_session() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn wrong_digit_values_are_corrected_without_an_accusation() {
+    let mut scenario = Scenario::new(20, 0..4);
+    scenario.add_random_fetches(3);
+    for share in scenario.fetches.iter_mut().flat_map(|fetch| &mut fetch.shares[..4]) {
+        share.digit_shares.fill_with(|| Fp::random(&mut scenario.rng));
+    }
+    assert_eq!(scenario.assert_replies().await, []);
+    assert_eq!(scenario.network.take_evidence(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_reply_values_are_corrected_and_their_dealers_accused() {
+    let (mut scenario, cheaters) = (Scenario::new(20, 0..4), collect_servers(1..5));
+    scenario.add_random_fetches(3);
+    let alter_digits = |digits: &mut DigitShares| {
+        if cheaters.contains(digits.own_id) {
+            add_digit_errors(digits, &[(0, Fp::ONE)]);
+        }
+    };
+    let (errors, replies) = scenario.run_session(alter_digits).await;
+    assert_eq!(errors, []);
+    assert!(scenario.fetches.iter().map(|fetch| &fetch.expected).eq(&replies));
+    let evidence = scenario.network.take_evidence();
+    assert!(evidence.len() == 20 && evidence.iter().all(|(_, own)| own.accused == cheaters), "{evidence:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn inconsistent_reply_dealings_are_located() {
+    let (mut scenario, cheaters) = (Scenario::new(20, 0..4), collect_servers(1..5));
+    scenario.add_random_fetches(3);
+    scenario.network.set_interceptor(|envelope| {
+        if (1..5).contains(&envelope.sender.0) && envelope.step == Step::PollReplies {
+            let index = envelope.payload.len() - 4;
+            envelope.payload[index] ^= 1;
+        }
+        Action::Deliver
+    });
+    scenario.run_session(|_| {}).await;
+    let evidence = scenario.network.take_evidence();
+    assert_eq!(evidence.iter().flat_map(|(_, own)| own.accused.iter()).collect::<ServerSet>(), cheaters);
+}
+
+#[test]
+fn polls_of_one_column_add_a_bounded_number_of_batches() {
+    let parameters = Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0);
+    let window_holders = BTreeMap::from([(Window::Recent, collect_servers(0..500))]);
+    let targets = std::array::from_fn(|group| PollTarget { window: Window::Recent, column: 32 * group });
+    let headers = vec![FetchHeader { layout: DigitLayout { lanes: 194, degree: 293 }, targets }; 5000];
+    let plan = PollPlan::new(&parameters, 100, &headers, 0..1, &window_holders);
+    assert_eq!(plan.get_batch_count(), FETCH_CELLS * (2 * 5000 * FETCH_CELLS / 256 + 24));
+}
+
+#[tokio::test(start_paused = true)]
 async fn error_in_a_digit_has_the_same_effect_on_every_row() {
     // Line 0 is full, and line 1 has 5 stored rows.
     let mut scenario = Scenario::new(10, 0..80);

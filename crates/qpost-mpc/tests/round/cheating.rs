@@ -40,6 +40,7 @@ async fn run_round_with_rejections(world: &mut World) -> bool {
 async fn corrupting_any_step_never_yields_a_wrong_result() {
     let mut world = World::new(15, 4, 1);
     assert!(run_round_with_rejections(&mut world).await);
+    assert_eq!(world.network.take_evidence(), []);
     let steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
     let unused_steps: Vec<Step> = Step::ALL.iter().copied().filter(|step| !steps.contains(step)).collect();
     assert_eq!(
@@ -59,6 +60,8 @@ async fn corrupting_any_step_never_yields_a_wrong_result() {
                 Action::Deliver
             });
             outcomes.insert(run_round_with_rejections(&mut world).await);
+            let accused = world.take_accused(&create_servers(0..3));
+            assert!(accused.is_subset(&create_servers(0..3)), "step {step:?}: {accused:?} includes an honest server");
         }
     }
     assert_eq!(outcomes.len(), 2, "some corruptions abort the round, and others are corrected");

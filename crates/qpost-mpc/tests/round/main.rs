@@ -3,6 +3,7 @@
 mod cheating;
 mod delivery;
 mod failures;
+mod location;
 mod privacy;
 mod scale;
 mod validation;

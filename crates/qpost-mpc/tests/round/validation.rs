@@ -80,3 +80,17 @@ async fn aborts_instead_of_rejecting_many_cells() {
         assert_eq!(result.err(), Some(MpcError::TooManyRejections { rejected_count: 4, limit: 3 }));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn any_number_of_certainly_invalid_cells_harms_only_their_clients() {
+    let mut world = World::new(20, 4, 5);
+    let messages = world.create_messages(30, 30);
+    let mut cells = world.build_cells(&messages);
+    cells[..12].iter_mut().for_each(|cell| cell[CellLayout::KEEP_INDEX] = Fp::new(2));
+    let mut group = world.share_with_all(&cells);
+    (12..24).for_each(|submission| randomize_sharing(&mut world, &mut group, submission, 0));
+    // These clients give one server a wrong share, which must not get it accused.
+    corrupt_shares(&mut group, 7, 24..27);
+    assert_rejections(&mut world, &[group], messages, &Vec::from_iter(0..24)).await;
+    assert_eq!(world.network.take_evidence(), []);
+}

@@ -86,6 +86,12 @@ impl World {
         }
     }
 
+    /// Returns the servers that the servers outside `cheaters` have accused since the last call.
+    pub fn take_accused(&mut self, cheaters: &ServerSet) -> ServerSet {
+        let evidence = self.network.take_evidence();
+        evidence.iter().filter(|(id, _)| !cheaters.contains(*id)).flat_map(|(_, own)| own.accused.iter()).collect()
+    }
+
     /// The leader is the server with the lowest identifier.
     fn get_leader(&self) -> ServerId {
         self.servers.iter().next().expect("there are servers")

@@ -35,6 +35,8 @@ pub enum MessageKind {
     Manifest,
     /// A message of the multi-party computation.
     Computation,
+    /// To all, from a server that doubts the manifest: asks for the receiver's report.
+    Query,
 }
 
 pub fn encode_message(attempt: AttemptId, kind: MessageKind, payload: &[u8]) -> Vec<u8> {
@@ -48,6 +50,7 @@ pub struct PeerMessages {
     pub attempt: AttemptId,
     pub report: Option<Bytes>,
     pub manifest: Option<Bytes>,
+    pub has_queried: bool,
 }
 
 #[derive(Default)]
@@ -102,12 +105,13 @@ impl AttemptInbox {
         let state = &mut *self.state.lock();
         let is_new_attempt = state.peers.get(&from).is_none_or(|peer| peer.attempt != attempt);
         if is_new_attempt {
-            state.peers.insert(from, PeerMessages { attempt, report: None, manifest: None });
+            state.peers.insert(from, PeerMessages { attempt, report: None, manifest: None, has_queried: false });
             state.attempt_change_count += 1;
         }
         match (kind, state.peers.get_mut(&from)) {
             (MessageKind::Report, Some(peer)) => peer.report = Some(payload),
             (MessageKind::Manifest, Some(peer)) => peer.manifest = Some(payload),
+            (MessageKind::Query, Some(peer)) => peer.has_queried = true,
             (MessageKind::Computation, _) if state.active_attempt == Some(attempt) => {
                 state.push_computation_message(from, payload);
                 self.message_queued.notify_waiters();

@@ -9,6 +9,8 @@ mod schedule;
 mod selection;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use qpost_mpc::{MpcError, Session, SessionConfig};
@@ -93,6 +95,8 @@ pub struct Attempt<'a> {
     topic: Topic,
     /// The fewest participants.
     quorum: usize,
+    /// The report that this server has sent to the leader.
+    own_report: OnceLock<Vec<u8>>,
 }
 
 impl Drop for Attempt<'_> {
@@ -106,7 +110,7 @@ impl<'a> Attempt<'a> {
         let inbox = node.get_attempt_inbox(topic);
         inbox.retain_peers(&state.get_member_set());
         inbox.set_active_attempt(Some(id));
-        Self { id, node, state, inbox, topic, quorum }
+        Self { id, node, state, inbox, topic, quorum, own_report: OnceLock::new() }
     }
 
     /// Announces the attempt, and runs `work` with the leader once a quorum has entered. It returns
@@ -122,6 +126,7 @@ impl<'a> Attempt<'a> {
         tokio::select! {
             biased;
             result = run => result,
+            never = self.answer_queries() => match never {},
             _ = schedule::wait_for_peer_attempt(self.node, self.inbox, self.id.get_successor()) => {
                 Err(AttemptError::Superseded)
             }
@@ -164,6 +169,10 @@ impl<'a> Attempt<'a> {
         }
     }
 
+    fn select_leader(&self, candidates: &ServerSet) -> Option<ServerId> {
+        candidates.iter().min_by_key(|id| hash_value("leader", &(self.topic as u8, self.id, id)))
+    }
+
     /// Waits until the live servers have entered the attempt, and returns its leader.
     async fn synchronize_servers(&self) -> Result<ServerId, AttemptError> {
         let mut connected = self.node.mesh.watch_connected();
@@ -195,8 +204,7 @@ impl<'a> Attempt<'a> {
         self.wait_for_stragglers(|state| (count_ready(state), self.get_candidates().len())).await;
         // Servers whose ready sets differ slightly still pick the same leader, and never a dead one.
         let ready = self.find_ready_servers(&self.inbox.state.lock());
-        let leader = ready.iter().min_by_key(|id| hash_value("leader", &(self.topic as u8, self.id, id)));
-        leader.ok_or(AttemptError::BelowQuorum { live_count: 0, quorum: self.quorum })
+        self.select_leader(&ready).ok_or(AttemptError::BelowQuorum { live_count: 0, quorum: self.quorum })
     }
 
     /// Sends `report` to `leader`, which derives the manifest from all reports with `build_manifest`.
@@ -211,7 +219,7 @@ impl<'a> Attempt<'a> {
         Report: Serialize + DeserializeOwned,
         Inputs: Serialize + DeserializeOwned,
     {
-        self.send_message(leader, "manifest", MessageKind::Report, &encode(report));
+        self.send_message(leader, "manifest", MessageKind::Report, self.own_report.get_or_init(|| encode(report)));
         if leader == self.node.id {
             let manifest = encode(&build_manifest(&self.collect_reports().await?)?);
             for to in self.node.mesh.get_connected().iter() {
@@ -259,6 +267,28 @@ impl<'a> Attempt<'a> {
         Ok(reports.filter_map(|(&id, peer)| Some((id, decode(peer.report.as_ref()?).ok()?))).collect())
     }
 
+    /// Asks all servers for the reports that they sent to the leader. Returns none without a quorum of them.
+    pub async fn query_reports<Report: DeserializeOwned>(&self) -> BTreeMap<ServerId, Report> {
+        self.get_candidates().iter().for_each(|to| self.send_message(to, "manifest", MessageKind::Query, &[]));
+        self.collect_reports().await.unwrap_or_default()
+    }
+
+    /// Sends this server's report, once, to each server that asks for it.
+    async fn answer_queries(&self) -> Infallible {
+        let mut answered = ServerSet::default();
+        loop {
+            let find_queries = |state: &InboxState| {
+                let report = self.own_report.get()?;
+                let senders =
+                    state.find_peers(|peer| peer.has_queried && peer.attempt == self.id).difference(&answered);
+                (!senders.is_empty()).then_some((report, senders))
+            };
+            let (report, senders) = self.inbox.wait_for_value(find_queries).await;
+            senders.iter().for_each(|to| self.send_message(to, "manifest", MessageKind::Report, report));
+            answered = answered.union(&senders);
+        }
+    }
+
     /// Returns `ready` without the servers that this leader suspects, unless they are too many.
     fn remove_suspects(&self, ready: ServerSet) -> ServerSet {
         let mut remaining = ready.difference(&self.node.evidence.get_suspected(self.node.get_round()));
@@ -284,6 +314,12 @@ impl<'a> Attempt<'a> {
         manifest: &Manifest<Inputs>,
         public_inputs: Digest,
     ) -> AttemptSession<'_> {
+        // A leader that holds none of the inputs is no participant of its own manifest.
+        let leader = if manifest.participants.contains(leader) {
+            leader
+        } else {
+            self.select_leader(&manifest.participants).unwrap_or(leader)
+        };
         let threshold = self.state.threshold;
         let label = (self.state.network, self.topic as u8, self.id, leader, threshold, manifest, public_inputs);
         let config = SessionConfig {

@@ -6,16 +6,11 @@ use qpost_mpc::{InputGroup, shuffle_cells};
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
+use super::omissions::{Omissions, Report};
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError, Manifest, select_inputs};
 use crate::entry::{HeldShares, join_forwarded_pieces};
 use crate::ledger::{Action, ActionKind, LedgerState, LedgerView, Seal};
-
-/// The submissions that a manifest may leave out in any case, since holdings differ slightly.
-const MIN_TOLERATED_OMISSIONS: usize = 2;
-
-/// The submissions that a server holds, by epoch.
-type Report = BTreeMap<u64, SubmissionSet>;
 
 /// The input set of one epoch.
 #[derive(Serialize, Deserialize)]
@@ -37,9 +32,8 @@ fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, Report>) -> 
     Manifest { participants: reports.keys().copied().collect(), inputs: inputs.collect() }
 }
 
-/// Refuses a manifest that replays a submission, or that leaves out over 10% of the round's
-/// submissions, which would shrink the anonymity set.
-fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, held: &HeldShares) -> Result<(), &'static str> {
+/// Refuses a manifest that replays a submission, or whose dealers cannot reshare its submissions.
+fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>) -> Result<(), &'static str> {
     let state = attempt.state;
     for (&number, inputs) in &manifest.inputs {
         let epoch = state.find_open_epoch(number).ok_or("it names an epoch that is not open")?;
@@ -59,22 +53,27 @@ fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, held: &Hel
             return Err("it names a submission that is not pending");
         }
     }
-    let (mut eligible_count, mut omitted_count) = (0, 0);
-    for epoch in state.iter_open_epochs() {
-        let holder_count = epoch.holders.iter().filter(|holder| manifest.participants.contains(holder.id)).count();
-        let Some(shares) = held.get(&epoch.number).filter(|_| holder_count >= state.get_input_quorum(epoch)) else {
-            continue;
-        };
-        let included = manifest.inputs.get(&epoch.number);
-        for &id in shares.keys().filter(|id| id.round == attempt.id.round) {
-            eligible_count += 1;
-            omitted_count += usize::from(!included.is_some_and(|inputs| inputs.submissions.contains(id)));
-        }
-    }
-    if omitted_count > MIN_TOLERATED_OMISSIONS.max(eligible_count / 10) {
-        return Err("it leaves out more than 10% of the submissions");
-    }
     Ok(())
+}
+
+/// Refuses a manifest that leaves out over 10% of the round's submissions, which would shrink the
+/// anonymity set. It first asks the other servers whether they hold those too.
+async fn check_omissions(
+    attempt: &Attempt<'_>,
+    manifest: &Manifest<Inputs>,
+    held: &Report,
+) -> Result<(), &'static str> {
+    let state = attempt.state;
+    let eligible = state.iter_open_epochs().filter_map(|epoch| {
+        let holder_count = epoch.holders.iter().filter(|holder| manifest.participants.contains(holder.id)).count();
+        let submissions = held.get(&epoch.number).filter(|_| holder_count >= state.get_input_quorum(epoch))?;
+        Some((epoch.number, submissions.iter().filter(|id| id.round == attempt.id.round).collect()))
+    });
+    let mut omissions = Omissions::new(eligible.collect(), |epoch| Some(&manifest.inputs.get(&epoch)?.submissions));
+    if omissions.exceeds_limit() {
+        omissions.disregard_unavailable(attempt.query_reports().await.values(), state.threshold);
+    }
+    if omissions.exceeds_limit() { Err("it leaves out more than 10% of the submissions") } else { Ok(()) }
 }
 
 fn build_input_groups(
@@ -106,9 +105,10 @@ pub async fn run_shuffle(attempt: &Attempt<'_>, view: &LedgerView, leader: Serve
     held.values().flatten().for_each(|(&id, share)| node.observer.observe_cell_share(id, share));
     let report: Report = held.iter().map(|(&epoch, shares)| (epoch, shares.keys().copied().collect())).collect();
     let manifest = attempt.agree_on_manifest(leader, &report, |reports| Ok(build_manifest(state, reports))).await?;
-    let groups = check_manifest(attempt, &manifest, &held)
-        .and_then(|()| build_input_groups(attempt, &manifest.inputs, held))
-        .map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
+    let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
+    check_manifest(attempt, &manifest).map_err(refuse)?;
+    check_omissions(attempt, &manifest, &report).await.map_err(refuse)?;
+    let groups = build_input_groups(attempt, &manifest.inputs, held).map_err(refuse)?;
 
     node.report_phase(round, Phase::Shuffle);
     let lanes = attempt.get_lanes(manifest.participants.len());

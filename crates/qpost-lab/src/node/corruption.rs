@@ -1,0 +1,42 @@
+//! The changes that a corrupt server makes to its payloads.
+
+use std::collections::BTreeMap;
+
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::{Round, ServerSet, SubmissionId, SubmissionSet};
+
+use crate::workload::CorruptionMode;
+
+const ELEMENT_BYTES: usize = 4;
+/// The message kind of a manifest.
+const MANIFEST_KIND: u8 = 2;
+
+/// The attempt, the message kind, the participants, and each epoch's submissions and dealers.
+type ShuffleManifest = ((u64, Round, u8), u8, ServerSet, BTreeMap<u64, (SubmissionSet, ServerSet)>);
+
+pub(super) fn corrupt_payload(payload: &mut Vec<u8>, mode: CorruptionMode) {
+    let length = payload.len();
+    match mode {
+        CorruptionMode::SecondHalf => flip_bits(&mut payload[length / 2..]),
+        CorruptionMode::LastElement => flip_bits(&mut payload[length.saturating_sub(ELEMENT_BYTES)..]),
+        CorruptionMode::Omit => payload.clear(),
+        CorruptionMode::OmitSenders => replace_submissions(payload, |submissions| submissions.iter().take(1).collect()),
+        CorruptionMode::ReplaySubmissions => replace_submissions(payload, |submissions| {
+            submissions.iter().flat_map(|id| [id, SubmissionId { round: id.round.saturating_sub(1), ..id }]).collect()
+        }),
+    }
+}
+
+/// Headers come first and shares last, so the payload usually still parses, and only an integrity check
+/// can reject it.
+fn flip_bits(bytes: &mut [u8]) {
+    bytes.rchunks_exact_mut(ELEMENT_BYTES).for_each(|element| element[0] ^= 1);
+}
+
+/// Replaces each epoch's submissions if `payload` is a shuffle's manifest.
+fn replace_submissions(payload: &mut Vec<u8>, replace: impl Fn(&SubmissionSet) -> SubmissionSet) {
+    if let Ok(mut manifest @ (_, MANIFEST_KIND, _, _)) = decode::<ShuffleManifest>(payload) {
+        manifest.3.values_mut().for_each(|(submissions, _)| *submissions = replace(submissions));
+        *payload = encode(&manifest);
+    }
+}

@@ -1,0 +1,125 @@
+//! Location of cheaters: every cheating dealer is accused, and no honest server is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_field::{Fp, get_party_point};
+use qpost_mpc::memory::{Action, MemoryNetwork, share_tensor};
+use qpost_mpc::{Evidence, Layout, MpcError, Request, Step, reshare, reshare_and_verify};
+use qpost_protocol::{ServerId, ServerSet};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::world::*;
+
+/// Each step that deals, and the first opening that must not follow its corruption.
+const DEALING_STEPS: [(Step, Step); 9] = [
+    (Step::Input, Step::Validation),
+    (Step::Count, Step::Validation),
+    (Step::Powers, Step::KeepBits),
+    (Step::Permutations, Step::KeepBits),
+    (Step::FirstStage, Step::KeepBits),
+    (Step::SecondStage, Step::KeepBits),
+    (Step::KeptCells, Step::Tags),
+    (Step::Addresses, Step::Tags),
+    (Step::Mailboxes, Step::Tags),
+];
+
+/// Runs a round in which `cheaters` corrupt their dealings of `step` for `victims`. Returns the world, and
+/// the servers that finish the round.
+async fn run_corrupted_round(step: Step, cheaters: &ServerSet, victims: &ServerSet) -> (World, ServerSet) {
+    let (mut world, cheaters, victims) = (World::new(20, 4, 1), cheaters.clone(), victims.clone());
+    world.network.set_interceptor(move |envelope| {
+        if envelope.step == step && cheaters.contains(envelope.sender) && victims.contains(envelope.receiver) {
+            corrupt_payload(envelope);
+        }
+        Action::Deliver
+    });
+    let messages = world.create_messages(6, 3);
+    let group = world.share_messages(&messages);
+    let sealed = get_successes(world.run_shuffle(&[group]).await);
+    if sealed.is_empty() {
+        return (world, ServerSet::default());
+    }
+    let published = get_successes(world.run_publish(&sealed, &ServerSet::default()).await);
+    let holders: ServerSet = published.keys().copied().collect();
+    if !holders.is_empty() {
+        world.commit_round(published, &messages);
+    }
+    (world, holders)
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_server_accuses_each_inconsistent_dealer_before_anything_is_opened() {
+    let (cheaters, honest) = (create_servers(0..4), create_servers(4..20));
+    for (step, forbidden_step) in DEALING_STEPS {
+        let (mut world, holders) = run_corrupted_round(step, &cheaters, &honest).await;
+        let sent_steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
+        assert!(holders.is_empty() && !sent_steps.contains(&forbidden_step), "step {step:?}");
+        let evidence: BTreeMap<_, _> = world.network.take_evidence().into_iter().collect();
+        assert!(honest.iter().all(|id| evidence[&id].accused == cheaters), "step {step:?}: {evidence:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_victim_accuses_its_dealers_and_is_never_accused() {
+    let (cheaters, victim) = (create_servers(0..4), get_server(12));
+    for (step, _) in DEALING_STEPS {
+        let (mut world, _) = run_corrupted_round(step, &cheaters, &ServerSet::from_iter([victim])).await;
+        let evidence = world.network.take_evidence();
+        assert!(evidence.iter().all(|(_, own)| own.accused.is_subset(&cheaters)), "step {step:?}: {evidence:?}");
+        assert!(
+            evidence.iter().any(|(id, own)| *id == victim && own.accused == cheaters),
+            "step {step:?}: {evidence:?}"
+        );
+    }
+}
+
+/// Squares a tensor twice among 20 servers with threshold 4. Each server adds `get_error` to one of its first
+/// products. Returns the evidence of an honest server.
+async fn square_with_errors(mut network: MemoryNetwork, lanes: usize, get_error: impl Fn(ServerId) -> Fp) -> Evidence {
+    let (servers, layout) = (create_servers(0..20), Layout::new([2, 3, 5], lanes, lanes + 3));
+    let shares = share_tensor(layout, &servers, &mut ChaCha20Rng::seed_from_u64(1), |_, row, _| Fp::new(row as u32));
+    let results = network
+        .run_attempt(&servers, get_server(19), 4, async |session| {
+            let own_id = session.get_config().own_id;
+            let mut squares = shares[&own_id].multiply_elements(&shares[&own_id]);
+            squares.get_plane_mut(1, 1)[2] += get_error(own_id);
+            let [squares] = reshare(session, Step::Powers, [Request::transpose(squares, lanes)]).await?;
+            let request = Request::transpose(squares.multiply_elements(&squares), lanes);
+            reshare_and_verify(session, Step::Powers, [request]).await.map(|_| ())
+        })
+        .await;
+    assert!(results.values().all(|result| *result == Err(MpcError::NonzeroSyndrome)), "{results:?}");
+    network.take_evidence().into_iter().find(|(id, _)| *id == get_server(19)).map(|(_, own)| own).unwrap_or_default()
+}
+
+#[tokio::test(start_paused = true)]
+async fn dealers_of_wrong_values_are_accused_within_the_safe_radius() {
+    // 3 lanes leave 7 syndromes, and 2 lanes leave 9.
+    for (lanes, cheater_count, expected_count) in [(3, 1, 1), (3, 3, 3), (3, 4, 0), (2, 4, 4)] {
+        let get_error = |id| Fp::new(create_servers(0..cheater_count).contains(id).into());
+        let evidence = square_with_errors(MemoryNetwork::new(1), lanes, get_error).await;
+        assert_eq!(evidence, Evidence { accused: create_servers(0..expected_count), ..Evidence::default() });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn errors_that_decode_to_honest_servers_accuse_nobody() {
+    // 4 lanes leave 5 syndromes. The errors agree with a product polynomial that is nonzero at servers 0 to 5.
+    let roots: Vec<Fp> = create_servers(6..20).iter().map(|id| get_party_point(id.0)).collect();
+    let get_error = |id: ServerId| {
+        let value = roots.iter().fold(Fp::ONE, |product, &root| product * (get_party_point(id.0) - root));
+        if create_servers(0..4).contains(id) { value } else { Fp::ZERO }
+    };
+    assert_eq!(square_with_errors(MemoryNetwork::new(1), 4, get_error).await, Evidence::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cheater_that_leaves_before_the_location_is_suspected() {
+    let (cheater, mut network) = (get_server(3), MemoryNetwork::new(1));
+    network.set_interceptor(move |envelope| {
+        if (envelope.sender, envelope.step) == (cheater, Step::DegreeCheck) { Action::Crash } else { Action::Deliver }
+    });
+    let evidence = square_with_errors(network, 3, |id| Fp::new((id == cheater).into())).await;
+    assert_eq!(evidence, Evidence { suspected: ServerSet::from_iter([cheater]), ..Evidence::default() });
+}
