@@ -47,7 +47,7 @@ struct Outcome {
     /// The most attempts that a round needed.
     max_attempt_count: u32,
     /// The raw record, which has the reason of each abort.
-    record_json: String,
+    record_text: String,
 }
 
 impl Scenario {
@@ -98,8 +98,7 @@ impl Scenario {
         let (_, record) =
             simulate_seeds(seeds, Some(&self.build_workload()), &options, |_, _, record| record).remove(0);
         let record = record.unwrap_or_else(|error| panic!("{self:?}: {error:#}"));
-        let (history, mut record_json) = (record.assemble_history(), Vec::new());
-        record.write_json(&mut record_json).expect("a vector accepts every write");
+        let history = record.assemble_history();
         let verdict = check_history(&history);
         let mut queue_rounds = BTreeMap::new();
         let (mut max_latency, mut participant_count, mut max_attempt_count) = (0, 0, 0);
@@ -118,7 +117,7 @@ impl Scenario {
             verdict,
             participant_count,
             max_attempt_count,
-            record_json: String::from_utf8(record_json).expect("JSON is UTF-8"),
+            record_text: format!("{record:?}"),
         }
     }
 }
@@ -174,7 +173,7 @@ fn leader_that_omits_or_replays_submissions_costs_an_attempt() {
     ];
     for (mode, expected_reason) in cases {
         let outcome = assert_delivery(&Scenario::new(10, 2, &["manifest"], mode));
-        assert!(outcome.record_json.contains(expected_reason), "no server refused a manifest of mode {mode:?}");
+        assert!(outcome.record_text.contains(expected_reason), "no server refused a manifest of mode {mode:?}");
         assert_eq!(outcome.participant_count, 10);
     }
 }
