@@ -1,8 +1,8 @@
 # What a cheating server can learn from a poll
 
-A reply is `sum(high[a] * low[b] * cell[a, b])`, where the client shares the two one-hot digits. Polls check no syndromes,
-so that a malformed poll cannot abort a session and 2t + 3k - 2 servers suffice. A dealer can therefore add errors, and
-it sees whether the client retries. The outcome must not depend on the polled row. These attacks were found on paper;
+A reply is `sum(high[a] * low[b] * cell[a, b])`, where the client shares the two one-hot digits. No syndrome aborts a poll,
+so that a malformed poll cannot abort a session and 2t + 3k - 2 servers suffice. A dealer can therefore add errors
+whenever [its correction](cheater-location.md) fails, and it sees whether the client retries. The outcome must not depend on the polled row. These attacks were found on paper;
 `crates/qpost-mpc/src/poll/tests.rs` exercises the defenses.
 
 | attack | leak | defense |

@@ -79,8 +79,8 @@ that element from them.
 
 ## Not done
 
-- Cheaters are detected but not located. `compress_dealings` already reduces each dealer to four values per request,
-  which is what a dispute would open.
+Cheaters are located after a failed check: see [cheater-location.md](cheater-location.md).
+
 - The surplus of input dealers is shared by all cells, so colluding clients can use it up by blaming honest dealers.
   Subtracting the decoded error from each cell, instead of dropping its dealer, would remove that.
 - t dealers that each withhold a dealing from one receiver, or t reporters that each blame one dealer, remove t honest

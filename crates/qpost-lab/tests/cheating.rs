@@ -11,8 +11,6 @@ use qpost_mpc::Step;
 use rayon::prelude::*;
 use serde_json::json;
 
-/// The rounds in which each client sends one message. The cheating starts with the first.
-const SEND_ROUNDS: u64 = 4;
 /// The steps that are not part of a multi-party computation.
 const SERVER_STEPS: [&str; 5] = ["ready", "manifest", "forward", "poll forward", "ledger"];
 
@@ -31,6 +29,8 @@ struct Scenario {
     server_count: usize,
     cheater_count: usize,
     client_count: usize,
+    /// The rounds in which each client sends one message. The cheating starts with the first.
+    round_count: u64,
     /// Empty means all.
     steps: Vec<&'static str>,
     receivers: Receivers,
@@ -44,8 +44,8 @@ struct Outcome {
     max_latency: Option<u64>,
     /// The participants of the last commit.
     participant_count: usize,
-    /// The most attempts that a round needed.
-    max_attempt_count: u32,
+    /// The rounds that needed more than one attempt.
+    retried_round_count: usize,
     /// The raw record, which has the reason of each abort.
     record_text: String,
 }
@@ -57,6 +57,7 @@ impl Scenario {
             cheater_count,
             steps: steps.to_vec(),
             client_count: 4,
+            round_count: 4,
             receivers: Receivers::All,
             mode,
             seed: 1,
@@ -79,9 +80,8 @@ impl Scenario {
         let send_messages = |round| {
             (0..client_count).map(move |from| (round, Action::Send { from, to: (from + 1) % client_count, bytes: 100 }))
         };
-        let events = (0..self.cheater_count).map(corrupt_server).chain((0..SEND_ROUNDS).flat_map(send_messages));
-        let header =
-            json!({"type": "header", "servers": self.server_count, "clients": client_count, "rounds": SEND_ROUNDS});
+        let events = (0..self.cheater_count).map(corrupt_server).chain((0..self.round_count).flat_map(send_messages));
+        let header = json!({"type": "header", "servers": self.server_count, "clients": client_count, "rounds": self.round_count});
         let lines = events.map(|(round, action)| {
             let mut event = json!(action);
             event["round"] = round.into();
@@ -101,13 +101,14 @@ impl Scenario {
         let history = record.assemble_history();
         let verdict = check_history(&history);
         let mut queue_rounds = BTreeMap::new();
-        let (mut max_latency, mut participant_count, mut max_attempt_count) = (0, 0, 0);
+        let (mut max_latency, mut participant_count, mut retried_round_count) = (0, 0, 0);
         for entry in &history.entries {
             match entry {
                 Entry::Queued { sha256, round, .. } => _ = queue_rounds.insert(sha256, round),
                 Entry::Read { sha256, round, .. } => max_latency = max_latency.max(round - queue_rounds[sha256]),
                 &Entry::Round { outcome: history::Outcome::Committed, attempts, live_servers, .. } => {
-                    (participant_count, max_attempt_count) = (live_servers, max_attempt_count.max(attempts));
+                    (participant_count, retried_round_count) =
+                        (live_servers, retried_round_count + usize::from(attempts > 1));
                 }
                 _ => {}
             }
@@ -116,7 +117,7 @@ impl Scenario {
             max_latency: (verdict.messages_read == verdict.messages_queued).then_some(max_latency),
             verdict,
             participant_count,
-            max_attempt_count,
+            retried_round_count,
             record_text: format!("{record:?}"),
         }
     }
@@ -156,6 +157,13 @@ fn servers_that_corrupt_every_message_are_excluded_alone() {
 fn dealer_with_one_victim_is_excluded_together_with_it() {
     let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
     assert_eq!(assert_delivery(&Scenario { receivers: Receivers::One, ..scenario }).participant_count, 8);
+}
+
+#[test]
+fn cheater_is_excluded_again_after_its_exclusion_expires() {
+    let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
+    let outcome = assert_delivery(&Scenario { round_count: 20, ..scenario });
+    assert_eq!((outcome.retried_round_count, outcome.participant_count), (2, 9));
 }
 
 #[test]
@@ -221,8 +229,8 @@ fn measure_latency_under_cheating() {
     }
     scenarios.extend(scenarios.clone().into_iter().map(|scenario| Scenario { receivers: Receivers::One, ..scenario }));
     scenarios.par_iter().for_each(|scenario| {
-        let Outcome { verdict, max_latency, participant_count, max_attempt_count, .. } = scenario.simulate();
+        let Outcome { verdict, max_latency, participant_count, retried_round_count, .. } = scenario.simulate();
         let violations = verdict.violations.keys();
-        println!("{scenario:?}: latency {max_latency:?}, {participant_count} participants, {max_attempt_count} attempts, {violations:?}");
+        println!("{scenario:?}: latency {max_latency:?}, {participant_count} participants, {retried_round_count} retried, {violations:?}");
     });
 }
