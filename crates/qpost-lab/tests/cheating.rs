@@ -163,7 +163,8 @@ fn dealer_with_one_victim_is_excluded_together_with_it() {
 fn cheater_is_excluded_again_after_its_exclusion_expires() {
     let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
     let outcome = assert_delivery(&Scenario { round_count: 20, ..scenario });
-    assert_eq!((outcome.retried_round_count, outcome.participant_count), (2, 9));
+    // The first retry is of the last warm-up round, which the history omits. The second follows the expiry.
+    assert_eq!((outcome.retried_round_count, outcome.participant_count), (1, 9));
 }
 
 #[test]
