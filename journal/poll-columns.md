@@ -2,40 +2,49 @@
 
 ## Problem
 
-A fetch has 6 polls on distinct columns, and the servers see the columns. An idle client draws them uniformly and
-independently in each round. A client with mail must be indistinguishable from it, although two of its cells may share a
-column, and cells of one row never do. The figures for rejected options are calculated, for 256 columns.
+A fetch has 6 polls, and the servers see their columns. An idle client draws them at random. A client with mail must be
+indistinguishable from it, although cells of one row never share a column. At first the columns of a fetch also had to be
+distinct, while two cells of different rows may share one. The figures for rejected options are calculated, for 256 columns.
 
 | option | verdict |
 |---|---|
 | Poll the lowest cells, and the second of a colliding pair in the next round | Consecutive rounds share 0.20 columns under a backlog, against 0.14 when idle. About 100 rounds reveal a busy recipient. |
 | Poll the second cell only when a dummy draws its column | No leak, but it waits 43 rounds on average, and blocks its conversation. The worst of 100 collisions waits over 200. |
 | Every client repeats one column of its previous round | No leak for one collision, but a sixth of all polls is lost, and a second collision still waits. |
-| **Draw the idle schedule first, and rename its columns** | No leak. A collision waits for the idle schedule's first repeat, a birthday problem. |
+| Draw the idle schedule first, and rename its columns | No leak. A collision waits for the idle schedule's first repeat, a birthday problem. |
+| **The same, with independent columns that may repeat within a fetch** | No leak. Cells of different rows never wait for each other. |
 
-The client takes a batch of whole rows, and draws idle rounds until their pattern of repeats can hold the batch. It then
+The client takes a batch of whole rows, and draws idle columns until their pattern of repeats can hold the batch. It then
 renames the columns so that the batch fits. The pattern is an idle client's. The names are uniform because the shuffle
 makes the batch's columns uniform. Cells of one row are taken in random order: sorted by position, low columns would
-come first. A test compares column frequencies, and overlaps at lags 1 to 4, under four loads.
+come first. A test compares column frequencies, and repeats at lags 1 to 24, under four loads.
+
+A row with cells in at most a quarter of the columns is a batch by itself, so such rows are polled strictly in order.
+A denser row alone would be a coupon collector's problem: 15 of 16 columns take 38 draws. Dense rows are therefore
+joined into batches of 256 cells, within which the order of rows holds only roughly.
 
 ## Cost
 
-Rounds to fetch one batch, over 1,000 batches
-(`cargo test -p qpost-client backlogs_drain -- --nocapture`):
+Rounds to fetch a backlog (`cargo test -p qpost-client backlogs_drain -- --nocapture`), over 200 backlogs. The figures for
+distinct columns are from the earlier code, over 1,000.
 
-| columns | rows x cells per row | least possible | mean | p99 |
-|---|---|---|---|---|
-| 256 | 6 x 1 | 1 | 1.2 | 7 |
-| 256 | 1 x 25 | 5 | 5.0 | 5 |
-| 256 | 10 x 25 | 42 | 47.4 | 65 |
-| 256 | 256 x 1 | 43 | 51.7 | 88 |
-| 16 | 6 x 1 | 1 | 1.8 | 4 |
-| 16 | 12 x 4 | 8 | 10.5 | 17 |
-| 16 | 64 x 4 | 43 | 48.7 | 60 |
+| columns | rows x cells per row | least possible | distinct: mean | p99 | independent: mean | p99 |
+|---|---|---|---|---|---|---|
+| 256 | 6 x 1 | 1 | 1.2 | 7 | 1.0 | 1 |
+| 256 | 1 x 25 | 5 | 5.0 | 5 | 5.0 | 5 |
+| 256 | 10 x 25 | 42 | 47.4 | 65 | 44.2 | 46 |
+| 256 | 256 x 1 | 43 | 51.7 | 88 | 43.0 | 43 |
+| 256 | 4 x 200 | 134 | | | 260.3 | 312 |
+| 16 | 6 x 1 | 1 | 1.8 | 4 | 1.0 | 1 |
+| 16 | 12 x 4 | 8 | 10.5 | 17 | 9.3 | 10 |
+| 16 | 64 x 4 | 43 | 48.7 | 60 | 47.8 | 50 |
+| 16 | 32 x 15 | 80 | | | 109.2 | 132 |
 
-New mail waits until the current batch ends, and within a batch of up to 256 cells the order of rows holds only roughly.
-Most of this cost comes from the rule that a fetch's columns are distinct. If a fetch could repeat a column, cells of
-different rows could be polled strictly in order, 6 per round.
+Larger batches did not help the dense case: 4 x 200 as one batch took 251 rounds, with a p99 of 393, because the batch
+then needs every column.
+
+Repeats have two costs. Six cells of one row take a second round in 6% of cases at 256 columns. And a malicious client can
+add 6 batches to the servers' work with one column, where it needed 6 groups of columns before.
 
 ## Dummy rows
 

@@ -13,15 +13,23 @@ whenever [its correction](cheater-location.md) fails, and it sees whether the cl
 | The same, on the line where a sliding window wraps | Which side of the wrap the row is on | The recent window slides by whole lines. It loses up to 74 of 5,625 rows |
 | Deal one honest server an inconsistent share of a high digit | A colluding client in the batch reads that server's shares of the low digit | A degree check before the scan: a coin and one opening, 15 KB per server at 500 servers |
 
-## Open
+## A body that is altered with its checksum
 
 The checksum is affine and public, because servers compute it on shares. A dealer or a gateway can change a body and its
 checksum consistently. This corrupts the body for every row, but only a real poll notices, when decryption fails. A client
-that retried only then would reveal which of its polls are real, so it must not, and the message is delayed. Closing the
-gap needs a nonlinear hash of the opened bodies, or a MAC under a key that only the client knows.
+that retried only then would reveal which of its polls are real, so it polls the cell again only in place of a dummy.
+
+At first the client dropped a cell after two failures, so two altered replies lost it until the sender's resend. But the
+client divides a reply by the poll's secret factor, which makes any error uniformly random. It now drops a cell only when
+two polls return the same body, and trusts an index page on the same condition. An alteration then costs time only: a
+mean of Z / 6 rounds, 43 at 256 columns.
+
+Detecting it in dummies too would remove that delay. It needs a nonlinear hash of the bodies, which no server holds in the
+clear, or a MAC under a client's shared key, which adds a factor to a product that already needs 60% of the servers.
+Neither is built.
 
 ## Digit layout
 
 Polls are batched individually, so each must fill whole rows of the client's sharing. With the lanes of a submission
-(143 at 490 key holders), the 150 digit elements would take two rows, which doubles the digit traffic. Digits need no
+(143 at 490 key holders), the 151 digit elements would take two rows, which doubles the digit traffic. Digits need no
 surplus dealers, so they use up to t + 3k - 2 lanes instead (194): one row per poll.

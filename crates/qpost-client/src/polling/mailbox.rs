@@ -17,9 +17,9 @@ use crate::MailboxHealth;
 
 /// The gaps at which an overflow keeps the snapshot, which bounds the record's size.
 const MAX_GAPS: usize = 16;
-/// The cells per column at which a batch ends with its current row. Larger batches waste fewer polls, and
+/// The cells at which a batch ends with its current row. Larger batches waste fewer polls, and
 /// smaller ones keep closer to the order of rows.
-const BATCH_CELLS_PER_COLUMN: usize = 16;
+const BATCH_CELLS: usize = 256;
 /// A row is sparse if at most one column in this many is pending. Polled alone, it wastes under 15% of its polls.
 const SPARSE_ROW_DIVISOR: usize = 4;
 
@@ -220,9 +220,7 @@ impl Mailbox {
         let (mut batch, mut row_cell_count): (Vec<CellAddress>, usize) = (Vec::new(), 0);
         for (&address, state) in self.pending.range_mut(to_addresses(rows)) {
             if batch.last().is_some_and(|last| last.0 != address.0) && row_cell_count > 0 {
-                if batch.len() >= BATCH_CELLS_PER_COLUMN * column_count
-                    || row_cell_count <= column_count / SPARSE_ROW_DIVISOR
-                {
+                if batch.len() >= BATCH_CELLS || row_cell_count <= column_count / SPARSE_ROW_DIVISOR {
                     break;
                 }
                 row_cell_count = 0;
