@@ -15,7 +15,7 @@ use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::record::{ExternalFault, Record};
 use qpost_lab::report::Report;
 use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
-use qpost_lab::workload::{GeneratorOptions, Workload, generate_workload};
+use qpost_lab::workload::{GeneratorOptions, Scenario, Workload, generate_scenario, generate_workload};
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
 
@@ -36,6 +36,9 @@ enum Command {
     Workload {
         #[command(flatten)]
         options: GeneratorOptions,
+        /// Add a named fault schedule
+        #[arg(long, value_enum)]
+        scenario: Option<Scenario>,
         /// The file to write [default: standard output]
         #[arg(long)]
         output: Option<PathBuf>,
@@ -172,8 +175,11 @@ fn run_simulations(
 
 fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
     match command {
-        Command::Workload { options, output } => {
-            let workload = generate_workload(&options)?;
+        Command::Workload { options, scenario, output } => {
+            let workload = match scenario {
+                Some(scenario) => generate_scenario(scenario, &options)?,
+                None => generate_workload(&options)?,
+            };
             if let Some(path) = output {
                 return write_file(&path, |writer| workload.write_lines(writer));
             }

@@ -14,6 +14,8 @@ const EXCLUSION_ROUNDS: usize = 5;
 pub(crate) struct Health {
     is_healthy: Vec<bool>,
     has_outage: Vec<bool>,
+    /// By round: the clients that a partition cuts off.
+    partitioned_clients: Vec<BTreeSet<usize>>,
 }
 
 impl Health {
@@ -24,18 +26,25 @@ impl Health {
             events_by_round.entry(event.round).or_default().push(event);
         }
         let size = history.header.servers;
-        let mut health = Self { is_healthy: vec![true; round_count], has_outage: vec![false; round_count] };
+        let mut health = Self {
+            is_healthy: vec![true; round_count],
+            has_outage: vec![false; round_count],
+            partitioned_clients: Vec::new(),
+        };
         let (mut stopped, mut corrupt) = (BTreeSet::new(), BTreeSet::new());
-        let (mut join_count, mut is_partitioned) = (0, false);
+        let (mut join_count, mut is_partitioned, mut partitioned_clients) = (0, false, BTreeSet::new());
         for round in 0..round_count {
             let is_outage = |stopped: &BTreeSet<usize>, corrupt: &BTreeSet<usize>, join_count: usize| {
                 stopped.union(corrupt).count() > size / 5 + join_count
             };
             let mut has_outage = is_partitioned || is_outage(&stopped, &corrupt, join_count);
             let mut failure_count = 0;
+            health.partitioned_clients.push(partitioned_clients.clone());
             for event in events_by_round.remove(&(round as u64)).unwrap_or_default() {
                 match event.action {
-                    Action::ServerKill { server, .. } | Action::ServerPause { server } => {
+                    Action::ServerKill { server, .. }
+                    | Action::ServerStop { server }
+                    | Action::ServerPause { server } => {
                         failure_count += usize::from(stopped.insert(server));
                     }
                     Action::ServerRestart { server, .. } | Action::ServerResume { server } => {
@@ -46,8 +55,12 @@ impl Health {
                         corrupt.insert(server);
                         health.mark_unhealthy(round, EXCLUSION_ROUNDS);
                     }
-                    Action::NetworkPartition { .. } => is_partitioned = true,
-                    Action::NetworkHeal => is_partitioned = false,
+                    Action::NetworkPartition(ref partition) => {
+                        is_partitioned |= !partition.servers.is_empty();
+                        partitioned_clients.extend(&partition.clients);
+                        health.partitioned_clients[round].extend(&partition.clients);
+                    }
+                    Action::NetworkHeal => (is_partitioned, partitioned_clients) = Default::default(),
                     _ => {}
                 }
                 has_outage |= is_partitioned || is_outage(&stopped, &corrupt, join_count);
@@ -72,6 +85,12 @@ impl Health {
     /// Returns whether `round` has a partition, or more than 20% of the servers down and not replaced.
     pub fn has_outage(&self, round: u64) -> bool {
         self.has_outage.get(round as usize) == Some(&true)
+    }
+
+    /// Returns whether an outage or a partition may keep `client` from every server in `round`.
+    pub fn is_unreachable(&self, client: usize, round: u64) -> bool {
+        let clients = self.partitioned_clients.get(round as usize);
+        self.has_outage(round) || clients.is_some_and(|clients| clients.contains(&client))
     }
 
     /// Returns the rounds that are not healthy.

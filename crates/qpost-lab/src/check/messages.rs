@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Health, MAX_DELIVERY_ROUNDS, Presence, Promise, Verdict};
 use crate::history::{Entry, History};
+use crate::workload::{Action, Event};
 
 /// The rounds in which a message first reached each state.
 pub(crate) struct Message<'a> {
@@ -13,6 +14,8 @@ pub(crate) struct Message<'a> {
     pub saved: Option<u64>,
     pub delivered: Option<u64>,
     pub read: Option<u64>,
+    /// Whether a restore removed the message from its sender's outbox.
+    is_rolled_back: bool,
 }
 
 /// The messages of each sender and recipient, in send order.
@@ -28,10 +31,20 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
             if indices.insert(id, ((from, to), messages.len())).is_some() {
                 verdict.add_violation(Promise::Consistency, format!("message {id} is queued twice"));
             }
-            messages.push(Message { id, sha256, queued: round, saved: None, delivered: None, read: None });
+            messages.push(Message {
+                id,
+                sha256,
+                queued: round,
+                saved: None,
+                delivered: None,
+                read: None,
+                is_rolled_back: false,
+            });
         }
     }
-    let mut next_indices = BTreeMap::new();
+    let mut next_indices: BTreeMap<(usize, usize), usize> = BTreeMap::new();
+    // By client: the next indices at its backup, and the messages that it has queued since.
+    let mut backups = BTreeMap::new();
     for entry in &history.entries {
         match *entry {
             Entry::Saved { round, id } | Entry::Delivered { round, id } => {
@@ -44,6 +57,24 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
                 let state =
                     if matches!(entry, Entry::Saved { .. }) { &mut message.saved } else { &mut message.delivered };
                 state.get_or_insert(round);
+            }
+            Entry::Queued { id, from, .. } => {
+                _ = backups.entry(from).and_modify(|(_, ids): &mut (_, Vec<u64>)| ids.push(id))
+            }
+            Entry::Applied(Event { action: Action::ClientBackup { client }, .. }) => {
+                backups.insert(client, (next_indices.clone(), Vec::new()));
+            }
+            Entry::Applied(Event { action: Action::ClientRestore { client }, .. }) => {
+                let Some((backup_indices, ids)) = backups.get(&client) else { continue };
+                for (pair, index) in ids.iter().filter_map(|id| indices.get(id)) {
+                    conversations.entry(*pair).and_modify(|messages| messages[*index].is_rolled_back = true);
+                }
+                // The restored inbox lacks the later messages, so each must be read once more.
+                for (pair, next_index) in next_indices.iter_mut().filter(|((_, to), _)| *to == client) {
+                    *next_index = backup_indices.get(pair).copied().unwrap_or(0);
+                    let messages = conversations.get_mut(pair).into_iter().flatten();
+                    messages.skip(*next_index).for_each(|message| message.read = None);
+                }
             }
             Entry::Read { round, from, to, ref sha256 } => {
                 let messages = conversations.entry((from, to)).or_default();
@@ -102,6 +133,8 @@ pub(super) fn check_loss(conversations: &Conversations, presence: &Presence, ver
                 verdict.messages_read += 1;
             } else if is_abandoned {
                 verdict.messages_unsaved_sender_absent += 1;
+            } else if message.is_rolled_back && message.saved.is_none() && message.delivered.is_none() {
+                verdict.messages_unsaved_sender_restored += 1;
             } else if is_retrievable && presence.has_departed(to) {
                 verdict.messages_delivered_recipient_absent += 1;
             } else if is_retrievable && has_gap {

@@ -3,6 +3,7 @@
 mod health;
 mod messages;
 mod presence;
+mod recovery;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -19,6 +20,8 @@ use crate::history::{Entry, History};
 
 /// The most rounds from `saved` to `delivered` in a healthy network.
 pub const MAX_DELIVERY_ROUNDS: u64 = 5;
+/// The most deadlines from a failure of up to 20% of the servers to a commit.
+pub const MAX_RECOVERY_ROUNDS: u64 = 3;
 const MAX_EXAMPLES_PER_PROMISE: usize = 10;
 
 /// A property that a history must have.
@@ -37,6 +40,8 @@ pub enum Promise {
     Authenticity,
     /// A saved message is delivered within [`MAX_DELIVERY_ROUNDS`] healthy rounds.
     Latency,
+    /// A round commits within [`MAX_RECOVERY_ROUNDS`] of a failure of up to 20% of the servers.
+    Recovery,
     /// Every client sends the same cells and polls in every round that it is online throughout.
     UniformTraffic,
 }
@@ -61,6 +66,8 @@ pub struct Verdict {
     pub messages_delivered_recipient_absent: usize,
     /// Messages that were never saved, and whose sender never returned.
     pub messages_unsaved_sender_absent: usize,
+    /// Messages that were never saved, and that a restore removed from their sender's outbox.
+    pub messages_unsaved_sender_restored: usize,
     /// Unread messages that are retrievable, and follow such an unsaved message of the same pair.
     pub messages_delivered_after_gap: usize,
     /// The pairs of client and round in which an injected outage kept the client from sending.
@@ -96,6 +103,7 @@ impl fmt::Display for Verdict {
         for (count, label) in [
             (self.messages_delivered_recipient_absent, "delivered to an absent recipient"),
             (self.messages_unsaved_sender_absent, "unsaved with an absent sender"),
+            (self.messages_unsaved_sender_restored, "unsaved with a restored sender"),
             (self.messages_delivered_after_gap, "delivered after an unsaved message"),
             (self.unhealthy_rounds.len(), "unhealthy rounds"),
         ] {
@@ -123,6 +131,7 @@ pub fn check_history(history: &History) -> Verdict {
     let conversations = match_messages(history, &mut verdict);
     messages::check_loss(&conversations, &presence, &mut verdict);
     messages::check_latency(&conversations, &health, &mut verdict);
+    recovery::check_recovery(history, &health, &mut verdict);
     traffic::check_traffic(history, &presence, &health, &mut verdict);
     verdict
 }

@@ -14,7 +14,11 @@ impl Presence {
         let mut presence = Self::default();
         for event in events {
             match event.action {
-                Action::ClientOffline { client } | Action::ClientCrash { client } if !presence.has_departed(client) => {
+                Action::ClientOffline { client }
+                | Action::ClientCrash { client }
+                | Action::ClientRestore { client }
+                    if !presence.has_departed(client) =>
+                {
                     presence.0.entry(client).or_default().push((event.get_time(), f64::INFINITY));
                 }
                 Action::ClientOnline { client } => {

@@ -5,7 +5,7 @@ use proptest::test_runner::RngSeed;
 
 use super::*;
 use crate::history::{Header, Outcome};
-use crate::workload::{Action, DiskState, Event};
+use crate::workload::{Action, DiskState, Event, Partition};
 
 /// Returns 20 rounds in which client 0 sends `texts` to client 1, which reads `reads`.
 fn build_history(texts: &[&str], reads: &[&str]) -> History {
@@ -116,7 +116,51 @@ fn delivery_after_six_rounds_is_late_despite_churn_and_aborts() {
         add_events(&mut history, round as f64, [Action::ServerJoin { server: 20 + server }]);
         history.entries.push(Entry::Round { round, outcome: Outcome::Aborted, attempts: 1, live_servers: 20 });
     }
-    assert_eq!(list_broken_promises(&history), [Promise::Latency]);
+    assert_eq!(list_broken_promises(&history), [Promise::Latency, Promise::Recovery]);
+}
+
+#[test]
+fn three_aborts_after_a_tolerated_kill_are_a_violation() {
+    for (kill_count, abort_count, expected) in [(4, 2, vec![]), (4, 3, vec![Promise::Recovery]), (5, 3, vec![])] {
+        let mut history = build_history(&[], &[]);
+        add_events(&mut history, 2.5, kill_servers(0..kill_count));
+        for round in 2..2 + abort_count {
+            let build_round = |outcome| Entry::Round { round, outcome, attempts: 1, live_servers: 20 };
+            replace_entry(&mut history, build_round(Outcome::Committed), Some(build_round(Outcome::Aborted)));
+        }
+        assert_eq!(list_broken_promises(&history), expected);
+    }
+}
+
+#[test]
+fn restored_recipient_reads_exactly_the_messages_after_its_backup_again() {
+    let cases: [(&[&str], &[Promise]); 3] =
+        [(&["b"], &[]), (&[], &[Promise::NoLoss]), (&["a", "b"], &[Promise::ExactlyOnce])];
+    for (later_reads, expected) in cases {
+        let build_read = |text: &&str| Entry::Read { round: 19, from: 0, to: 1, sha256: text.to_string() };
+        let mut history = build_history(&["a", "b"], &["a"]);
+        add_events(&mut history, 19.1, [Action::ClientBackup { client: 1 }]);
+        history.entries.push(build_read(&"b"));
+        add_events(&mut history, 19.2, [Action::ClientRestore { client: 1 }, Action::ClientOnline { client: 1 }]);
+        history.entries.extend(later_reads.iter().map(build_read));
+        assert_eq!(list_broken_promises(&history), expected);
+    }
+}
+
+#[test]
+fn partition_of_clients_explains_only_their_traffic() {
+    for (client, expected) in [(2, vec![]), (1, vec![Promise::UniformTraffic])] {
+        let mut history = build_history(&[], &[]);
+        add_events(
+            &mut history,
+            7.1,
+            [Action::NetworkPartition(Partition { clients: vec![2], ..Partition::default() })],
+        );
+        add_events(&mut history, 7.9, [Action::NetworkHeal]);
+        replace_entry(&mut history, build_traffic(7, client, 1, 6), Some(build_traffic(7, client, 0, 0)));
+        assert_eq!(list_broken_promises(&history), expected);
+        assert_eq!(check_history(&history).unhealthy_rounds, [0_u64; 0]);
+    }
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub(super) fn check_traffic(history: &History, presence: &Presence, health: &Hea
                 Some(&count) if count == (send_cells, fetch_cells) => continue,
                 // A client that reaches no server sends nothing, whether it has mail or not.
                 Some(&(cells, polls))
-                    if health.has_outage(round)
+                    if health.is_unreachable(client, round)
                         && [0, send_cells].contains(&cells)
                         && [0, fetch_cells].contains(&polls) =>
                 {

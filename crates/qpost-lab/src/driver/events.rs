@@ -26,7 +26,8 @@ impl<F: Fleet> Driver<'_, F> {
             Action::ServerRestart { server: target, .. } if target == server => Some(None),
             _ => None,
         });
-        self.fleet.set_fault_plan(server, FaultPlan { kill: end.flatten(), corruption })
+        let watched_clients = self.committee_kills.list_clients().collect();
+        self.fleet.set_fault_plan(server, FaultPlan { kill: end.flatten(), corruption, watched_clients })
     }
 
     fn record_event(&mut self, event: Event) {
@@ -42,6 +43,11 @@ impl<F: Fleet> Driver<'_, F> {
         }
     }
 
+    pub(super) fn admit_server(&mut self, server: usize) -> Result<()> {
+        self.has_new_servers = true;
+        self.fleet.admit_server(server)
+    }
+
     /// Starts a process that runs from the event with index `first_index` on.
     pub(super) fn start_server(&mut self, server: usize, first_index: usize) -> Result<()> {
         self.fleet.start_server(server)?;
@@ -49,13 +55,13 @@ impl<F: Fleet> Driver<'_, F> {
         self.send_fault_plan(server, first_index)
     }
 
-    /// Applies and records an event, unless it is another machine's or changes nothing.
-    pub(super) fn apply_event(&mut self, index: usize) -> Result<()> {
-        let event = &self.workload.events[index];
+    /// Applies and records an event, unless it is another machine's or changes nothing. `index` is that of
+    /// the workload's event that causes it.
+    pub(super) fn apply_event(&mut self, index: usize, event: &Event) -> Result<()> {
         let id = self.next_message_id;
         match event.action {
             Action::Send { .. } => self.next_message_id += 1,
-            Action::ServerJoin { server } => self.fleet.admit_server(server)?,
+            Action::ServerJoin { server } => self.admit_server(server)?,
             _ => {}
         }
         let Shard { servers, clients } = self.options.shard;
@@ -74,11 +80,24 @@ impl<F: Fleet> Driver<'_, F> {
                 self.fleet.command_client(client, ClientCommand::Stop { previous_round, timeout_millis })?;
             }
             Action::ClientOnline { client } if self.offline_clients.remove(&client) => {
+                if self.has_new_servers {
+                    self.fleet.update_bootstrap(client)?;
+                }
                 self.fleet.command_client(client, ClientCommand::Start)?;
             }
             Action::ClientCrash { client } if self.offline_clients.insert(client) => {
-                self.fleet.apply_simulated_fault(&event.action)?;
+                self.fleet.apply_fault(&event.action)?;
             }
+            Action::ClientBackup { .. } => self.fleet.apply_fault(&event.action)?,
+            Action::ClientRestore { client } => {
+                self.offline_clients.insert(client);
+                self.fleet.apply_fault(&event.action)?;
+            }
+            Action::CommitteeKill { .. } => {
+                self.committee_kills.arm_kill(index);
+                return Ok(());
+            }
+            Action::ServerStop { server } if self.running_servers.remove(&server) => self.fleet.stop_server(server)?,
             Action::ServerKill { server, phase: None } => {
                 self.record_kill(server, event);
                 return self.fleet.kill_server(server);
@@ -110,7 +129,11 @@ impl<F: Fleet> Driver<'_, F> {
             // The server's fault plan applies the corruption.
             Action::ServerCorrupt { .. } => {}
             Action::NetworkPartition { .. } | Action::NetworkDelay { .. } | Action::NetworkHeal => {
-                self.fleet.apply_simulated_fault(&event.action)?;
+                self.fleet.apply_fault(&event.action)?;
+                // Every machine applies the event. The first client host records it, since its record survives.
+                if clients.index != Some(0) {
+                    return Ok(());
+                }
             }
             // The server reports a kill at a phase itself, and the other events change nothing.
             _ => return Ok(()),

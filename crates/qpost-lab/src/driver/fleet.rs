@@ -7,6 +7,9 @@ use crate::node::server::FaultPlan;
 use crate::record::TimedObservation;
 use crate::workload::Action;
 
+/// The length of the list of [`Fleet::update_bootstrap`], as in an invitation.
+pub(crate) const BOOTSTRAP_SERVER_COUNT: usize = 16;
+
 /// The nodes of one machine or simulation. The clients are already started, and so are the
 /// founding servers unless the run is distributed.
 pub(crate) trait Fleet {
@@ -18,6 +21,8 @@ pub(crate) trait Fleet {
     fn start_server(&mut self, server: usize) -> Result<()>;
     /// Kills the server if it runs. It does not wait, so that the kills of one instant stay together.
     fn kill_server(&mut self, server: usize) -> Result<()>;
+    /// Asks a running server to leave gracefully, without waiting.
+    fn stop_server(&mut self, server: usize) -> Result<()>;
     /// Waits until a killed server adds no further observation, and no longer uses its disk.
     fn wait_for_exit(&mut self, _server: usize) {}
     fn set_server_paused(&mut self, server: usize, is_paused: bool) -> Result<()>;
@@ -27,6 +32,8 @@ pub(crate) trait Fleet {
     fn restore_disk(&mut self, server: usize, copy: usize) -> Result<()>;
     fn wipe_disk(&mut self, server: usize) -> Result<()>;
     fn command_client(&mut self, client: usize, command: ClientCommand) -> Result<()>;
-    /// Applies an action for which [`Action::is_simulation_only`] holds.
-    fn apply_simulated_fault(&mut self, action: &Action) -> Result<()>;
+    /// Gives a client the addresses of the newest servers, as its user would take from the organizer.
+    fn update_bootstrap(&mut self, client: usize) -> Result<()>;
+    /// Applies an action on the network, or one for which [`Action::is_simulation_only`] holds.
+    fn apply_fault(&mut self, action: &Action) -> Result<()>;
 }

@@ -1,5 +1,6 @@
 //! Replays a workload on a fleet of real or simulated nodes: warm-up, events, drain.
 
+mod committee;
 mod events;
 mod fleet;
 mod resume;
@@ -8,15 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 
-pub(crate) use self::fleet::Fleet;
+use self::committee::CommitteeKills;
+pub(crate) use self::fleet::{BOOTSTRAP_SERVER_COUNT, Fleet};
 pub(crate) use self::resume::RecordStorage;
 use crate::check::{Promise, check_history};
 use crate::record::{Observation, Record, RecordWriter, Shard, Timeline};
-use crate::workload::{Action, DiskState, Workload};
+use crate::workload::{Action, DiskState, Event, Workload};
 
 /// The age of a stale disk at the kill.
 const STALE_DISK_ROUNDS: f64 = 3.0;
 const FLUSH_INTERVAL_MILLIS: u64 = 1000;
+/// The longest delay from the last acknowledgement to a committee kill.
+const TRIGGER_INTERVAL_MILLIS: u64 = 10;
 const MAX_WARMUP_ROUNDS: u64 = 20;
 /// The fraction of a round at which the warm-up is evaluated: after commits and submissions.
 const WARMUP_CHECK_OFFSET: f64 = 0.92;
@@ -58,6 +62,8 @@ struct Driver<'a, F> {
     paused_servers: BTreeSet<usize>,
     offline_clients: BTreeSet<usize>,
     next_message_id: u64,
+    has_new_servers: bool,
+    committee_kills: CommitteeKills,
 }
 
 /// Runs `workload` on `fleet`, and returns what the fleet's nodes observed.
@@ -72,6 +78,8 @@ pub(crate) fn replay_workload(fleet: &mut impl Fleet, workload: &Workload, optio
         paused_servers: BTreeSet::new(),
         offline_clients: BTreeSet::new(),
         next_message_id: 0,
+        has_new_servers: false,
+        committee_kills: CommitteeKills::from_workload(workload),
     };
     let mut steps = schedule_steps(workload, options.shard);
     if options.storage.as_ref().is_some_and(RecordStorage::is_distributed) {
@@ -85,7 +93,7 @@ pub(crate) fn replay_workload(fleet: &mut impl Fleet, workload: &Workload, optio
     for (time, step) in steps {
         driver.run_until(time)?;
         match step {
-            Step::Apply(index) => driver.apply_event(index)?,
+            Step::Apply(index) => driver.apply_event(index, &workload.events[index])?,
             Step::CopyDisk { server, copy } => driver.fleet.copy_disk(server, copy)?,
             Step::ShowProgress => driver.finish_round(time as u64),
         }
@@ -126,7 +134,9 @@ impl<F: Fleet> Driver<'_, F> {
     fn run_until(&mut self, time: f64) -> Result<()> {
         let end_unix_millis = self.record.timeline.to_unix_millis(time);
         loop {
-            let unix_millis = end_unix_millis.min(self.fleet.get_unix_millis() + FLUSH_INTERVAL_MILLIS);
+            let interval_millis =
+                if self.committee_kills.is_armed() { TRIGGER_INTERVAL_MILLIS } else { FLUSH_INTERVAL_MILLIS };
+            let unix_millis = end_unix_millis.min(self.fleet.get_unix_millis() + interval_millis);
             self.collect_observations(unix_millis)?;
             if unix_millis == end_unix_millis {
                 return Ok(());
@@ -143,10 +153,14 @@ impl<F: Fleet> Driver<'_, F> {
             match observation {
                 Observation::KilledAtPhase { server, .. } => _ = self.running_servers.remove(server),
                 Observation::Failure { cause } => (self.options.show_progress)(cause),
-                _ => {}
+                _ => self.committee_kills.add_observation(observation),
             }
         }
         self.record.observations.extend(observations);
+        let time = self.record.timeline.to_workload_time(self.fleet.get_unix_millis());
+        for (index, action) in self.committee_kills.take_due_actions() {
+            self.apply_event(index, &Event::from_time(time, action))?;
+        }
         Ok(())
     }
 
@@ -235,6 +249,10 @@ impl<F: Fleet> Driver<'_, F> {
             (self.options.show_progress)(&format!(
                 "warning: {kill_count} servers never entered the phase of their kill"
             ));
+        }
+        for client in self.committee_kills.list_clients() {
+            let cause = format!("no whole committee acknowledged a message of client {client}, so none was killed");
+            self.record.observations.push((self.fleet.get_unix_millis(), Observation::Failure { cause }));
         }
         if send_count > 0 {
             let cause = format!("clients did not queue {send_count} messages of the workload");

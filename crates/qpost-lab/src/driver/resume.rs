@@ -69,8 +69,8 @@ impl<F: Fleet> Driver<'_, F> {
             first_index = index + 1;
             action.update_running_servers(&mut self.running_servers);
             match *action {
-                Action::ServerJoin { server } => self.fleet.admit_server(server)?,
-                _ if action.get_server().is_none() => self.apply_event(index)?,
+                Action::ServerJoin { server } => self.admit_server(server)?,
+                _ if action.get_server().is_none() => self.apply_event(index, &self.workload.events[index])?,
                 _ => {}
             }
         }

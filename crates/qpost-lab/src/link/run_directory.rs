@@ -70,7 +70,7 @@ fn build_scenario(history: &History, first_round: usize, rng: &mut ChaCha8Rng) -
 /// Returns the ground truth and the founding servers' records of the run in `directory`.
 pub(super) fn read_run(directory: &Path, history_path: &Path, rng: &mut ChaCha8Rng) -> Result<(Scenario, Transcript)> {
     let history = read_file(history_path, History::parse_bytes)?;
-    let record = read_file(&directory.join("record.json"), Record::parse_bytes)?;
+    let record = read_file(&directory.join("record.jsonl.gz"), Record::parse_bytes)?;
     let (server_count, client_count) = (record.header.servers, record.header.clients);
     ensure!(
         (history.header.servers, history.header.clients) == (server_count, client_count),

@@ -78,9 +78,14 @@ impl ClientNode {
         let (node, client_environment) = (self.clone(), environment.clone());
         let observer = Arc::new(move |event: Event| node.report_event(event));
         let client = environment.run_blocking(move || Client::open(client_environment, observer)).await?;
-        // A process that resumes a run is given the messages that an earlier one has queued.
+        // A resumed run repeats the commands of an earlier process, and a restored directory lacks later messages.
         let outbox_count = client.get_status().await?.outbox_count as usize;
-        self.state.send_modify(|state| state.queued_count = state.queued_count.max(outbox_count));
+        self.state.send_modify(|state| {
+            if outbox_count < state.queued_count {
+                state.messages.drain(outbox_count..state.queued_count);
+            }
+            state.queued_count = outbox_count;
+        });
         tokio::select! {
             biased;
             result = self.queue_messages(&client) => result,

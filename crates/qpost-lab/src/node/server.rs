@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qpost_protocol::{Round, ServerId};
+use qpost_protocol::wire::Response;
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use qpost_runtime::Clock;
 use qpost_server::{Observer, Phase, ServerEvent, ServerStatus};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ pub(crate) struct FaultPlan {
     pub kill: Option<(u64, Phase)>,
     /// From the time on, the process alters its payloads.
     pub corruption: Option<(u64, Corruption)>,
+    /// The clients whose acknowledgements the process reports.
+    pub watched_clients: Vec<usize>,
 }
 
 /// Observes one server process. The sink must stop the process on [`Observation::KilledAtPhase`].
@@ -95,6 +98,14 @@ impl Observer for LabObserver {
             sent_bytes_by_step: status.sent_bytes_by_step.clone(),
             ..Usage::default()
         }));
+    }
+
+    fn observe_response(&self, client: ClientId, response: &Response) {
+        if let Response::Acknowledgement { round, result: Ok(()), .. } = *response
+            && self.plan.lock().watched_clients.contains(&(client.0 as usize))
+        {
+            (self.sink)(Observation::Acknowledged { server: self.server, submission: SubmissionId { round, client } });
+        }
     }
 
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {

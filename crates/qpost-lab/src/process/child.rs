@@ -5,28 +5,29 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
-use nix::sys::resource::{UsageWho, getrusage};
+use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, raise};
-use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
-use qpost_admin::NetworkLayout;
+use qpost_admin::{NetworkLayout, listen_for_shutdown};
+use qpost_protocol::admission::Endpoint;
 use qpost_runtime::{Clock, Environment};
 use qpost_server::{ServerOptions, run_server};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tracing::Instrument;
 use tracing_subscriber::EnvFilter;
 
+use super::partition::{Dialer, PartitionTable, PartitionedSockets};
 use super::provision::Manifest;
+use super::resources::measure_resources;
 use crate::json_lines::write_line;
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
 use crate::node::server::{FaultPlan, LabObserver};
 use crate::record::Observation;
+use crate::workload::Partition;
 
 /// Clients mostly wait for fsync on these threads. The limit keeps thousands of clients from starting one each.
 const CLIENT_BLOCKING_THREADS: usize = 16;
@@ -50,7 +51,15 @@ pub(super) enum ChildConfig {
     },
 }
 
-/// Runs the child that `config` describes, until it fails or the parent process ends.
+/// A line of a child's standard input.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ChildCommand {
+    SetFaultPlan(FaultPlan),
+    CommandClient(usize, ClientCommand),
+    SetPartitions(Vec<Partition>),
+}
+
+/// Runs the child that `config` describes, until it fails, the parent process ends, or a server gets SIGTERM.
 pub fn run_child(config: &str) -> Result<()> {
     // The end of standard input also ends a child, but a paused child cannot notice that.
     #[cfg(target_os = "linux")]
@@ -64,69 +73,81 @@ pub fn run_child(config: &str) -> Result<()> {
     }));
 
     let mut builder = tokio::runtime::Builder::new_current_thread();
+    let table: Arc<Mutex<PartitionTable>> = Arc::default();
+    let open_environment = |directory: &Path, dialer, endpoints: Arc<[Endpoint]>| {
+        let environment = Environment::from_directory(directory)?;
+        let sockets = PartitionedSockets { sockets: environment.sockets, table: table.clone(), dialer, endpoints };
+        io::Result::Ok(Environment { sockets: Arc::new(sockets), ..environment })
+    };
     match serde_json::from_str(config).context("the child configuration is invalid")? {
         ChildConfig::Server { root, server, is_on_loopback, admitted_count } => {
-            let environment = Environment::from_directory(&NetworkLayout::new(&root).get_server_directory(server))?;
+            let directory = NetworkLayout::new(&root).get_server_directory(server);
             let manifest = Manifest::read_manifest(&root)?;
+            let environment = open_environment(&directory, Dialer::Server(server), manifest.endpoints.clone())?;
             let (genesis_timeline, bootstrap) = (manifest.genesis_timeline, manifest.list_bootstrap(admitted_count));
             let listen_address = is_on_loopback.then(|| manifest.endpoints[server].address.clone());
             let plan = Arc::new(Mutex::new(FaultPlan::default()));
-            let observer =
-                Arc::new(LabObserver::new(server, genesis_timeline, Clock::from_system(), create_sink(), plan.clone()));
-            spawn_command_reader(move |new_plan| *plan.lock() = new_plan);
+            let observer = Arc::new(LabObserver::new(
+                server,
+                genesis_timeline,
+                Clock::from_system(),
+                create_sink(directory),
+                plan.clone(),
+            ));
+            spawn_command_reader(table, plan, BTreeMap::new());
             let options = ServerOptions { listen_address, bootstrap, observer };
             let runtime = builder.enable_all().build()?;
-            let result = runtime.block_on(run_server(environment, options, std::future::pending()));
+            let result =
+                runtime.block_on(async { Ok(run_server(environment, options, listen_for_shutdown()?).await?) });
             runtime.shutdown_background();
-            result?;
-            bail!("the server returned without a shutdown request")
+            result
         }
         ChildConfig::Clients { root, clients, text_seed } => {
             let runtime = builder.enable_all().max_blocking_threads(CLIENT_BLOCKING_THREADS).build()?;
-            let (sink, mut nodes) = (create_sink(), BTreeMap::new());
+            let endpoints = Manifest::read_manifest(&root)?.endpoints;
+            let (sink, mut nodes) = (create_sink(root.clone()), BTreeMap::new());
             for client in clients {
-                let environment = Environment::from_directory(&NetworkLayout::new(&root).get_client_directory(client))?;
+                let directory = NetworkLayout::new(&root).get_client_directory(client);
+                let environment = open_environment(&directory, Dialer::Client(client), endpoints.clone())?;
                 let node = ClientNode::new(client, text_seed, sink.clone());
                 runtime.spawn(node.clone().run_client(environment).instrument(tracing::info_span!("client", client)));
                 nodes.insert(client, node);
             }
-            spawn_command_reader(move |(client, command): (usize, ClientCommand)| {
-                nodes[&client].apply_command(command)
-            });
+            spawn_command_reader(table, Arc::default(), nodes);
             runtime.block_on(std::future::pending())
         }
     }
 }
 
-/// Passes each line of standard input to `handle`, and exits the process at its end.
-fn spawn_command_reader<T: DeserializeOwned>(handle: impl Fn(T) + Send + 'static) {
+/// Executes each line of standard input, and exits the process at its end.
+fn spawn_command_reader(
+    table: Arc<Mutex<PartitionTable>>,
+    plan: Arc<Mutex<FaultPlan>>,
+    clients: BTreeMap<usize, Arc<ClientNode>>,
+) {
     std::thread::spawn(move || {
         let lines = io::stdin().lock().lines().map_while(Result::ok);
-        lines.map_while(|line| serde_json::from_str(&line).ok()).for_each(handle);
+        for command in lines.map_while(|line| serde_json::from_str(&line).ok()) {
+            match command {
+                ChildCommand::SetFaultPlan(new_plan) => *plan.lock() = new_plan,
+                ChildCommand::CommandClient(client, command) => clients[&client].apply_command(command),
+                ChildCommand::SetPartitions(partitions) => table.lock().set_partitions(partitions),
+            }
+        }
         std::process::exit(1)
     });
 }
 
 /// The write is synchronous, so an observation survives a SIGKILL. A thread of the parent drains the pipe.
-fn create_sink() -> Sink {
+fn create_sink(directory: PathBuf) -> Sink {
     let clock = Clock::from_system();
     Arc::new(move |mut observation| {
-        if let Observation::Usage(usage) = &mut observation
-            && let Ok(resources) = getrusage(UsageWho::RUSAGE_SELF)
-        {
-            usage.cpu_seconds = (resources.user_time() + resources.system_time()).num_microseconds() as f64 / 1e6;
-            usage.peak_rss_bytes = read_peak_rss_bytes().unwrap_or(resources.max_rss() as u64);
+        if let Observation::Usage(usage) = &mut observation {
+            measure_resources(usage, &directory);
         }
         let is_written = write_line(&mut io::stdout().lock(), &(clock.get_unix_millis(), &observation)).is_ok();
         if !is_written || matches!(observation, Observation::KilledAtPhase { .. }) {
             _ = raise(Signal::SIGKILL);
         }
     })
-}
-
-/// Reads the peak of this program alone. On Linux, `getrusage` includes the parent's size at the fork.
-fn read_peak_rss_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
-    Some(kibibytes.trim().parse::<u64>().ok()? * 1024)
 }

@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use qpost_admin::{DirectoryLock, NetworkLayout, lock_directory};
-use qpost_runtime::{Clock, DirectoryDisk};
+use qpost_runtime::{Clock, DirectoryDisk, Environment};
 
 use super::RunOptions;
-use super::child::ChildConfig;
+use super::child::{ChildCommand, ChildConfig};
 use super::handle::ChildHandle;
 use super::provision::{Manifest, prepare_directory};
 use crate::disk;
-use crate::driver::Fleet;
+use crate::driver::{BOOTSTRAP_SERVER_COUNT, Fleet};
 use crate::node::client::ClientCommand;
 use crate::node::server::FaultPlan;
 use crate::record::{Shard, TimedObservation};
-use crate::workload::{Action, Workload};
+use crate::workload::{Action, Partition, Workload};
 
 /// A client has about 20 descriptors, so a process stays below a limit of 10,000.
 const MAX_CLIENTS_PER_PROCESS: usize = 400;
@@ -37,6 +37,7 @@ pub(super) struct ProcessFleet<'a> {
     /// The killed processes that are not reaped yet.
     killed_servers: BTreeMap<usize, ChildHandle>,
     client_processes: Vec<ChildHandle>,
+    partitions: Vec<Partition>,
     sender: mpsc::Sender<TimedObservation>,
     receiver: mpsc::Receiver<TimedObservation>,
     _lock: DirectoryLock,
@@ -63,6 +64,7 @@ impl<'a> ProcessFleet<'a> {
             servers: BTreeMap::new(),
             killed_servers: BTreeMap::new(),
             client_processes: Vec::new(),
+            partitions: Vec::new(),
             sender,
             receiver,
         };
@@ -88,7 +90,9 @@ impl<'a> ProcessFleet<'a> {
 
     fn spawn_child(&self, config: &ChildConfig, log_name: &str) -> Result<ChildHandle> {
         let log_path = self.options.directory.join(format!("logs/{log_name}.log"));
-        ChildHandle::spawn_child(self.executable, config, log_path, self.sender.clone())
+        let mut child = ChildHandle::spawn_child(self.executable, config, log_path, self.sender.clone())?;
+        child.send_command(&ChildCommand::SetPartitions(self.partitions.clone()));
+        Ok(child)
     }
 
     fn open_server_disk(&self, server: usize) -> Result<DirectoryDisk> {
@@ -137,6 +141,10 @@ impl Fleet for ProcessFleet<'_> {
         Ok(())
     }
 
+    fn stop_server(&mut self, server: usize) -> Result<()> {
+        self.servers.get_mut(&server).map_or(Ok(()), ChildHandle::stop_child)
+    }
+
     fn wait_for_exit(&mut self, server: usize) {
         self.killed_servers.remove(&server);
     }
@@ -146,7 +154,7 @@ impl Fleet for ProcessFleet<'_> {
     }
 
     fn set_fault_plan(&mut self, server: usize, plan: FaultPlan) -> Result<()> {
-        self.servers.entry(server).and_modify(|child| child.send_command(&plan));
+        self.servers.entry(server).and_modify(|child| child.send_command(&ChildCommand::SetFaultPlan(plan)));
         Ok(())
     }
 
@@ -180,12 +188,29 @@ impl Fleet for ProcessFleet<'_> {
 
     fn command_client(&mut self, client: usize, command: ClientCommand) -> Result<()> {
         let index = client / self.shard.clients.count % self.client_processes.len();
-        self.client_processes[index].send_command(&(client, command));
+        self.client_processes[index].send_command(&ChildCommand::CommandClient(client, command));
         Ok(())
     }
 
-    fn apply_simulated_fault(&mut self, action: &Action) -> Result<()> {
-        bail!("real processes do not support {action:?}")
+    fn update_bootstrap(&mut self, client: usize) -> Result<()> {
+        let environment = Environment::from_directory(&self.layout.get_client_directory(client))?;
+        let mut endpoints = self.manifest.list_bootstrap(self.admitted_count);
+        endpoints.truncate(BOOTSTRAP_SERVER_COUNT);
+        Ok(qpost_client::set_bootstrap(&environment, &endpoints)?)
+    }
+
+    fn apply_fault(&mut self, action: &Action) -> Result<()> {
+        match action {
+            Action::NetworkPartition(partition) => self.partitions.push(partition.clone()),
+            Action::NetworkHeal => self.partitions.clear(),
+            _ => bail!("real processes do not support {action:?}"),
+        }
+        let command = ChildCommand::SetPartitions(self.partitions.clone());
+        self.client_processes
+            .iter_mut()
+            .chain(self.servers.values_mut())
+            .for_each(|child| child.send_command(&command));
+        Ok(())
     }
 }
 

@@ -15,9 +15,8 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use qpost_runtime::Clock;
-use serde::Serialize;
 
-use super::child::ChildConfig;
+use super::child::{ChildCommand, ChildConfig};
 use crate::json_lines::write_line;
 use crate::record::{Observation, TimedObservation};
 
@@ -58,7 +57,7 @@ impl ChildHandle {
         Ok(handle)
     }
 
-    pub fn send_command(&mut self, command: &impl Serialize) {
+    pub fn send_command(&mut self, command: &ChildCommand) {
         if let Some(input) = &mut self.child.stdin {
             // The write fails only if the child has exited, which the reader thread reports.
             _ = write_line(input, command);
@@ -83,6 +82,12 @@ impl ChildHandle {
         waitid(Id::Pid(self.get_pid()), WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT)?;
         function()?;
         self.set_paused(was_paused)
+    }
+
+    /// Sends SIGTERM without waiting.
+    pub fn stop_child(&mut self) -> Result<()> {
+        self.is_exit_expected.store(true, Ordering::SeqCst);
+        Ok(kill(self.get_pid(), Signal::SIGTERM)?)
     }
 
     /// Sends SIGKILL without waiting.

@@ -3,8 +3,10 @@
 mod child;
 mod fleet;
 mod handle;
+mod partition;
 mod prefill;
 mod provision;
+mod resources;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, TcpListener};
@@ -16,7 +18,7 @@ pub use self::child::run_child;
 use self::fleet::ProcessFleet;
 use crate::driver::{DriverOptions, RecordStorage, replay_workload};
 use crate::record::{Hosts, Record, Shard};
-use crate::workload::Workload;
+use crate::workload::{Action, Workload};
 
 const LOOPBACK_HOST: &str = "127.0.0.1";
 /// The warm-up of a run on several machines, which cannot agree on when every node is ready.
@@ -125,6 +127,8 @@ pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOption
     if let Some(event) = workload.events.iter().find(|event| event.action.is_simulation_only()) {
         bail!("only `simulate` can apply the event {}", serde_json::to_string(event)?);
     }
+    let has_committee_kill = workload.events.iter().any(|event| matches!(event.action, Action::CommitteeKill { .. }));
+    ensure!(!has_committee_kill || options.host.is_none(), "a committee_kill event needs a run on one machine");
     let mut fleet = ProcessFleet::start_nodes(executable, workload, options)?;
     let shard = options.find_shard()?;
     let driver_options = DriverOptions {

@@ -30,7 +30,7 @@ const MANIFEST_FILE: &str = "network.json";
 pub(super) struct Manifest {
     pub genesis_timeline: Timeline,
     /// Those of the founding and the joining servers, by index.
-    pub endpoints: Vec<Endpoint>,
+    pub endpoints: Arc<[Endpoint]>,
 }
 
 impl Manifest {

@@ -139,7 +139,9 @@ impl Record {
         for round in 0..self.round_count {
             while let Some(event) = events.next_if(|event| event.round <= round) {
                 match event.action {
-                    Action::ServerKill { server, .. } | Action::ServerPause { server } => running.remove(&server),
+                    Action::ServerKill { server, .. }
+                    | Action::ServerStop { server }
+                    | Action::ServerPause { server } => running.remove(&server),
                     Action::ServerRestart { server, .. }
                     | Action::ServerResume { server }
                     | Action::ServerJoin { server } => running.insert(server),

@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use super::{Observation, Record, Shard};
 use crate::json_lines::parse_lines;
-use crate::workload::{Action, DiskState, Event};
+use crate::workload::{Action, DiskState, Event, Partition};
 
 /// A year. A fault further from the start of the run has a time in another unit.
 const MAX_FAULT_DISTANCE_SECONDS: f64 = 365.0 * 86_400.0;
@@ -102,11 +102,11 @@ impl FleetState {
             }
             Kind::HostPause => servers.map(|server| Action::ServerPause { server }).collect(),
             Kind::HostResume => servers.map(|server| Action::ServerResume { server }).collect(),
-            Kind::NetworkPartition => vec![Action::NetworkPartition {
+            Kind::NetworkPartition => vec![Action::NetworkPartition(Partition {
                 servers: servers.collect(),
                 clients: clients.collect(),
                 one_way: fault.one_way,
-            }],
+            })],
             Kind::NetworkDelay => vec![Action::NetworkDelay { servers: servers.collect(), millis: fault.millis }],
             Kind::NetworkHeal => vec![Action::NetworkHeal],
         }
@@ -211,7 +211,7 @@ mod tests {
             (2.5, Action::ServerKill { server: 5, phase: None }),
             (4.0, Action::ServerRestart { server: 5, disk: DiskState::Keep }),
             (4.0, Action::ServerJoin { server: 10 }),
-            (5.0, Action::NetworkPartition { servers: vec![1, 6], clients: vec![], one_way: false }),
+            (5.0, Action::NetworkPartition(Partition { servers: vec![1, 6], ..Partition::default() })),
         ];
         assert_eq!(
             merge_hosts(&["b", "f"], faults).unwrap(),

@@ -36,7 +36,10 @@ impl RecordWriter {
             let mut writer = Self {
                 path: path.to_owned(),
                 encoder: GzEncoder::new(File::create(&temporary_path)?, Compression::default()),
-                stores_submissions: servers.index.unwrap_or(0) % servers.count.div_ceil(SUBMISSION_COPY_COUNT) == 0,
+                stores_submissions: servers
+                    .index
+                    .unwrap_or(0)
+                    .is_multiple_of(servers.count.div_ceil(SUBMISSION_COPY_COUNT)),
                 stored_digests: BTreeSet::new(),
             };
             write_line(&mut writer.encoder, &(FORMAT_VERSION, record))?;

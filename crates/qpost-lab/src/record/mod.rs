@@ -76,6 +76,12 @@ pub(crate) struct Usage {
     pub sent_bytes_by_step: BTreeMap<String, u64>,
     pub cpu_seconds: f64,
     pub peak_rss_bytes: u64,
+    pub rss_bytes: u64,
+    pub descriptor_count: u64,
+    /// The disk space of the ledger.
+    pub ledger_bytes: u64,
+    /// The disk space of the whole directory.
+    pub disk_bytes: u64,
 }
 
 /// What a node or the driver observed. A `Round` is the network's, and `id` is the workload's.
@@ -90,6 +96,11 @@ pub(crate) enum Observation {
     KilledAtPhase {
         server: usize,
         phase: Phase,
+    },
+    /// `server` has saved a submission of a client that has a committee kill.
+    Acknowledged {
+        server: usize,
+        submission: SubmissionId,
     },
     Committed(Commit),
     Aborted {

@@ -1,123 +1,215 @@
 //! Draws a random fault schedule that stays within the network's tolerance.
 
+use std::ops::Range;
+
 use qpost_protocol::parameters::{CommitteeSizes, get_threshold};
-use qpost_server::Phase;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngExt};
 
-use crate::workload::{Action, DiskState, Event, Workload};
+use crate::workload::{Action, DiskState, Event, PHASES, Partition, Workload};
 
-const PHASES: [Phase; 8] = [
-    Phase::Submit,
-    Phase::Forward,
-    Phase::Shuffle,
-    Phase::Seal,
-    Phase::Publish,
-    Phase::Commit,
-    Phase::Mailbox,
-    Phase::Poll,
-];
-/// The longest fault, and the longest interval between two faults.
+/// The longest fault, and the longest interval between the starts of two faults.
 const MAX_FAULT_ROUNDS: f64 = 3.0;
 const CLIENT_CRASH_PROBABILITY: f64 = 0.2;
+const CLIENT_RESTORE_PROBABILITY: f64 = 0.1;
+/// The probability of each of joins, short epochs and short retention in a run.
+const FEATURE_PROBABILITY: f64 = 0.4;
+const EPOCH_ROUNDS: Range<u64> = 3..9;
+/// Three retention periods, after which a message expires, outlast every absence and outage.
+const RETENTION_ROUNDS: Range<u64> = 8..16;
 
 /// A kind of injected fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
-    /// Up to 20% of the servers crash at any time, and restart with their disks.
+    /// Servers crash at any time, and restart with their disks.
     Kill,
     /// The same, when they enter a phase.
     PhaseKill,
+    /// Servers leave gracefully, and restart.
+    Stop,
     /// Servers crash, and restart with a stale or empty disk.
     DiskLoss,
+    /// Servers crash, and never return.
+    Departure,
     /// All servers crash at once.
     FullCrash,
-    /// Up to 20% of the servers pause.
+    /// Servers pause.
     Pause,
     /// Any set of servers is cut off, one way or both.
     Partition,
+    /// Any set of clients is cut off, alone or with some servers.
+    ClientPartition,
     /// Up to 20% of the servers send with a delay.
     Delay,
+    /// The fleet grows by up to a half.
+    Join,
     /// Clients crash and restart.
     ClientCrash,
+    /// Clients are restored from an old copy.
+    ClientRestore,
+    /// Epochs last 3 to 8 rounds.
+    ShortEpochs,
+    /// The dropbox keeps a row for 8 to 15 rounds.
+    ShortRetention,
     /// Server clocks are off by up to 2% of a round, and client clocks by up to 3 minutes.
     ClockSkew,
 }
 
-/// Returns faults of the kinds `faults` that have all ended by the end of `workload`. Server faults
-/// do not overlap, and no more disks are lost in total than one entry committee tolerates.
-pub(super) fn draw_faults(workload: &Workload, faults: &[Fault], round_millis: u64, rng: &mut impl Rng) -> Vec<Event> {
-    let (server_count, end_time) = (workload.header.servers, workload.header.rounds as f64);
-    let committee = CommitteeSizes::from_holder_count(server_count);
-    let tolerated_count = get_threshold(server_count);
-    let mut disk_loss_budget = tolerated_count.min(committee.save_count - committee.reconstruct_count);
-    let server_faults = faults.iter().filter(|fault| ![Fault::ClientCrash, Fault::ClockSkew].contains(fault));
-    let server_faults = Vec::from_iter(server_faults.copied());
-
-    let mut events = Vec::new();
-    let mut start = rng.random_range(0.0..MAX_FAULT_ROUNDS);
-    while let Some(&fault) = server_faults.choose(rng) {
-        // A phase occurs once per round, so a kill at a phase needs a further round.
-        let end = start + rng.random_range(0.05..MAX_FAULT_ROUNDS) + f64::from(fault == Fault::PhaseKill);
-        if end > end_time {
-            break;
-        }
-        let count = match fault {
-            Fault::FullCrash => server_count,
-            Fault::Partition => rng.random_range(1..server_count),
-            Fault::DiskLoss => rng.random_range(1..=tolerated_count).min(disk_loss_budget),
-            _ => rng.random_range(1..=tolerated_count),
-        };
-        let servers = (0..server_count).sample(rng, count);
-        let mut add_fault = |start_action, end_action| {
-            events.extend([Event::from_time(start, start_action), Event::from_time(end, end_action)]);
-        };
-        let phase = PHASES.choose(rng).copied().filter(|_| fault == Fault::PhaseKill);
-        match fault {
-            Fault::Partition => add_fault(
-                Action::NetworkPartition { servers, clients: Vec::new(), one_way: rng.random() },
-                Action::NetworkHeal,
-            ),
-            Fault::Delay => {
-                let millis = rng.random_range(round_millis / 200..=round_millis / 10);
-                add_fault(Action::NetworkDelay { servers, millis }, Action::NetworkHeal);
-            }
-            Fault::Pause => {
-                servers
-                    .into_iter()
-                    .for_each(|server| add_fault(Action::ServerPause { server }, Action::ServerResume { server }));
-            }
-            _ => {
-                for server in servers {
-                    let lost_disk = if rng.random() { DiskState::Stale } else { DiskState::Wipe };
-                    let disk = if fault == Fault::DiskLoss { lost_disk } else { DiskState::Keep };
-                    disk_loss_budget -= usize::from(disk != DiskState::Keep);
-                    add_fault(Action::ServerKill { server, phase }, Action::ServerRestart { server, disk });
-                }
-            }
-        }
-        start = end + rng.random_range(0.05..MAX_FAULT_ROUNDS);
+impl Fault {
+    /// Returns whether the fault is drawn repeatedly, with a start and an end.
+    fn is_interval(self) -> bool {
+        use Fault::{ClientCrash, ClientRestore, ClockSkew, Join, ShortEpochs, ShortRetention};
+        !matches!(self, Join | ClientCrash | ClientRestore | ShortEpochs | ShortRetention | ClockSkew)
     }
-    if faults.contains(&Fault::ClientCrash) {
-        events.extend(draw_client_crashes(workload, rng));
-    }
-    events
 }
 
-/// Crashes only clients that the workload keeps online, so that no restart ends an absence.
-fn draw_client_crashes(workload: &Workload, rng: &mut impl Rng) -> Vec<Event> {
-    let mut events = Vec::new();
-    for client in 0..workload.header.clients {
-        let is_absent = workload.events.iter().any(|event| event.action == Action::ClientOffline { client });
-        if !is_absent && rng.random_bool(CLIENT_CRASH_PROBABILITY) {
-            // A crash in the first moments of a round could suppress the traffic report of the previous one.
-            let start = rng.random_range(0..workload.header.rounds) as f64 + rng.random_range(0.05..1.0);
-            let end = (start + rng.random_range(0.01..MAX_FAULT_ROUNDS)).min(workload.header.rounds as f64);
-            events.push(Event::from_time(start, Action::ClientCrash { client }));
-            events.push(Event::from_time(end, Action::ClientOnline { client }));
+/// The faults so far. They are drawn in the order of their starts.
+struct Schedule<'a, R> {
+    rng: &'a mut R,
+    events: Vec<Event>,
+    founder_count: usize,
+    client_count: usize,
+    /// By server: the time of its join, and the end of its latest fault.
+    lifetimes: Vec<(f64, f64)>,
+    network_fault_end: f64,
+    /// The disks that may still be lost.
+    disk_loss_budget: usize,
+}
+
+impl<R: Rng> Schedule<'_, R> {
+    fn add_interval(&mut self, times: &Range<f64>, start_action: Action, end_action: Action) {
+        self.events.extend([Event::from_time(times.start, start_action), Event::from_time(times.end, end_action)]);
+    }
+
+    fn draw_joins(&mut self, end_time: f64) {
+        let join_count = self.rng.random_range(1..=self.founder_count / 2);
+        let mut times = Vec::from_iter((0..join_count).map(|_| self.rng.random_range(0.0..end_time)));
+        times.sort_by(f64::total_cmp);
+        for time in times {
+            self.events.push(Event::from_time(time, Action::ServerJoin { server: self.lifetimes.len() }));
+            self.lifetimes.push((time, 0.0));
         }
     }
-    events
+
+    /// Returns the servers that have joined and have no fault at `time`. Event times have three decimals.
+    fn list_running_servers(&self, time: f64) -> Vec<usize> {
+        let is_running = |(join_time, fault_end): (f64, f64)| join_time.max(fault_end) + 0.001 < time;
+        (0..self.lifetimes.len()).filter(|&server| is_running(self.lifetimes[server])).collect()
+    }
+
+    fn draw_network_fault(&mut self, fault: Fault, times: &Range<f64>, round_millis: u64) {
+        // `network_heal` ends all network faults, so they do not overlap each other.
+        if times.start < self.network_fault_end + 0.001 {
+            return;
+        }
+        self.network_fault_end = times.end;
+        let server_count = match fault {
+            Fault::Delay => self.rng.random_range(1..=get_threshold(self.founder_count)),
+            Fault::ClientPartition if self.rng.random() => 0,
+            _ => self.rng.random_range(1..self.founder_count),
+        };
+        let client_count =
+            if fault == Fault::ClientPartition { self.rng.random_range(1..=self.client_count) } else { 0 };
+        let servers = (0..self.founder_count).sample(self.rng, server_count);
+        let clients = (0..self.client_count).sample(self.rng, client_count);
+        let action = match fault {
+            Fault::Delay => {
+                Action::NetworkDelay { servers, millis: self.rng.random_range(round_millis / 200..=round_millis / 10) }
+            }
+            _ => Action::NetworkPartition(Partition { servers, clients, one_way: self.rng.random() }),
+        };
+        self.add_interval(times, action, Action::NetworkHeal);
+    }
+
+    fn draw_server_fault(&mut self, fault: Fault, times: &Range<f64>) {
+        let running_servers = self.list_running_servers(times.start);
+        let down_count = self.lifetimes.iter().filter(|&&(_, fault_end)| fault_end > times.start).count();
+        let tolerated_count = get_threshold(self.founder_count);
+        let mut count = self.rng.random_range(1..=tolerated_count).min(tolerated_count.saturating_sub(down_count));
+        match fault {
+            Fault::FullCrash => count = running_servers.len(),
+            Fault::DiskLoss | Fault::Departure => {
+                count = count.min(self.disk_loss_budget);
+                self.disk_loss_budget -= count;
+            }
+            _ => {}
+        }
+        let phase = PHASES.choose(self.rng).copied().filter(|_| fault == Fault::PhaseKill);
+        for server in running_servers.into_iter().sample(self.rng, count) {
+            let lost_disk = if self.rng.random() { DiskState::Stale } else { DiskState::Wipe };
+            let disk = if fault == Fault::DiskLoss { lost_disk } else { DiskState::Keep };
+            let (kill, restart) = (Action::ServerKill { server, phase }, Action::ServerRestart { server, disk });
+            self.lifetimes[server].1 = if fault == Fault::Departure { f64::INFINITY } else { times.end };
+            match fault {
+                Fault::Departure => self.events.push(Event::from_time(times.start, kill)),
+                Fault::Pause => {
+                    self.add_interval(times, Action::ServerPause { server }, Action::ServerResume { server })
+                }
+                Fault::Stop => self.add_interval(times, Action::ServerStop { server }, restart),
+                _ => self.add_interval(times, kill, restart),
+            }
+        }
+    }
+
+    fn draw_client_fault(&mut self, client: usize, faults: &[Fault], rounds: u64) {
+        // A crash in the first moments of a round could suppress the traffic report of the previous one.
+        let start = self.rng.random_range(0..rounds) as f64 + self.rng.random_range(0.05..1.0);
+        let times = start..(start + self.rng.random_range(0.01..MAX_FAULT_ROUNDS)).min(rounds as f64);
+        if faults.contains(&Fault::ClientCrash) && self.rng.random_bool(CLIENT_CRASH_PROBABILITY) {
+            self.add_interval(&times, Action::ClientCrash { client }, Action::ClientOnline { client });
+        } else if faults.contains(&Fault::ClientRestore) && self.rng.random_bool(CLIENT_RESTORE_PROBABILITY) {
+            let backup_time = (start - self.rng.random_range(0.5..2.0 * MAX_FAULT_ROUNDS)).max(0.0);
+            self.events.push(Event::from_time(backup_time, Action::ClientBackup { client }));
+            self.add_interval(&times, Action::ClientRestore { client }, Action::ClientOnline { client });
+        }
+    }
+}
+
+/// Adds faults of the kinds `faults`, which may overlap. All but departures end with `workload`. Apart from
+/// full crashes, at most 20% of the founding size is down at once, and no more disks are lost in total than
+/// one entry committee tolerates.
+pub(super) fn add_faults(workload: &mut Workload, faults: &[Fault], round_millis: u64, rng: &mut impl Rng) {
+    let has_joins = workload.count_servers() > workload.header.servers;
+    let header = &mut workload.header;
+    let [draws_joins, has_short_epochs, has_short_retention] = [Fault::Join, Fault::ShortEpochs, Fault::ShortRetention]
+        .map(|fault| rng.random_bool(FEATURE_PROBABILITY) && faults.contains(&fault));
+    header.epoch_rounds = header.epoch_rounds.or(has_short_epochs.then(|| rng.random_range(EPOCH_ROUNDS)));
+    header.retention_rounds =
+        header.retention_rounds.or(has_short_retention.then(|| rng.random_range(RETENTION_ROUNDS)));
+
+    let (committee, end_time) = (CommitteeSizes::from_holder_count(header.servers), header.rounds as f64);
+    let mut schedule = Schedule {
+        rng,
+        events: Vec::new(),
+        founder_count: header.servers,
+        client_count: header.clients,
+        lifetimes: vec![(-1.0, -1.0); header.servers],
+        network_fault_end: -1.0,
+        disk_loss_budget: get_threshold(header.servers).min(committee.save_count - committee.reconstruct_count),
+    };
+    if draws_joins && !has_joins {
+        schedule.draw_joins(end_time);
+    }
+    let interval_faults = Vec::from_iter(faults.iter().copied().filter(|fault| fault.is_interval()));
+    let mut start = schedule.rng.random_range(0.0..MAX_FAULT_ROUNDS);
+    while let Some(&fault) = interval_faults.choose(schedule.rng).filter(|_| start < end_time - 0.05) {
+        // A phase occurs once per round, so a kill at a phase needs a further round.
+        let duration = schedule.rng.random_range(0.05..MAX_FAULT_ROUNDS) + f64::from(fault == Fault::PhaseKill);
+        let times = start..(start + duration).min(end_time);
+        match fault {
+            Fault::Partition | Fault::ClientPartition | Fault::Delay => {
+                schedule.draw_network_fault(fault, &times, round_millis)
+            }
+            _ => schedule.draw_server_fault(fault, &times),
+        }
+        start += schedule.rng.random_range(0.05..1.5 * MAX_FAULT_ROUNDS);
+    }
+    // A restart must not end one of the workload's absences.
+    let is_absent = |client| workload.events.iter().any(|event| event.action == Action::ClientOffline { client });
+    for client in (0..workload.header.clients).filter(|&client| !is_absent(client)) {
+        schedule.draw_client_fault(client, faults, workload.header.rounds);
+    }
+    workload.insert_events(schedule.events);
 }
 
 #[cfg(test)]
@@ -132,19 +224,19 @@ mod tests {
     use crate::workload::{GeneratorOptions, generate_workload};
 
     #[test]
-    fn schedules_are_valid_end_every_fault_and_bound_disk_loss() {
-        for seed in 0..200 {
+    fn schedules_are_valid_and_bound_departures_and_disk_loss() {
+        for seed in 0..500 {
             let mut workload = generate_workload(&GeneratorOptions::from_sizes(10, 8, 20, seed)).unwrap();
-            let faults = draw_faults(&workload, Fault::value_variants(), 10_000, &mut ChaCha8Rng::seed_from_u64(seed));
-            workload.insert_events(faults);
+            add_faults(&mut workload, Fault::value_variants(), 10_000, &mut ChaCha8Rng::seed_from_u64(seed));
             let mut bytes = Vec::new();
             workload.write_lines(&mut bytes).unwrap();
+            assert_eq!(Workload::parse_bytes(&bytes).unwrap(), workload);
 
             let (mut active_faults, mut disk_loss_count) = (BTreeSet::new(), 0);
-            for Event { action, .. } in Workload::parse_bytes(&bytes).unwrap().events {
+            for Event { action, .. } in workload.events {
                 let target = (action.get_server(), action.get_client());
                 match action {
-                    Action::Send { .. } => {}
+                    Action::Send { .. } | Action::ServerJoin { .. } | Action::ClientBackup { .. } => {}
                     Action::ServerRestart { disk, .. } => {
                         disk_loss_count += usize::from(disk != DiskState::Keep);
                         assert!(active_faults.remove(&target));
@@ -155,7 +247,8 @@ mod tests {
                     _ => assert!(active_faults.insert(target)),
                 }
             }
-            assert!(active_faults.is_empty() && disk_loss_count <= 2, "seed {seed}");
+            assert!(active_faults.iter().all(|(server, _)| server.is_some()), "seed {seed}");
+            assert!(active_faults.len() + disk_loss_count <= 2, "seed {seed}");
         }
     }
 }

@@ -13,15 +13,16 @@ use qpost_runtime::{Environment, MemoryDisk, Rng};
 use qpost_server::{ServerOptions, run_server};
 use qpost_simulation::{HostId, Options, Simulation};
 use rand::RngExt;
+use tokio::sync::Notify;
 
 use super::logging::set_log_time;
 use crate::disk;
-use crate::driver::Fleet;
+use crate::driver::{BOOTSTRAP_SERVER_COUNT, Fleet};
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
 use crate::node::server::{FaultPlan, LabObserver};
 use crate::record::{Observation, TimedObservation, Timeline};
-use crate::workload::{Action, Header};
+use crate::workload::{Action, Header, Partition};
 
 const SERVER_PORT: u16 = 7400;
 const MAX_SERVER_SKEW_ROUNDS: f64 = 0.02;
@@ -33,6 +34,7 @@ const POWER_LOSS_PROBABILITY: f64 = 0.3;
 struct Server {
     host: HostId,
     plan: Arc<Mutex<FaultPlan>>,
+    shutdown: Arc<Notify>,
     /// The disk of the next start, if it is not the host's current one.
     next_disk: Option<MemoryDisk>,
 }
@@ -48,6 +50,9 @@ pub(super) struct SimulatedFleet {
     servers: Vec<Server>,
     clients: Vec<(HostId, Arc<ClientNode>)>,
     disk_copies: BTreeMap<usize, MemoryDisk>,
+    client_backups: BTreeMap<usize, MemoryDisk>,
+    /// The partitions in force, which also apply to a joining server.
+    partitions: Vec<Partition>,
     /// The start of the current step.
     unix_millis: Arc<Mutex<u64>>,
     observations: Arc<Mutex<Vec<TimedObservation>>>,
@@ -92,6 +97,8 @@ impl SimulatedFleet {
             servers: Vec::new(),
             clients: Vec::new(),
             disk_copies: BTreeMap::new(),
+            client_backups: BTreeMap::new(),
+            partitions: Vec::new(),
             unix_millis: Arc::new(Mutex::new(genesis_unix_millis)),
             observations: Arc::default(),
         };
@@ -120,12 +127,13 @@ impl SimulatedFleet {
         let offset_millis =
             self.skew_clock(host, (genesis_timeline.round_millis as f64 * MAX_SERVER_SKEW_ROUNDS) as i64);
         let (sink, endpoints, plan) = (self.create_sink(), self.endpoints.clone(), Arc::<Mutex<FaultPlan>>::default());
-        self.servers.push(Server { host, plan: plan.clone(), next_disk: None });
+        let shutdown = Arc::new(Notify::new());
+        self.servers.push(Server { host, plan: plan.clone(), shutdown: shutdown.clone(), next_disk: None });
         self.simulation.start_program(host, move |environment| {
             let clock = environment.clock.with_offset(-offset_millis);
             let observer = Arc::new(LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone()));
             let options = ServerOptions { listen_address: None, bootstrap: endpoints.lock().clone(), observer };
-            run_server(environment, options, std::future::pending())
+            run_server(environment, options, shutdown.clone().notified_owned())
         });
     }
 
@@ -142,6 +150,18 @@ impl SimulatedFleet {
                 Ok::<_, Infallible>(())
             }
         });
+    }
+
+    fn block_partitioned_paths(&mut self) {
+        for Partition { servers, clients, one_way } in &self.partitions {
+            let mut inside = self.list_hosts(|server| servers.contains(&server));
+            inside.extend(clients.iter().map(|&client| self.clients[client].0));
+            let outside = self.list_hosts(|server| !servers.contains(&server));
+            self.simulation.block_traffic(&inside, &outside);
+            if !one_way {
+                self.simulation.block_traffic(&outside, &inside);
+            }
+        }
     }
 
     fn list_hosts(&self, select: impl Fn(usize) -> bool) -> Vec<HostId> {
@@ -177,6 +197,7 @@ impl Fleet for SimulatedFleet {
         self.endpoints.lock().insert(0, admission.keys.value.endpoint);
         self.simulation.crash_host(host);
         self.install_server(host);
+        self.block_partitioned_paths();
         Ok(())
     }
 
@@ -194,6 +215,11 @@ impl Fleet for SimulatedFleet {
         } else {
             self.simulation.crash_host(host);
         }
+        Ok(())
+    }
+
+    fn stop_server(&mut self, server: usize) -> Result<()> {
+        self.servers[server].shutdown.notify_waiters();
         Ok(())
     }
 
@@ -235,16 +261,28 @@ impl Fleet for SimulatedFleet {
         Ok(())
     }
 
-    fn apply_simulated_fault(&mut self, action: &Action) -> Result<()> {
+    fn update_bootstrap(&mut self, client: usize) -> Result<()> {
+        let environment = Environment::from_disk(Arc::new(self.simulation.get_disk(self.clients[client].0)));
+        let endpoints = Vec::from_iter(self.endpoints.lock().iter().take(BOOTSTRAP_SERVER_COUNT).cloned());
+        Ok(qpost_client::set_bootstrap(&environment, &endpoints)?)
+    }
+
+    fn apply_fault(&mut self, action: &Action) -> Result<()> {
         match action {
             Action::ClientCrash { client } => self.simulation.crash_host(self.clients[*client].0),
-            Action::NetworkPartition { servers, one_way, .. } => {
-                let inside = self.list_hosts(|server| servers.contains(&server));
-                let outside = self.list_hosts(|server| !servers.contains(&server));
-                self.simulation.block_traffic(&inside, &outside);
-                if !one_way {
-                    self.simulation.block_traffic(&outside, &inside);
-                }
+            Action::ClientBackup { client } => {
+                self.client_backups.insert(*client, self.simulation.get_disk(self.clients[*client].0).copy_contents());
+            }
+            Action::ClientRestore { client } => {
+                let backup =
+                    self.client_backups.get(client).with_context(|| format!("client {client} has no backup"))?;
+                let host = self.clients[*client].0;
+                self.simulation.crash_host(host);
+                disk::copy_disk(backup, &self.simulation.get_disk(host))?;
+            }
+            Action::NetworkPartition(partition) => {
+                self.partitions.push(partition.clone());
+                self.block_partitioned_paths();
             }
             Action::NetworkDelay { servers, millis } => {
                 for host in self.list_hosts(|server| servers.contains(&server)) {
@@ -252,6 +290,7 @@ impl Fleet for SimulatedFleet {
                 }
             }
             Action::NetworkHeal => {
+                self.partitions.clear();
                 self.simulation.heal_partitions();
                 self.servers.iter().for_each(|server| self.simulation.set_host_delay(server.host, Duration::ZERO));
             }

@@ -85,7 +85,7 @@ pub fn build_workload(base: Option<&Workload>, options: &SimulationOptions, seed
             ..GeneratorOptions::from_sizes(servers, clients, rounds, seed)
         })?,
     };
-    workload.insert_events(faults::draw_faults(&workload, options.get_faults(base), round_seconds * 1000, &mut rng));
+    faults::add_faults(&mut workload, options.get_faults(base), round_seconds * 1000, &mut rng);
     Ok(workload)
 }
 

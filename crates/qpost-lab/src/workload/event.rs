@@ -49,6 +49,19 @@ pub enum CorruptionMode {
     ReplaySubmissions,
 }
 
+/// One side of a partition. A client that is not on it reaches every server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    /// The servers on this side.
+    pub servers: Vec<usize>,
+    /// The clients on this side.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub clients: Vec<usize>,
+    /// Whether this side still receives from the other servers. It never sends to them.
+    #[serde(default)]
+    pub one_way: bool,
+}
+
 /// What happens at an [`Event`]. `server`, `client`, `from` and `to` are indices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -72,6 +85,11 @@ pub enum Action {
         #[serde(default)]
         disk: DiskState,
     },
+    /// SIGTERM: the server leaves gracefully.
+    ServerStop { server: usize },
+    /// Once every member of the client's entry committee has acknowledged the last cell of a message,
+    /// the client shuts down, and `count` of those members are killed.
+    CommitteeKill { client: usize, count: usize },
     /// SIGSTOP.
     ServerPause { server: usize },
     /// SIGCONT.
@@ -89,17 +107,15 @@ pub enum Action {
     },
     /// Simulation only: the client stops and loses its unsynced writes.
     ClientCrash { client: usize },
-    /// Simulation only: `servers` cannot send to the other servers, nor, unless `one_way`, receive from them.
-    NetworkPartition {
-        servers: Vec<usize>,
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        clients: Vec<usize>,
-        #[serde(default)]
-        one_way: bool,
-    },
+    /// Simulation only: copies the client's directory.
+    ClientBackup { client: usize },
+    /// Simulation only: the client stops, and its directory is replaced by its latest copy.
+    ClientRestore { client: usize },
+    /// Splits the network until it heals.
+    NetworkPartition(Partition),
     /// Simulation only: everything that `servers` send takes `millis` longer.
     NetworkDelay { servers: Vec<usize>, millis: u64 },
-    /// Simulation only: ends every partition and delay.
+    /// Ends every partition and delay.
     NetworkHeal,
 }
 
@@ -109,6 +125,7 @@ impl Action {
         match *self {
             Self::ServerKill { server, .. }
             | Self::ServerRestart { server, .. }
+            | Self::ServerStop { server }
             | Self::ServerPause { server }
             | Self::ServerResume { server }
             | Self::ServerJoin { server }
@@ -123,6 +140,9 @@ impl Action {
             Self::Send { from: client, .. }
             | Self::ClientOffline { client }
             | Self::ClientOnline { client }
+            | Self::CommitteeKill { client, .. }
+            | Self::ClientBackup { client }
+            | Self::ClientRestore { client }
             | Self::ClientCrash { client } => Some(client),
             _ => None,
         }
@@ -131,7 +151,7 @@ impl Action {
     /// Adds the server that the action starts to `running_servers`, or removes the one that it ends.
     pub(crate) fn update_running_servers(&self, running_servers: &mut BTreeSet<usize>) {
         match *self {
-            Self::ServerKill { server, .. } => _ = running_servers.remove(&server),
+            Self::ServerKill { server, .. } | Self::ServerStop { server } => _ = running_servers.remove(&server),
             Self::ServerRestart { server, .. } | Self::ServerJoin { server } => _ = running_servers.insert(server),
             _ => {}
         }
@@ -141,7 +161,10 @@ impl Action {
     pub fn is_simulation_only(&self) -> bool {
         matches!(
             self,
-            Self::ClientCrash { .. } | Self::NetworkPartition { .. } | Self::NetworkDelay { .. } | Self::NetworkHeal
+            Self::ClientCrash { .. }
+                | Self::ClientBackup { .. }
+                | Self::ClientRestore { .. }
+                | Self::NetworkDelay { .. }
         )
     }
 }

@@ -36,8 +36,8 @@ pub struct GeneratorOptions {
     /// The number of clients
     #[arg(long)]
     pub clients: usize,
-    /// The number of rounds
-    #[arg(long)]
+    /// The number of rounds; with --scenario, 0 selects the scenario's own
+    #[arg(long, required_unless_present = "scenario", default_value_t = 0, hide_default_value = true)]
     pub rounds: u64,
     /// The same seed and options give the same workload
     #[arg(long, default_value_t = 0)]

@@ -2,16 +2,19 @@
 
 mod event;
 mod generate;
+mod scenario;
 
 use std::io::{self, Write};
 
 use anyhow::{Context, Result, ensure};
 use qpost_admin::ParameterChanges;
-use qpost_protocol::parameters::{MAX_TEXT_BYTES, MIN_SERVERS};
+use qpost_protocol::parameters::{COMMITTEE_SIZE, MAX_TEXT_BYTES, MIN_SERVERS};
 use serde::{Deserialize, Serialize};
 
-pub use self::event::{Action, Corruption, CorruptionMode, DiskState, Event};
+pub use self::event::{Action, Corruption, CorruptionMode, DiskState, Event, Partition};
 pub use self::generate::{GeneratorOptions, Load, generate_workload};
+pub(crate) use self::scenario::PHASES;
+pub use self::scenario::{Scenario, generate_scenario};
 use crate::json_lines::{parse_header, parse_lines, write_line};
 
 const MAX_SERVERS: usize = 10_000;
@@ -78,9 +81,12 @@ impl Header {
                 ensure!((1..=MAX_TEXT_BYTES).contains(bytes), "bytes is {bytes}, expected 1 to {MAX_TEXT_BYTES}");
                 clients.push(*to);
             }
-            Action::NetworkPartition { servers: server_group, clients: client_group, .. } => {
-                servers.extend(server_group);
-                clients.extend(client_group);
+            Action::NetworkPartition(partition) => {
+                servers.extend(&partition.servers);
+                clients.extend(&partition.clients);
+            }
+            Action::CommitteeKill { count, .. } => {
+                ensure!(*count <= COMMITTEE_SIZE, "count is {count}, but a committee has {COMMITTEE_SIZE} members");
             }
             Action::NetworkDelay { servers: group, .. } => servers.extend(group),
             _ => {}

@@ -1,9 +1,12 @@
 //! The measurements of a run. Costs and round figures exclude the warm-up and the drain.
 
+mod trend;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
+pub use self::trend::TrendInterval;
 use crate::check::{Verdict, check_history, match_messages};
 use crate::history::{Entry, History, Outcome};
 use crate::record::{Observation, Record, Usage};
@@ -98,6 +101,8 @@ pub struct Report {
     pub bytes_per_step: BTreeMap<String, StepBytes>,
     /// The number of servers' reports of an aborted attempt, by phase and cause.
     pub abort_reasons: BTreeMap<String, usize>,
+    /// The resources and the round time over the course of the workload.
+    pub trend: Vec<TrendInterval>,
     /// The checker's result.
     pub verdict: Verdict,
 }
@@ -199,10 +204,10 @@ impl Report {
         }
         let commits = record.group_commits();
         let commits = commits.range(measured_rounds);
-        let round_seconds = commits.clone().map(|(round, reports)| {
+        let round_seconds = BTreeMap::from_iter(commits.clone().map(|(round, reports)| {
             let deadline = timeline.to_unix_millis((round - timeline.first_round + 1) as f64);
-            reports[reports.len() / 2].0.saturating_sub(deadline) as f64 / 1000.0
-        });
+            (round - timeline.first_round, reports[reports.len() / 2].0.saturating_sub(deadline) as f64 / 1000.0)
+        }));
         let conversations = match_messages(history, &mut Verdict::default());
         let messages = conversations.values().flatten();
         let costs = sum_server_costs(record);
@@ -227,7 +232,7 @@ impl Report {
                 costs.iter().map(|server| server.divide_by_rounds(server.cpu_seconds)),
             ),
             server_peak_rss_bytes: costs.iter().map(|server| server.peak_rss_bytes).max().unwrap_or(0),
-            round_seconds: Percentiles::from_samples(round_seconds),
+            round_seconds: Percentiles::from_samples(round_seconds.values().copied()),
             saved_to_delivered_rounds: Percentiles::from_samples(
                 messages.clone().filter_map(|message| Some(message.delivered?.saturating_sub(message.saved?) as f64)),
             ),
@@ -236,6 +241,7 @@ impl Report {
             ),
             bytes_per_step: compute_step_bytes(&costs),
             abort_reasons,
+            trend: trend::compute_trend(record, &round_seconds),
             verdict,
         }
     }

@@ -1,0 +1,43 @@
+//! What a server process uses of its machine.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+
+use crate::record::Usage;
+
+const LEDGER_DIRECTORY: &str = "consensus";
+const BLOCK_BYTES: u64 = 512;
+
+/// Fills in the resources of this process, whose files are under `directory`. Without `/proc`, some stay 0.
+pub(super) fn measure_resources(usage: &mut Usage, directory: &Path) {
+    if let Ok(resources) = getrusage(UsageWho::RUSAGE_SELF) {
+        usage.cpu_seconds = (resources.user_time() + resources.system_time()).num_microseconds() as f64 / 1e6;
+        usage.peak_rss_bytes = resources.max_rss() as u64;
+    }
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let parse_bytes = |field: &str| {
+        let kibibytes = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"))?;
+        Some(kibibytes.trim().parse::<u64>().ok()? * 1024)
+    };
+    // On Linux, `getrusage` includes the parent's size at the fork.
+    usage.peak_rss_bytes = parse_bytes("VmHWM:").unwrap_or(usage.peak_rss_bytes);
+    usage.rss_bytes = parse_bytes("VmRSS:").unwrap_or(0);
+    usage.descriptor_count = fs::read_dir("/proc/self/fd").map_or(0, |entries| entries.count() as u64);
+    usage.ledger_bytes = sum_allocated_bytes(&directory.join(LEDGER_DIRECTORY));
+    usage.disk_bytes = sum_allocated_bytes(directory);
+}
+
+/// Skips the files that the server removes meanwhile.
+fn sum_allocated_bytes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let sizes = entries.map(|entry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => sum_allocated_bytes(&entry.path()),
+        Ok(metadata) => metadata.blocks() * BLOCK_BYTES,
+        Err(_) => 0,
+    });
+    sizes.sum()
+}
