@@ -1,0 +1,97 @@
+# Locating and excluding cheaters
+
+Notation as in [reshare-checks.md](reshare-checks.md). The rules are in the READMEs of `qpost-mpc` and `qpost-server`.
+Options marked "on paper" were not built.
+
+## The problem
+
+The checks detected a cheating dealer without identifying it, so one corrupt server aborted every shuffle and spoiled
+every poll. Location must reveal nothing about honest secrets, must not let cheaters frame honest servers for free, and
+may add about 2% to a round without cheaters.
+
+## Inconsistent dealings
+
+| option | result |
+|---|---|
+| Sign every dealing (on paper) | It would convict a dealer with one victim, but costs 64 bytes and one verification per pair and exchange: 0.5 MB and 8,000 verifications per server and round. |
+| Open each dealer's term of the degree check (on paper) | The check has already used the masks with other weights, so the difference is an unmasked combination. A cheater can also skip the exchange that deals the masks. |
+| The victim picks a challenge and asks the others (on paper) | Two challenges on one mask leak. The others may also have left the session before the request arrives. |
+| **One mask per request, a challenge from the leader's decision, digests pushed to whoever opened a wrong share** | 4 bytes per request and pair. It needs no coin, so it also works at the power sums, which are opened before any coin. |
+
+A leader that sends different seeds would get each mask used with several challenges. So a server sends digests only if
+more than (participants + t) / 2 servers share its transcript.
+
+## Wrong values
+
+The first plan was to decode syndromes that are all multiplied by one secret factor. That leaks: an honest server that
+was dealt a wrong share deals a wrong product, and the ratio of two such errors is a ratio of secret shares. It would
+also convict that victim. Restricting the syndromes to dealers that passed the degree check solves both, and they then
+need no mask at all.
+
+Decoding to half the syndromes, as planned, is unsound. With s syndromes, t cheaters can choose errors that decode to
+s + 1 - t honest servers and to none of their own: at 60 servers, 12 cheaters frame 8. An accusation therefore needs
+e + t <= s. The test `errors_that_decode_to_honest_servers_accuse_nobody` builds such errors. Later attempts use two
+thirds of the lanes, which raises the radius to t.
+
+Errors are not corrected in a shuffle, because later exchanges have already used the wrong result. An abort costs one
+attempt, once per exclusion. In a poll each check directly follows its reshare, so wrong values are corrected.
+
+A wrong share of a client's sharing accuses nobody. The client may have made it, and proving that would reveal a key.
+
+## Replies to polls
+
+A check of their own would add a fourth all-to-all exchange to a poll session, and the compact format has too few spare
+shares to decode t errors. The leader therefore audits one combination of syndromes, which needs no mask. After a failed
+audit the replies are dealt again with fewer lanes. Sending the leader masked digests instead (on paper) leaks when it
+equivocates on the seed.
+
+## Exclusions
+
+Disputes alone cost two servers per cheater, so 20% of cheaters would remove 40%. Convicting a server in more than t
+disputes releases its accusers, so only cheaters with few victims cost two. Lowering the bound by the number of
+convictions (on paper) is sound for a fixed coalition, but one more cheater could then convict everyone.
+
+Omissions accuse nobody: a slow honest server looks the same, and a cheating leader can make t servers look absent.
+
+## Cost without cheaters
+
+Payload bytes that one server sends in the shuffle and the publication, with 500 servers and 5,000 cells, from
+`cargo test -p qpost-mpc --test round -- --ignored --nocapture typical` just before and after the change:
+
+| server | before | after | change |
+|---|---|---|---|
+| least busy | 8,560,914 | 8,642,710 | +1.0% |
+| leader | 8,925,849 | 9,067,525 | +1.6% |
+
+No all-to-all exchange is added. Three degree checks and the power sums now wait for every expected server instead of the
+first quorum. A poll session adds one round trip to the leader, and about 4 elements per pair, which was not measured.
+
+## Delivery with cheaters
+
+The most rounds from sending a message to reading it, which is 2 without faults, and the participants of the last commit.
+One seed each, from `SERVERS=20 CHEATERS=2 cargo test -p qpost-lab --test cheating -- --ignored --nocapture measure`.
+The cheaters alter every message except those of consensus and repair. Each entry is the worse of two ways to flip bits.
+
+| servers | cheaters | all receivers | one receiver each | all messages omitted |
+|---|---|---|---|---|
+| 20 | 2 (10%) | 4 rounds, 18 | 2 rounds, 16 | 2 rounds, 18 |
+| 20 | 3 (15%) | 4 rounds, 17 | 2 rounds, 15 | 2 rounds, 17 |
+| 20 | 4 (20%) | 2 rounds, 16 | no commit | 2 rounds, 16 |
+| 60 | 6 (10%) | 2 rounds, 54 | 2 rounds, 48 | 2 rounds, 54 |
+| 60 | 7 (12%) | 2 rounds, 53 | 2 rounds, 46 | 2 rounds, 53 |
+| 60 | 12 (20%) | 2 rounds, 48 | no commit | 2 rounds, 48 |
+
+The ignored test `corrupting_any_step_keeps_the_promises` alters each step in turn at 20 servers, for all receivers and for
+one. With 2 cheaters every message is read within 5 rounds, and with 4 none is read wrongly.
+
+When cheaters with one victim each stop the rounds, no message is read wrongly, and mail waits.
+
+## Not done
+
+- Cheaters beyond (members - round quorum) / 2 that each corrupt one receiver stay in, and that many false accusers leave
+  only a round quorum. Signed dealings on attempts after a dispute would convict them alone.
+- Colluding clients can still use up the surplus of input dealers. A dealer set per cell needs two more reshares of all
+  cells, and one interpolation per distinct set.
+- If cheating servers collude with more than 10% of the clients, they can still make servers refuse a manifest: they
+  report a submission to the doubting server, and deny it to the leader.
+- A cheating gateway can forward a fetch to only 80% of the servers, which leaves the others out of that poll session.
