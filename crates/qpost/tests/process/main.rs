@@ -6,4 +6,5 @@ mod guides;
 mod localnet;
 mod mail;
 mod protection;
+mod restart;
 mod support;
