@@ -13,6 +13,9 @@ if too few servers hold the mailboxes or the sealed round.
 The restarted state continues at the next multiple of height 2^32. It supersedes any block that only the lost servers
 saw, and spreads through the ordinary snapshot transfer, so the order needs to reach only one honest survivor.
 
+That also makes an unused order dangerous: one server that has seen it could roll back a network that has resumed. A
+server therefore refuses the snapshot once its own ledger has recorded a later seal or commit.
+
 If more than two thirds answer the survey, the ledger may still move, and a hash would be stale at once. The order is
 then an ordinary transaction, which is valid until the next seal or commit.
 

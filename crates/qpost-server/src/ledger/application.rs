@@ -161,6 +161,10 @@ impl Application for LedgerApplication {
                 view.state.height, current.height
             ));
         }
+        // Anyone who has seen an unused restart order can build its snapshot, which would undo later rounds.
+        if view.attestation.is_none() && view.state.stage <= current.stage {
+            return Err(format!("the restart precedes the current stage {}", current.stage));
+        }
         self.publish_view(view);
         Ok(())
     }

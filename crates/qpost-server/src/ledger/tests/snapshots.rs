@@ -1,9 +1,11 @@
 //! Which signatures make a snapshot trustworthy.
 
+use qpost_consensus::Application;
 use qpost_protocol::certificate::{AttestationError, Certificate, Header, TrustAnchor, VoteKind, encode_vote};
+use qpost_runtime::Clock;
 
 use super::*;
-use crate::ledger::{LedgerView, SnapshotError};
+use crate::ledger::{LedgerApplication, LedgerView, SnapshotError};
 
 /// Returns `state` as decided by `signers`, which are members of `previous`.
 pub fn attest_state(previous: &LedgerState, state: &LedgerState, signers: Range<u16>) -> LedgerView {
@@ -72,5 +74,17 @@ fn restart_snapshot_needs_the_organizers_order_for_its_state() {
     assert_eq!((view.state.height, view.state.members.len()), (1 << 32, 6));
     for snapshot in [encode_snapshot(&state, 3), encode_snapshot(&other_state, ORGANIZER)] {
         assert!(matches!(verify_snapshot(&snapshot, &state, 0), Err(SnapshotError::InvalidRestart)));
+    }
+}
+
+#[test]
+fn unused_restart_order_does_not_undo_later_rounds() {
+    let mut state = create_genesis_state(10);
+    let order = sign_value(ORGANIZER, Order::Restart(state.create_restart(create_set(4..10), 1)));
+    let snapshot = LedgerView::new(state.clone(), None).encode_restart_snapshot(order);
+    for is_installed in [true, false] {
+        let mut application = LedgerApplication::new(Clock::from_system(), LedgerView::new(state.clone(), None));
+        assert_eq!(application.install_snapshot(&snapshot).is_ok(), is_installed);
+        state.run_action(&create_set(0..10));
     }
 }
