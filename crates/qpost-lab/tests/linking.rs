@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::{Command, Output};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 fn run_lab(directory: &Path, arguments: &str) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_qpost-lab"));
@@ -43,4 +43,26 @@ fn run_that_is_too_small_to_break_the_controls_fails() {
     let output = run_lab(directory.path(), "link-test --servers 10 --clients 12 --rounds 4 --threads 2");
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("error: the test is inconclusive"));
+}
+
+#[test]
+fn disks_of_real_processes_reveal_mailboxes_only_to_a_large_coalition() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let mut workload = r#"{"type":"header","servers":10,"clients":16,"rounds":3}"#.to_owned();
+    for (from, round) in (0..16).map(|client| (client, client / 6)) {
+        let to = (from + 5) % 16;
+        workload += &format!("\n{}", json!({"type": "send", "round": round, "from": from, "to": to, "bytes": 100}));
+    }
+    std::fs::write(directory.join("workload"), workload).unwrap();
+    let output = run_lab(directory, "run --workload workload --dir run --round-seconds 2 --history history --report r");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+
+    let report = parse_report(&run_lab(directory, "link-test --json --dir run --history history"));
+    assert_eq!(report["client_log_lines"], json!([]));
+    assert_eq!([&report["decoded_mailbox_count"], &report["controls"][0]["decoded_mailbox_count"]], [0, 16]);
+
+    std::fs::write(directory.join("run/logs/server-3.log"), "DEBUG delivered round=2 client=5\n").unwrap();
+    let output = run_lab(directory, "link-test --dir run --history history");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("a server's log names a client"));
 }

@@ -43,7 +43,7 @@ fn classify_sequentially(samples: &[Vec<f64>], is_crossed: &[bool]) -> Vec<Optio
 
 /// Runs every attack on `view`. Only the two classifiers read `is_crossed`.
 pub(super) fn run_attacks(view: &View, trials: &[Trial], is_crossed: &[bool]) -> Vec<Guesses> {
-    let extractor = FeatureExtractor::new(view);
+    let extractor = FeatureExtractor::new(view, trials);
     let margins: Vec<Features> = trials.par_iter().map(|trial| extractor.compute_margins(trial)).collect();
     let compare = |select: fn(&Features) -> f64| margins.iter().map(select).map(convert_margin).collect();
     let classify = |select: fn(&Features) -> Vec<f64>| {

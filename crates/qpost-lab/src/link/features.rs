@@ -1,7 +1,7 @@
 //! The evidence in a view that one client writes to another.
 
 use super::scenario::{Grid, Trial, iter_online_rounds};
-use super::view::View;
+use super::view::{Prior, View};
 
 /// Indices into the recipient's online rounds, from the round of a message on. It reads its mailbox in
 /// the first, polls in the second, and sends the receipt in the third unless a poll was delayed.
@@ -74,6 +74,21 @@ fn compute_residuals(points: &[(f64, Option<f64>)]) -> Vec<f64> {
     points.iter().map(|(x, y)| y.map_or(0.0, |y| y - mean_y - slope * (x - mean_x))).collect()
 }
 
+/// Returns the expected messages and receipts of each round, over both matchings of every trial.
+fn estimate_real_cells(view: &View, trials: &[Trial]) -> Vec<f64> {
+    let Prior { presence, send_probabilities } = &view.prior;
+    let mut counts = Vec::from_iter(send_probabilities.iter().map(|clients| clients.iter().sum::<f64>()));
+    for Trial { senders, recipients, rounds, .. } in trials {
+        for (round, recipient) in rounds.clone().flat_map(|round| recipients.map(|recipient| (round, recipient))) {
+            if let Some(receipt_round) = iter_online_rounds(presence, recipient, round).nth(RECEIPT_INDEX) {
+                counts[receipt_round] +=
+                    senders.iter().map(|&sender| send_probabilities[round][sender] / 2.0).sum::<f64>();
+            }
+        }
+    }
+    counts
+}
+
 /// A view, and its signals without the parts that are common to a round or a client.
 pub(super) struct FeatureExtractor<'a> {
     view: &'a View,
@@ -83,12 +98,12 @@ pub(super) struct FeatureExtractor<'a> {
     poll_patterns: [Grid<f64>; 2],
     /// The column of the client's cell if real cells are published in the order of their senders.
     ordered_columns: Grid<usize>,
-    /// Each volume by round, without the part that the expected number of messages explains.
+    /// Each volume by round, without the part that the expected number of real cells explains.
     volume_residuals: Vec<Vec<f64>>,
 }
 
 impl<'a> FeatureExtractor<'a> {
-    pub fn new(view: &'a View) -> Self {
+    pub fn new(view: &'a View, trials: &[Trial]) -> Self {
         let (presence, probabilities) = (&view.prior.presence, &view.prior.send_probabilities);
         let center_polls = |measure: &dyn Fn(usize, usize, &[usize]) -> usize| {
             center_grid(view, |round, client| {
@@ -105,9 +120,9 @@ impl<'a> FeatureExtractor<'a> {
                 probabilities.iter().scan(0.0, |sum, probability| Some(std::mem::replace(sum, *sum + probability)));
             Vec::from_iter(ranks.map(|rank: f64| rank.round() as usize % view.column_count))
         };
+        let expected_counts = estimate_real_cells(view, trials);
         let list_residuals = |index: usize| {
-            let points =
-                probabilities.iter().zip(&view.volumes).map(|(row, volumes)| (row.iter().sum(), volumes[index]));
+            let points = expected_counts.iter().zip(&view.volumes).map(|(&count, volumes)| (count, volumes[index]));
             compute_residuals(&Vec::from_iter(points))
         };
         Self {

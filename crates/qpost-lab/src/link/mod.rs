@@ -131,26 +131,28 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
     let sharing = CellSharing::from_holder_count(transcript.servers.len(), &transcript.parameters);
     let coalition = Coalition::choose_servers(transcript, options.coalition, sharing.threshold, &mut rng);
     let create_view = || View::from_transcript(transcript, &coalition.servers, &prior);
-    let evaluate = |view: View| evaluate_view(&view, scenario, &coalition.victims);
+    let evaluate = |view: &View| evaluate_view(view, scenario, &coalition.victims);
+    let run_control = |name, view: View| ControlResult::from_attacks(name, evaluate(&view), view.decoded_mailbox_count);
 
     // A real run may have lost servers, so its control takes all of them.
     let large_size = if is_simulated { sharing.threshold + sharing.lanes } else { transcript.servers.len() };
     let large_coalition = Coalition::choose_servers(transcript, options.coalition, large_size, &mut rng);
     let mut controls =
-        vec![("large_coalition", evaluate(View::from_transcript(transcript, &large_coalition.servers, &prior)))];
+        vec![run_control("large_coalition", View::from_transcript(transcript, &large_coalition.servers, &prior))];
     let mut shuffle_costs = None;
     if is_simulated {
         let cells = scenario.schedule_cells();
         let network = CommitteeNetwork::new(transcript, &cells, &mut rng);
         let servers = network.choose_coalition(options.coalition, &coalition.servers);
         controls.extend([
-            ("no_shuffle", evaluate(remove_shuffle(create_view(), &cells))),
-            ("no_dummy_polls", evaluate(remove_dummy_polls(create_view(), &cells))),
-            ("committee_shuffle", evaluate(network.build_view(&prior, &servers, &mut rng))),
+            run_control("no_shuffle", remove_shuffle(create_view(), &cells)),
+            run_control("no_dummy_polls", remove_dummy_polls(create_view(), &cells)),
+            run_control("committee_shuffle", network.build_view(&prior, &servers, &mut rng)),
         ]);
         // Every client is online in the last round of the warm-up.
         shuffle_costs = Some(network.measure_costs(transcript, &prior, WARMUP_ROUNDS - 1, &mut rng)?);
     }
+    let view = create_view();
     let mut logs = LogSummary::default();
     transcript.servers.iter().for_each(|server| logs.add_log(&server.log));
     Ok(LinkReport {
@@ -161,8 +163,9 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
         victim_count: coalition.victims.len(),
         knows_send_times,
         significance_level: SIGNIFICANCE_LEVEL,
-        attacks: evaluate(create_view()),
-        controls: controls.into_iter().map(|(name, attacks)| ControlResult::from_attacks(name, attacks)).collect(),
+        attacks: evaluate(&view),
+        decoded_mailbox_count: view.decoded_mailbox_count,
+        controls,
         client_log_lines: logs.client_lines.into_iter().map(|(_, _, line)| line).collect(),
         shuffle_costs,
         coalition_servers: coalition.servers,

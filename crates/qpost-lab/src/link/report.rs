@@ -87,16 +87,18 @@ pub struct ControlResult {
     pub chance: f64,
     /// Its p-value, corrected for the number of attacks.
     pub p_value: f64,
+    /// The mailboxes that the coalition decoded from its disks.
+    pub decoded_mailbox_count: usize,
     /// Every attack.
     pub attacks: Vec<AttackResult>,
 }
 
 impl ControlResult {
-    pub(super) fn from_attacks(name: &'static str, attacks: Vec<AttackResult>) -> Self {
+    pub(super) fn from_attacks(name: &'static str, attacks: Vec<AttackResult>, decoded_mailbox_count: usize) -> Self {
         let get_rank = |result: &AttackResult| if result.accuracy > CHANCE { result.p_value } else { f64::INFINITY };
         let best = attacks.iter().min_by(|left, right| get_rank(left).total_cmp(&get_rank(right)));
         let AttackResult { name: best_attack, accuracy, chance, p_value, .. } = best.expect("attacks exist").clone();
-        Self { name, best_attack, accuracy, chance, p_value, attacks }
+        Self { name, best_attack, accuracy, chance, p_value, decoded_mailbox_count, attacks }
     }
 
     fn is_broken(&self) -> bool {
@@ -127,6 +129,8 @@ pub struct LinkReport {
     pub attacks: Vec<AttackResult>,
     /// The attacks on weakened protocols.
     pub controls: Vec<ControlResult>,
+    /// The mailboxes that the coalition decoded from its disks.
+    pub decoded_mailbox_count: usize,
     /// The lines of any server's log that name a client.
     pub client_log_lines: Vec<String>,
     /// The comparison with committees that shuffle their own batches, for a simulated run.
@@ -134,10 +138,11 @@ pub struct LinkReport {
 }
 
 impl LinkReport {
-    /// Fails if an attack beats chance, a log names a client, or no attack breaks a control.
+    /// Fails if an attack beats chance, a mailbox decodes, a log names a client, or no attack breaks a control.
     pub fn require_success(&self) -> Result<()> {
         let leaks = Vec::from_iter(self.attacks.iter().filter(|result| result.is_significant()).map(|leak| &leak.name));
         ensure!(leaks.is_empty(), "these attacks beat chance: {leaks:?}");
+        ensure!(self.decoded_mailbox_count == 0, "the coalition decoded {} mailboxes", self.decoded_mailbox_count);
         ensure!(self.client_log_lines.is_empty(), "a server's log names a client: {}", self.client_log_lines[0]);
         let intact =
             Vec::from_iter(self.controls.iter().filter(|control| !control.is_broken()).map(|control| control.name));

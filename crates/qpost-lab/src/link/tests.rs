@@ -50,19 +50,42 @@ fn timing_attack_finds_a_size_that_depends_on_waiting_mail() {
     assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
 }
 
+/// Returns a view of only the row counts, in a model where each message has one receipt at a fixed delay.
+fn create_row_count_view(scenario: &Scenario, column_count: usize) -> View {
+    let mut cell_counts = vec![0; scenario.presence.len()];
+    for Message { round, to, .. } in scenario.schedule_cells() {
+        let receipt_round = scenario::iter_online_rounds(&scenario.presence, to, round).nth(2);
+        receipt_round.into_iter().chain([round]).for_each(|round| cell_counts[round] += 1);
+    }
+    let mut view = create_blind_view(scenario);
+    for (volumes, cell_count) in view.volumes.iter_mut().zip(cell_counts) {
+        volumes[0] = Some((cell_count / column_count + 1) as f64);
+    }
+    view
+}
+
 #[test]
 fn row_count_attack_finds_an_unpadded_count_of_real_cells() {
     let scenario = generate_scenario(40, 1000, 1);
-    let mut view = create_blind_view(&scenario);
-    view.volumes.iter_mut().for_each(|volumes| volumes[0] = Some(0.0));
-    for Message { round, to, .. } in scenario.schedule_cells() {
-        let receipt_round = scenario::iter_online_rounds(&scenario.presence, to, round).nth(2);
-        for round in receipt_round.into_iter().chain([round]) {
-            view.volumes[round][0] = view.volumes[round][0].map(|count| count + 1.0);
+    let result = find_attack(&create_row_count_view(&scenario, 1), &scenario, "row_count");
+    assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
+}
+
+#[test]
+#[ignore = "prints the measurements of docs/linking-test.md"]
+fn measure_row_count_leak() {
+    for (client_count, round_count) in [(100, 200), (100, 1440), (100, 10_080), (400, 200), (400, 1440), (400, 10_080)]
+    {
+        let scenario = generate_scenario(client_count, round_count, 1);
+        let mut view = create_row_count_view(&scenario, 16);
+        for knows_send_times in [false, true] {
+            view.prior = build_prior(&scenario, knows_send_times);
+            let AttackResult { accuracy, p_value, .. } = find_attack(&view, &scenario, "row_count/steady");
+            println!(
+                "{client_count} clients, {round_count} rounds, {knows_send_times}: {accuracy:.2}, p {p_value:.1e}"
+            );
         }
     }
-    let result = find_attack(&view, &scenario, "row_count");
-    assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
 }
 
 /// The messages and their receipts fit into the one row that a round publishes anyway.

@@ -43,6 +43,7 @@ pub(super) struct View {
     pub batches: Vec<usize>,
     /// The batch of each cell that is known to have reached the client's mailbox.
     pub arrivals: Grid<Vec<usize>>,
+    pub decoded_mailbox_count: usize,
     pub logs: LogSummary,
 }
 
@@ -59,6 +60,7 @@ impl View {
             volumes: vec![Volumes::default(); prior.presence.len()],
             batches: vec![0; client_count],
             arrivals: prior.create_grid(Vec::new()),
+            decoded_mailbox_count: 0,
             logs: LogSummary::default(),
         }
     }
@@ -128,6 +130,7 @@ impl View {
             BTreeMap::from_iter(self.logs.row_counts.iter().rev().map(|(&round, &end)| (end, round)));
         let row_count = rounds_by_end_row.keys().next_back().copied().unwrap_or(0);
         for (client, elements) in decode_mailboxes(&Vec::from_iter(holders)) {
+            self.decoded_mailbox_count += 1;
             for position in
                 elements.into_iter().filter_map(|id| Position::from_element(id, self.column_count, row_count))
             {
