@@ -39,5 +39,5 @@ no bandwidth limit, and a partition never makes TCP itself give up.
 ## Several threads
 
 The hosts of one step are independent, so `Options::is_parallel` runs them on a thread pool. The linking test needs it:
-500 servers take over 10 CPU-minutes a round. The hosts then draw latencies from the shared generator in an arbitrary
+100 servers take about 25 CPU-seconds a round. The hosts then draw latencies from the shared generator in an arbitrary
 order, so a seed does not repeat the run. Fault tests leave it off, and run one seed per thread.
