@@ -15,7 +15,24 @@ fillers instead of a dropbox row, and its reads are assumed to be private and ar
 
 ## Measurements
 
-MEASUREMENTS
+From `qpost-lab link-test --seed 1`. Bytes are the mean payload that a server sends to validate, pad and shuffle one round.
+
+| servers, cells | joint | committees |
+|---|---|---|
+| 100, 300 | 1.87 MB | 1.87 MB (6 committees of 50 cells; the equality is a coincidence) |
+| 500, 5,000 | not measured here; the cost model gives about 6 MB | 5.46 MB (one committee with its 152 cells) |
+
+Committees save little or nothing. The cost of a reshare follows the ratio of servers to lanes, which is 15 to 2 in a
+committee and 100 to 15 or 500 to 75 jointly. They do save messages: 14 a step instead of 499.
+
+Accuracy in a two-way choice, at 100 servers, 300 clients and 8 rounds (150 trials, chance 0.5):
+
+| shuffle | coalition | share reconstruction | intersection | classifier |
+|---|---|---|---|---|
+| joint | random | 0.50 | 0.50 | 0.47 |
+| joint | targeted | 0.50 | 0.50 | 0.52 |
+| committees | random | 0.61 | 0.94 | 0.94 |
+| committees | targeted | 0.94 | 0.94 | 0.96 |
 
 ## Committees that a coalition captures
 
@@ -30,7 +47,7 @@ Calculated, for a coalition of 20%:
 
 A higher threshold helps only against a random coalition. It also leaves the second leak: one member of either committee
 sees which batch wrote to which mailbox, and `intersection` needs nothing more. At 10 servers, a coalition of 2 is below
-the threshold, and that attack alone reached 0.87. The joint shuffle stays.
+the threshold, and that attack alone reached 0.87 with known send times. The joint shuffle stays.
 
 ## What went wrong in the test
 
