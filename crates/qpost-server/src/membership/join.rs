@@ -175,15 +175,17 @@ pub async fn download_base_view(
                 }
                 Err(failures) => failures,
             };
-        for (endpoint, error) in failures {
-            tracing::info!(address = endpoint.address, %error, "cannot get the ledger's state");
+        for (endpoint, error) in &failures {
             // Any former server can introduce itself, so its refusal must not stop this one.
-            if let JoinError::Refused(refusal) = error
+            if let JoinError::Refused(refusal) = *error
                 && matches!(refusal, Refusal::InvitationUsed | Refusal::InvitationExpired | Refusal::Revoked)
-                && bootstrap.contains(&endpoint)
+                && bootstrap.contains(endpoint)
             {
                 return Err(ServerError::Refused(refusal));
             }
+        }
+        if let Some((endpoint, error)) = failures.last() {
+            tracing::info!(address = endpoint.address, %error, "cannot get the ledger's state");
         }
         _ = timeout(delay, presence.wait_for_introduction()).await;
         delay = (2 * delay).min(max_delay);
