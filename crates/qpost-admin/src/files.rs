@@ -88,6 +88,11 @@ impl OutputFile {
         if path.exists() {
             return Err(AdminError::InvalidInput(format!("output file {} already exists", path.display())));
         }
+        Self::create_replacement(path)
+    }
+
+    /// Prepares to write `path`, whether or not it exists.
+    pub(crate) fn create_replacement(path: &Path) -> Result<Self, AdminError> {
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
         Ok(Self { temporary_file: NamedTempFile::new_in(parent).with_path("create", path)?, path: path.to_owned() })
     }

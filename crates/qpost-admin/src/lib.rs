@@ -3,6 +3,7 @@
 mod error;
 mod files;
 pub mod localnet;
+pub mod monitor;
 mod order;
 mod organizer;
 pub mod plan;
@@ -17,7 +18,7 @@ pub mod volunteer;
 pub use error::AdminError;
 pub use files::{DirectoryLock, OutputFile, lock_directory, open_environment};
 pub use localnet::find_free_ports;
-pub use order::{OrderFile, submit_order};
+pub use order::{Confirmers, OrderFile, submit_order};
 pub use organizer::{
     FoundingOptions, Invitee, ORGANIZER_KEY_FILE, Organizer, ParameterChanges, Registry, compute_default_capacity,
     format_invitations, read_roster,
@@ -26,5 +27,5 @@ pub use provision::{
     Network, NetworkLayout, ProvisionOptions, ServerHost, StartTime, format_client_name, provision_directories,
     provision_network, provision_selected_directories,
 };
-pub use signal::listen_for_shutdown;
-pub use token::{Token, decode_token, encode_token, load_token};
+pub use signal::{SignalListener, listen_for_shutdown};
+pub use token::{Token, check_invitation_expiry, decode_token, encode_token, load_token};

@@ -12,57 +12,83 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
+use crate::monitor::{Answer, MonitorCredential, survey_servers};
 
 /// The time that one server has to get the order decided.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The servers that hold the order at the same time.
 const CONCURRENT_SERVERS: usize = 4;
 
-/// A signed order, and the information needed to submit it. It holds no secret.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A signed order, and the information needed to submit it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderFile {
     /// The organizer's public key.
     pub network: NetworkId,
     /// The order.
     pub order: Signed<Order>,
-    /// Servers to submit it to.
-    pub bootstrap: Vec<Endpoint>,
-    /// The privacy threshold: the number of servers that may send a false confirmation.
-    pub threshold: usize,
+    /// The servers that confirm it.
+    pub confirmers: Confirmers,
 }
 
-/// Submits an order, and returns once `threshold + 1` servers confirm that it is in effect, so that
-/// a coalition cannot suppress it with false confirmations. Submitting an order again has no effect.
+/// The servers whose confirmations show that an order is in effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Confirmers {
+    /// The membership at the time of submission, which this credential finds.
+    Membership(Box<MonitorCredential>),
+    /// The survivors of a restart, for which no attested membership exists yet.
+    Survivors {
+        /// The survivors.
+        endpoints: Vec<Endpoint>,
+        /// The number of them that may send a false confirmation.
+        threshold: usize,
+    },
+}
+
+/// Returns the servers to ask, responsive ones first, and the number that may send a false confirmation.
+async fn find_confirmers(environment: &Environment, file: &OrderFile) -> Result<(Vec<Endpoint>, usize), AdminError> {
+    let survey = match file.confirmers.clone() {
+        Confirmers::Membership(mut credential) => survey_servers(environment, &mut credential).await?,
+        Confirmers::Survivors { endpoints, threshold } => return Ok((endpoints, threshold)),
+    };
+    let epoch = survey.membership.epoch;
+    let mut servers: Vec<_> = epoch.holders.into_iter().zip(survey.answers).collect();
+    servers.sort_by_key(|(_, answer)| !matches!(answer, Answer::Report { .. }));
+    Ok((servers.into_iter().map(|(holder, _)| holder.endpoint).collect(), epoch.threshold))
+}
+
+/// Submits an order, and returns once t + 1 servers of the current epoch confirm that it is in effect, so
+/// that a coalition cannot suppress it with false confirmations. Submitting an order again has no effect.
 pub async fn submit_order(environment: &Environment, file: &OrderFile) -> Result<(), AdminError> {
     if !file.order.is_signed_by(file.network, &file.network) {
         return Err(AdminError::InvalidInput("the order does not have the organizer's signature".into()));
     }
+    let (servers, threshold) = find_confirmers(environment, file).await?;
     let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
     let credentials = &Credentials { network: file.network, secret };
     let hello = &encode(&Hello::Order(Box::new(file.order.clone())));
-    let mut results = futures::stream::iter(file.bootstrap.clone())
+    let mut results = futures::stream::iter(servers)
         .map(|endpoint| async move {
             tokio::time::timeout(SERVER_TIMEOUT, submit_to_server(environment, credentials, &endpoint, hello))
                 .await
                 .unwrap_or_else(|_| Err(format!("no confirmation within {SERVER_TIMEOUT:?}")))
                 .map_err(|cause| format!("{}: {cause}", endpoint.address))
         })
-        .buffer_unordered(file.threshold.saturating_add(CONCURRENT_SERVERS));
+        .buffer_unordered(threshold.saturating_add(CONCURRENT_SERVERS));
 
     let mut confirmation_count = 0;
-    let mut last_failure = "the order lists too few servers; sign it again after founding".to_owned();
+    let mut last_failure = "there are no further servers".to_owned();
     while let Some(result) = results.next().await {
         match result {
             Ok(()) => confirmation_count += 1,
             Err(cause) => last_failure = cause,
         }
-        if confirmation_count > file.threshold {
+        if confirmation_count > threshold {
             return Ok(());
         }
     }
     Err(AdminError::Unavailable(format!(
-        "{confirmation_count} servers confirmed the order, but more than {} must ({last_failure})",
-        file.threshold
+        "{confirmation_count} servers confirmed the order, but more than {threshold} must ({})",
+        last_failure.escape_debug()
     )))
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::test_runner::{Config, RngSeed};
 use qpost_protocol::ServerId;
 use qpost_runtime::{Environment, MemoryDisk};
-use qpost_server::{ByteCounts, ServerStatus};
+use qpost_server::{ByteCounts, ContactSummary, ServerStatus};
 
 pub fn create_proptest_config() -> Config {
     Config { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
@@ -35,6 +35,8 @@ pub fn create_healthy_status() -> ServerStatus {
         retained_row_count: 9,
         missing_row_count: 0,
         waiting_reason: None,
+        disk_failure: None,
+        contacts: ContactSummary { dialed_count: 9, answered_count: 9, ..Default::default() },
         socket_bytes: ByteCounts { sent: 1000, received: 900 },
         sent_bytes_by_step: [("shuffle".to_owned(), 600)].into(),
     }

@@ -7,13 +7,16 @@ use std::path::Path;
 use data_encoding::BASE64URL_NOPAD;
 use qpost_protocol::admission::{Endpoint, Genesis, Invitation, ServerAdmission};
 use qpost_protocol::codec::{decode_record, encode_record};
+use qpost_protocol::inquiry::AttestedEpoch;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::{ClientId, ServerId};
+use qpost_runtime::Clock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::AdminError;
 use crate::files::read_text;
+use crate::monitor::MonitorCredential;
 use crate::order::OrderFile;
 
 const PREFIX: &str = "qpost-";
@@ -46,6 +49,14 @@ impl Token for OrderFile {
     const KIND: &'static str = "order";
 }
 
+impl Token for MonitorCredential {
+    const KIND: &'static str = "monitor-credential";
+}
+
+impl Token for AttestedEpoch {
+    const KIND: &'static str = "members";
+}
+
 impl Token for Endpoint {
     const KIND: &'static str = "endpoint";
 }
@@ -69,6 +80,14 @@ pub fn load_token<T: Token>(argument: &str) -> Result<T, AdminError> {
     }
     let text = read_text(Path::new(argument), encoding_rs::UTF_8)?;
     parse_token(&text).map_err(|cause| AdminError::InvalidInput(format!("{argument}: {cause}")))
+}
+
+/// Refuses an invitation that has expired by this machine's clock.
+pub fn check_invitation_expiry<Id>(invitation: &Invitation<Id>) -> Result<(), AdminError> {
+    if invitation.grant.value.expiry_unix_millis < Clock::from_system().get_unix_millis() {
+        return Err(AdminError::InvalidInput("the invitation has expired: ask the organizer to reissue it".into()));
+    }
+    Ok(())
 }
 
 fn remove_whitespace(text: &str) -> String {

@@ -10,6 +10,7 @@ mod fixtures;
 pub mod ids;
 pub mod index;
 mod input;
+pub mod inquiry;
 pub mod keys;
 pub mod mailbox;
 pub mod parameters;

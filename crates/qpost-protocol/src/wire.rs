@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::admission::{ClientAdmission, KeyAnnouncement, Order, ServerAdmission};
 use crate::certificate::Attestation;
 use crate::epoch::Epoch;
+use crate::inquiry::Inquiry;
 use crate::keys::Signed;
 use crate::poll::FetchUpload;
 use crate::reply::{PaddedReply, ReplyEncoding};
@@ -43,6 +44,8 @@ pub enum Hello {
     Introduction(Box<ServerAdmission>),
     /// The bearer of the organizer's permit, with any static key. The server sends [`Response::Report`].
     Survey(Signed<SurveyPermit>),
+    /// Another server or the organizer's monitor. The server sends the answer that the inquiry names.
+    Inquiry(Inquiry),
 }
 
 /// A guest's request.

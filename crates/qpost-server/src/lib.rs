@@ -8,6 +8,7 @@ mod guest;
 mod identity;
 mod ledger;
 mod membership;
+mod monitoring;
 mod node;
 mod observer;
 mod outage;
@@ -19,5 +20,6 @@ mod storage;
 
 pub use error::ServerError;
 pub use identity::{GENESIS_FILE, IDENTITY_FILE, init_server, install_genesis, prefill_dropbox, read_admission};
+pub use monitoring::{ContactSummary, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ServerEvent, ServerStatus};
 pub use server::{ServerOptions, run_server};

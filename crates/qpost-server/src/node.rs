@@ -16,6 +16,7 @@ use crate::gateway::Gateway;
 use crate::identity::Identity;
 use crate::ledger::{Ledger, LedgerView};
 use crate::membership::{EpochKeys, Presence};
+use crate::monitoring::Monitoring;
 use crate::round::ResultStore;
 use crate::routing::Topic;
 use crate::{Observer, Phase, ServerEvent};
@@ -27,6 +28,7 @@ pub struct Progress {
     pub last_submit_round: Option<Round>,
     pub waiting_reason: Option<String>,
     pub sent_bytes_by_step: BTreeMap<&'static str, u64>,
+    pub monitoring: Monitoring,
 }
 
 pub struct Node {

@@ -8,6 +8,8 @@ use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
+use crate::ContactSummary;
+
 /// A part of a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -116,6 +118,10 @@ pub struct ServerStatus {
     pub missing_row_count: u64,
     /// Why the latest attempt aborted, unless a round has committed since.
     pub waiting_reason: Option<String>,
+    /// The error of the disk, while the server waits for it to accept writes again.
+    pub disk_failure: Option<String>,
+    /// What this server has learned by probing others, and by being probed.
+    pub contacts: ContactSummary,
     /// All bytes at this server's sockets.
     pub socket_bytes: ByteCounts,
     /// Payload bytes sent, by protocol step.

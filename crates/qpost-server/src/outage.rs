@@ -94,7 +94,7 @@ impl Outage {
     pub fn new(node: &Node, error: &ServerError) -> Self {
         let waiting_reason = Some(format!("the disk is full or failing: {error}"));
         let status = ServerStatus { is_caught_up: false, connected_count: 1, waiting_reason, ..build_status(node) };
-        Self { view: node.get_view(), status }
+        Self { view: node.get_view(), status: ServerStatus { disk_failure: Some(error.to_string()), ..status } }
     }
 
     pub fn get_view(&self) -> Arc<LedgerView> {

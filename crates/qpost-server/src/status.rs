@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
+use crate::monitoring::run_monitoring;
 use crate::node::Node;
 use crate::routing::Topic;
 use crate::{ByteCounts, ServerError, ServerStatus};
@@ -28,9 +29,9 @@ pub fn build_status(node: &Node) -> ServerStatus {
     let state = &node.get_view().state;
     let totals = node.traffic.get_totals();
     let sent_bytes_by_step = count_sent_bytes_by_step(node);
-    let (rounds_served, waiting_reason) = {
+    let (rounds_served, waiting_reason, contacts) = {
         let progress = node.progress.lock();
-        (progress.rounds_served, progress.waiting_reason.clone())
+        (progress.rounds_served, progress.waiting_reason.clone(), progress.monitoring.contacts.build_summary())
     };
     ServerStatus {
         id: node.id,
@@ -51,17 +52,28 @@ pub fn build_status(node: &Node) -> ServerStatus {
         retained_row_count: state.rows.end - state.rows.start,
         missing_row_count: node.dropbox.count_missing_rows(state.rows.clone()),
         waiting_reason,
+        disk_failure: None,
+        contacts,
         socket_bytes: ByteCounts { sent: totals.bytes_sent, received: totals.bytes_received },
         sent_bytes_by_step,
     }
 }
 
 /// Reports the status at start-up and at the middle of each round.
-pub async fn run_status_reports(node: &Node) -> Result<Infallible, ServerError> {
+async fn report_periodically(node: &Node) -> Infallible {
     loop {
         report_status(node);
         let round = node.get_round();
         let is_past_middle = node.environment.clock.get_unix_millis() >= node.parameters.get_round_time(round, 0.5);
         node.sleep_until_round_time(round + u64::from(is_past_middle), 0.5).await;
+    }
+}
+
+/// Takes the measurements that the status needs, and reports it.
+pub async fn run_status_reports(node: &Node) -> Result<Infallible, ServerError> {
+    tokio::select! {
+        biased;
+        never = report_periodically(node) => Ok(never),
+        never = run_monitoring(node) => Ok(never),
     }
 }

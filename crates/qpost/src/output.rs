@@ -5,7 +5,7 @@ use std::io::{Write, stdout};
 use std::time::Duration;
 
 use anyhow::Result;
-use indicatif::{ProgressBar, ProgressFinish};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 /// Prints `line` and a newline.
@@ -24,9 +24,10 @@ pub fn print_fields(fields: &[(&str, String)]) -> Result<()> {
     fields.iter().try_for_each(|(label, value)| print_line(format!("  {label:width$}  {value}")))
 }
 
-/// Shows `message` with a spinner until the result is dropped, if standard error is a terminal.
+/// Shows `message` with a spinner and the elapsed time until the result is dropped, if standard error is a terminal.
 pub fn start_spinner(message: &'static str) -> ProgressBar {
     let spinner = ProgressBar::new_spinner().with_message(message).with_finish(ProgressFinish::AndClear);
+    spinner.set_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})").expect("the template is valid"));
     spinner.enable_steady_tick(Duration::from_millis(100));
     spinner
 }

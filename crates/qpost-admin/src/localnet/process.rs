@@ -17,6 +17,8 @@ const PID_FILE: &str = "pid";
 const LOG_FILE: &str = "log";
 const LOG_TAIL_BYTES: u64 = 4096;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Exceeds the longest graceful leave of a server.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A process that may or may not be running.
@@ -79,8 +81,10 @@ impl Daemon {
 /// How to stop a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StopMode {
-    /// SIGTERM, and SIGKILL after 10 s.
+    /// SIGTERM, at which a server hands over its work, and SIGKILL after 90 s.
     Graceful,
+    /// SIGTERM and SIGINT, at which a server stops at once, and SIGKILL after 10 s.
+    Immediate,
     /// SIGKILL, as in a crash.
     Kill,
 }
@@ -89,15 +93,17 @@ pub enum StopMode {
 pub(super) fn stop_daemons(daemons: &[Daemon], mode: StopMode) -> Result<usize, AdminError> {
     let mut running: Vec<&Daemon> = daemons.iter().filter(|daemon| daemon.find_pid().is_some()).collect();
     let running_count = running.len();
-    let signals: &[Signal] =
-        if mode == StopMode::Kill { &[Signal::SIGKILL] } else { &[Signal::SIGTERM, Signal::SIGKILL] };
-    for &signal in signals {
+    // A suspended process handles a signal only after it is resumed.
+    let first_step: Option<(&[Signal], Duration)> = match mode {
+        StopMode::Graceful => Some((&[Signal::SIGTERM, Signal::SIGCONT], LEAVE_TIMEOUT)),
+        StopMode::Immediate => Some((&[Signal::SIGTERM, Signal::SIGINT, Signal::SIGCONT], EXIT_TIMEOUT)),
+        StopMode::Kill => None,
+    };
+    for (signals, timeout) in first_step.into_iter().chain([([Signal::SIGKILL].as_slice(), EXIT_TIMEOUT)]) {
         for daemon in &running {
-            daemon.send_signal(signal);
-            // A suspended process handles SIGTERM only after it is resumed.
-            daemon.send_signal(Signal::SIGCONT);
+            signals.iter().for_each(|&signal| daemon.send_signal(signal));
         }
-        let deadline = Instant::now() + EXIT_TIMEOUT;
+        let deadline = Instant::now() + timeout;
         while !running.is_empty() && Instant::now() < deadline {
             std::thread::sleep(POLL_INTERVAL);
             running.retain(|daemon| daemon.find_pid().is_some());

@@ -1,5 +1,6 @@
 //! The organizer's directory: the signing key and the registry. Nothing here uses the network.
 
+mod monitoring;
 mod name;
 mod registry;
 mod restart;
@@ -27,7 +28,7 @@ pub use self::roster::{format_invitations, read_roster};
 pub(crate) use self::settings::derive_parameters;
 pub use self::settings::{FoundingOptions, ParameterChanges, compute_default_capacity};
 use crate::error::{AdminError, IoContext};
-use crate::order::OrderFile;
+use crate::order::{Confirmers, OrderFile};
 
 /// The file that holds the organizer's private key.
 pub const ORGANIZER_KEY_FILE: &str = "organizer.key";
@@ -36,6 +37,8 @@ const GENESIS_FILE: &str = "genesis.bin";
 const FORMAT_VERSION: u8 = 1;
 /// The endpoints in an invitation. Each adds about 70 characters to its token.
 const BOOTSTRAP_SERVERS: usize = 16;
+/// The lifetime of the monitoring credential in an order.
+const ORDER_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// The organizer's key and registry. Each method either stores all of its changes or none.
 pub struct Organizer {
@@ -194,9 +197,9 @@ impl Organizer {
     }
 
     fn sign_order(&self, order: Order) -> OrderFile {
-        let (network, bootstrap) = (self.get_network(), self.registry.list_endpoints());
-        let threshold = get_threshold(bootstrap.len()).max(self.get_min_threshold());
-        OrderFile { network, order: self.signing_key.sign_value(network, order), bootstrap, threshold }
+        let network = self.get_network();
+        let confirmers = Confirmers::Membership(Box::new(self.authorize_monitor(ORDER_LIFETIME)));
+        OrderFile { network, order: self.signing_key.sign_value(network, order), confirmers }
     }
 
     fn get_min_threshold(&self) -> usize {
@@ -281,6 +284,7 @@ fn record_admissions(
         if server.endpoint.get_or_insert_with(|| endpoint.clone()) != endpoint {
             return refuse("differs from the one that was confirmed before");
         }
+        server.is_absent = false;
     }
     Ok(())
 }

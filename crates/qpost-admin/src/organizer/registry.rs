@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::ids::DenseId;
+use qpost_protocol::inquiry::AttestedEpoch;
 use qpost_protocol::parameters::{Parameters, get_threshold};
 use qpost_protocol::{ClientId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,18 @@ pub struct Invitee {
     pub is_revoked: bool,
     /// A server's endpoint, once the organizer has confirmed its admission.
     pub endpoint: Option<Endpoint>,
+    /// Whether a confirmed server is missing from the latest imported membership.
+    pub is_absent: bool,
+}
+
+impl Invitee {
+    fn new(name: String, expiry_unix_millis: u64) -> Self {
+        Self { name, expiry_unix_millis, is_revoked: false, endpoint: None, is_absent: false }
+    }
+
+    fn is_present(&self) -> bool {
+        self.endpoint.is_some() && !self.is_absent
+    }
 }
 
 /// Everything that the organizer has signed.
@@ -33,6 +46,8 @@ pub struct Registry {
     pub servers: Vec<Invitee>,
     /// The clients, indexed by [`ClientId`].
     pub clients: Vec<Invitee>,
+    /// The latest imported membership.
+    pub membership: Option<AttestedEpoch>,
 }
 
 impl Registry {
@@ -42,8 +57,14 @@ impl Registry {
         self.parameters.as_ref().ok_or_else(|| AdminError::InvalidState(message.into()))
     }
 
-    /// Returns the endpoints of the confirmed servers that are not revoked.
+    /// Returns the endpoints of the confirmed servers that are neither revoked nor absent.
     pub fn list_endpoints(&self) -> Vec<Endpoint> {
+        let servers = self.iter_active_servers().filter(|server| server.is_present());
+        servers.filter_map(|server| server.endpoint.clone()).collect()
+    }
+
+    /// Returns the endpoints of the confirmed servers that are not revoked.
+    pub fn list_known_endpoints(&self) -> Vec<Endpoint> {
         self.iter_active_servers().filter_map(|server| server.endpoint.clone()).collect()
     }
 
@@ -77,7 +98,7 @@ impl Registry {
         let name = normalize_name(operator).map_err(AdminError::InvalidInput)?;
         let id = ServerId::from_index(self.servers.len())
             .ok_or_else(|| AdminError::InvalidState("all 65,536 server ids are used".into()))?;
-        self.servers.push(Invitee { name: name.clone(), expiry_unix_millis, is_revoked: false, endpoint: None });
+        self.servers.push(Invitee::new(name.clone(), expiry_unix_millis));
         if self.parameters.is_some() {
             check_operator_limit(&self.compute_operator_keys(), &compute_name_key(&name), &name)?;
         }
@@ -107,7 +128,7 @@ impl Registry {
                 return Err(AdminError::InvalidInput(format!("a client named {name:?} is already invited")));
             }
             ids.push(ClientId(self.clients.len() as u32));
-            self.clients.push(Invitee { name, expiry_unix_millis, is_revoked: false, endpoint: None });
+            self.clients.push(Invitee::new(name, expiry_unix_millis));
         }
         Ok(ids)
     }
@@ -122,10 +143,10 @@ impl Registry {
 }
 
 /// The offline organizer cannot see which invitations were used, so this assumes the worst case:
-/// the operator has used all of its invitations, and the others only the confirmed ones.
+/// the operator has used all of its invitations, and the others only those that are confirmed and not absent.
 fn check_operator_limit(servers: &[(String, &Invitee)], operator_key: &str, operator: &str) -> Result<(), AdminError> {
     let operator_count = servers.iter().filter(|(key, _)| key == operator_key).count();
-    let server_count = servers.iter().filter(|(key, server)| key == operator_key || server.endpoint.is_some()).count();
+    let server_count = servers.iter().filter(|(key, server)| key == operator_key || server.is_present()).count();
     if operator_count > get_threshold(server_count) {
         return Err(AdminError::OperatorLimit { operator: operator.to_owned(), operator_count, server_count });
     }

@@ -8,7 +8,7 @@ use qpost_protocol::{ServerId, ServerSet};
 
 use super::Organizer;
 use crate::error::AdminError;
-use crate::order::OrderFile;
+use crate::order::{Confirmers, OrderFile};
 use crate::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest};
 
 const PERMIT_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -19,7 +19,7 @@ impl Organizer {
         self.registry.get_parameters()?;
         let (network, expiry_unix_millis) = (self.get_network(), self.compute_expiry(PERMIT_LIFETIME));
         let permit = self.signing_key.sign_value(network, SurveyPermit { expiry_unix_millis });
-        Ok(SurveyRequest { network, permit, bootstrap: self.registry.list_endpoints() })
+        Ok(SurveyRequest { network, permit, bootstrap: self.registry.list_known_endpoints() })
     }
 
     /// Signs the restart of the network among the servers that answered `survey`.
@@ -53,8 +53,9 @@ impl Organizer {
             first_row: plan.discarded_rows.end,
         };
         let survivors = survey.ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id));
-        let bootstrap = survivors.map(|(_, endpoint)| endpoint.clone()).collect();
+        let endpoints = survivors.map(|(_, endpoint)| endpoint.clone()).collect();
+        let confirmers = Confirmers::Survivors { endpoints, threshold: plan.threshold };
         let order = self.signing_key.sign_value(network, Order::Restart(restart));
-        Ok((OrderFile { network, order, bootstrap, threshold: plan.threshold }, plan))
+        Ok((OrderFile { network, order, confirmers }, plan))
     }
 }

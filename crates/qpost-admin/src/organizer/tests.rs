@@ -121,6 +121,6 @@ fn orders_are_signed_and_omit_revoked_servers() {
 
     let file = organizer.revoke_server(ServerId(3)).unwrap();
     assert!(file.order.is_signed_by(file.network, &organizer.get_network()));
-    assert_eq!((file.bootstrap.len(), file.threshold), (9, 2));
+    assert!(matches!(file.confirmers, Confirmers::Membership(credential) if credential.bootstrap.len() == 9));
     assert_error(organizer.revoke_server(ServerId(10)), "no server with id 10");
 }

@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
+use qpost_protocol::admission::Endpoint;
 use serde::Deserialize;
 
 use crate::error::AdminError;
 use crate::files::read_optional_file;
+use crate::token::decode_token;
 
 /// The name of the configuration file in a server's directory.
 pub const CONFIG_FILE: &str = "server.toml";
@@ -43,6 +45,11 @@ impl ServerConfig {
         let path = directory.join(CONFIG_FILE);
         parse_config(&read_optional_file(&path)?.unwrap_or_default())
             .map_err(|cause| AdminError::InvalidInput(format!("{}: {cause}", path.display())))
+    }
+
+    pub(super) fn parse_bootstrap(&self) -> Result<Vec<Endpoint>, AdminError> {
+        let endpoints = self.bootstrap.iter().map(|token| decode_token(token)).collect::<Result<_, _>>();
+        endpoints.map_err(|cause| AdminError::InvalidInput(format!("{CONFIG_FILE}: bootstrap: {cause}")))
     }
 }
 

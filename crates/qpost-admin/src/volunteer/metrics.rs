@@ -11,6 +11,8 @@ use qpost_server::ServerStatus;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use super::findings::find_reachability;
+
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Serves `GET /metrics` from the latest status of `receiver`.
@@ -33,6 +35,11 @@ fn format_metrics(status: Option<&ServerStatus>) -> String {
 }
 
 fn register_status(registry: &mut Registry, status: &ServerStatus) {
+    if let Some(offset_millis) = status.contacts.clock_offset_millis {
+        let help = "How far this server's clock is ahead of the others'";
+        registry.register("clock_offset_seconds", help, ConstGauge::new(offset_millis as f64 / 1000.0));
+    }
+    let other_version_count = status.contacts.other_versions.len() as u64;
     let gauges = [
         ("round", "The current round", Some(status.round)),
         ("last_committed_round", "The latest committed round", status.last_committed_round),
@@ -47,6 +54,9 @@ fn register_status(registry: &mut Registry, status: &ServerStatus) {
         ("privacy_threshold", "The largest coalition that learns nothing", Some(status.threshold as u64)),
         ("retained_rows", "The dropbox rows within retention", Some(status.retained_row_count)),
         ("missing_rows", "The retained rows that this server lacks", Some(status.missing_row_count)),
+        ("disk_failed", "1 while the disk is full or failing", Some(status.disk_failure.is_some().into())),
+        ("reachable", "1 if other servers dial this one", find_reachability(&status.contacts).map(u64::from)),
+        ("other_versions", "The probed servers with another protocol version", Some(other_version_count)),
     ];
     for (name, help, value) in gauges {
         if let Some(value) = value {

@@ -2,8 +2,10 @@
 
 mod config;
 mod diagnosis;
+mod findings;
 mod metrics;
 mod status_file;
+mod traffic_log;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -11,17 +13,19 @@ use std::sync::Arc;
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::{Genesis, Invitation, MAX_NAME_BYTES, ServerAdmission};
 use qpost_protocol::keys::Signed;
-use qpost_runtime::{Clock, Environment};
+use qpost_runtime::Environment;
 use qpost_server::{IDENTITY_FILE, Observer, ServerOptions, ServerStatus};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 pub use self::config::{CONFIG_FILE, LogFormat, ServerConfig};
-pub use self::diagnosis::{Finding, ServerDiagnosis, diagnose_server};
+pub use self::diagnosis::{ServerDiagnosis, diagnose_server};
+pub use self::findings::Finding;
+pub(crate) use self::findings::get_clock_tolerance_millis;
 pub(crate) use self::status_file::StatusFile;
 use crate::error::{AdminError, IoContext};
 use crate::files::{lock_directory, open_environment};
-use crate::token::{decode_token, encode_token};
+use crate::token::{check_invitation_expiry, encode_token};
 
 /// The file in a server's directory that holds the admission token for the organizer.
 pub const ADMISSION_FILE: &str = "admission.txt";
@@ -34,9 +38,7 @@ pub fn init_server_directory(
     address: &str,
 ) -> Result<ServerAdmission, AdminError> {
     check_address(address)?;
-    if invitation.grant.value.expiry_unix_millis < Clock::from_system().get_unix_millis() {
-        return Err(AdminError::InvalidInput("the invitation has expired: ask the organizer to reissue it".into()));
-    }
+    check_invitation_expiry(invitation)?;
     let environment = open_environment(directory)?;
     let _lock = lock_directory(directory)?;
     let admission = qpost_server::init_server(&environment, invitation, address)?;
@@ -66,9 +68,7 @@ pub async fn run_server_directory(
 ) -> Result<(), AdminError> {
     let environment = open_server_directory(directory)?;
     let _lock = lock_directory(directory)?;
-    let bootstrap = config.bootstrap.iter().map(|token| decode_token(token)).collect::<Result<_, _>>();
-    let bootstrap =
-        bootstrap.map_err(|cause| AdminError::InvalidInput(format!("{CONFIG_FILE}: bootstrap: {cause}")))?;
+    let bootstrap = config.parse_bootstrap()?;
 
     let (sender, receiver) = watch::channel(None);
     if let Some(address) = config.metrics_address {

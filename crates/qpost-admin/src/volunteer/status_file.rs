@@ -7,6 +7,7 @@ use qpost_server::ServerStatus;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::traffic_log::TrafficLog;
 use crate::error::{AdminError, IoContext};
 
 const STATUS_FILE: &str = "status.json";
@@ -37,28 +38,33 @@ impl StatusFile {
             result => result.with_path("remove", &path),
         }
     }
-
-    /// Replaces the file atomically. It is not fsynced, to leave the disk to the server.
-    fn write_file(&self, directory: &Path) -> io::Result<()> {
-        let path = directory.join(STATUS_FILE);
-        let temporary_path = path.with_extension("tmp");
-        fs::write(&temporary_path, serde_json::to_vec_pretty(self)?)?;
-        fs::rename(temporary_path, path)
-    }
 }
 
-/// Writes each status that `receiver` gets, until its sender is dropped.
+/// Replaces the file atomically. It is not fsynced, to leave the disk to the server.
+pub(super) fn replace_json_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    fs::write(&temporary_path, serde_json::to_vec_pretty(value)?)?;
+    fs::rename(temporary_path, path)
+}
+
+/// Writes each status that `receiver` gets, and adds it to the traffic log, until its sender is dropped.
 pub(super) async fn write_updates(
     directory: PathBuf,
     start_unix_millis: u64,
     mut receiver: watch::Receiver<Option<ServerStatus>>,
 ) {
+    let mut traffic_log = TrafficLog::read_file(&directory);
     while receiver.changed().await.is_ok() {
         let Some(status) = receiver.borrow_and_update().clone() else { continue };
+        traffic_log.record_status(&status);
         let file = StatusFile { version: FORMAT_VERSION, pid: std::process::id(), start_unix_millis, status };
-        let directory = directory.clone();
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || file.write_file(&directory)).await {
-            tracing::warn!(%error, "cannot write {STATUS_FILE}");
+        let (directory, traffic_log) = (directory.clone(), traffic_log.clone());
+        let write_files = move || {
+            traffic_log.write_file(&directory)?;
+            replace_json_file(&directory.join(STATUS_FILE), &file)
+        };
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(write_files).await {
+            tracing::warn!(%error, "cannot write the status");
         }
     }
 }

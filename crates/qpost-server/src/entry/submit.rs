@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::parameters::{MAX_PENDING_SUBMISSIONS, STORED_CELL_ELEMENTS};
+use qpost_protocol::parameters::MAX_PENDING_SUBMISSIONS;
 use qpost_protocol::wire::{Outcome, Refusal};
 use qpost_protocol::{Round, SubmissionId};
 
@@ -22,9 +22,7 @@ pub fn find_accepting_epoch(state: &LedgerState, number: u64, round: Round) -> R
 }
 
 fn is_storage_full(state: &LedgerState) -> bool {
-    let parameters = state.get_parameters();
-    let row_bytes = (parameters.get_group_count() * STORED_CELL_ELEMENTS * size_of::<u32>()) as u64;
-    (state.rows.end - state.rows.start).saturating_mul(row_bytes) >= parameters.storage_budget_bytes
+    state.get_dropbox_bytes() >= state.get_parameters().storage_budget_bytes
 }
 
 fn check_submission(node: &Node, id: SubmissionId, choice: u8, saved: &SavedShare) -> Result<(), Refusal> {

@@ -1,6 +1,7 @@
 //! Connections from outside the mesh: clients, joining servers and bearers of the organizer's orders.
 
 mod client;
+mod inquiry;
 mod organizer;
 mod quota;
 mod sponsor;
@@ -87,6 +88,7 @@ async fn serve_guest(node: &Node, quotas: &Quotas, guest: Guest) -> Result<(), G
             organizer::serve_survey(node, quotas, &permit.value, connection).await
         }
         Hello::Order(_) | Hello::Survey(_) => Err(GuestError::Stranger),
+        Hello::Inquiry(inquiry) => inquiry::serve_inquiry(node, quotas, remote_key, inquiry, connection).await,
         Hello::Introduction(member) => {
             node.presence.record_introduction(network, remote_key, &member).then_some(()).ok_or(GuestError::Stranger)
         }

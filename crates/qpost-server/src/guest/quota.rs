@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use qpost_protocol::keys::ExchangeKey;
 use qpost_protocol::{ClientId, Round, ServerId};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,6 +17,8 @@ pub enum Resource {
     Snapshot(ServerId),
     /// Counted per permit, which its expiry identifies.
     Survey(u64),
+    Probe(ServerId),
+    Monitor(ExchangeKey),
 }
 
 #[derive(Default)]

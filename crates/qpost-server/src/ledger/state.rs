@@ -9,7 +9,9 @@ use qpost_protocol::admission::Genesis;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::{Epoch, FormerServers};
 use qpost_protocol::keys::{NetworkId, Signed};
-use qpost_protocol::parameters::{Parameters, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::parameters::{
+    Parameters, STORED_CELL_ELEMENTS, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold,
+};
 use qpost_protocol::wire::Outcome;
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
@@ -152,6 +154,12 @@ impl LedgerState {
 
     pub fn get_parameters(&self) -> &Parameters {
         &self.parameters.value
+    }
+
+    /// Returns the size of one server's share of the rows within retention.
+    pub fn get_dropbox_bytes(&self) -> u64 {
+        let row_bytes = (self.get_parameters().get_group_count() * STORED_CELL_ELEMENTS * size_of::<u32>()) as u64;
+        (self.rows.end - self.rows.start).saturating_mul(row_bytes)
     }
 
     pub fn get_member_set(&self) -> ServerSet {

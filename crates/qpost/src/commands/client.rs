@@ -130,6 +130,7 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
 
 fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Result<()> {
     let invitation: Invitation<ClientId> = load_token(invitation)?;
+    qpost_admin::check_invitation_expiry(&invitation)?;
     let environment = Environment::from_directory(directory)?;
     let get_passphrase = || if no_passphrase { Ok(None) } else { choose_passphrase(PASSPHRASE_VARIABLE) };
     let admission = init_protected_client(&environment, &invitation, get_passphrase)?;

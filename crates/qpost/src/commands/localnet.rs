@@ -89,7 +89,7 @@ pub fn run_localnet(command: LocalnetCommand) -> Result<()> {
             let localnet = Localnet::open(&dir)?;
             print_line(format!(
                 "Stopped {} processes.",
-                localnet.stop_nodes(&localnet.list_nodes(), StopMode::Graceful)?
+                localnet.stop_nodes(&localnet.list_nodes(), StopMode::Immediate)?
             ))
         }
         LocalnetCommand::Status { directory, json } => {
@@ -103,7 +103,9 @@ pub fn run_localnet(command: LocalnetCommand) -> Result<()> {
         }
         LocalnetCommand::Stop(args) => {
             let (localnet, node) = args.open_node()?;
+            let spinner = start_spinner("Waiting for the process to exit");
             let was_running = localnet.stop_nodes(&[node], StopMode::Graceful)? > 0;
+            drop(spinner);
             print_line(if was_running { "Stopped." } else { "It was not running." })
         }
     }

@@ -10,9 +10,10 @@ use qpost_admin::volunteer::{
     ADMISSION_FILE, ServerConfig, ServerDiagnosis, diagnose_server, init_server_directory, install_server_genesis,
     run_server_directory,
 };
-use qpost_admin::{listen_for_shutdown, load_token};
+use qpost_admin::{SignalListener, load_token};
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::Invitation;
+use tokio::sync::Notify;
 
 use super::run_future;
 use crate::logging::init_logging;
@@ -37,7 +38,7 @@ pub enum ServerCommand {
         /// The genesis file, or - for standard input
         genesis: String,
     },
-    /// Run the server until SIGTERM or SIGINT
+    /// Run the server; SIGTERM or SIGINT makes it leave gracefully, and a second signal stops it at once
     Run {
         #[command(flatten)]
         directory: DirectoryArgs,
@@ -77,27 +78,42 @@ pub fn run_server(command: ServerCommand) -> Result<()> {
             config.listen_address = listen.or(config.listen_address);
             config.metrics_address = metrics.or(config.metrics_address);
             init_logging(config.log_format);
-            run_future(async { Ok(run_server_directory(&directory.dir, config, listen_for_shutdown()?).await?) })
+            run_future(run_until_signalled(&directory.dir, config))
         }
         ServerCommand::Status { directory, json } => {
-            let diagnosis = diagnose_server(&directory.dir)?;
+            let diagnosis = run_future(async { Ok(diagnose_server(&directory.dir).await?) })?;
             if json { print_json(&diagnosis) } else { print_diagnosis(&diagnosis) }
         }
+    }
+}
+
+async fn run_until_signalled(directory: &Path, config: ServerConfig) -> Result<()> {
+    let (mut signals, first_signal) = (SignalListener::install_handlers()?, Notify::new());
+    let wait_for_second_signal = async {
+        signals.receive_signal().await;
+        tracing::info!("leaving the network, which takes up to two rounds; a second signal stops the server at once");
+        first_signal.notify_one();
+        signals.receive_signal().await;
+    };
+    tokio::select! {
+        biased;
+        () = wait_for_second_signal => Ok(()),
+        result = run_server_directory(directory, config, first_signal.notified()) => Ok(result?),
     }
 }
 
 fn run_init(directory: &Path, invitation: &str, address: &str) -> Result<()> {
     let invitation: Invitation<ServerId> = load_token(invitation)?;
     let id = init_server_directory(directory, &invitation, address)?.get_id();
-    print_line(format!(
-        "Initialized server {id}. Send {} to the organizer.",
-        directory.join(ADMISSION_FILE).display()
-    ))?;
-    let directory = directory.display();
+    let admission_path = directory.join(ADMISSION_FILE);
+    let (admission_path, directory) = (admission_path.display(), directory.display());
     print_line(if invitation.bootstrap.is_empty() {
-        format!("Next, with the organizer's reply: qpost server install-genesis --dir {directory} genesis.txt")
+        format!(
+            "Initialized server {id}. Send {admission_path} to the organizer.\n\
+             Next, with the organizer's reply: qpost server install-genesis --dir {directory} genesis.txt"
+        )
     } else {
-        format!("Next: qpost server run --dir {directory}")
+        format!("Initialized server {id}. Next: qpost server run --dir {directory}")
     })
 }
 
@@ -107,32 +123,49 @@ fn print_diagnosis(diagnosis: &ServerDiagnosis) -> Result<()> {
         let label = if finding.is_blocking { "problem" } else { "note" };
         print_line(format!("  {label}: {}\n    action: {}", finding.condition, finding.action))?;
     }
-    let mut fields =
-        vec![("operator", diagnosis.operator.escape_debug().to_string()), ("address", diagnosis.address.clone())];
-    if let Some(status) = diagnosis.status.as_ref().filter(|_| diagnosis.is_running) {
+    print_line("")?;
+    print_fields(&describe_server(diagnosis))
+}
+
+fn describe_server(diagnosis: &ServerDiagnosis) -> Vec<(&'static str, String)> {
+    let format_traffic = |sent, received| format!("{} sent, {} received", DecimalBytes(sent), DecimalBytes(received));
+    let mut fields = vec![
+        ("operator", diagnosis.operator.escape_debug().to_string()),
+        ("address", diagnosis.address.clone()),
+        ("release", format!("{}, protocol version {}", env!("CARGO_PKG_VERSION"), diagnosis.protocol_version)),
+    ];
+    if let Some(status) = &diagnosis.status {
+        let reachability = match diagnosis.is_reachable {
+            Some(true) => "yes, other servers dial in",
+            Some(false) => "no",
+            None => "not known yet",
+        };
+        let (connected_count, member_count, quorum) = (status.connected_count, status.member_count, status.quorum);
+        let offset = status.contacts.clock_offset_millis;
         let commit = status.last_committed_round.map_or("none".into(), |round| round.to_string());
-        let (sent, received) = (DecimalBytes(status.socket_bytes.sent), DecimalBytes(status.socket_bytes.received));
+        let held_count = status.retained_row_count.saturating_sub(status.missing_row_count);
+        let repair = match (100 * u128::from(held_count)).checked_div(status.retained_row_count.into()) {
+            None | Some(100) => "complete".to_owned(),
+            Some(percent) => format!("{percent}%"),
+        };
         fields.extend([
+            ("reachable", reachability.into()),
+            ("in the membership", if status.is_member { "yes" } else { "no" }.into()),
+            ("connected", format!("{connected_count} of {member_count} members; a round needs {quorum}")),
+            ("clock offset", offset.map_or("not known yet".into(), |millis| format!("{millis:+} ms"))),
             ("round", format!("{} in epoch {}; last committed: {commit}", status.round, status.epoch)),
-            (
-                "connected",
-                format!(
-                    "{} of {} members; a round needs {}",
-                    status.connected_count, status.member_count, status.quorum
-                ),
-            ),
             ("privacy threshold", status.threshold.to_string()),
             ("rounds served", format!("{} since the start", status.rounds_served)),
-            ("dropbox", format!("{} rows, {} missing", status.retained_row_count, status.missing_row_count)),
-            ("traffic", format!("{sent} sent, {received} received since the start")),
+            ("repair", format!("{repair}: holds {held_count} of {} dropbox rows", status.retained_row_count)),
         ]);
     }
-    fields.extend(
-        diagnosis
-            .projected_monthly_sent_bytes
-            .map(|bytes| ("sent per month", format!("about {}", DecimalBytes(bytes)))),
-    );
-    fields.extend([("disk", DecimalBytes(diagnosis.disk_bytes).to_string()), ("endpoint", diagnosis.endpoint.clone())]);
-    print_line("")?;
-    print_fields(&fields)
+    let free_space = diagnosis.available_disk_bytes.map(|bytes| format!(", {} free", DecimalBytes(bytes)));
+    fields.extend([
+        ("disk", format!("{} used{}", DecimalBytes(diagnosis.disk_bytes), free_space.unwrap_or_default())),
+        ("last 30 days", format_traffic(diagnosis.monthly_bytes.sent, diagnosis.monthly_bytes.received)),
+    ]);
+    let projection = diagnosis.projected_monthly_bytes;
+    fields.extend(projection.map(|bytes| ("30 days at this rate", format_traffic(bytes.sent, bytes.received))));
+    fields.push(("endpoint", diagnosis.endpoint.clone()));
+    fields
 }

@@ -1,6 +1,10 @@
 //! Commands that need no running network.
 
 use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use qpost_admin::{Organizer, encode_token, open_environment};
 
 use crate::support::{assert_failure, list_strings, query_json, run_qpost};
 
@@ -33,19 +37,73 @@ fn failures_print_one_line_and_create_nothing() {
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
-#[test]
-fn bad_csv_row_or_output_path_invites_nobody() {
-    let directory = tempfile::tempdir().unwrap();
-    let root = directory.path();
+/// Founds a network in `organizer`, with the server directories `0` to `9`. No server runs.
+fn found_network(root: &Path) {
     run_qpost(root, "network create --dir organizer");
-    let mut found = "network found --dir organizer --clients 5000".to_owned();
+    let mut found = "network found --dir organizer --clients 5000 --output genesis.txt".to_owned();
     for index in 0..10 {
         let token = run_qpost(root, &format!("network invite-server --dir organizer --operator operator{index}"));
         run_qpost(root, &format!("server init --dir {index} --address 127.0.0.1:{} {}", 7400 + index, token.trim()));
         found += &format!(" {index}/admission.txt");
     }
     run_qpost(root, &found);
+}
 
+#[test]
+fn expired_invitation_is_named_and_can_be_reissued() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    found_network(root);
+    let mut environment = open_environment(&root.join("organizer")).unwrap();
+    environment.clock = environment.clock.with_offset(-60_000);
+    let (mut organizer, names) = (Organizer::open(&environment).unwrap(), ["ana".to_owned()]);
+    let server_token = encode_token(&organizer.invite_servers(&names, Duration::ZERO).unwrap()[0]);
+    let client_token = encode_token(&organizer.invite_clients(&names, Duration::ZERO).unwrap()[0]);
+    for (init, token, target) in [
+        ("server init --dir server --address 127.0.0.1:7410", server_token, "--server 10"),
+        ("client init --dir client --no-passphrase", client_token, "--client ana"),
+    ] {
+        assert_failure(root, &format!("{init} {token}"), "the invitation has expired");
+        let token = run_qpost(root, &format!("network reissue --dir organizer {target}"));
+        run_qpost(root, &format!("{init} {}", token.trim()));
+    }
+}
+
+#[test]
+fn damaged_file_is_named_and_left_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    found_network(root);
+    run_qpost(root, "network authorize-monitor --dir organizer --output monitor.txt");
+    run_qpost(root, "network revoke --dir organizer --server 9 --output order.txt");
+    for (name, arguments) in [
+        ("organizer/organizer.key", "network invite-client --dir organizer --name ana"),
+        ("organizer/registry.bin", "network invite-client --dir organizer --name ana"),
+        ("organizer/genesis.bin", "network export-genesis --dir organizer"),
+        ("0/identity.key", "server run --dir 0 --listen 127.0.0.1:0"),
+        ("0/identity.key", "server status --dir 0"),
+        ("0/admission.txt", "network confirm-server --dir organizer 0/admission.txt"),
+        ("genesis.txt", "server install-genesis --dir 0 genesis.txt"),
+        ("monitor.txt", "network status monitor.txt"),
+        ("order.txt", "network submit order.txt"),
+    ] {
+        let (path, file_name) = (root.join(name), name.rsplit('/').next().unwrap());
+        let original = fs::read(&path).unwrap();
+        let truncated = &original[..original.len() - 9];
+        fs::write(&path, truncated).unwrap();
+        assert_failure(root, arguments, file_name);
+        assert_failure(root, arguments, "damaged");
+        assert_eq!(fs::read(&path).unwrap(), truncated);
+        fs::write(&path, original).unwrap();
+    }
+    assert!(list_strings(&query_json(root, "network list --dir organizer")["clients"], "name").is_empty());
+}
+
+#[test]
+fn bad_csv_row_or_output_path_invites_nobody() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    found_network(root);
     let rows: String = (0..5000).map(|index| format!("desk;Reporter {index}\r\n")).collect();
     fs::write(root.join("good.csv"), format!("\u{feff}Desk;Name\r\n{rows}")).unwrap();
     fs::write(root.join("bad.csv"), format!("Desk;Name\r\n{rows}desk;reporter 7\r\n")).unwrap();

@@ -8,6 +8,7 @@ use std::process::{Child, Command};
 
 use tempfile::TempDir;
 
+use crate::operations::fetch_page;
 use crate::support::{PROGRAM, list_strings, lock_network, print_log_tail, query_json, run_successfully, wait_until};
 
 const GUIDES: [&str; 2] = ["organizer.md", "volunteer.md"];
@@ -53,7 +54,9 @@ impl Deployment {
 
     fn start_daemon(&mut self, host: &str, pattern: &str) {
         let log = File::create(self.get_directory(host).join("log")).expect("the log is created");
-        let child = self.create_command(host, pattern, &[]).stderr(log).spawn().expect("the daemon starts");
+        let output = log.try_clone().expect("the log is opened");
+        let child = self.create_command(host, pattern, &[]).stdout(output).stderr(log).spawn();
+        let child = child.expect("the daemon starts");
         self.daemons.push((host.to_owned(), child));
     }
 
@@ -84,9 +87,11 @@ impl Deployment {
     }
 
     fn submit_order(&mut self, pattern: &str) {
-        self.run_command("office", pattern, &[]);
-        self.move_file("office/order.txt", "courier", "order.txt");
-        self.run_command("courier", "network submit", &[]);
+        // Short epochs make a new server a key holder within the test.
+        let replacements = [("--retention-rounds", "--epoch-rounds 5 --retention-rounds")];
+        self.run_command("office", pattern, if pattern == "set-parameters" { &replacements } else { &[] });
+        self.move_file("office/order.txt", "online", "order.txt");
+        self.run_command("online", "network submit", &[]);
     }
 
     fn query_server_status(&self, host: &str) -> serde_json::Value {
@@ -138,6 +143,27 @@ fn add_clients(deployment: &mut Deployment) {
     deployment.start_client("ben");
 }
 
+fn monitor_network(deployment: &mut Deployment) {
+    deployment.run_command("office", "authorize-monitor", &[]);
+    deployment.move_file("office/monitor.txt", "online", "monitor.txt");
+    wait_until("the epoch includes the newcomer", || {
+        let output = deployment.run_command("online", "network status ", &[]);
+        output.contains("is delivering mail") && output.contains("from 11 of the epoch's 11 servers")
+    });
+    deployment.start_daemon("online", "status-page");
+    let read_log = || fs::read_to_string(deployment.get_directory("online").join("log")).expect("the log exists");
+    wait_until("the page listens", || read_log().ends_with('\n'));
+    let page = fetch_page(read_log().trim_start_matches("Open "));
+    assert!(page.contains("<svg") && !page.contains(">ana") && !page.contains("arrived"), "{page}");
+
+    fs::copy(
+        deployment.get_directory("online").join("members.txt"),
+        deployment.get_directory("office").join("members.txt"),
+    )
+    .expect("the members file is copied");
+    assert!(deployment.run_command("office", "import-members", &[]).contains("11 current servers"));
+}
+
 #[test]
 fn guides_build_a_network_that_admits_and_revokes() {
     let _lock = lock_network();
@@ -170,6 +196,7 @@ fn guides_build_a_network_that_admits_and_revokes() {
     }
 
     deployment.submit_order("set-parameters");
+    monitor_network(&mut deployment);
     deployment.submit_order("revoke --dir organizer --client");
     deployment.submit_order("revoke --dir organizer --server");
     wait_until("the server is removed", || {

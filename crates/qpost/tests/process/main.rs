@@ -5,6 +5,7 @@ mod demo;
 mod guides;
 mod localnet;
 mod mail;
+mod operations;
 mod protection;
 mod restart;
 mod support;

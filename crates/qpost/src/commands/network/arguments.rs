@@ -82,6 +82,40 @@ pub enum NetworkCommand {
     Submit {
         /// The order file, or - for standard input
         order: String,
+        /// A members file of `network status`, in case all servers that the order lists have left
+        #[arg(long, value_name = "FILE")]
+        members: Option<PathBuf>,
+    },
+    /// Sign a credential with which an online machine can show the network's status
+    AuthorizeMonitor {
+        #[command(flatten)]
+        signing: SigningArgs,
+        /// The days after which the credential expires
+        #[arg(long, value_name = "DAYS", default_value_t = 365, value_parser = clap::value_parser!(u16).range(1..))]
+        valid_days: u16,
+    },
+    /// Show live servers, rounds, storage and alerts; this needs no key
+    Status {
+        #[command(flatten)]
+        monitor: MonitorArgs,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Serve the status, with plots, as a web page on loopback; this needs no key
+    StatusPage {
+        #[command(flatten)]
+        monitor: MonitorArgs,
+        /// The port on 127.0.0.1; 0 selects a free one
+        #[arg(long, value_name = "PORT", default_value_t = 0)]
+        port: u16,
+    },
+    /// Record the current servers, so that new invitations and orders list them
+    ImportMembers {
+        #[command(flatten)]
+        directory: DirectoryArgs,
+        /// The members file of `network status`, or - for standard input
+        members: String,
     },
     /// Show the parameters and all invitations
     List {
@@ -120,8 +154,21 @@ pub struct InvitationArgs {
 
 impl InvitationArgs {
     pub fn get_lifetime(&self) -> Duration {
-        Duration::from_secs(24 * 3600) * self.valid_days.into()
+        convert_days(self.valid_days)
     }
+}
+
+pub fn convert_days(day_count: u16) -> Duration {
+    Duration::from_secs(24 * 3600) * day_count.into()
+}
+
+#[derive(Args)]
+pub struct MonitorArgs {
+    /// The monitoring credential: the token, a file that holds it, or - for standard input
+    pub credential: String,
+    /// The file that keeps the current membership between runs; it is created if absent
+    #[arg(long, value_name = "FILE")]
+    pub members: Option<PathBuf>,
 }
 
 #[derive(Args)]

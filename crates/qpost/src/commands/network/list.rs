@@ -22,6 +22,7 @@ fn list_rows(invitees: &[Invitee]) -> Vec<Row<'_>> {
         let address = invitee.endpoint.as_ref().map(|endpoint| endpoint.address.as_str());
         let state = match (invitee.is_revoked, address) {
             (true, _) => "revoked",
+            (false, Some(_)) if invitee.is_absent => "absent",
             (false, Some(_)) => "confirmed",
             (false, None) => "invited",
         };

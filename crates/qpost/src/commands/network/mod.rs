@@ -3,13 +3,14 @@
 mod arguments;
 mod list;
 mod restart;
+mod status;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use qpost_admin::{
-    DirectoryLock, FoundingOptions, ORGANIZER_KEY_FILE, OrderFile, Organizer, OutputFile, ParameterChanges,
+    Confirmers, DirectoryLock, FoundingOptions, ORGANIZER_KEY_FILE, OrderFile, Organizer, OutputFile, ParameterChanges,
     compute_default_capacity, encode_token, format_invitations, load_token, lock_directory, open_environment,
     read_roster, submit_order,
 };
@@ -18,7 +19,7 @@ use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::{Clock, Environment, MemoryDisk};
 
 pub use self::arguments::NetworkCommand;
-use self::arguments::{FoundArgs, SigningArgs, TargetArgs};
+use self::arguments::{FoundArgs, SigningArgs, TargetArgs, convert_days};
 use super::run_interruptibly;
 use crate::output::{print_line, start_spinner};
 
@@ -83,12 +84,29 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
             Ok((encode_token(&organizer.set_parameters(&changes.into())?), ORDER_REMARK.into()))
         }),
         NetworkCommand::Restart(command) => restart::run_restart(command),
-        NetworkCommand::Submit { order } => {
-            let order: OrderFile = load_token(&order)?;
+        NetworkCommand::Submit { order, members } => {
+            let (mut order, environment): (OrderFile, _) = (load_token(&order)?, create_diskless_environment());
+            if let (Some(path), Confirmers::Membership(credential)) = (members, &mut order.confirmers) {
+                credential.load_membership(&path, &environment.clock)?;
+            }
             let spinner = start_spinner("Waiting for the servers to confirm the order");
-            run_interruptibly(submit_order(&Environment::from_disk(Arc::new(MemoryDisk::new())), &order))?;
+            run_interruptibly(submit_order(&environment, &order))?;
             drop(spinner);
             print_line("The order is in effect.")
+        }
+        NetworkCommand::AuthorizeMonitor { signing, valid_days } => write_signed(&signing, |organizer| {
+            organizer.get_registry().get_parameters()?;
+            let remark =
+                "Whoever holds the credential can list the servers and read their status, but can change nothing.";
+            Ok((encode_token(&organizer.authorize_monitor(convert_days(valid_days))), remark.into()))
+        }),
+        NetworkCommand::Status { monitor, json } => status::print_status(monitor, json),
+        NetworkCommand::StatusPage { monitor, port } => status::serve_status_page(monitor, port),
+        NetworkCommand::ImportMembers { directory, members } => {
+            let (mut organizer, _lock) = open_organizer(&directory.dir)?;
+            organizer.import_membership(load_token(&members)?)?;
+            warn_of_operator_limit(&organizer);
+            print_line(format!("The network has {} current servers.", organizer.get_registry().list_endpoints().len()))
         }
         NetworkCommand::List { directory, json } => {
             let (organizer, _lock) = open_organizer(&directory.dir)?;
@@ -96,6 +114,10 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
             list::print_registry(&organizer, json)
         }
     }
+}
+
+fn create_diskless_environment() -> Environment {
+    Environment::from_disk(Arc::new(MemoryDisk::new()))
 }
 
 enum Target {

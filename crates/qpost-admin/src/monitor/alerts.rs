@@ -1,0 +1,111 @@
+//! The conditions that need the organizer's attention.
+
+use qpost_protocol::codec::PROTOCOL_VERSION;
+use serde::Serialize;
+
+use super::health::{NetworkHealth, NetworkTotals, RoundOutcome, ServerState};
+
+/// The age of the latest commit above which the network counts as stalled. A healthy one has 1 or 2.
+const STALLED_ROUNDS: u64 = 4;
+/// The latest rounds in which aborts are counted.
+const ABORT_WINDOW_ROUNDS: usize = 20;
+const EXPIRY_WARNING_DAYS: u64 = 14;
+const DAY_MILLIS: u64 = 24 * 3600 * 1000;
+
+/// How urgent an alert is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Mail is not delivered, or the monitor cannot tell whether it is.
+    Critical,
+    /// Mail is delivered, but that is at risk.
+    Warning,
+}
+
+impl Severity {
+    /// Returns the name in lower case.
+    pub fn get_label(self) -> &'static str {
+        if self == Self::Critical { "critical" } else { "warning" }
+    }
+}
+
+/// One thing that the organizer should act on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Alert {
+    /// How urgent it is.
+    pub severity: Severity,
+    /// What is the case.
+    pub condition: String,
+    /// What the organizer should do.
+    pub action: &'static str,
+}
+
+fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Severity, String, &'static str)> {
+    let NetworkTotals { live_count, member_count, quorum, dropbox_bytes, storage_budget_bytes, .. } = *totals;
+    let mut alerts = Vec::new();
+    match live_count.checked_sub(quorum) {
+        None => alerts.push((
+            Severity::Critical,
+            format!("{live_count} servers are live, but a round needs {quorum}"),
+            "ask the volunteers to restart their servers; if they are gone for good, see `qpost network restart`",
+        )),
+        Some(spare_count) if spare_count <= member_count / 10 => alerts.push((
+            Severity::Warning,
+            format!("rounds stop if {} more of the {live_count} live servers fail", spare_count + 1),
+            "ask the volunteers to restart their servers, or invite more",
+        )),
+        Some(_) => {}
+    }
+    let idle_rounds = health.round.saturating_sub(totals.last_committed_round.unwrap_or(0));
+    let recent_rounds = &health.rounds[health.rounds.len().saturating_sub(ABORT_WINDOW_ROUNDS)..];
+    let abort_count = recent_rounds.iter().filter(|round| round.outcome == RoundOutcome::Aborted).count();
+    let action = "ask a few volunteers for the output of `qpost server status`";
+    if idle_rounds > STALLED_ROUNDS {
+        alerts.push((Severity::Critical, format!("no round has committed for {idle_rounds} rounds"), action));
+    } else if abort_count > ABORT_WINDOW_ROUNDS / 10 {
+        let condition = format!("{abort_count} of the last {} rounds aborted", recent_rounds.len());
+        alerts.push((Severity::Warning, condition, action));
+    }
+    let action = "raise --storage-budget-bytes or lower --retention-rounds with `qpost network set-parameters`";
+    match u128::from(dropbox_bytes) * 100 / u128::from(storage_budget_bytes.max(1)) {
+        100.. => alerts.push((Severity::Critical, "the dropbox is full, so submissions are refused".into(), action)),
+        percent @ 80.. => {
+            alerts.push((Severity::Warning, format!("the dropbox uses {percent}% of its budget"), action))
+        }
+        _ => {}
+    }
+    alerts
+}
+
+pub(super) fn list_alerts(health: &NetworkHealth, expiry_unix_millis: u64) -> Vec<Alert> {
+    let mut alerts = match &health.totals {
+        Some(totals) => list_total_alerts(health, totals),
+        None => vec![(
+            Severity::Critical,
+            format!(
+                "{} of {} servers answered, but reliable figures need {}",
+                health.report_count,
+                health.servers.len(),
+                health.threshold.saturating_mul(2).saturating_add(1)
+            ),
+            "check this machine's connection; if it works, the network is below its quorum",
+        )],
+    };
+    let count_servers =
+        |predicate: fn(&ServerState) -> bool| health.servers.iter().filter(|server| predicate(&server.state)).count();
+    let total = health.servers.len();
+    if let count @ 1.. = count_servers(|state| matches!(state, ServerState::OtherVersion(_))) {
+        let condition = format!("{count} of {total} servers use another protocol version than {PROTOCOL_VERSION}");
+        alerts.push((Severity::Warning, condition, "have all volunteers and this machine install the same release"));
+    }
+    if let count @ 1.. = count_servers(|state| matches!(state, ServerState::ClockOffset(_))) {
+        let condition = format!("{count} of {total} servers have a wrong clock");
+        alerts.push((Severity::Warning, condition, "ask their volunteers to enable NTP"));
+    }
+    if let days @ ..EXPIRY_WARNING_DAYS = expiry_unix_millis.saturating_sub(health.unix_millis) / DAY_MILLIS {
+        let condition = format!("the monitoring credential expires within {} days", days + 1);
+        alerts.push((Severity::Warning, condition, "sign a new one with `qpost network authorize-monitor`"));
+    }
+    alerts.sort_by_key(|&(severity, ..)| severity);
+    alerts.into_iter().map(|(severity, condition, action)| Alert { severity, condition, action }).collect()
+}

@@ -1,0 +1,170 @@
+//! Finds the current membership, and collects one report from each of its servers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qpost_net::{Credentials, NetError, Traffic, connect};
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::inquiry::{AttestedEpoch, EpochRank, HealthReport, Inquiry, MonitorAnswer};
+use qpost_protocol::keys::ExchangeKey;
+use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES};
+use qpost_runtime::Environment;
+
+use super::credential::{MonitorCredential, accept_membership};
+use crate::error::AdminError;
+
+const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+const CONCURRENT_SERVERS: usize = 128;
+/// Bounds a survey, whatever memberships the servers return.
+const MAX_DIALS: usize = 1 << 16;
+
+/// The result of asking one server.
+#[derive(Clone, Debug)]
+pub(crate) enum Answer {
+    Report {
+        report: HealthReport,
+        /// The milliseconds by which the server's clock was ahead of this machine's.
+        clock_offset_millis: i64,
+    },
+    OtherVersion(u16),
+    Failure(String),
+}
+
+/// The latest membership, and the answer of each of its servers in the same order.
+pub(crate) struct Survey {
+    pub membership: AttestedEpoch,
+    pub answers: Vec<Answer>,
+}
+
+async fn query_server(
+    environment: &Environment,
+    credentials: &Credentials,
+    endpoint: &Endpoint,
+    inquiry: Inquiry,
+) -> (Answer, Option<AttestedEpoch>) {
+    let exchange = async {
+        let hello = encode(&Hello::Inquiry(inquiry));
+        let connection = connect(environment, credentials, endpoint, &hello, &Traffic::default()).await?;
+        let (_sender, mut receiver) = connection.split();
+        receiver.receive_frame(MAX_RESPONSE_BYTES).await
+    };
+    let cause = match tokio::time::timeout(SERVER_TIMEOUT, exchange).await {
+        Ok(Ok(frame)) => match decode::<MonitorAnswer>(&frame) {
+            Ok(Ok((report, membership))) => {
+                let offset = report.unix_millis.checked_signed_diff(environment.clock.get_unix_millis());
+                return (Answer::Report { report, clock_offset_millis: offset.unwrap_or(i64::MAX) }, membership);
+            }
+            Ok(Err(refusal)) => refusal.to_string(),
+            Err(error) => error.to_string(),
+        },
+        Ok(Err(NetError::VersionMismatch { remote, .. })) => return (Answer::OtherVersion(remote), None),
+        Ok(Err(NetError::Closed)) => {
+            "the server closed the connection: it is starting, or refuses the credential".into()
+        }
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => format!("no answer within {SERVER_TIMEOUT:?}"),
+    };
+    (Answer::Failure(cause), None)
+}
+
+fn list_member_endpoints(credential: &MonitorCredential) -> Vec<Endpoint> {
+    let holders = credential.membership.iter().flat_map(|membership| &membership.epoch.holders);
+    holders.map(|holder| holder.endpoint.clone()).collect()
+}
+
+/// The answers by endpoint. `None` marks a query in progress.
+#[derive(Default)]
+struct Answers(BTreeMap<(String, ExchangeKey), Option<Answer>>);
+
+impl Answers {
+    fn find_answer(&self, endpoint: &Endpoint) -> Option<&Answer> {
+        self.0.get(&(endpoint.address.clone(), endpoint.transport_key))?.as_ref()
+    }
+
+    /// Asks `endpoints`, and the servers of each newer membership that one of them proves. None is asked twice.
+    async fn query_servers(
+        &mut self,
+        environment: &Environment,
+        credential: &mut MonitorCredential,
+        endpoints: Vec<Endpoint>,
+    ) {
+        let credentials = &Credentials { network: credential.network, secret: credential.secret.clone() };
+        let (mut waiting, mut queries) = (VecDeque::from(endpoints), FuturesUnordered::new());
+        loop {
+            while queries.len() < CONCURRENT_SERVERS
+                && self.0.len() < MAX_DIALS
+                && let Some(endpoint) = waiting.pop_front()
+            {
+                let key = (endpoint.address.clone(), endpoint.transport_key);
+                if self.0.contains_key(&key) {
+                    continue;
+                }
+                self.0.insert(key.clone(), None);
+                let known_rank = credential.membership.as_ref().map(|known| EpochRank::from_epoch(&known.epoch));
+                let inquiry = Inquiry::Monitor { permit: credential.permit.clone(), known_rank };
+                queries.push(async move { (key, query_server(environment, credentials, &endpoint, inquiry).await) });
+            }
+            let Some((key, (mut answer, candidate))) = queries.next().await else { return };
+            if let Some(candidate) = candidate {
+                let unix_millis = environment.clock.get_unix_millis();
+                match accept_membership(credential.network, &mut credential.membership, candidate, unix_millis) {
+                    Ok(true) => waiting.extend(list_member_endpoints(credential)),
+                    Ok(false) => {}
+                    Err(cause) => answer = Answer::Failure(format!("the server sent an invalid membership: {cause}")),
+                }
+            }
+            self.0.insert(key, Some(answer));
+        }
+    }
+
+    fn describe_failure(&self) -> String {
+        let describe_answer = |((address, _), answer): (&(String, _), &Option<Answer>)| {
+            let cause = match answer.as_ref()? {
+                Answer::Report { .. } => "the ledger has no block yet".to_owned(),
+                &Answer::OtherVersion(remote) => {
+                    NetError::VersionMismatch { local: qpost_protocol::codec::PROTOCOL_VERSION, remote }.to_string()
+                }
+                Answer::Failure(cause) => cause.clone(),
+            };
+            let is_unreachable = matches!(answer, Some(Answer::Failure(_)));
+            Some((is_unreachable, format!("{address}: {cause}").escape_debug().to_string()))
+        };
+        match self.0.iter().filter_map(describe_answer).min() {
+            Some((_, example)) => format!(
+                "none of the {} known servers returned the membership ({example}); if all have left, pass a recent \
+                 members file with --members",
+                self.0.len()
+            ),
+            None => "the token lists no server: sign it again after founding the network".to_owned(),
+        }
+    }
+}
+
+/// Asks the servers for their reports, and advances `credential` to the latest membership that one proves.
+pub(crate) async fn survey_servers(
+    environment: &Environment,
+    credential: &mut MonitorCredential,
+) -> Result<Survey, AdminError> {
+    if environment.clock.get_unix_millis() > credential.permit.value.expiry_unix_millis {
+        return Err(AdminError::InvalidInput("the token has expired: ask the organizer to sign a new one".into()));
+    }
+    let mut answers = Answers::default();
+    answers.query_servers(environment, credential, list_member_endpoints(credential)).await;
+    let is_report = |endpoint: &&Endpoint| matches!(answers.find_answer(endpoint), Some(Answer::Report { .. }));
+    let report_count = list_member_endpoints(credential).iter().filter(is_report).count();
+    // The few that answered may be a coalition that withholds a newer membership.
+    if credential.membership.as_ref().is_none_or(|known| report_count / 2 <= known.epoch.threshold) {
+        answers.query_servers(environment, credential, credential.bootstrap.clone()).await;
+    }
+    let membership =
+        credential.membership.clone().ok_or_else(|| AdminError::Unavailable(answers.describe_failure()))?;
+    let get_answer =
+        |endpoint| answers.find_answer(endpoint).cloned().unwrap_or(Answer::Failure("it was not asked".into()));
+    Ok(Survey {
+        answers: membership.epoch.holders.iter().map(|holder| get_answer(&holder.endpoint)).collect(),
+        membership,
+    })
+}

@@ -1,0 +1,282 @@
+//! The monitor and the submission of orders, against mock servers on loopback.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use qpost_net::{Credentials, Guest, Mesh, Traffic};
+use qpost_protocol::ServerId;
+use qpost_protocol::admission::{Endpoint, ServerAdmission, ServerKeys};
+use qpost_protocol::certificate::{Attestation, Header, VoteKind, encode_vote};
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::epoch::{Epoch, KeyHolder};
+use qpost_protocol::inquiry::{AttestedEpoch, CommitRecord, HealthReport, MonitorAnswer};
+use qpost_protocol::keys::{IdentitySeed, Secret};
+use qpost_protocol::parameters::get_threshold;
+use qpost_protocol::wire::{Hello, Refusal, Response};
+use tokio::sync::mpsc;
+
+use super::page::render_page;
+use super::survey::Survey;
+use super::*;
+use crate::test_support::{create_memory_environment, create_proptest_config};
+use crate::{FoundingOptions, Organizer, submit_order};
+
+const LIFETIME: Duration = Duration::from_secs(100 * 24 * 3600);
+const ROUND_MILLIS: u64 = 60_000;
+const CURRENT_ROUND: u64 = 50;
+
+struct MockServer {
+    seed: IdentitySeed,
+    admission: ServerAdmission,
+    mesh: Mesh,
+    guests: mpsc::Receiver<Guest>,
+}
+
+/// A network founded by servers 0 to 9. The organizer has invited the others, and has not confirmed them.
+struct Fleet {
+    organizer: Organizer,
+    servers: BTreeMap<u16, MockServer>,
+}
+
+impl Fleet {
+    async fn create_fleet(server_count: u16) -> Self {
+        let environment = create_memory_environment();
+        let (mut organizer, mut servers) = (Organizer::create(&environment).unwrap(), BTreeMap::new());
+        let operators: Vec<String> = (0..server_count).map(|index| format!("operator {index}")).collect();
+        for invitation in organizer.invite_servers(&operators, LIFETIME).unwrap() {
+            let (id, seed) = (invitation.grant.value.id, Secret::generate(&mut environment.entropy.create_rng()));
+            let seed = IdentitySeed(seed);
+            let credentials = Credentials { network: invitation.network, secret: seed.get_transport_secret() };
+            let key = credentials.secret.get_public_key();
+            let start =
+                Mesh::start(&environment, credentials, id, "127.0.0.1:0", Arc::new(|_, _, _| {}), Traffic::default());
+            let (mesh, guests) = start.await.unwrap();
+            let admission = invitation.admit_keys(ServerKeys {
+                endpoint: Endpoint { address: mesh.get_local_address().into(), transport_key: key },
+                verifying_key: seed.get_signing_key().get_verifying_key(),
+                first_epoch_key: key,
+            });
+            servers.insert(id.0, MockServer { seed, admission, mesh, guests });
+        }
+        let options = FoundingOptions {
+            round_duration: Duration::from_millis(ROUND_MILLIS),
+            start_unix_millis: 0,
+            client_capacity: 3,
+            row_count: 0,
+            changes: Default::default(),
+        };
+        let founders = servers.values().take(10).map(|server| server.admission.clone()).collect();
+        organizer.found_network(founders, &options).unwrap();
+        Self { organizer, servers }
+    }
+
+    fn attest_epoch(&self, number: u64, holders: Range<u16>, signers: Range<u16>) -> AttestedEpoch {
+        let create_holder = |(_, server): (_, &MockServer)| {
+            let ServerKeys { endpoint, first_epoch_key, .. } = server.admission.keys.value.clone();
+            KeyHolder { id: server.admission.get_id(), endpoint, epoch_key: first_epoch_key }
+        };
+        let epoch = Epoch {
+            number,
+            first_round: 0,
+            parameters: self.organizer.read_genesis().unwrap().value.parameters,
+            threshold: get_threshold(holders.len()),
+            input_lanes: 1,
+            holders: self.servers.range(holders).map(create_holder).collect(),
+            committee_coin: [0; 32],
+            former_servers: Default::default(),
+        };
+        let header = Header { block_digest: [0; 32], state_digest: [0; 32], epoch_digest: epoch.compute_digest() };
+        let vote =
+            encode_vote(self.organizer.get_network(), VoteKind::Precommit, 1, 0, Some(header.compute_value_id()));
+        let sign_vote =
+            |(_, server): (_, &MockServer)| (server.admission.clone(), server.seed.get_signing_key().sign_bytes(&vote));
+        let signers = self.servers.range(signers).map(sign_vote).collect();
+        AttestedEpoch { epoch, attestation: Attestation { header, height: 1, consensus_round: 0, signers } }
+    }
+
+    /// Makes `ids` return `membership`, and confirm or refuse every order.
+    fn start_servers(&mut self, ids: Range<u16>, membership: &AttestedEpoch, is_order_confirmed: bool) {
+        for id in ids {
+            let (MockServer { mesh, mut guests, .. }, membership) =
+                (self.servers.remove(&id).unwrap(), membership.clone());
+            tokio::spawn(async move {
+                let _mesh = mesh;
+                while let Some(guest) = guests.recv().await {
+                    let answer = match decode(&guest.hello).unwrap() {
+                        Hello::Order(_) if is_order_confirmed => encode(&Response::OrderApplied),
+                        Hello::Order(_) => encode(&Response::Refused(Refusal::Rejected)),
+                        _ => encode(&MonitorAnswer::Ok((create_report(), Some(membership.clone())))),
+                    };
+                    _ = guest.connection.split().0.send_frame(&answer).await;
+                }
+            });
+        }
+    }
+
+    /// Closes the ports of the servers that were not started, and submits an order.
+    async fn submit_revocation(&mut self) -> Result<(), String> {
+        self.servers.clear();
+        let order = self.organizer.revoke_server(ServerId(0)).unwrap();
+        submit_order(&create_memory_environment(), &order).await.map_err(|error| error.to_string())
+    }
+}
+
+fn create_report() -> HealthReport {
+    let create_commit = |round| CommitRecord { round, duration_millis: 9000, attempt_count: 1, live_count: 10 };
+    HealthReport {
+        is_caught_up: true,
+        member_count: 10,
+        connected_count: 10,
+        quorum: 7,
+        last_committed_round: Some(CURRENT_ROUND - 2),
+        dropbox_bytes: 10,
+        storage_budget_bytes: 100,
+        first_observed_round: Some(40),
+        commits: (40..CURRENT_ROUND - 1).filter(|&round| round != 44).map(create_commit).collect(),
+        ..Default::default()
+    }
+}
+
+#[tokio::test]
+async fn order_reaches_servers_that_the_registry_does_not_know() {
+    let mut fleet = Fleet::create_fleet(19).await;
+    let membership = fleet.attest_epoch(7, 9..19, 9..12);
+    fleet.start_servers(9..19, &membership, true);
+    assert_eq!(fleet.submit_revocation().await, Ok(()));
+}
+
+#[tokio::test]
+async fn coalition_cannot_confirm_an_order_with_a_forged_smaller_network() {
+    let mut fleet = Fleet::create_fleet(20).await;
+    let (forged, current) = (fleet.attest_epoch(999, 0..10, 0..4), fleet.attest_epoch(7, 0..20, 10..15));
+    fleet.start_servers(0..4, &forged, true);
+    fleet.start_servers(4..20, &current, false);
+    let error = fleet.submit_revocation().await.unwrap_err();
+    assert!(error.starts_with("4 servers confirmed the order, but more than 4 must"), "{error}");
+    assert!(error.contains("does not accept"), "{error}");
+}
+
+#[tokio::test]
+async fn membership_with_too_few_signers_is_refused() {
+    let mut fleet = Fleet::create_fleet(10).await;
+    let forged = fleet.attest_epoch(7, 0..10, 0..2);
+    fleet.start_servers(0..10, &forged, true);
+    assert!(fleet.submit_revocation().await.unwrap_err().contains("2 valid signatures do not exceed"));
+    assert!(fleet.organizer.import_membership(forged).unwrap_err().to_string().contains("not authentic"));
+}
+
+#[tokio::test]
+async fn members_file_bridges_a_complete_turnover() {
+    let mut fleet = Fleet::create_fleet(20).await;
+    let (earlier, current) = (fleet.attest_epoch(3, 5..15, 5..8), fleet.attest_epoch(7, 10..20, 10..13));
+    fleet.start_servers(10..20, &current, true);
+    let error = fleet.submit_revocation().await.unwrap_err();
+    assert!(error.starts_with("none of the 9 known servers returned the membership"), "{error}");
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), encode_token(&earlier)).unwrap();
+    let credential = fleet.organizer.authorize_monitor(LIFETIME);
+    let mut monitor = Monitor::open(create_memory_environment(), credential, Some(file.path().into())).unwrap();
+    assert_eq!(monitor.query_health().await.map(|health| (health.epoch, health.report_count)).unwrap(), (7, 10));
+
+    fleet.organizer.import_membership(crate::load_token(file.path().to_str().unwrap()).unwrap()).unwrap();
+    assert!(fleet.organizer.import_membership(earlier).unwrap_err().to_string().contains("older"));
+    let bootstrap = fleet.organizer.invite_clients(&["ana".into()], LIFETIME).unwrap().remove(0).bootstrap;
+    assert!(bootstrap.len() == 10 && current.epoch.holders.iter().all(|holder| bootstrap.contains(&holder.endpoint)));
+    assert_eq!(fleet.submit_revocation().await, Ok(()));
+}
+
+#[tokio::test]
+async fn altered_or_expired_order_is_refused_before_any_connection() {
+    let mut fleet = Fleet::create_fleet(10).await;
+    let (mut environment, mut order) =
+        (create_memory_environment(), fleet.organizer.revoke_server(ServerId(0)).unwrap());
+    environment.clock = environment.clock.with_offset(LIFETIME.as_millis() as i64);
+    assert!(submit_order(&environment, &order).await.unwrap_err().to_string().contains("has expired"));
+    order.order.value = qpost_protocol::admission::Order::RevokeServer(ServerId(1));
+    assert!(submit_order(&environment, &order).await.unwrap_err().to_string().contains("signature"));
+}
+
+fn create_membership() -> AttestedEpoch {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { Fleet::create_fleet(10).await.attest_epoch(0, 0..10, 0..3) })
+}
+
+/// Summarizes `reports` from the first servers, with no answer from the others.
+fn summarize_reports(membership: &AttestedEpoch, reports: &[HealthReport]) -> NetworkHealth {
+    let answers = (0..10).map(|index| match reports.get(index).cloned() {
+        Some(report) => Answer::Report { clock_offset_millis: report.unix_millis as i64, report },
+        None => Answer::Failure("<script>".into()),
+    });
+    let survey = Survey { membership: membership.clone(), answers: answers.collect() };
+    NetworkHealth::from_survey(&survey, CURRENT_ROUND * ROUND_MILLIS, u64::MAX)
+}
+
+#[test]
+fn each_fault_gives_its_alert() {
+    let membership = create_membership();
+    let assert_alert = |change: fn(&mut HealthReport), severity, expected: &str| {
+        let mut report = create_report();
+        change(&mut report);
+        let alerts = summarize_reports(&membership, &vec![report; 10]).alerts;
+        assert!(matches!(&alerts[..], [a] if a.severity == severity && a.condition.contains(expected)), "{alerts:?}");
+    };
+    assert_eq!(summarize_reports(&membership, &vec![create_report(); 10]).alerts, []);
+    assert_alert(|report| report.connected_count = 6, Severity::Critical, "6 servers are live, but a round needs 7");
+    assert_alert(|report| report.connected_count = 8, Severity::Warning, "if 2 more");
+    assert_alert(|report| report.last_committed_round = Some(41), Severity::Critical, "for 9 rounds");
+    assert_alert(|report| report.commits.drain(..3).for_each(drop), Severity::Warning, "4 of the last 9 rounds");
+    assert_alert(|report| report.dropbox_bytes = 85, Severity::Warning, "85%");
+    assert_alert(|report| report.dropbox_bytes = 100, Severity::Critical, "full");
+
+    let health = summarize_reports(&membership, &vec![create_report(); 4]);
+    assert_eq!((health.describe_verdict(), &health.totals), ("The state of the network is unknown.", &None));
+}
+
+#[test]
+fn page_escapes_what_servers_send_and_loads_nothing() {
+    let mut membership = create_membership();
+    membership.epoch.holders[0].endpoint.address = "<img src=x>:1".into();
+    let page = render_page(&Ok(summarize_reports(&membership, &vec![create_report(); 9])), 0);
+    assert!(page.contains("&lt;img src=x&gt;") && page.contains("&lt;script&gt;") && page.contains("8 of 9 committed"));
+    assert_eq!(page.matches("<svg").count(), 2);
+    assert!(["<script", "<img", "<link", "href=", "url("].iter().all(|markup| !page.contains(markup)));
+}
+
+#[test]
+fn false_reports_of_t_servers_change_no_figure() {
+    let membership = create_membership();
+    let expected = summarize_reports(&membership, &vec![create_report(); 5]);
+    assert_eq!(expected.rounds[4], RoundHealth { round: 44, outcome: RoundOutcome::Aborted });
+    let records = prop::collection::vec((38..55u64, any::<u64>()), 0..40);
+    proptest!(create_proptest_config(), |(value in any::<u64>(), first_round in any::<Option<u8>>(), records in records)| {
+        let create_commit =
+            |&(round, duration_millis)| CommitRecord { round, duration_millis, attempt_count: 9, live_count: 0 };
+        let report = HealthReport {
+            unix_millis: value,
+            connected_count: value as usize,
+            last_committed_round: Some(value),
+            dropbox_bytes: value,
+            first_observed_round: first_round.map(u64::from),
+            commits: records.iter().map(create_commit).collect(),
+            ..Default::default()
+        };
+        let health = summarize_reports(&membership, &[vec![report; 2], vec![create_report(); 3]].concat());
+        prop_assert_eq!((health.round, &health.totals, &health.rounds), (expected.round, &expected.totals, &expected.rounds));
+    });
+}
+
+proptest! {
+    #![proptest_config(create_proptest_config())]
+
+    #[test]
+    fn damaged_answer_decodes_without_panic(index in any::<prop::sample::Index>(), byte in any::<u8>()) {
+        let mut bytes = encode(&MonitorAnswer::Ok((create_report(), None)));
+        let index = index.index(bytes.len());
+        let is_unchanged = std::mem::replace(&mut bytes[index], byte) == byte;
+        prop_assert_eq!(decode::<MonitorAnswer>(&bytes) == Ok(Ok((create_report(), None))), is_unchanged);
+    }
+}

@@ -1,0 +1,47 @@
+//! The exchange with an online monitor: its credential goes out, and the membership comes back.
+
+use std::time::Duration;
+
+use qpost_protocol::inquiry::{AttestedEpoch, EpochRank, MonitorPermit};
+use qpost_protocol::keys::{ExchangeSecret, Secret};
+
+use super::Organizer;
+use crate::error::AdminError;
+use crate::monitor::{MonitorCredential, accept_membership};
+
+impl Organizer {
+    /// Generates a monitor's key, and signs its permit, which expires after `lifetime`.
+    pub fn authorize_monitor(&self, lifetime: Duration) -> MonitorCredential {
+        let network = self.get_network();
+        let secret = ExchangeSecret(Secret::generate(&mut self.environment.entropy.create_rng()));
+        let permit =
+            MonitorPermit { transport_key: secret.get_public_key(), expiry_unix_millis: self.compute_expiry(lifetime) };
+        MonitorCredential {
+            network,
+            permit: self.signing_key.sign_value(network, permit),
+            secret,
+            bootstrap: self.registry.list_known_endpoints(),
+            membership: self.registry.membership.clone(),
+        }
+    }
+
+    /// Verifies `membership`, confirms its servers, and marks all other confirmed servers as absent.
+    pub fn import_membership(&mut self, membership: AttestedEpoch) -> Result<(), AdminError> {
+        let (network, unix_millis) = (self.get_network(), self.environment.clock.get_unix_millis());
+        let rank = EpochRank::from_epoch(&membership.epoch);
+        self.update_registry(|registry| {
+            accept_membership(network, &mut registry.membership, membership, unix_millis)
+                .map_err(|cause| AdminError::InvalidInput(format!("the members file is not authentic: {cause}")))?;
+            let epoch = registry.membership.as_ref().map(|known| known.epoch.clone());
+            let epoch = epoch.filter(|epoch| EpochRank::from_epoch(epoch) == rank).ok_or_else(|| {
+                AdminError::InvalidInput("the members file is older than one that was imported before".into())
+            })?;
+            registry.servers.iter_mut().for_each(|server| server.is_absent = server.endpoint.is_some());
+            for holder in epoch.holders {
+                let server = registry.get_server_mut(holder.id)?;
+                (server.endpoint, server.is_absent) = (Some(holder.endpoint), false);
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,224 @@
+//! What a server's operator should fix, derived from the server's status.
+
+use qpost_protocol::codec::PROTOCOL_VERSION;
+use qpost_server::{ContactSummary, ServerStatus};
+use serde::Serialize;
+
+/// The rounds without a status, or without a commit, after which the absence is reported.
+pub(super) const STALE_ROUNDS: u64 = 3;
+/// The rounds without an inbound probe, of two per round, after which the server counts as unreachable.
+const UNREACHABLE_ROUNDS: u64 = 5;
+const LOW_DISK_BYTES: u64 = 1_000_000_000;
+
+/// One thing that the operator should know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Finding {
+    /// Whether the server does not serve rounds or clients because of it.
+    pub is_blocking: bool,
+    /// What is the case.
+    pub condition: String,
+    /// What the operator should do.
+    pub action: String,
+}
+
+fn create_problem(condition: impl Into<String>, action: impl Into<String>) -> Finding {
+    Finding { is_blocking: true, condition: condition.into(), action: action.into() }
+}
+
+fn create_note(condition: impl Into<String>, action: impl Into<String>) -> Finding {
+    Finding { is_blocking: false, ..create_problem(condition, action) }
+}
+
+/// Returns the clock offset above which a server is told to correct its clock.
+pub(crate) fn get_clock_tolerance_millis(round_millis: u64) -> u64 {
+    (round_millis / 30).max(1000)
+}
+
+/// Returns whether other servers have dialed this one recently, or `None` if that is not known yet.
+pub(super) fn find_reachability(contacts: &ContactSummary) -> Option<bool> {
+    let is_overdue = contacts.rounds_without_inbound >= UNREACHABLE_ROUNDS;
+    (is_overdue || contacts.last_inbound_unix_millis.is_some()).then_some(!is_overdue)
+}
+
+/// Returns what the probes show. A blocking finding explains the other symptoms.
+fn list_contact_findings(contacts: &ContactSummary, round_millis: u64) -> Vec<Finding> {
+    let mut findings = Vec::new();
+    if let Some(refusal) = contacts.refusal {
+        findings.push(create_problem(format!("the network refuses this server: {refusal}"), "ask the organizer"));
+    }
+    if let Some(&version) = contacts.other_versions.iter().max() {
+        let (count, total) = (contacts.other_versions.len(), contacts.answered_count);
+        findings.push(Finding {
+            is_blocking: 2 * count > total,
+            condition: format!(
+                "{count} of {total} probed servers use protocol version {version}, but this release uses version \
+                 {PROTOCOL_VERSION}"
+            ),
+            action: "ask the organizer which release the network runs, and install it".into(),
+        });
+    }
+    let tolerance_millis = get_clock_tolerance_millis(round_millis);
+    if let Some(offset) = contacts.clock_offset_millis.filter(|offset| offset.unsigned_abs() > tolerance_millis) {
+        let (seconds, direction) =
+            (offset.unsigned_abs() as f64 / 1000.0, if offset > 0 { "ahead of" } else { "behind" });
+        findings.push(Finding {
+            // Clients submit in the second half of a round, so an offset of that order misses their submissions.
+            is_blocking: offset.unsigned_abs() > round_millis / 4,
+            condition: format!("this machine's clock is {seconds:.1} s {direction} the other servers'"),
+            action: "enable NTP, for example with `timedatectl set-ntp true`".into(),
+        });
+    }
+    findings
+}
+
+/// Returns the first reason that a running server takes no part in rounds.
+fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
+    let ServerStatus { connected_count, member_count, quorum, .. } = *status;
+    let idle_rounds = status.round.saturating_sub(status.last_committed_round.unwrap_or(0));
+    let reason = status.waiting_reason.as_ref().map_or(String::new(), |reason| format!(": {}", reason.escape_debug()));
+    Some(if !status.is_member {
+        let action = "wait a few rounds; if this lasts, send this output to the organizer";
+        create_problem(format!("the server is not in the membership{reason}"), action)
+    } else if connected_count < quorum {
+        create_problem(
+            format!("{connected_count} of {member_count} members are connected, but a round needs {quorum}"),
+            "check this machine's network connection; if it works, other servers are down, so keep this one running",
+        )
+    } else if !status.is_caught_up {
+        create_problem("the server is catching up with the ledger", "wait")
+    } else if idle_rounds > STALE_ROUNDS {
+        let condition = format!("no round has committed for {idle_rounds} rounds{reason}");
+        create_problem(condition, "keep the server running, and send this output to the organizer")
+    } else if status.rounds_served == 0 {
+        let action = "wait two rounds; if this lasts, check this machine's bandwidth and CPU load";
+        create_problem("the server has not yet taken part in a committed round", action)
+    } else {
+        return None;
+    })
+}
+
+/// Returns the findings about a running server, most important first. `address` is its admitted address.
+pub(super) fn list_status_findings(status: &ServerStatus, unix_millis: u64, address: &str) -> Vec<Finding> {
+    let age_millis = unix_millis.saturating_sub(status.unix_millis);
+    if age_millis / STALE_ROUNDS > status.round_millis {
+        let condition = format!("the server has not reported for {} s", age_millis / 1000);
+        return vec![create_problem(condition, "check for a full disk or a suspended process, then restart it")];
+    }
+    if let Some(cause) = &status.disk_failure {
+        let condition = format!("the disk is full or failing: {cause}");
+        return vec![create_problem(condition, "free space or replace the disk; the server resumes by itself")];
+    }
+    let mut findings = list_contact_findings(&status.contacts, status.round_millis);
+    if findings.iter().all(|finding| !finding.is_blocking) {
+        findings.extend(find_round_problem(status));
+    }
+    if find_reachability(&status.contacts) == Some(false) {
+        let rounds = status.contacts.rounds_without_inbound;
+        findings.push(create_problem(
+            format!("no server has reached {address} for {rounds} rounds, so clients cannot either"),
+            "check the firewall, the port forwarding, the DNS record and listen_address",
+        ));
+    }
+    if status.is_member && !status.is_key_holder {
+        findings.push(create_note("the server serves clients only from the next epoch", "wait"));
+    }
+    if status.missing_row_count > 0 {
+        findings.push(create_note(
+            format!("the server lacks {} of {} dropbox rows", status.missing_row_count, status.retained_row_count),
+            "keep it running; it repairs them, and answers polls for the windows that it holds",
+        ));
+    }
+    findings.sort_by_key(|finding| !finding.is_blocking);
+    findings
+}
+
+/// Returns the findings about a running server that has no state of the ledger yet.
+pub(super) fn list_joining_findings(contacts: &ContactSummary) -> Vec<Finding> {
+    // The round length is unknown, so the default sets the clock tolerance.
+    let mut findings = list_contact_findings(contacts, 60_000);
+    if contacts.dialed_count > 0 && contacts.answered_count == 0 {
+        findings.push(create_problem(
+            format!("none of {} probed bootstrap servers answers", contacts.dialed_count),
+            "check this machine's network connection; if it works, add a running server's endpoint to bootstrap in \
+             server.toml",
+        ));
+    } else if findings.iter().all(|finding| !finding.is_blocking) {
+        findings.insert(0, create_problem("the server is starting or joining", "if this lasts, read the server's log"));
+    }
+    findings
+}
+
+pub(super) fn create_stopped_finding() -> Finding {
+    create_problem("the server is not running", "start it with `qpost server run`")
+}
+
+pub(super) fn find_disk_finding(available_bytes: u64) -> Option<Finding> {
+    let condition = format!("only {} of the disk is free", indicatif::DecimalBytes(available_bytes));
+    (available_bytes < LOW_DISK_BYTES).then(|| create_note(condition, "free space; a full disk suspends the server"))
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::wire::Refusal;
+
+    use super::*;
+    use crate::test_support::create_healthy_status;
+
+    fn list_changed_findings(change: fn(&mut ServerStatus)) -> Vec<Finding> {
+        let mut status = create_healthy_status();
+        let unix_millis = status.unix_millis;
+        change(&mut status);
+        list_status_findings(&status, unix_millis, "127.0.0.1:7400")
+    }
+
+    fn assert_finding(findings: &[Finding], is_blocking: bool, expected: &str) {
+        let is_expected =
+            |finding: &Finding| finding.is_blocking == is_blocking && finding.condition.contains(expected);
+        assert!(matches!(findings, [finding] if is_expected(finding)), "expected {expected:?}: {findings:?}");
+    }
+
+    #[test]
+    fn each_fault_gives_one_finding() {
+        let assert_change = |change, is_blocking, expected| {
+            assert_finding(&list_changed_findings(change), is_blocking, expected);
+        };
+        assert_eq!(list_changed_findings(|_| {}), []);
+        assert_change(|status| status.unix_millis = 0, true, "has not reported");
+        assert_change(|status| status.connected_count = 1, true, "1 of 10 members");
+        assert_change(|status| status.is_caught_up = false, true, "catching up");
+        assert_change(|status| status.is_member = false, true, "not in the membership");
+        assert_change(|status| status.last_committed_round = Some(2), true, "for 8 rounds");
+        assert_change(|status| status.rounds_served = 0, true, "not yet taken part");
+        assert_change(|status| status.is_key_holder = false, false, "next epoch");
+        assert_change(|status| status.missing_row_count = 4, false, "lacks 4 of 9");
+        assert_change(
+            |status| status.contacts.rounds_without_inbound = 5,
+            true,
+            "no server has reached 127.0.0.1:7400",
+        );
+        assert_change(|status| status.contacts.clock_offset_millis = Some(-3000), false, "3.0 s behind");
+        assert_change(|status| status.contacts.other_versions = vec![77], false, "1 of 9 probed servers use protocol");
+    }
+
+    #[test]
+    fn cause_replaces_its_symptoms() {
+        let assert_cause = |change: fn(&mut ServerStatus), expected| {
+            let mut status = ServerStatus { connected_count: 1, is_caught_up: false, ..create_healthy_status() };
+            change(&mut status);
+            assert_finding(&list_status_findings(&status, status.unix_millis, "127.0.0.1:7400"), true, expected);
+        };
+        assert_cause(|status| status.contacts.other_versions = vec![77; 9], "protocol version 77");
+        assert_cause(|status| status.contacts.clock_offset_millis = Some(300_000), "300.0 s ahead of");
+        assert_cause(|status| status.contacts.refusal = Some(Refusal::Revoked), "revoked");
+        assert_cause(|status| status.disk_failure = Some("no space".into()), "disk is full or failing: no space");
+    }
+
+    #[test]
+    fn joining_server_names_what_prevents_the_join() {
+        let contacts = ContactSummary { dialed_count: 9, ..Default::default() };
+        assert_finding(&list_joining_findings(&contacts), true, "none of 9");
+        let contacts = ContactSummary { answered_count: 1, ..contacts };
+        assert_finding(&list_joining_findings(&contacts), true, "starting or joining");
+        assert_finding(&list_joining_findings(&ContactSummary { other_versions: vec![77], ..contacts }), true, "77");
+    }
+}

@@ -1,0 +1,115 @@
+//! Questions about a server's health, from other servers and from the organizer's monitor.
+//!
+//! The server answers the [`Inquiry`] of a [`Hello`](crate::wire::Hello) with one frame. No answer depends on
+//! a recipient, or on whether a cell is real.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Round;
+use crate::admission::ServerAdmission;
+use crate::certificate::Attestation;
+use crate::epoch::Epoch;
+use crate::keys::{ExchangeKey, Signable, Signed};
+use crate::wire::Refusal;
+
+/// The rounds that a [`HealthReport`] covers at most.
+pub const HISTORY_ROUNDS: Round = 120;
+
+/// The organizer's permission for one key to read health reports. A server that sees it cannot use it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MonitorPermit {
+    /// The static key of the monitor's connections.
+    pub transport_key: ExchangeKey,
+    /// The Unix time after which servers disconnect the monitor.
+    pub expiry_unix_millis: u64,
+}
+
+impl Signable for MonitorPermit {
+    const DOMAIN: &'static str = "monitor permit";
+}
+
+/// A guest's only question.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// From a server, with its admission. The answer is a [`ProbeAnswer`].
+    Probe(Box<ServerAdmission>),
+    /// From a monitor. The answer is a [`MonitorAnswer`].
+    Monitor {
+        /// The permit of the connection's static key.
+        permit: Signed<MonitorPermit>,
+        /// The rank of the epoch that the monitor already has.
+        known_rank: Option<EpochRank>,
+    },
+}
+
+/// The server's Unix time in milliseconds, or the reason that the guest cannot be a member.
+pub type ProbeAnswer = Result<u64, Refusal>;
+
+/// The server's report, and its epoch if that outranks the monitor's.
+pub type MonitorAnswer = Result<(HealthReport, Option<AttestedEpoch>), Refusal>;
+
+/// Orders epochs. A later epoch of the ledger has a greater rank. The threshold precedes the number, so
+/// that a coalition that can attest only a lower threshold cannot outrank the current epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EpochRank {
+    threshold_serial: u32,
+    threshold: usize,
+    number: u64,
+}
+
+impl EpochRank {
+    /// Returns the rank of `epoch`.
+    pub fn from_epoch(epoch: &Epoch) -> Self {
+        let threshold_serial = epoch.parameters.value.threshold_serial;
+        Self { threshold_serial, threshold: epoch.threshold, number: epoch.number }
+    }
+}
+
+/// An epoch and the proof that the ledger decided it. Deserialization does not verify the proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttestedEpoch {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The proof.
+    pub attestation: Attestation,
+}
+
+/// A commit as one server observed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitRecord {
+    /// The round.
+    pub round: Round,
+    /// The time from the round's submission deadline to the commit.
+    pub duration_millis: u64,
+    /// The attempts that the round needed, at least 1.
+    pub attempt_count: u32,
+    /// The servers that took part.
+    pub live_count: usize,
+}
+
+/// One server's claims about itself and the network.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthReport {
+    /// The server's clock.
+    pub unix_millis: u64,
+    /// Whether the server has caught up with the ledger.
+    pub is_caught_up: bool,
+    /// The size of the membership.
+    pub member_count: usize,
+    /// The members that are connected to the server, including itself.
+    pub connected_count: usize,
+    /// The fewest servers with which a round can commit.
+    pub quorum: usize,
+    /// The latest round that the ledger committed.
+    pub last_committed_round: Option<Round>,
+    /// The size of one server's share of the rows within retention.
+    pub dropbox_bytes: u64,
+    /// The value of `dropbox_bytes` at which the network refuses submissions.
+    pub storage_budget_bytes: u64,
+    /// The rows within retention that the server lacks.
+    pub missing_row_count: u64,
+    /// The round from which `commits` is complete, or `None` if the server has not caught up yet.
+    pub first_observed_round: Option<Round>,
+    /// The commits of the last [`HISTORY_ROUNDS`] rounds, in ascending order.
+    pub commits: Vec<CommitRecord>,
+}

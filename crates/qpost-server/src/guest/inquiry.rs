@@ -1,0 +1,71 @@
+//! Answers the probes of other servers, and the organizer's monitor.
+
+use qpost_net::Connection;
+use qpost_protocol::admission::ServerAdmission;
+use qpost_protocol::codec::encode;
+use qpost_protocol::inquiry::{AttestedEpoch, EpochRank, Inquiry, MonitorAnswer, MonitorPermit, ProbeAnswer};
+use qpost_protocol::keys::{ExchangeKey, Signed};
+use qpost_protocol::wire::Refusal;
+use tokio::time::timeout;
+
+use super::quota::{Quotas, Resource};
+use super::{GuestError, SEND_TIMEOUT};
+use crate::monitoring::build_health_report;
+use crate::node::Node;
+
+/// The limit per key and round.
+const MAX_INQUIRIES: usize = 32;
+
+fn is_server_authentic(node: &Node, remote_key: ExchangeKey, server: &ServerAdmission) -> bool {
+    let is_member =
+        node.get_view().state.members.get(&server.get_id()).is_some_and(|known| *known.admission == *server);
+    server.keys.value.endpoint.transport_key == remote_key && (is_member || server.is_authentic(node.identity.network))
+}
+
+fn is_monitor_authentic(node: &Node, remote_key: ExchangeKey, permit: &Signed<MonitorPermit>) -> bool {
+    let network = node.identity.network;
+    permit.value.transport_key == remote_key
+        && node.environment.clock.get_unix_millis() <= permit.value.expiry_unix_millis
+        && permit.is_signed_by(network, &network)
+}
+
+fn answer_probe(node: &Node, server: &ServerAdmission) -> ProbeAnswer {
+    let unix_millis = node.environment.clock.get_unix_millis();
+    node.progress.lock().monitoring.contacts.record_inbound_probe(unix_millis);
+    // The refusals of an outdated state are unreliable.
+    if node.ledger.is_caught_up() {
+        node.get_view().state.check_server_admission(server, node.get_round())?;
+    }
+    Ok(unix_millis)
+}
+
+fn answer_monitor(node: &Node, known_rank: Option<EpochRank>) -> MonitorAnswer {
+    let view = node.get_view();
+    let epoch = &view.state.epoch;
+    let attestation = view.attestation.as_ref().filter(|_| Some(EpochRank::from_epoch(epoch)) > known_rank);
+    let membership = attestation.map(|proof| AttestedEpoch { epoch: (**epoch).clone(), attestation: proof.clone() });
+    Ok((build_health_report(node), membership))
+}
+
+/// Answers `inquiry` if the organizer has authorized `remote_key` for it, and otherwise sends nothing.
+pub async fn serve_inquiry(
+    node: &Node,
+    quotas: &Quotas,
+    remote_key: ExchangeKey,
+    inquiry: Inquiry,
+    connection: Connection,
+) -> Result<(), GuestError> {
+    let has_quota = |resource| quotas.use_resource(node.get_round(), resource, 1, MAX_INQUIRIES);
+    let answer = match inquiry {
+        Inquiry::Probe(server) if is_server_authentic(node, remote_key, &server) => {
+            has_quota(Resource::Probe(server.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
+            encode(&answer_probe(node, &server))
+        }
+        Inquiry::Monitor { permit, known_rank } if is_monitor_authentic(node, remote_key, &permit) => {
+            let has_quota = has_quota(Resource::Monitor(remote_key));
+            encode(&if has_quota { answer_monitor(node, known_rank) } else { Err(Refusal::OverQuota) })
+        }
+        _ => return Err(GuestError::Stranger),
+    };
+    Ok(timeout(SEND_TIMEOUT, connection.split().0.send_frame(&answer)).await??)
+}

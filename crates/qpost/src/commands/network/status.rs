@@ -1,0 +1,70 @@
+//! `qpost network status` and `qpost network status-page`.
+
+use anyhow::Result;
+use qpost_admin::monitor::{Monitor, NetworkHealth, RoundOutcome, ServerState, StatusPage};
+use qpost_admin::{listen_for_shutdown, load_token};
+
+use super::arguments::MonitorArgs;
+use super::create_diskless_environment;
+use crate::commands::{run_future, run_interruptibly};
+use crate::output::{print_fields, print_json, print_line, start_spinner};
+
+const SURVEY_MESSAGE: &str = "Asking the servers";
+/// The latest rounds that the text output lists.
+const LISTED_ROUNDS: usize = 10;
+
+fn open_monitor(args: MonitorArgs) -> Result<Monitor> {
+    Ok(Monitor::open(create_diskless_environment(), load_token(&args.credential)?, args.members)?)
+}
+
+pub fn print_status(args: MonitorArgs, json: bool) -> Result<()> {
+    let (mut monitor, spinner) = (open_monitor(args)?, start_spinner(SURVEY_MESSAGE));
+    let health = run_interruptibly(monitor.query_health())?;
+    drop(spinner);
+    if json { print_json(&health) } else { print_health(&health) }
+}
+
+pub fn serve_status_page(args: MonitorArgs, port: u16) -> Result<()> {
+    let (monitor, spinner) = (open_monitor(args)?, start_spinner(SURVEY_MESSAGE));
+    let serve_page = async {
+        let page = StatusPage::start_listening(monitor, port).await?;
+        drop(spinner);
+        print_line(format!("Open {}", page.get_url()?))?;
+        Ok(page.serve_page().await?)
+    };
+    run_future(async {
+        tokio::select! {
+            biased;
+            () = listen_for_shutdown()? => Ok(()),
+            result = serve_page => result,
+        }
+    })
+}
+
+fn print_health(health: &NetworkHealth) -> Result<()> {
+    print_line(health.describe_verdict())?;
+    for alert in &health.alerts {
+        print_line(format!("  {}: {}\n    action: {}", alert.severity.get_label(), alert.condition, alert.action))?;
+    }
+    print_line("")?;
+    print_fields(&health.describe_figures())?;
+    if !health.rounds.is_empty() {
+        print_line("\n     round  outcome    seconds  attempts  servers")?;
+    }
+    for round in &health.rounds[health.rounds.len().saturating_sub(LISTED_ROUNDS)..] {
+        let outcome = match round.outcome {
+            RoundOutcome::Committed { duration_millis, attempt_count, live_count } => {
+                format!("committed  {:7.2}  {attempt_count:8}  {live_count:7}", duration_millis as f64 / 1000.0)
+            }
+            RoundOutcome::Aborted => "aborted".to_owned(),
+        };
+        print_line(format!("{:10}  {outcome}", round.round))?;
+    }
+    let mut servers = health.servers.iter().filter(|server| server.state != ServerState::Healthy).peekable();
+    if servers.peek().is_some() {
+        print_line("")?;
+    }
+    servers.try_for_each(|server| {
+        print_line(format!("  server {} ({}) {}", server.id, server.address.escape_debug(), server.state))
+    })
+}

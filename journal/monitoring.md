@@ -1,0 +1,33 @@
+# Monitoring without a trusted server
+
+## Problem
+
+The organizer's key is offline, and any t servers may lie. The first `network submit` counted confirmations from the
+servers in the organizer's registry, with a threshold derived from the registry's size. At 10% churn an hour the registry
+is soon wrong in both directions: it lacks the servers that could confirm, and departed servers inflate the threshold.
+Invitations drew their bootstrap servers from the same list.
+
+## Finding the membership
+
+| option | result |
+|---|---|
+| Take the attested epoch with the highest number | Rejected. In a network that grew from 10 to 20 servers, 4 colluders can attest an epoch of 10 holders with threshold 2 and any number, and then confirm an order themselves. |
+| Require the registry's threshold | Rejected. It is too high after unrecorded departures, and after signing a higher `min_threshold` that is not yet in effect. |
+| Rank epochs by (`threshold_serial`, threshold, number) | Chosen. The threshold falls only with the organizer's signature, so the ledger's epochs are increasing in this order, and outranking the current one takes t + 1 signers. One honest answer suffices. |
+
+`coalition_cannot_confirm_an_order_with_a_forged_smaller_network` runs the first row's attack. If only the coalition is
+reachable, the bound is the last imported membership, or else `min_threshold`.
+
+## Authorizing the monitor
+
+A signed order could have served as the bearer's proof. But every server sees it, and could replay it to exhaust its
+quota at the honest servers, which leaves only forged answers. The permit therefore names a transport key, and each order
+includes a credential of its own. The cost is that an order is confidential, and can be submitted for only 30 days.
+
+## Reachability and clock offset
+
+Mesh connections show nothing about reachability: both ends dial, so a server behind a closed firewall is fully connected
+and takes part in rounds, while its clients fail. Client connections are no evidence either, since a small network may
+assign a server none. So each member dials two others per round, at distances that all members derive from the round.
+Every member is then dialed exactly twice. With 20% of the members down, ten consecutive misses have a probability of
+1e-7. The same connection returns the peer's clock, or fails with the version mismatch.
