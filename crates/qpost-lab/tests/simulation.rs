@@ -1,10 +1,15 @@
 //! Runs the real servers and clients on virtual time under random faults.
 
+use std::fs;
 use std::ops::Range;
+use std::path::PathBuf;
 
+use anyhow::Result;
 use qpost_lab::check::check_history;
+use qpost_lab::json_lines::read_file;
 use qpost_lab::record::Record;
-use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
+use qpost_lab::simulate::{Fault, SimulationOptions, simulate_seeds};
+use qpost_lab::workload::Workload;
 
 fn simulate_records(seeds: Range<u64>, options: &SimulationOptions) -> Vec<Record> {
     let results = simulate_seeds(seeds, None, options, |_, _, record| record);
@@ -21,6 +26,22 @@ fn first_seeds_keep_every_promise() {
             "seed {seed}: {verdict}"
         );
     }
+}
+
+/// Each file is the workload of a seed that once failed, and has the seed as its name.
+#[test]
+fn seeds_that_once_failed_keep_every_promise() {
+    let options = SimulationOptions { faults: Some(vec![Fault::ClockSkew]), ..SimulationOptions::default() };
+    let replay_file = |path: PathBuf| {
+        let seed: u64 = path.file_stem().unwrap().to_str().unwrap().parse().unwrap();
+        let workload = read_file(&path, Workload::parse_bytes).unwrap();
+        let evaluate =
+            |_, _: &Workload, record: Result<Record>| check_history(&record?.assemble_history()).require_success();
+        let (_, result) = simulate_seeds(seed..seed + 1, Some(&workload), &options, evaluate).remove(0);
+        result.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    };
+    let entries = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/seeds")).unwrap();
+    std::thread::scope(|scope| entries.for_each(|entry| _ = scope.spawn(|| replay_file(entry.unwrap().path()))));
 }
 
 #[test]

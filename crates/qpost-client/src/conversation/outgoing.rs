@@ -60,6 +60,12 @@ impl Message {
         self.cells.iter().flatten().map(|&(_, round)| round)
     }
 
+    /// Returns the round from which retention counts. It is `None` while a fragment is queued, because
+    /// queueing the earlier fragments again could keep the message from ever being complete.
+    fn find_retention_start(&self) -> Option<Round> {
+        self.get_stage().and(self.iter_rounds().min())
+    }
+
     fn create_transition(&self, state: MessageState) -> Transition {
         Transition { outbox_id: self.outbox_id, state, rounds: self.iter_rounds().collect() }
     }
@@ -108,9 +114,9 @@ impl Outgoing {
         self.messages.values().find(|message| message.cells.contains(&None)).map(|message| message.outbox_id)
     }
 
-    /// Returns the round of the oldest submission that has no receipt.
+    /// Returns the round of the oldest submission of the completely submitted messages.
     pub fn find_oldest_round(&self) -> Option<Round> {
-        self.messages.values().flat_map(Message::iter_rounds).min()
+        self.messages.values().filter_map(Message::find_retention_start).min()
     }
 
     /// Marks the first queued fragment as submitted in `round`, and returns its outbox identifier,
@@ -155,11 +161,11 @@ impl Outgoing {
         covered.map(|(_, message)| message.create_transition(MessageState::Read)).collect()
     }
 
-    /// Resends or expires each message that has a cell submitted in `last_expired_round` or earlier.
+    /// Resends or expires each completely submitted message that has a cell of `last_expired_round` or earlier.
     pub fn apply_retention(&mut self, last_expired_round: Round) -> Vec<Transition> {
         let mut transitions = Vec::new();
         self.messages.retain(|_, message| {
-            if message.iter_rounds().all(|round| round > last_expired_round) {
+            if message.find_retention_start().is_none_or(|round| round > last_expired_round) {
                 return true;
             }
             let is_resent = message.retention_resend_count < MAX_RETENTION_RESENDS;

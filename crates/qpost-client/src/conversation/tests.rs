@@ -220,3 +220,13 @@ fn receipts_are_rate_limited_and_never_answered() {
     assert_eq!(receipt_rounds, [4, 20, 36]);
     assert_eq!(sender.conversation.incoming.get_receipt_due_round(), None);
 }
+
+#[test]
+fn retention_does_not_restart_a_message_that_has_a_queued_fragment() {
+    let (mut sender, mut recipient) = (Party::default(), Party::default());
+    let text = "x".repeat(qpost_protocol::parameters::CELL_TEXT_BYTES + 1);
+    recipient.receive_payload(&sender.send_message(&text, 0), 0, None);
+    sender.apply_retention(0);
+    recipient.receive_payload(&sender.take_payload(RETENTION_ROUNDS).0, RETENTION_ROUNDS, None);
+    assert!(recipient.inbox == [(text, 0)]);
+}
