@@ -58,3 +58,8 @@ Rounds from the return, in a model of the dropbox with 20 false tags and one see
 The last case is slow because of the public schedule of windows: an absence reserves at most 512 rounds for an archive
 window, and after them one round in 8 visits the archive. Pages with one stamp for several rows would shorten a search by
 up to half, at the price of more false tags.
+
+With the real servers in the simulation (10 servers, 16 columns), a recipient read 5,000 messages from 200 senders in order,
+6 to about 1,080 rounds after its return, and after every server had restarted. After an absence of 5,420 rounds, it read the first of
+600 messages from an archive window in 62 rounds; that run was stopped after the first hundred. Both runs still used
+distinct columns within a fetch.
