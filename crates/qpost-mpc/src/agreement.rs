@@ -52,6 +52,7 @@ pub(crate) async fn agree_on_dealers<C: Channel>(
     let all_dealers = Quorum::from_count(&dealers, dealers.len());
     session.collect_messages(&mut dealings, &all_dealers, &ServerSet::default(), &mut accept).await?;
     session.expected = dealers.union(&decision.abstaining).intersection(&participants);
+    session.latest_dealers = dealers.clone();
     session.finish_exchange(&(&dealers, decision.seed));
     Ok(dealers)
 }

@@ -78,6 +78,8 @@ define_steps! {
     PollDigits = "poll_digits",
     /// Reshares the replies to polls.
     PollReplies = "poll_replies",
+    /// Deals random combinations of the slices that the sender did not deal.
+    Witnesses = "witnesses",
     /// Tells the leader which dealings arrived.
     Report = "report",
     /// Announces the leader's dealer set.

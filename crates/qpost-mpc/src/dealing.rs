@@ -54,7 +54,7 @@ fn create_share_stream(seed: &[u8], part_index: usize) -> Prf {
     Prf::new(blake3::hash(seed).as_bytes(), &(part_index as u64).to_le_bytes())
 }
 
-/// Deals `secrets`, a `lanes` by `sharing_count` matrix for each part, and agrees on the dealers.
+/// Deals `secrets`, a `lanes` by `sharing_count` matrix for each part, and agrees on dealers that also meet `quorum`.
 /// Returns each part's dealers, and this server's shares of their masks and of their other sharings.
 ///
 /// A server that is a holder of a part but has no secrets for it abstains from the whole batch.
@@ -63,6 +63,7 @@ pub(crate) async fn exchange_dealings<C: Channel>(
     step: Step,
     parts: &[Part],
     secrets: Vec<Option<Matrix>>,
+    mut quorum: Quorum,
 ) -> Result<Vec<(ServerSet, Vec<Fp>, Matrix)>, MpcError> {
     let (own_id, threshold) = (session.config.own_id, session.config.threshold);
     let ring = Ring(session.config.participants.iter().collect());
@@ -72,7 +73,6 @@ pub(crate) async fn exchange_dealings<C: Channel>(
         session.broadcast_message(step, Kind::Shares, ABSTENTION);
     }
 
-    let mut quorum = Quorum::default();
     parts.iter().for_each(|part| quorum.require_count(&part.holders, part.min_dealer_count));
     let (mut received, mut malformed) = (BTreeMap::new(), ServerSet::default());
     let accept = |dealer, body: Bytes| {

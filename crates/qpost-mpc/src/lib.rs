@@ -15,8 +15,10 @@ mod quorum;
 mod reshare;
 mod session;
 mod shuffle;
+mod slices;
 mod tensor;
 mod verify;
+mod witness;
 
 pub use channel::{Channel, Event, Step};
 pub use error::MpcError;

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_points, get_party_point};
-use qpost_protocol::ServerSet;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::get_dealer_quorum;
-use rand_chacha::ChaCha20Rng;
+use qpost_protocol::{ServerId, ServerSet};
 
 use crate::coin::Coin;
 use crate::dealing::{Part, exchange_dealings};
+use crate::quorum::Quorum;
+use crate::slices::{Reshared, deal_in_slices};
 use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
 
 /// What the next verification establishes about the dealings of a request.
@@ -23,7 +24,7 @@ pub(crate) enum Checks {
 }
 
 #[derive(Clone, Copy)]
-enum Operation {
+pub(crate) enum Operation {
     /// Transposes a tensor of this layout.
     Transpose(Layout),
     /// Creates a jointly random tensor of this shape.
@@ -92,46 +93,108 @@ impl Request {
         Layout::new(shape, self.lanes, self.lanes - 1 + if self.is_public { 0 } else { threshold })
     }
 
-    fn describe_part(&self, participants: &ServerSet, threshold: usize) -> Part {
-        let output = self.get_output_layout(threshold);
+    /// Returns what each dealer has to deal, without the secrets.
+    pub(crate) fn describe_task(&self, participants: &ServerSet, threshold: usize) -> Task {
+        let layout = self.get_output_layout(threshold);
         let (sharing_count, min_dealer_count) = match self.operation {
             Operation::Transpose(source) => (
-                source.get_tile_count() * source.plane_count * output.get_tile_count(),
+                source.get_tile_count() * source.plane_count * layout.get_tile_count(),
                 get_dealer_quorum(if self.checks == Checks::None { 0 } else { threshold }, source.degree),
             ),
             // A dealer quorum has `degree + 1` honest dealers, and yields that many sharings for each one dealt.
             Operation::Randomize(_) => {
-                (output.get_share_count().div_ceil(output.degree + 1), get_dealer_quorum(threshold, output.degree))
+                (layout.get_share_count().div_ceil(layout.degree + 1), get_dealer_quorum(threshold, layout.degree))
             }
         };
         let holders = self.holders.as_ref().unwrap_or(participants).clone();
+        let Self { operation, checks, .. } = *self;
+        Task { operation, checks, layout, holders, min_dealer_count, sharing_count, secrets: None }
+    }
+
+    pub(crate) fn into_task<C: Channel>(self, session: &mut Session<C>) -> Task {
+        let task = self.describe_task(&session.config.participants, session.config.threshold);
+        let secrets = match self.operation {
+            Operation::Transpose(_) => self.source.map(|source| pack_rows(&source, self.lanes)),
+            Operation::Randomize(_) => {
+                Some((0..task.sharing_count * self.lanes).map(|_| Fp::random(&mut session.rng)).collect())
+            }
+        };
+        Task { secrets, ..task }
+    }
+}
+
+/// The sharings that each of some servers deals: all those of a request, a slice of them, or witnesses.
+pub(crate) struct Task {
+    pub operation: Operation,
+    pub checks: Checks,
+    /// The layout of the request's result.
+    pub layout: Layout,
+    /// The servers that may deal.
+    pub holders: ServerSet,
+    pub min_dealer_count: usize,
+    pub sharing_count: usize,
+    /// This server's secrets: `layout.lanes` for each sharing in turn.
+    pub secrets: Option<Vec<Fp>>,
+}
+
+impl Task {
+    /// Returns the layout of the tensor to reshare, if there is one.
+    pub fn get_source_layout(&self) -> Option<Layout> {
+        self.operation.get_source_layout()
+    }
+
+    fn describe_part(&self) -> Part {
         Part {
-            lanes: self.lanes,
-            seeded_count: output.degree + 1 - self.lanes,
-            sharing_count: sharing_count + 1,
-            holders,
-            min_dealer_count,
+            lanes: self.layout.lanes,
+            seeded_count: self.layout.degree + 1 - self.layout.lanes,
+            sharing_count: self.sharing_count + 1,
+            holders: self.holders.clone(),
+            min_dealer_count: self.min_dealer_count,
         }
     }
 }
 
-/// Packs the rows of `source` into `lanes` lanes. After a random mask, sharings are ordered by source tile,
-/// plane and output tile.
-fn pack_rows(source: &Tensor, lanes: usize, rng: &mut ChaCha20Rng) -> Matrix {
-    let layout = source.get_layout();
-    let sharing_count = layout.get_tile_count() * layout.plane_count * layout.row_count.div_ceil(lanes);
-    let mut secrets = Matrix::zeros(1 + sharing_count, lanes);
-    secrets.row_mut(0).fill_with(|| Fp::random(rng));
-    let sharings = source.get_shares().chunks(layout.row_count.max(1)).flat_map(|plane| plane.chunks(lanes));
-    for (index, values) in sharings.enumerate() {
-        secrets.row_mut(1 + index)[..values.len()].copy_from_slice(values);
+impl Operation {
+    fn get_source_layout(self) -> Option<Layout> {
+        match self {
+            Self::Transpose(source) => Some(source),
+            Self::Randomize(_) => None,
+        }
     }
-    secrets.transpose()
+}
+
+/// Packs the rows of `source` into `lanes` lanes. Sharings are ordered by source tile, plane and output tile.
+fn pack_rows(source: &Tensor, lanes: usize) -> Vec<Fp> {
+    let mut secrets = Vec::with_capacity(source.get_shares().len());
+    for plane in source.get_shares().chunks(source.get_layout().row_count.max(1)) {
+        secrets.extend_from_slice(plane);
+        secrets.resize(secrets.len().next_multiple_of(lanes), Fp::ZERO);
+    }
+    secrets
+}
+
+/// Arranges `outputs`, which has one row per lane of `source` and one column per sharing, as a tensor of `layout`.
+pub(crate) fn arrange_outputs(outputs: &Matrix, source: Layout, layout: Layout) -> Tensor {
+    let tile_count = layout.get_tile_count();
+    Tensor::from_fn(layout, |tile, plane, row| {
+        outputs[(row % source.lanes, (row / source.lanes * layout.plane_count + plane) * tile_count + tile)]
+    })
+}
+
+/// Interpolates the `shares` of each sharing, one row per dealer, to the points of `lanes` lanes.
+pub(crate) fn interpolate_rows<'a>(shares: impl Iterator<Item = (ServerId, &'a [Fp])>, lanes: usize) -> Matrix {
+    let (points, rows): (Vec<Fp>, Vec<&[Fp]>) = shares.map(|(dealer, row)| (get_party_point(dealer.0), row)).unzip();
+    let sharing_count = rows.first().map_or(0, |row| row.len());
+    if sharing_count == 0 {
+        return Matrix::zeros(lanes, 0);
+    }
+    let shares = Matrix::from_vec(points.len(), sharing_count, rows.concat());
+    compute_interpolation_matrix(&points, &get_lane_points(lanes)).multiply(&shares)
 }
 
 /// The sharings that this server received for one request.
 pub(crate) struct Dealings {
-    operation: Operation,
+    pub operation: Operation,
     pub checks: Checks,
     /// The layout of the result.
     pub layout: Layout,
@@ -152,10 +215,7 @@ impl Dealings {
 
     /// Returns the layout of the tensor that was reshared, if there was one.
     pub fn get_source_layout(&self) -> Option<Layout> {
-        match self.operation {
-            Operation::Transpose(source) => Some(source),
-            Operation::Randomize(_) => None,
-        }
+        self.operation.get_source_layout()
     }
 
     /// Computes the result of the request.
@@ -174,64 +234,51 @@ impl Dealings {
             return Tensor::from_fn(layout, |_, _, _| shares.next().unwrap_or_default());
         };
         let outputs = self.interpolate_lanes(dealers, source.degree + 1, source.lanes.min(source.column_count));
-        let tile_count = layout.get_tile_count();
-        Tensor::from_fn(layout, |tile, plane, row| {
-            outputs[(row % source.lanes, (row / source.lanes * layout.plane_count + plane) * tile_count + tile)]
-        })
+        arrange_outputs(&outputs, source, layout)
     }
 
     /// Interpolates from the first `dealer_count` of `dealers` to the points of `lanes` lanes.
     fn interpolate_lanes(&self, dealers: &ServerSet, dealer_count: usize, lanes: usize) -> Matrix {
-        let sharing_count = self.shares.column_count();
-        if sharing_count == 0 {
-            return Matrix::zeros(lanes, 0);
-        }
-        let (mut points, mut shares) = (Vec::new(), Vec::with_capacity(dealer_count * sharing_count));
-        for (index, dealer) in
-            self.dealers.iter().enumerate().filter(|&(_, id)| dealers.contains(id)).take(dealer_count)
-        {
-            points.push(get_party_point(dealer.0));
-            shares.extend_from_slice(self.shares.row(index));
-        }
-        let shares = Matrix::from_vec(points.len(), sharing_count, shares);
-        compute_interpolation_matrix(&points, &get_lane_points(lanes)).multiply(&shares)
+        let shares = self.dealers.iter().zip(self.iter_shares()).filter(|&(dealer, _)| dealers.contains(dealer));
+        interpolate_rows(shares.take(dealer_count), lanes)
     }
 }
 
-/// Runs `requests` in one exchange, and registers their dealings for the next verification.
+/// Runs `requests` in one exchange, in which every holder deals every sharing.
 pub(crate) async fn deal_requests<C: Channel>(
     session: &mut Session<C>,
     step: Step,
-    mut requests: Vec<Request>,
+    requests: Vec<Request>,
+) -> Result<Vec<Arc<Dealings>>, MpcError> {
+    let tasks = requests.into_iter().map(|request| request.into_task(session)).collect();
+    deal_tasks(session, step, tasks, Quorum::default()).await
+}
+
+/// Runs `tasks` in one exchange whose dealers also meet `quorum`, and registers their dealings for the
+/// next verification.
+pub(crate) async fn deal_tasks<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    mut tasks: Vec<Task>,
+    quorum: Quorum,
 ) -> Result<Vec<Arc<Dealings>>, MpcError> {
     session.require_running()?;
-    let threshold = session.config.threshold;
-    let parts: Vec<Part> =
-        requests.iter().map(|request| request.describe_part(&session.config.participants, threshold)).collect();
-    let get_secrets = |(request, part): (&mut Request, &Part)| match request.operation {
-        Operation::Transpose(_) => request.source.take().map(|source| pack_rows(&source, part.lanes, &mut session.rng)),
-        Operation::Randomize(_) => {
-            Some(Matrix::from_fn(part.lanes, part.sharing_count, |_, _| Fp::random(&mut session.rng)))
-        }
+    let parts: Vec<Part> = tasks.iter().map(Task::describe_part).collect();
+    let prepend_mask = |task: &mut Task| {
+        let secrets = task.secrets.take()?;
+        let mask = (0..task.layout.lanes).map(|_| Fp::random(&mut session.rng));
+        Some(Matrix::from_vec(task.sharing_count + 1, task.layout.lanes, mask.chain(secrets).collect()).transpose())
     };
-    let secrets = requests.iter_mut().zip(&parts).map(get_secrets).collect();
-    let received = exchange_dealings(session, step, &parts, secrets).await;
+    let secrets = tasks.iter_mut().map(prepend_mask).collect();
+    let received = exchange_dealings(session, step, &parts, secrets, quorum).await;
     let received = session.abort_on_error(received)?;
 
-    let wrap_dealings = |(index, (request, (dealers, masks, shares))): (usize, (&Request, _))| {
+    let wrap_dealings = |(index, (task, (dealers, masks, shares))): (usize, (Task, _))| {
         let coin = Coin(hash_value("location", &(session.get_transcript(), index)));
-        let layout = request.get_output_layout(threshold);
-        Arc::new(Dealings {
-            operation: request.operation,
-            checks: request.checks,
-            layout,
-            dealers,
-            shares,
-            masks,
-            coin,
-        })
+        let Task { operation, checks, layout, .. } = task;
+        Arc::new(Dealings { operation, checks, layout, dealers, shares, masks, coin })
     };
-    let dealings: Vec<_> = requests.iter().zip(received).enumerate().map(wrap_dealings).collect();
+    let dealings: Vec<_> = tasks.into_iter().zip(received).enumerate().map(wrap_dealings).collect();
     session.unverified.extend(dealings.iter().cloned());
     Ok(dealings)
 }
@@ -243,7 +290,10 @@ pub async fn reshare_all<C: Channel>(
     step: Step,
     requests: Vec<Request>,
 ) -> Result<Vec<Tensor>, MpcError> {
-    Ok(deal_requests(session, step, requests).await?.into_iter().map(|dealings| dealings.combine_all()).collect())
+    let results = deal_in_slices(session, step, requests).await?;
+    let tensors = results.iter().map(Reshared::combine_all).collect();
+    session.unwitnessed.extend(results.into_iter().filter(Reshared::needs_witnesses));
+    Ok(tensors)
 }
 
 /// [`reshare_all`] for a fixed number of requests.

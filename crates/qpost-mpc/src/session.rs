@@ -18,6 +18,7 @@ use crate::error::require_argument;
 use crate::inbox::{Inbox, Kind, TAG_BYTES, encode_message};
 use crate::quorum::{Deficit, Quorum};
 use crate::reshare::Dealings;
+use crate::slices::Reshared;
 use crate::{Channel, Event, Evidence, MpcError, Step};
 
 const SALT_BYTES: usize = 4;
@@ -54,6 +55,10 @@ pub struct Session<C> {
     pub(crate) expected: ServerSet,
     /// The dealings that the next verification covers.
     pub(crate) unverified: Vec<Arc<Dealings>>,
+    /// The sliced requests whose syndromes the next verification covers.
+    pub(crate) unwitnessed: Vec<Reshared>,
+    /// The latest dealer set. Unlike `expected`, it is part of the transcript.
+    pub(crate) latest_dealers: ServerSet,
     pub(crate) evidence: Evidence,
     /// For each dealer, the receivers that this leader has disregarded for lack of its dealing.
     pub(crate) omission_counts: BTreeMap<ServerId, usize>,
@@ -94,6 +99,8 @@ impl<C: Channel> Session<C> {
             rng,
             expected: participants.clone(),
             unverified: Vec::new(),
+            unwitnessed: Vec::new(),
+            latest_dealers: participants.clone(),
             evidence: Evidence::default(),
             omission_counts: BTreeMap::new(),
             encoders: BTreeMap::new(),
@@ -131,6 +138,7 @@ impl<C: Channel> Session<C> {
         if let (Err(error), None) = (&result, &self.failure) {
             self.failure = Some(error.clone());
             self.unverified.clear();
+            self.unwitnessed.clear();
             for peer in self.config.participants.iter().filter(|&id| id != self.config.own_id) {
                 self.channel.send(peer, Step::Abort, encode_message(Kind::Abort, 0, [0; TAG_BYTES], &[]));
             }

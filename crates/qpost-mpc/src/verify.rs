@@ -1,6 +1,7 @@
 //! The batched integrity check of all dealings since the previous one.
 //!
-//! 1. A coin is drawn after each server holds its dealings.
+//! 1. A coin is drawn after each server holds its dealings. If a request was dealt in slices, its witnesses
+//!    are dealt with the challenges of that coin, and a second coin is drawn.
 //! 2. A masked random combination of all dealings is opened. The whole polynomial enters the transcript,
 //!    and a server continues only if its own share lies on it.
 //! 3. A random combination of all syndromes is multiplied by a secret random factor, masked and opened.
@@ -18,6 +19,7 @@ use crate::quorum::Quorum;
 use crate::reshare::{Checks, Dealings, Request, reshare_all, take_array};
 use crate::session::get_server_points;
 use crate::tensor::evaluate_vanishing_polynomial;
+use crate::witness::exchange_witnesses;
 use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
 
 /// Runs `requests` like [`reshare`](crate::reshare), then verifies them and every earlier reshare.
@@ -82,8 +84,16 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     let mut results = reshare_all(session, step, requests).await?;
     let [degree_mask, factors, zero_mask] = take_array(&mut results);
 
-    let unverified = Vec::from_iter(session.unverified.iter().filter(is_checked).cloned());
     let mut quorum = Quorum::from_count(&session.config.participants, get_product_quorum(threshold, lanes));
+    let sliced = std::mem::take(&mut session.unwitnessed);
+    let mut unverified = Vec::new();
+    if !sliced.is_empty() {
+        let coin = draw_coin(session, &quorum).await;
+        let coin = session.abort_on_error(coin)?;
+        unverified = exchange_witnesses(session, &sliced, coin).await?;
+    }
+    drop(sliced);
+    unverified.extend(session.unverified.iter().filter(is_checked).cloned());
     for dealings in unverified.iter().filter(|dealings| dealings.checks == Checks::DegreeAndSyndromes) {
         let source_degree = dealings.get_source_layout().map_or(0, |source| source.degree);
         quorum.require_count(&dealings.dealers, get_dealer_quorum(threshold, source_degree));

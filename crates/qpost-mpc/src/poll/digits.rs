@@ -9,12 +9,14 @@ use qpost_protocol::poll::{DIGIT_ELEMENTS, DigitLayout};
 use qpost_protocol::{ServerId, ServerSet};
 
 use super::plan::{Batch, PollIndex, PollPlan};
-use crate::coin::{CHALLENGE_COUNT, draw_coin};
+use crate::coin::{CHALLENGE_COUNT, Coin, draw_coin};
 use crate::error::require_argument;
 use crate::locate::{Syndromes, locate_wrong_values};
 use crate::quorum::Quorum;
 use crate::reshare::{Dealings, deal_requests, take_array};
+use crate::slices::{Reshared, deal_in_slices};
 use crate::verify::{CheckSums, verify_degrees};
+use crate::witness::exchange_witnesses;
 use crate::{Channel, Layout, MpcError, OpenedTensor, Request, Session, Step, Tensor};
 
 /// One server's shares of the digits of every batch.
@@ -51,23 +53,47 @@ async fn run_digit_exchanges<C: Channel>(
     session.extend_transcript(plan);
 
     let layouts: BTreeSet<DigitLayout> = plan.batches.iter().map(|batch| batch.layout).collect();
-    let participants = &session.config.participants;
-    let mut requests: Vec<Request> =
-        layouts.iter().map(|&layout| request_digits(plan, layout, participants, digit_shares)).collect();
-    requests.push(Request::randomize([1, CHALLENGE_COUNT, plan.code_lanes], plan.code_lanes).without_checks());
-    let mut dealings = deal_requests(session, Step::PollDigits, requests).await?;
-    let [mask_dealings] = take_array(&mut dealings);
-
-    let dealer_sets = verify_dealings(session, &dealings, &mask_dealings.combine_all()).await?;
+    let participants = session.config.participants.clone();
+    let create_requests = || {
+        let mask = Request::randomize([1, CHALLENGE_COUNT, plan.code_lanes], plan.code_lanes).without_checks();
+        layouts.iter().map(|&layout| request_digits(plan, layout, &participants, digit_shares)).chain([mask]).collect()
+    };
+    let tensors = reshare_digits(session, create_requests).await?;
 
     let mut shares = Matrix::zeros(plan.batches.len(), DIGIT_ELEMENTS);
-    for ((&layout, dealings), dealers) in layouts.iter().zip(dealings).zip(dealer_sets) {
-        let digits = dealings.combine_dealers(&dealers);
+    for (&layout, digits) in layouts.iter().zip(tensors) {
         for (plane, (batch_index, _)) in iter_batches(plan, layout).enumerate() {
             shares.row_mut(batch_index).copy_from_slice(digits.get_plane(0, plane));
         }
     }
-    Ok(DigitShares { own_id: session.config.own_id, dealer_count: mask_dealings.dealers.len(), shares })
+    Ok(DigitShares { own_id: session.config.own_id, dealer_count: session.latest_dealers.len(), shares })
+}
+
+/// Returns the result of each request but the last, which is the mask of the degree check.
+///
+/// Slices have too few dealers to correct a wrong value, so after a nonzero syndrome every server deals
+/// everything. The value is the fault of its dealer or of a client, so the dealer is dropped but not accused.
+async fn reshare_digits<C: Channel>(
+    session: &mut Session<C>,
+    create_requests: impl Fn() -> Vec<Request>,
+) -> Result<Vec<Tensor>, MpcError> {
+    let mut results = deal_in_slices(session, Step::PollDigits, create_requests()).await?;
+    let [mask] = take_array(&mut results);
+    let checked = exchange_witnesses(session, &results, Coin(session.get_transcript())).await?;
+    let dealings: Vec<_> = results.iter().flat_map(Reshared::list_dealings).collect();
+    if verify_dealings(session, &dealings, &checked, &mask.combine_all()).await? {
+        return Ok(results.iter().map(Reshared::combine_all).collect());
+    }
+    drop((results, checked, dealings));
+
+    let mut dealings = deal_requests(session, Step::PollDigits, create_requests()).await?;
+    let [mask] = take_array(&mut dealings);
+    verify_dealings(session, &dealings, &[], &mask.combine_all()).await?;
+    let participants = session.config.participants.clone();
+    let error_sets = locate_wrong_values(session, &dealings, &participants).await?;
+    let tensors = (dealings.iter().zip(&error_sets))
+        .map(|(dealings, error_sets)| dealings.combine_dealers(&dealings.select_correct_dealers(error_sets)));
+    Ok(tensors.collect())
 }
 
 fn iter_batches(plan: &PollPlan, layout: DigitLayout) -> impl Iterator<Item = (usize, &Batch)> {
@@ -93,27 +119,22 @@ fn request_digits(
     Request::transpose_from(participants.clone(), source_layout, source, plan.code_lanes).without_checks()
 }
 
-/// Verifies that `dealings` have the degree of `mask`. Returns, for each, the dealers to combine.
+/// Verifies that `dealings` have the degree of `mask`. Returns whether the syndromes of `checked` are zero.
 ///
 /// Without the degree check, a dealer could offset one honest server's share of a high digit. The reply
 /// of a colluding client in that batch would then reveal the server's shares of the low digit. The
 /// session's general verification is unsuitable here, because it needs a product quorum.
-///
-/// A wrong value is the fault of its dealer or of a client, so the dealer is dropped but not accused.
 async fn verify_dealings<C: Channel>(
     session: &mut Session<C>,
     dealings: &[Arc<Dealings>],
+    checked: &[Arc<Dealings>],
     mask: &Tensor,
-) -> Result<Vec<ServerSet>, MpcError> {
+) -> Result<bool, MpcError> {
     let (participants, layout) = (session.config.participants.clone(), mask.get_layout());
     let quorum = Quorum::from_count(&participants, get_dealer_quorum(session.config.threshold, layout.degree));
     let coin = draw_coin(session, &quorum).await?;
     let sums = CheckSums::from_dealings(dealings, layout, session.get_own_point(), coin);
-    let syndromes: Vec<Tensor> = dealings.iter().filter_map(|each| Syndromes::compute_combination(each)).collect();
+    let syndromes: Vec<Tensor> = checked.iter().filter_map(|each| Syndromes::compute_combination(each)).collect();
     let syndromes = verify_degrees(session, &sums, mask, &Vec::from_iter(&syndromes)).await?;
-    if syndromes.iter().all(OpenedTensor::is_zero) {
-        return Ok(dealings.iter().map(|each| each.dealers.clone()).collect());
-    }
-    let error_sets = locate_wrong_values(session, dealings, &participants).await?;
-    Ok(dealings.iter().zip(&error_sets).map(|(each, error_sets)| each.select_correct_dealers(error_sets)).collect())
+    Ok(syndromes.iter().all(OpenedTensor::is_zero))
 }

@@ -8,8 +8,11 @@ use super::audit::audit_dealings;
 use super::digits::DigitShares;
 use super::plan::{PollIndex, PollPlan, WindowPlan};
 use super::scan::ScannedReplies;
+use crate::coin::Coin;
 use crate::locate::{accuse_dealers, locate_wrong_values};
 use crate::reshare::deal_requests;
+use crate::slices::{Reshared, deal_in_slices};
+use crate::witness::exchange_witnesses;
 use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes};
 
 /// Returns the most compact format that still opens after the loss of 20% of `live_count` servers,
@@ -50,11 +53,12 @@ async fn reshare_cells<C: Channel>(
     if plan.windows.is_empty() {
         return Ok((format, Vec::new()));
     }
-    let dealings = deal_requests(session, Step::PollReplies, create_requests(plan, sources, format)).await?;
-    if audit_dealings(session, &dealings).await? {
-        return Ok((format, dealings.iter().map(|dealings| dealings.combine_all()).collect()));
+    let results = deal_in_slices(session, Step::PollReplies, create_requests(plan, sources, format)).await?;
+    let checked = exchange_witnesses(session, &results, Coin(session.get_transcript())).await?;
+    if audit_dealings(session, &checked).await? {
+        return Ok((format, results.iter().map(Reshared::combine_all).collect()));
     }
-    drop(dealings);
+    drop((results, checked));
     session.unverified.clear();
 
     let format = select_decodable_format(live_count, plan.threshold);

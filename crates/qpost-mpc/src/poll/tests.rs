@@ -403,3 +403,48 @@ fn scan_reports_read_errors_and_missing_rows() {
     assert_eq!(scan_windows(&plan, &digits, |_, _| Err("disk")).err(), Some(ScanError::Read("disk")));
     assert_eq!(scan_windows::<()>(&plan, &digits, |_, _| Ok(())).err(), Some(ScanError::WrongRows(2..5)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn wrong_values_are_corrected_when_digits_and_replies_are_dealt_in_slices() {
+    let (mut scenario, cheaters) = (Scenario::new(30, 0..4), collect_servers(1..7));
+    scenario.add_random_fetches(30);
+    for share in scenario.fetches.iter_mut().flat_map(|fetch| &mut fetch.shares[1..7]) {
+        share.digit_shares.fill_with(|| Fp::random(&mut scenario.rng));
+    }
+    let alter_digits = |digits: &mut DigitShares| {
+        if cheaters.contains(digits.own_id) {
+            digits.shares[(0, 0)] += Fp::ONE;
+        }
+    };
+    let (errors, replies) = scenario.run_session(alter_digits).await;
+    assert_eq!(errors, []);
+    assert!(scenario.fetches.iter().map(|fetch| &fetch.expected).eq(&replies));
+    assert!(scenario.network.take_evidence().iter().map(|(_, own)| &own.accused).eq([&cheaters; 30]));
+    assert!(scenario.network.get_sent_bytes().contains_key(&(ServerId(0), Step::Witnesses)));
+}
+
+async fn measure_polls(live_count: usize) {
+    let mut scenario = Scenario::new(500, 0..1);
+    scenario.parameters = Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0);
+    scenario.participants = collect_servers(0..live_count);
+    scenario.window_holders.insert(Window::Recent, scenario.participants.clone());
+    scenario.add_random_fetches(5000);
+    assert_eq!(scenario.assert_replies().await, []);
+    let mut step_maximums = BTreeMap::<Step, u64>::new();
+    for ((_, step), bytes) in scenario.network.get_sent_bytes() {
+        step_maximums.entry(step).and_modify(|maximum| *maximum = bytes.max(*maximum)).or_insert(bytes);
+    }
+    println!("{live_count} of 500 servers, {} batches\n{step_maximums:#?}", scenario.create_plan().get_batch_count());
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes minutes and gigabytes"]
+async fn measures_polls_on_the_reference_network() {
+    measure_polls(500).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes minutes and gigabytes"]
+async fn measures_polls_in_an_outage() {
+    measure_polls(400).await;
+}

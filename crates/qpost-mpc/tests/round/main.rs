@@ -6,5 +6,6 @@ mod failures;
 mod location;
 mod privacy;
 mod scale;
+mod slices;
 mod validation;
 mod world;

@@ -4,24 +4,28 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use qpost_mpc::Step;
+use qpost_protocol::parameters::{get_input_lanes, get_lanes};
 use qpost_protocol::{ServerId, ServerSet};
 
 use crate::world::*;
 
 /// All servers run on one thread, so the elapsed time bounds their CPU time, the network's included.
-async fn measure_round(server_count: u16, client_count: usize, real_count: usize) {
+async fn measure_round(server_count: u16, live_count: u16, client_count: usize, real_count: usize) {
     let mut world = World::new(server_count, client_count, 1);
+    // The clients share their cells as if all servers were up.
+    let input_lanes = get_input_lanes(server_count.into(), world.threshold);
+    (world.servers, world.lanes) = (create_servers(0..live_count), get_lanes(live_count.into(), world.threshold));
     // An empty round creates the mailboxes that the measured round reshares.
     world.run_round(0, 0).await;
     let initial_bytes = world.network.get_sent_bytes();
     let messages = world.create_messages(client_count, real_count);
-    let group = world.share_messages(&messages);
+    let group = world.share_cells(&world.build_cells(&messages), &world.servers.clone(), input_lanes);
 
     let start = Instant::now();
     let sealed = unwrap_results(world.run_shuffle(&[group]).await);
-    let shuffle_time = start.elapsed() / server_count.into();
+    let shuffle_time = start.elapsed() / live_count.into();
     let published = unwrap_results(world.run_publish(&sealed, &ServerSet::default()).await);
-    let publish_time = start.elapsed() / server_count.into() - shuffle_time;
+    let publish_time = start.elapsed() / live_count.into() - shuffle_time;
     world.commit_round(published, &messages);
 
     let (mut step_maximums, mut totals) = (BTreeMap::<Step, u64>::new(), BTreeMap::<ServerId, u64>::new());
@@ -31,7 +35,7 @@ async fn measure_round(server_count: u16, client_count: usize, real_count: usize
         *totals.entry(server).or_default() += bytes;
     }
     println!(
-        "{server_count} servers, {client_count} cells, {real_count} real\n\
+        "{live_count} of {server_count} servers, {client_count} cells, {real_count} real\n\
          CPU per server: shuffle {shuffle_time:?}, publish {publish_time:?}\n\
          bytes sent per server: {:?} to {:?}\n{step_maximums:#?}",
         totals.values().min(),
@@ -42,11 +46,17 @@ async fn measure_round(server_count: u16, client_count: usize, real_count: usize
 #[tokio::test(start_paused = true)]
 #[ignore = "takes minutes and gigabytes"]
 async fn measures_the_reference_network_at_typical_load() {
-    measure_round(500, 5000, 250).await;
+    measure_round(500, 500, 5000, 250).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[ignore = "takes minutes and gigabytes"]
 async fn measures_the_reference_network_at_saturated_load() {
-    measure_round(500, 5000, 5000).await;
+    measure_round(500, 500, 5000, 5000).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes minutes and gigabytes"]
+async fn measures_the_reference_network_in_an_outage() {
+    measure_round(500, 400, 5000, 250).await;
 }
