@@ -62,10 +62,12 @@ define_steps! {
     Permutations = "permutations",
     /// Reshares the cells after the first permutation.
     FirstStage = "first_stage",
-    /// Reshares the cells after the second permutation.
+    /// Reshares the keep bits after the second permutation and, after the seal, the kept cells.
     SecondStage = "second_stage",
     /// Opens the shuffled keep bits.
     KeepBits = "keep_bits",
+    /// Reshares the rows of the second permutations that select the kept cells.
+    Selection = "selection",
     /// Reshares the kept cells: bodies into the dropbox code, and addresses.
     KeptCells = "kept_cells",
     /// Reshares the address digits and the previous mailboxes into the layout of their product.

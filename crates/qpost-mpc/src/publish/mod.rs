@@ -2,6 +2,7 @@
 
 mod deliver;
 mod mailbox;
+mod select;
 
 use qpost_field::{Fp, dot_product};
 use qpost_protocol::index::STAMP_INDEX;
@@ -11,6 +12,7 @@ use qpost_protocol::{Digest, ServerSet};
 
 use self::deliver::Delivery;
 pub use self::mailbox::{MailboxLayout, MailboxShares};
+use self::select::{SealedCells, select_kept_cells};
 use crate::coin::Coin;
 use crate::error::require_argument;
 use crate::open::{OpenedTensor, open_from};
@@ -100,9 +102,9 @@ async fn run_publish<C: Channel>(
     ));
     session.extend_transcript(&(shuffled_layout, &holders, mailbox_layout, &mailbox_holders));
 
-    let [keep_layout, body_layout, address_layout] = shuffled_layout.get_tensor_layouts();
+    let [keep_layout, ..] = shuffled_layout.get_tensor_layouts();
     let tensors = input.shuffled.filter(|_| holders.contains(session.config.own_id));
-    let [keep_bits, bodies, addresses] = tensors
+    let [keep_bits, cells, permutations] = tensors
         .and_then(|shares| shares.into_tensors(shuffled_layout))
         .map_or([None, None, None], |tensors| tensors.map(Some));
     let own_shares = keep_bits.as_ref().map(Tensor::get_shares);
@@ -114,16 +116,17 @@ async fn run_publish<C: Channel>(
         .map(|index| Position { row: first_row + (index / column_count) as u64, column: index % column_count })
         .collect();
 
+    let sealed = SealedCells { layout: shuffled_layout, holders, cells, permutations };
+    let ([bodies, addresses], slots) = select_kept_cells(session, sealed, &kept, max_lanes).await?;
+
     // Moves the kept cells of `source` into `lanes` lanes, `row_count` cells to a plane.
-    let request_kept = |source: Option<Tensor>, layout: Layout, row_count: usize, lanes: usize| {
-        let plane_count = kept.len() / row_count;
-        let source = source
-            .map(|source| source.gather_rows(plane_count, row_count, |plane, row| Some(kept[plane * row_count + row])));
-        Request::transpose_from(holders.clone(), Layout { plane_count, row_count, ..layout }, source, lanes)
+    let request_kept = |source: Tensor, row_count: usize, lanes: usize| {
+        let get_slot = |plane, row| Some(slots[plane * row_count + row]);
+        Request::transpose(source.gather_rows(kept.len() / row_count, row_count, get_slot), lanes)
     };
     let requests = [
-        request_kept(bodies, body_layout, code_lanes, code_lanes).without_privacy(),
-        request_kept(addresses, address_layout, kept.len(), balance_lanes(kept.len(), max_lanes)),
+        request_kept(bodies, code_lanes, code_lanes).without_privacy(),
+        request_kept(addresses, kept.len(), balance_lanes(kept.len(), max_lanes)),
     ];
     let [codewords, addresses] = reshare(session, Step::KeptCells, requests).await?;
 

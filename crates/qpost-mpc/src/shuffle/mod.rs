@@ -109,15 +109,20 @@ async fn run_shuffle<C: Channel>(
         [first_powers.get_power_sums(), second_powers.get_power_sums(), &padding.mask_count(valid.kept_count)];
     let [first_sums, second_sums, masked_count] = open(session, Step::PowerSums, tensors).await?;
     let permutations =
-        (first_powers.request_permutations(&first_sums), second_powers.request_permutations(&second_sums));
-    let requests = match permutations {
-        (Ok(first), Ok(second)) => [first, second, padding.request_keep_bits(&masked_count, grid)],
+        (first_powers.compute_permutations(&first_sums), second_powers.compute_permutations(&second_sums));
+    let (first_permutations, sealed_permutations) = match permutations {
+        (Ok(first), Ok(second)) => (first, second),
         (Err(error), _) | (_, Err(error)) => {
             // Power sums without roots usually come from a wrong dealing, which the verification locates.
             reshare_and_verify(session, Step::Permutations, []).await?;
             return Err(error);
         }
     };
+    let requests = [
+        Request::transpose(first_permutations, grid.lanes),
+        Request::transpose(sealed_permutations.clone(), grid.lanes),
+        padding.request_keep_bits(&masked_count, grid),
+    ];
     let [first_permutations, second_permutations, filler_bits] = reshare(session, Step::Permutations, requests).await?;
 
     // `[i, w; b]`: element w of the cell at position i of block b.
@@ -130,10 +135,13 @@ async fn run_shuffle<C: Channel>(
     drop((cells, valid.cells, first_permutations));
     let [cells] = reshare(session, Step::FirstStage, [request]).await?;
 
-    let layout = ShuffledLayout::new(grid.block_size, grid.block_count, cell_layout, max_lanes, threshold);
-    let requests = layout.create_requests(&second_permutations.multiply_columns(&cells.swap_planes_and_rows()));
-    drop((cells, second_permutations));
-    let (mut results, check) = reshare_and_verify_degrees(session, Step::SecondStage, requests.into()).await?;
+    // Only the keep bits pass the second stage here. The kept cells follow after the seal.
+    let keep_bits = cells.gather_rows(grid.block_count, 1, |position, _| Some((CellLayout::KEEP_INDEX, position)));
+    let request =
+        Request::transpose(second_permutations.multiply_columns(&keep_bits).swap_planes_and_rows(), grid.lanes);
+    let (mut results, check) = reshare_and_verify_degrees(session, Step::SecondStage, vec![request]).await?;
+    let [keep_bits] = take_array(&mut results);
+    let layout = ShuffledLayout::new(grid.block_size, grid.block_count, cell_layout, grid.lanes, threshold);
     let coin = check.coin.0;
     check.finish(session, &[]).await?;
     Ok(Shuffled {
@@ -141,6 +149,6 @@ async fn run_shuffle<C: Channel>(
         transcript: session.get_transcript(),
         coin,
         lanes: layout.get_lanes(),
-        shares: ShuffledShares::new(layout, take_array(&mut results)),
+        shares: ShuffledShares::new(layout, [keep_bits, cells, sealed_permutations]),
     })
 }

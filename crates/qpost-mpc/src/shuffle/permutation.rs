@@ -44,8 +44,8 @@ impl PowerTable {
         &self.power_sums
     }
 
-    /// Requests the permutation matrices, `[j, i; b]`, given the opened power sums.
-    pub fn request_permutations(self, power_sums: &OpenedTensor) -> Result<Request, MpcError> {
+    /// Returns the permutation matrices, `[j, b; i]`, given the opened power sums.
+    pub fn compute_permutations(self, power_sums: &OpenedTensor) -> Result<Tensor, MpcError> {
         let layout = self.powers.get_layout();
         let invert_block =
             |block| Some(invert_vandermonde(&find_roots_from_power_sums(&power_sums.get_row(0, block))?));
@@ -56,10 +56,9 @@ impl PowerTable {
         let powers = Tensor::from_fn(transposed_layout, |tile, block, exponent| {
             exponent.checked_sub(1).map_or(Fp::ONE, |plane| self.powers.get_share(tile, plane, block))
         });
-        let permutations = Tensor::from_fn(layout, |tile, output_position, block| {
+        Ok(Tensor::from_fn(layout, |tile, output_position, block| {
             dot_product(inverses[block].row(output_position), powers.get_plane(tile, block))
-        });
-        Ok(Request::transpose(permutations, layout.lanes))
+        }))
     }
 }
 
@@ -109,7 +108,7 @@ mod tests {
                 let mut powers = PowerTable::new(keys, block_size);
                 run_pipelines(session, Step::Powers, &mut [&mut powers]).await?;
                 let [sums] = open(session, Step::PowerSums, [powers.get_power_sums()]).await?;
-                let request = powers.request_permutations(&sums)?;
+                let request = Request::transpose(powers.compute_permutations(&sums)?, lanes);
                 let [matrices] = reshare_and_verify(session, Step::Permutations, [request]).await?;
                 open(session, Step::Tags, [&matrices]).await
             })

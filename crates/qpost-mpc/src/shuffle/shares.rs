@@ -1,10 +1,13 @@
-//! The shuffled cells, as servers store them between the seal and the commit.
+//! The state of a shuffle, as servers store it between the seal and the commit.
+//!
+//! The keep bits have passed both stages. The cells have passed the first, and are stored with the second
+//! stage's permutations, so that only the kept ones have to pass it.
 
 use qpost_field::Elements;
-use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, get_degree};
+use qpost_protocol::parameters::{CellLayout, get_degree};
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, Request, Tensor, balance_lanes};
+use crate::{Layout, Tensor};
 
 /// The bound on each dimension of a valid layout, which keeps size computations from overflowing.
 const MAX_DIMENSION: usize = 1 << 16;
@@ -17,7 +20,7 @@ pub struct ShuffledLayout {
     /// The cells in each of them.
     block_size: usize,
     cell_layout: CellLayout,
-    max_lanes: usize,
+    lanes: usize,
     threshold: usize,
 }
 
@@ -26,58 +29,42 @@ impl ShuffledLayout {
         block_count: usize,
         block_size: usize,
         cell_layout: CellLayout,
-        max_lanes: usize,
+        lanes: usize,
         threshold: usize,
     ) -> Self {
-        Self { block_count, block_size, cell_layout, max_lanes, threshold }
+        Self { block_count, block_size, cell_layout, lanes, threshold }
     }
 
     /// Returns whether a deserialized layout has dimensions that a shuffle can produce.
     pub fn is_valid(&self) -> bool {
         let CellLayout { high_digit_base, low_digit_base } = self.cell_layout;
-        let dimensions = [self.block_count, self.block_size, high_digit_base, low_digit_base, self.max_lanes];
+        let dimensions = [self.block_count, self.block_size, high_digit_base, low_digit_base, self.lanes];
         dimensions.iter().all(|dimension| (1..=MAX_DIMENSION).contains(dimension)) && self.threshold <= MAX_DIMENSION
     }
 
-    /// Returns the most lanes that any of the sharings has. The layout must be valid.
+    /// Returns the lanes of the sharings.
     pub fn get_lanes(&self) -> usize {
-        self.get_tensor_layouts().iter().fold(1, |lanes, layout| lanes.max(layout.lanes))
+        self.lanes
     }
 
-    /// Returns the highest degree that any of the sharings has. The layout must be valid.
+    /// Returns the degree of the sharings. The layout must be valid.
     pub fn get_degree(&self) -> usize {
-        get_degree(self.threshold, self.get_lanes())
+        get_degree(self.threshold, self.lanes)
     }
 
     pub(crate) fn get_cell_layout(&self) -> CellLayout {
         self.cell_layout
     }
 
-    /// Returns the layouts of the keep bits `[1, j; m]`, the bodies `[m, j; w]` and the addresses
-    /// `[m, j; w]`. Each body and each address has its own sharings, so it can be opened alone.
+    /// Returns the layouts of the keep bits `[1, j; m]`, the cells `[w, b; j]` and the permutations
+    /// `[m, j; b]`. In block j, the permutation moves position b to position m.
     pub(crate) fn get_tensor_layouts(&self) -> [Layout; 3] {
-        let address_length = self.cell_layout.high_digit_base + self.cell_layout.low_digit_base;
         let shapes = [
             [1, self.block_count, self.block_size],
-            [self.block_size, self.block_count, BODY_ELEMENTS],
-            [self.block_size, self.block_count, address_length],
+            [self.cell_layout.get_element_count(), self.block_size, self.block_count],
+            [self.block_size, self.block_count, self.block_size],
         ];
-        shapes.map(|shape| {
-            let lanes = balance_lanes(shape[2], self.max_lanes);
-            Layout::new(shape, lanes, get_degree(self.threshold, lanes))
-        })
-    }
-
-    /// Requests the three tensors from the output of the second stage, `[m, w; j]`.
-    pub(super) fn create_requests(&self, cells: &Tensor) -> [Request; 3] {
-        let [keep_bits, bodies, addresses] = self.get_tensor_layouts();
-        let keep_rows = CellLayout::KEEP_INDEX..CellLayout::HIGH_DIGIT_INDEX;
-        let address_rows = CellLayout::HIGH_DIGIT_INDEX..self.cell_layout.get_element_count();
-        [
-            Request::transpose(cells.slice_rows(keep_rows).swap_planes_and_rows(), keep_bits.lanes),
-            Request::transpose(cells.slice_rows(0..BODY_ELEMENTS), bodies.lanes),
-            Request::transpose(cells.slice_rows(address_rows), addresses.lanes),
-        ]
+        shapes.map(|shape| Layout::new(shape, self.lanes, self.get_degree()))
     }
 }
 
@@ -98,13 +85,13 @@ impl ShuffledShares {
         self.layout
     }
 
-    /// Returns the keep bits, bodies and addresses, or `None` unless the shares match the valid `layout`.
+    /// Returns the keep bits, cells and permutations, or `None` unless the shares match the valid `layout`.
     pub(crate) fn into_tensors(self, layout: ShuffledLayout) -> Option<[Tensor; 3]> {
-        let ([keep_bits, bodies, addresses], layouts) = (self.tensors, layout.get_tensor_layouts());
+        let ([keep_bits, cells, permutations], layouts) = (self.tensors, layout.get_tensor_layouts());
         (self.layout == layout).then_some([
             Tensor::from_shares(layouts[0], keep_bits.0)?,
-            Tensor::from_shares(layouts[1], bodies.0)?,
-            Tensor::from_shares(layouts[2], addresses.0)?,
+            Tensor::from_shares(layouts[1], cells.0)?,
+            Tensor::from_shares(layouts[2], permutations.0)?,
         ])
     }
 }
