@@ -24,6 +24,9 @@ use crate::{
     reshare, reshare_all, reshare_and_verify,
 };
 
+/// The most bits whose binary number stays below the modulus.
+const KEEP_BITS_PER_WORD: usize = 30;
+
 /// The sealed round and the previous mailboxes. Everything but the shares is public, and the same on all
 /// participants. A participant without shares, or whose shares do not match the layout, only receives.
 pub struct PublishInput {
@@ -107,11 +110,12 @@ async fn run_publish<C: Channel>(
     let [keep_bits, cells, permutations] = tensors
         .and_then(|shares| shares.into_tensors(shuffled_layout))
         .map_or([None, None, None], |tensors| tensors.map(Some));
-    let own_shares = keep_bits.as_ref().map(Tensor::get_shares);
-    let [keep_bits] = take_array(
-        &mut open_from(session, Step::KeepBits, &holders, &[keep_layout], own_shares, Quorum::default()).await?,
+    let keep_words = keep_bits.map(|keep_bits| pack_keep_bits(&keep_bits));
+    let (word_layout, own_shares) = (get_word_layout(keep_layout), keep_words.as_ref().map(Tensor::get_shares));
+    let [keep_words] = take_array(
+        &mut open_from(session, Step::KeepBits, &holders, &[word_layout], own_shares, Quorum::default()).await?,
     );
-    let kept = order_kept_cells(&keep_bits, keep_layout, Coin(input.coin), column_count)?;
+    let kept = order_kept_cells(&keep_words, keep_layout, Coin(input.coin), column_count)?;
     let positions: Vec<Position> = (0..kept.len())
         .map(|index| Position { row: first_row + (index / column_count) as u64, column: index % column_count })
         .collect();
@@ -149,18 +153,31 @@ async fn run_publish<C: Channel>(
     })
 }
 
-/// Returns the plane and row of each kept cell, in the order of their dropbox positions.
+pub(crate) fn get_word_layout(keep_layout: Layout) -> Layout {
+    Layout { row_count: keep_layout.row_count.div_ceil(KEEP_BITS_PER_WORD), ..keep_layout }
+}
+
+/// Combines every [`KEEP_BITS_PER_WORD`] rows of verified bits into one row of binary numbers.
+fn pack_keep_bits(keep_bits: &Tensor) -> Tensor {
+    Tensor::from_fn(get_word_layout(keep_bits.get_layout()), |tile, plane, word| {
+        let bits = keep_bits.get_plane(tile, plane)[word * KEEP_BITS_PER_WORD..].iter().take(KEEP_BITS_PER_WORD);
+        bits.rev().fold(Fp::ZERO, |value, &bit| value + value + bit)
+    })
+}
+
+/// Returns the output position and the block of each kept cell, in the order of their dropbox positions.
 fn order_kept_cells(
-    keep_bits: &OpenedTensor,
+    keep_words: &OpenedTensor,
     layout: Layout,
     coin: Coin,
     column_count: usize,
 ) -> Result<Vec<(usize, usize)>, MpcError> {
-    let cells = (0..layout.column_count).flat_map(|plane| (0..layout.row_count).map(move |row| (plane, row)));
-    let get_bit = |&(plane, row): &(usize, usize)| keep_bits.get_value(0, row, plane);
-    let mut kept: Vec<_> = cells.filter(|cell| get_bit(cell) != Fp::ZERO).collect();
-    let is_valid =
-        kept.iter().all(|cell| get_bit(cell) == Fp::ONE) && !kept.is_empty() && kept.len().is_multiple_of(column_count);
+    let cells = (0..layout.column_count).flat_map(|output| (0..layout.row_count).map(move |block| (output, block)));
+    let is_kept = |&(output, block): &(usize, usize)| {
+        keep_words.get_value(0, block / KEEP_BITS_PER_WORD, output).value() >> (block % KEEP_BITS_PER_WORD) & 1 == 1
+    };
+    let mut kept: Vec<_> = cells.filter(is_kept).collect();
+    let is_valid = !kept.is_empty() && kept.len().is_multiple_of(column_count);
     require_argument(is_valid, "the sealed keep bits do not fill whole rows of column_count cells")?;
     coin.shuffle_items("dropbox order", &mut kept);
     Ok(kept)
