@@ -21,6 +21,8 @@ pub(crate) enum Checks {
     Degree,
     /// In addition, the dealt values are the dealers' shares of the source.
     DegreeAndSyndromes,
+    /// Like `DegreeAndSyndromes` for a source from clients, whose syndromes do not fail the verification.
+    DegreeAndInputSyndromes,
 }
 
 #[derive(Clone, Copy)]
@@ -124,6 +126,7 @@ impl Request {
 }
 
 /// The sharings that each of some servers deals: all those of a request, a slice of them, or witnesses.
+#[derive(Clone)]
 pub(crate) struct Task {
     pub operation: Operation,
     pub checks: Checks,
@@ -292,7 +295,7 @@ pub async fn reshare_all<C: Channel>(
 ) -> Result<Vec<Tensor>, MpcError> {
     let results = deal_in_slices(session, step, requests).await?;
     let tensors = results.iter().map(Reshared::combine_all).collect();
-    session.unwitnessed.extend(results.into_iter().filter(Reshared::needs_witnesses));
+    session.unwitnessed.extend(results.into_iter().filter(Reshared::needs_witnesses).map(Arc::new));
     Ok(tensors)
 }
 

@@ -56,7 +56,7 @@ pub struct Session<C> {
     /// The dealings that the next verification covers.
     pub(crate) unverified: Vec<Arc<Dealings>>,
     /// The sliced requests whose syndromes the next verification covers.
-    pub(crate) unwitnessed: Vec<Reshared>,
+    pub(crate) unwitnessed: Vec<Arc<Reshared>>,
     /// The latest dealer set. Unlike `expected`, it is part of the transcript.
     pub(crate) latest_dealers: ServerSet,
     pub(crate) evidence: Evidence,

@@ -159,7 +159,7 @@ impl Reshared {
 
     /// Returns whether the next verification needs witnesses of this request.
     pub fn needs_witnesses(&self) -> bool {
-        matches!(self, Self::Sliced(sliced) if sliced.task.checks == Checks::DegreeAndSyndromes)
+        matches!(self, Self::Sliced(sliced) if sliced.task.checks != Checks::None)
     }
 }
 

@@ -40,6 +40,8 @@ pub async fn reshare_and_verify<C: Channel, const N: usize>(
 #[must_use]
 pub(crate) struct SyndromeCheck {
     pub coin: Coin,
+    /// A random combination of the syndromes of the clients' sharings. It depends only on errors.
+    pub input_syndromes: Tensor,
     masked_syndromes: Tensor,
     quorum: Quorum,
     dealings: Vec<Arc<Dealings>>,
@@ -106,7 +108,8 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
 
     let mut masked_syndromes = Tensor::from_fn(layout, |_, _, index| sums.syndromes[index]).multiply_elements(&factors);
     masked_syndromes.add_tensor(&build_zero_mask(&zero_mask, threshold, point));
-    Ok((results, SyndromeCheck { coin, masked_syndromes, quorum, dealings: unverified }))
+    let input_syndromes = Tensor::from_fn(layout, |_, _, index| sums.input_syndromes[index]);
+    Ok((results, SyndromeCheck { coin, input_syndromes, masked_syndromes, quorum, dealings: unverified }))
 }
 
 /// Opens the masked degree check, and `extra_tensors` in the same exchange. Those must be safe to reveal
@@ -133,6 +136,7 @@ pub(crate) async fn verify_degrees<C: Channel>(
 pub(crate) struct CheckSums {
     dealings: [Fp; CHALLENGE_COUNT],
     syndromes: [Fp; CHALLENGE_COUNT],
+    input_syndromes: [Fp; CHALLENGE_COUNT],
 }
 
 impl CheckSums {
@@ -155,12 +159,17 @@ impl CheckSums {
             let weights = draw_challenges(stream, dealings.dealers.len());
             add_combination(&mut self.dealings, &weights, point.pow(shift as u64));
         }
-        if let (Checks::DegreeAndSyndromes, Some(source)) = (dealings.checks, dealings.get_source_layout()) {
+        let sums = match dealings.checks {
+            Checks::None | Checks::Degree => return,
+            Checks::DegreeAndSyndromes => &mut self.syndromes,
+            Checks::DegreeAndInputSyndromes => &mut self.input_syndromes,
+        };
+        if let Some(source) = dealings.get_source_layout() {
             let parity = compute_parity_matrix(&get_server_points(&dealings.dealers), source.degree);
             let weights = draw_challenges(stream, parity.row_count()).multiply(&parity);
             // The factor makes the lanes that only the target has zero as well.
             let factor = evaluate_vanishing_polynomial(dealings.layout.lanes..target.lanes, point);
-            add_combination(&mut self.syndromes, &weights, factor);
+            add_combination(sums, &weights, factor);
         }
     }
 }

@@ -8,6 +8,7 @@
 //! Each slice has its own combinations. In a sum over slices, a dealer's witness of one slice could
 //! cancel its error in another.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -29,12 +30,12 @@ type Combinations = BTreeMap<ServerId, Vec<Fp>>;
 /// `coin` must have been unpredictable to the dealers of `results`. It takes one exchange if any of them is sliced.
 pub(crate) async fn exchange_witnesses<C: Channel>(
     session: &mut Session<C>,
-    results: &[Reshared],
+    results: &[impl Borrow<Reshared> + Sync],
     coin: Coin,
 ) -> Result<Vec<Arc<Dealings>>, MpcError> {
     let (mut checked, mut sliced_tasks) = (Vec::new(), Vec::new());
     for result in results {
-        match result {
+        match result.borrow() {
             Reshared::Whole(dealings) => checked.push(dealings.clone()),
             Reshared::Sliced(sliced) => sliced_tasks.push(sliced),
         }

@@ -16,9 +16,12 @@ use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges};
 use crate::error::require_argument;
 use crate::locate::{remove_dealers, select_servers};
 use crate::open::{OpenedTensor, open};
-use crate::reshare::{Checks, Dealings};
+use crate::quorum::Quorum;
+use crate::reshare::{Checks, Dealings, Task, deal_tasks};
 use crate::session::get_server_points;
+use crate::slices::Reshared;
 use crate::tensor::compute_lane_weights;
+use crate::verify::reshare_and_verify_degrees;
 use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor};
 
 /// The slots of each lane whose syndromes one opening carries.
@@ -39,7 +42,8 @@ pub(super) fn create_requests(
         let group_slots;
         (group_slots, slots) = slots.split_at(group.submission_count);
         let source = group.shares.map(|shares| arrange_shares(&shares, group_slots, layout)).transpose()?;
-        Ok(Request::transpose_from(group.dealers, layout, source, grid.lanes).with_checks(Checks::Degree))
+        Ok(Request::transpose_from(group.dealers, layout, source, grid.lanes)
+            .with_checks(Checks::DegreeAndInputSyndromes))
     };
     groups.into_iter().filter(|group| group.submission_count > 0).map(create_request).collect()
 }
@@ -111,22 +115,23 @@ pub(super) struct Inputs {
     threshold: usize,
     /// The slot of each submission.
     slots: Vec<Slot>,
+    /// The result of each group, until [`Inputs::complete_dealings`] moves it to `groups`.
+    results: Vec<Arc<Reshared>>,
     groups: Vec<Group>,
 }
 
 impl Inputs {
-    /// Takes the dealings of [`create_requests`].
-    pub fn new(
+    /// Takes the results of [`create_requests`], and registers them for the next verification.
+    pub fn new<C: Channel>(
+        session: &mut Session<C>,
         grid: Grid,
         cell_layout: CellLayout,
-        threshold: usize,
         slots: Vec<Slot>,
-        dealings: Vec<Arc<Dealings>>,
+        results: Vec<Reshared>,
     ) -> Self {
-        let create_group = |dealings: Arc<Dealings>| {
-            Some(Group { degree: dealings.get_source_layout()?.degree, dealers: dealings.dealers.clone(), dealings })
-        };
-        Self { grid, cell_layout, threshold, slots, groups: dealings.into_iter().filter_map(create_group).collect() }
+        let results: Vec<_> = results.into_iter().map(Arc::new).collect();
+        session.unwitnessed.extend(results.iter().filter(|result| result.needs_witnesses()).cloned());
+        Self { grid, cell_layout, threshold: session.config.threshold, slots, results, groups: Vec::new() }
     }
 
     /// Returns the input planes, `[i, w; b]`.
@@ -134,12 +139,40 @@ impl Inputs {
         let layout =
             self.grid.get_layout(self.grid.input_plane_count, self.cell_layout.get_element_count(), self.threshold);
         let mut cells = Tensor::zeros(layout);
+        self.results.iter().for_each(|result| cells.add_tensor(&result.combine_all()));
         self.groups.iter().for_each(|group| cells.add_tensor(&group.dealings.combine_dealers(&group.dealers)));
         cells
     }
 
+    /// Has every dealer deal all of each group that was dealt in slices, since the syndromes of single slots
+    /// need that. Returns a coin that follows the dealings: `coin`, unless there were new ones.
+    async fn complete_dealings<C: Channel>(
+        &mut self,
+        session: &mut Session<C>,
+        mut coin: Coin,
+    ) -> Result<Coin, MpcError> {
+        let (mut dealings, mut tasks) = (Vec::new(), Vec::new());
+        for result in std::mem::take(&mut self.results) {
+            match &*result {
+                Reshared::Whole(whole) => dealings.push(whole.clone()),
+                Reshared::Sliced(sliced) => tasks.push(Task { checks: Checks::Degree, ..sliced.task.clone() }),
+            }
+        }
+        if !tasks.is_empty() {
+            dealings.extend(deal_tasks(session, Step::Input, tasks, Quorum::default()).await?);
+            let (_, check) = reshare_and_verify_degrees(session, Step::Count, Vec::new()).await?;
+            coin = check.coin;
+            check.finish(session, &[]).await?;
+        }
+        let create_group = |dealings: Arc<Dealings>| {
+            Some(Group { degree: dealings.get_source_layout()?.degree, dealers: dealings.dealers.clone(), dealings })
+        };
+        self.groups = dealings.into_iter().filter_map(create_group).collect();
+        Ok(coin)
+    }
+
     /// Returns `[challenge, i; b]`, which is zero where the remaining dealers' shares are consistent.
-    pub fn compute_syndromes(&self, coin: Coin) -> Tensor {
+    fn compute_syndromes(&self, coin: Coin) -> Tensor {
         let layout = self.grid.get_layout(CHALLENGE_COUNT, self.grid.input_plane_count, self.threshold);
         let mut stream = coin.create_stream("input syndromes");
         let mut syndromes = Tensor::zeros(layout);
@@ -178,6 +211,7 @@ impl Inputs {
         session: &mut Session<C>,
         coin: Coin,
     ) -> Result<BTreeSet<Slot>, MpcError> {
+        let coin = self.complete_dealings(session, coin).await?;
         let (mut decoded, mut malformed) = (BTreeSet::new(), BTreeSet::new());
         loop {
             let [syndromes] = open(session, Step::InputSyndromes, [&self.compute_syndromes(coin)]).await?;

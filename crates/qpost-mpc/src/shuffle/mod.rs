@@ -18,7 +18,8 @@ use self::permutation::PowerTable;
 pub use self::shares::{ShuffledLayout, ShuffledShares};
 use self::validate::validate_cells;
 use crate::error::require_argument;
-use crate::reshare::{deal_requests, run_pipelines, take_array};
+use crate::reshare::{run_pipelines, take_array};
+use crate::slices::deal_in_slices;
 use crate::verify::reshare_and_verify_degrees;
 use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare, reshare_and_verify};
 
@@ -93,11 +94,11 @@ async fn run_shuffle<C: Channel>(
         PaddingMask::request_seeds(),
         validate::request_masks(grid, threshold),
     ]);
-    let mut dealings = deal_requests(session, Step::Input, requests).await?;
+    let mut results = deal_in_slices(session, Step::Input, requests).await?;
     let [first_keys, second_keys, filler_bodies, seeds, masks] =
-        take_array(&mut dealings).map(|part| part.combine_all());
+        take_array(&mut results).map(|part| part.combine_all());
 
-    let inputs = Inputs::new(grid, cell_layout, threshold, slots, dealings);
+    let inputs = Inputs::new(session, grid, cell_layout, slots, results);
     let seed_squares = PaddingMask::request_squares(&seeds, grid.lanes);
     let (valid, seed_squares) = validate_cells(session, inputs, &masks, seed_squares).await?;
 

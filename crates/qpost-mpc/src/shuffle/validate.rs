@@ -43,7 +43,7 @@ pub(super) async fn validate_cells<C: Channel>(
     let (mut results, check) = reshare_and_verify_degrees(session, Step::Count, requests).await?;
     let [mut block_counts, side_result] = take_array(&mut results);
     let mut coin = check.coin;
-    let syndromes = combine_rows(&inputs.compute_syndromes(coin), coin, "syndrome planes");
+    let syndromes = check.input_syndromes.clone();
     let [syndromes] = take_array(&mut check.finish(session, &[&syndromes]).await?);
 
     let mut rejected_slots = BTreeSet::new();
