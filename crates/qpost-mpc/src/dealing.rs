@@ -16,7 +16,7 @@ use crate::quorum::Quorum;
 use crate::{Channel, MpcError, Session, Step};
 
 const SEED_BYTES: usize = 16;
-const ELEMENT_BYTES: usize = 4;
+pub(crate) const ELEMENT_BYTES: usize = 4;
 /// The body of a server that deals nothing. No dealing has this length.
 const ABSTENTION: &[u8] = &[0];
 

@@ -3,6 +3,7 @@
 mod agreement;
 mod channel;
 mod coin;
+pub mod cost;
 mod dealing;
 mod error;
 mod inbox;

@@ -39,10 +39,15 @@ pub struct DigitLayout {
 impl DigitLayout {
     /// Returns the layout with the fewest rows whose degree does not exceed that of a reply, so
     /// that servers that suffice to answer a poll also suffice to reshare its digits.
-    pub fn from_epoch(epoch: &Epoch) -> Self {
-        let max_lanes = get_reply_degree(epoch.threshold, epoch.parameters.value.code_lanes) + 1 - epoch.threshold;
+    pub fn new(threshold: usize, code_lanes: usize) -> Self {
+        let max_lanes = get_reply_degree(threshold, code_lanes) + 1 - threshold;
         let lanes = DIGIT_ELEMENTS.div_ceil(DIGIT_ELEMENTS.div_ceil(max_lanes));
-        Self { lanes, degree: get_degree(epoch.threshold, lanes) }
+        Self { lanes, degree: get_degree(threshold, lanes) }
+    }
+
+    /// Returns the layout of the fetches of `epoch`.
+    pub fn from_epoch(epoch: &Epoch) -> Self {
+        Self::new(epoch.threshold, epoch.parameters.value.code_lanes)
     }
 
     /// Returns the rows of one poll.

@@ -1,21 +1,27 @@
-//! Predicted traffic and storage, derived from the sizes of the shared tensors.
-//!
-//! The constants are estimates. They have not been calibrated against measurements.
+//! Predicted traffic and storage. [`qpost_mpc::cost`] predicts the joint computations.
 
 use std::collections::BTreeMap;
 
+use qpost_mpc::cost::predict_traffic;
 use qpost_protocol::parameters::{
-    BODY_ELEMENTS, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, STORED_CELL_ELEMENTS, WINDOW_SIDE,
-    get_input_lanes, get_lanes,
+    CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, STORED_CELL_ELEMENTS, get_input_lanes,
 };
+use qpost_protocol::poll::DigitLayout;
+use qpost_protocol::reply::ReplyFormat;
 use serde::Serialize;
 
 const ELEMENT_BYTES: f64 = 4.0;
-const MAC_BYTES: f64 = 16.0;
-/// The messages from each server to each other server in a round, ledger votes included.
-const ALL_TO_ALL_STEPS: f64 = 40.0;
-/// The header, authentication tag and control payload of one message.
-const MESSAGE_OVERHEAD_BYTES: f64 = 100.0;
+/// The MAC of a client's sub-share.
+const MAC_ELEMENTS: f64 = 2.0;
+const CLIENT_ID_BYTES: f64 = 2.0;
+/// The nonce, targets, epoch and length of a forwarded fetch.
+const FETCH_HEADER_BYTES: f64 = 33.0;
+/// The messages to each other server outside the joint computations: forwarding, replies and ledger votes.
+const OTHER_MESSAGE_COUNT: f64 = 14.0;
+/// The attempt header, frame header and authentication tag of one message. Measured.
+const MESSAGE_OVERHEAD_BYTES: f64 = 25.0;
+/// The ledger's bytes to each other server in a round. Measured at 60 and 500 servers.
+const LEDGER_BYTES_PER_PEER: f64 = 480.0;
 /// The fraction of the servers that is replaced in an hour.
 const HOURLY_CHURN: f64 = 0.1;
 
@@ -48,65 +54,48 @@ pub struct Cost {
 
 /// Predicts the cost when every client is online, and the fraction `load` of their cells is real.
 pub(super) fn predict_cost(parameters: &Parameters, server_count: usize, load: f64) -> Cost {
-    let (threshold, layout) = (parameters.min_threshold, parameters.get_cell_layout());
+    let (threshold, real_count) = (parameters.min_threshold, (parameters.client_capacity as f64 * load) as usize);
+    let traffic = predict_traffic(parameters, server_count, server_count, real_count);
     let committee = CommitteeSizes::from_holder_count(server_count);
+    let (member_count, reconstruct_count) = (committee.member_count as f64, committee.reconstruct_count as f64);
     let (servers, clients) = (server_count as f64, parameters.client_capacity as f64);
-    let lanes = get_lanes(server_count, threshold) as f64;
-    let input_lanes = get_input_lanes(server_count, threshold) as f64;
-    let reply_lanes = (9 * server_count / 10).saturating_sub(2 * threshold).max(1) as f64;
-    let (code_lanes, columns) = (parameters.code_lanes as f64, parameters.column_count as f64);
 
-    // The shares of `threshold` receivers come from PRFs, and are not sent.
-    let receivers = (server_count - threshold) as f64;
-    let predict_reshare = |elements: f64, from_lanes: f64, to_lanes: f64| {
-        (elements / from_lanes / to_lanes).ceil() * receivers * ELEMENT_BYTES
-    };
-    let predict_sub_shares = |elements: f64| ((elements / input_lanes).ceil() * ELEMENT_BYTES + MAC_BYTES) * receivers;
+    // The mean elements of a key holder's envelope. The sub-shares of `threshold` holders come from PRFs.
+    let predict_envelope = |row_count: usize| MAC_ELEMENTS + (row_count * (server_count - threshold)) as f64 / servers;
+    let element_count = parameters.get_cell_layout().get_element_count();
+    let cell_envelope = predict_envelope(element_count.div_ceil(get_input_lanes(server_count, threshold)));
+    let fetch_envelope =
+        predict_envelope(FETCH_CELLS * DigitLayout::new(threshold, parameters.code_lanes).get_rows_per_poll());
+    // One symbol of the nonce, and one of each codeword that overlaps the envelope.
+    let piece_bytes = (2.0 + (cell_envelope - 1.0) / reconstruct_count) * ELEMENT_BYTES;
+    let get_share_bytes = |format: ReplyFormat| format.get_share_length().unwrap_or(0) as f64 * ELEMENT_BYTES;
+    let reply_bytes = (FETCH_CELLS * STORED_CELL_ELEMENTS) as f64 * ELEMENT_BYTES;
+    let mailbox @ ReplyFormat { degree, lanes, .. } = traffic.mailbox_format;
+    let mailbox_bytes = ((degree + 1) * MAILBOX_ELEMENTS.div_ceil(lanes)) as f64 * ELEMENT_BYTES;
 
-    let cell_elements = layout.get_element_count() as f64;
-    let grid_side = (clients + columns - 1.0).sqrt().ceil();
-    let kept_cells = (clients * load / columns).ceil() * columns;
-    let digit_elements = (FETCH_CELLS * 2 * WINDOW_SIDE) as f64;
-    let reply_elements = (FETCH_CELLS * STORED_CELL_ELEMENTS) as f64;
-    let mailbox_elements = MAILBOX_ELEMENTS as f64;
-
-    let submission_bytes =
-        predict_sub_shares(cell_elements) * committee.member_count as f64 / committee.reconstruct_count as f64;
-    let fetch_bytes = predict_sub_shares(digit_elements);
-    let round_storage_bytes = kept_cells / code_lanes * STORED_CELL_ELEMENTS as f64 * ELEMENT_BYTES;
-    let storage_bytes = round_storage_bytes * parameters.retention_rounds as f64;
+    let codeword_count = (real_count / parameters.column_count + 1) * parameters.get_group_count();
+    let storage_bytes =
+        (codeword_count * STORED_CELL_ELEMENTS) as f64 * ELEMENT_BYTES * parameters.retention_rounds as f64;
     let round_hours = parameters.get_round_duration().as_secs_f64() / 3600.0;
-    // Each server sends its share of a reply to the gateway, and a gateway sends the reply to the client.
-    let predict_reply =
-        |elements: f64, lanes: f64| clients * ELEMENT_BYTES * ((elements / lanes).ceil() + elements / servers);
+    let message_count = (traffic.exchange_count as f64 + OTHER_MESSAGE_COUNT) * servers;
 
-    let server_steps = [
-        ("forward", (submission_bytes + fetch_bytes) * clients / servers),
-        ("input", predict_reshare(clients * cell_elements, input_lanes, lanes)),
-        ("permutations", 2.0 * 3.0 * predict_reshare(grid_side.powi(3), lanes, lanes)),
-        ("shuffle", 2.0 * predict_reshare(grid_side.powi(2) * cell_elements, lanes, lanes)),
-        ("publish", 2.0 * predict_reshare(kept_cells * BODY_ELEMENTS as f64, lanes, code_lanes)),
-        (
-            "mailboxes",
-            predict_reshare(kept_cells * layout.high_digit_base as f64, 1.0, lanes)
-                + 2.0 * predict_reshare(clients * mailbox_elements, lanes, lanes)
-                + predict_reply(mailbox_elements, lanes),
-        ),
-        (
-            "polls",
-            predict_reshare(clients * digit_elements, input_lanes, code_lanes)
-                + predict_reshare(clients * reply_elements, code_lanes, reply_lanes)
-                + predict_reply(reply_elements, reply_lanes),
-        ),
+    let mut server_steps = vec![
+        ("forward", clients * member_count * (piece_bytes + CLIENT_ID_BYTES)),
+        ("poll forward", clients * (fetch_envelope * ELEMENT_BYTES + FETCH_HEADER_BYTES + CLIENT_ID_BYTES)),
+        ("poll return", clients * (get_share_bytes(traffic.reply_format) + CLIENT_ID_BYTES)),
+        ("mailbox return", clients * (get_share_bytes(mailbox) + CLIENT_ID_BYTES)),
+        ("clients", clients / servers * (reply_bytes + mailbox_bytes)),
+        ("ledger", servers * LEDGER_BYTES_PER_PEER),
         ("repair", storage_bytes * HOURLY_CHURN * round_hours),
-        ("framing", ALL_TO_ALL_STEPS * servers * MESSAGE_OVERHEAD_BYTES),
+        ("framing", traffic.header_bytes as f64 + message_count * MESSAGE_OVERHEAD_BYTES),
     ];
+    server_steps.extend(traffic.share_bytes.iter().map(|(step, &bytes)| (step.get_name(), bytes as f64)));
     let client_steps = [
-        ("submission", submission_bytes),
-        ("polls", fetch_bytes),
-        ("poll_replies", reply_elements * ELEMENT_BYTES),
-        ("mailbox", mailbox_elements * ELEMENT_BYTES),
-        ("framing", 2.0 * (committee.member_count + 1) as f64 * MESSAGE_OVERHEAD_BYTES),
+        ("submission", servers * cell_envelope * ELEMENT_BYTES * member_count / reconstruct_count),
+        ("polls", servers * fetch_envelope * ELEMENT_BYTES),
+        ("poll_replies", reply_bytes),
+        ("mailbox", mailbox_bytes),
+        ("framing", 2.0 * (member_count + 1.0) * MESSAGE_OVERHEAD_BYTES),
     ];
     Cost {
         server_bytes_per_round: ByteBreakdown::from_steps(&server_steps),

@@ -25,4 +25,5 @@ mod tests;
 pub use digits::{DigitShares, share_digits};
 pub use plan::{FetchHeader, PollPlan};
 pub use replies::reshare_replies;
+pub(crate) use replies::select_format;
 pub use scan::{ScanError, ScannedReplies, scan_windows};

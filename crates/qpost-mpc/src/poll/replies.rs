@@ -17,7 +17,7 @@ use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_l
 
 /// Returns the most compact format that still opens after the loss of 20% of `live_count` servers,
 /// or of 2 if that is more. With that surplus, a client can correct the wrong shares of 10%.
-fn select_format(live_count: usize, threshold: usize) -> ReplyFormat {
+pub(crate) fn select_format(live_count: usize, threshold: usize) -> ReplyFormat {
     let max_lanes = live_count.saturating_sub(live_count.div_ceil(5).max(2) + threshold);
     let lanes = balance_lanes(STORED_CELL_ELEMENTS, max_lanes);
     ReplyFormat { kind: ReplyKind::Polls, degree: get_degree(threshold, lanes), lanes }

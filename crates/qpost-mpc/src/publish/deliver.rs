@@ -16,13 +16,13 @@ const CELLS_PER_BATCH: usize = 256;
 
 /// The arrangement of the mailboxes in rectangles, `[rectangle, e; lane]`.
 #[derive(Clone, Copy)]
-pub(super) struct Delivery {
+pub(crate) struct Delivery {
     cell_layout: CellLayout,
     client_count: usize,
     high_lanes: usize,
     low_lanes: usize,
     /// The lanes of the stored mailboxes.
-    mailbox_lanes: usize,
+    pub mailbox_lanes: usize,
 }
 
 impl Delivery {
@@ -43,12 +43,12 @@ impl Delivery {
         (1..=max_lanes).map(create_candidate).min_by_key(count_sharings).unwrap_or(create_candidate(1))
     }
 
-    fn get_lanes(&self) -> usize {
+    pub fn get_lanes(&self) -> usize {
         self.high_lanes * self.low_lanes
     }
 
     /// Returns the number of rectangles along the high digit and along the low digit.
-    fn get_rectangle_counts(&self) -> (usize, usize) {
+    pub fn get_rectangle_counts(&self) -> (usize, usize) {
         let low_base = self.cell_layout.low_digit_base;
         (self.client_count.div_ceil(low_base).div_ceil(self.high_lanes), low_base.div_ceil(self.low_lanes))
     }

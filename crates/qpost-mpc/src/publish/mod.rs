@@ -10,7 +10,7 @@ use qpost_protocol::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS, Parameters, S
 use qpost_protocol::position::{Position, compute_body_checksum, compute_position_checksum};
 use qpost_protocol::{Digest, ServerSet};
 
-use self::deliver::Delivery;
+pub(crate) use self::deliver::Delivery;
 pub use self::mailbox::{MailboxLayout, MailboxShares};
 use self::select::{SealedCells, select_kept_cells};
 use crate::coin::Coin;

@@ -9,7 +9,7 @@ use crate::coin::Coin;
 /// A grid of `block_size` planes by `block_count` blocks, both multiples of `lanes`. Submissions occupy
 /// the first planes, and fillers the following ones. Any further planes are empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Grid {
+pub(crate) struct Grid {
     pub lanes: usize,
     /// The cells that one permutation of the first stage covers.
     pub block_size: usize,
@@ -21,7 +21,7 @@ pub(super) struct Grid {
 
 /// The position of a cell in the input planes of a [`Grid`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Slot {
+pub(crate) struct Slot {
     pub plane: usize,
     pub block: usize,
 }

@@ -11,10 +11,11 @@ use qpost_field::Fp;
 use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, Parameters};
 use qpost_protocol::{Digest, ServerSet};
 
-use self::grid::Grid;
+pub(crate) use self::grid::Grid;
 use self::input::Inputs;
 use self::pad::PaddingMask;
 use self::permutation::PowerTable;
+pub(crate) use self::permutation::list_power_counts;
 pub use self::shares::{ShuffledLayout, ShuffledShares};
 use self::validate::validate_cells;
 use crate::error::require_argument;

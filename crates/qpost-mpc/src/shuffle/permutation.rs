@@ -20,7 +20,8 @@ pub(super) struct PowerTable {
     power_sums: Tensor,
 }
 
-fn list_power_counts(block_size: usize) -> Vec<usize> {
+/// Returns the number of powers after each exchange, last first.
+pub(crate) fn list_power_counts(block_size: usize) -> Vec<usize> {
     std::iter::successors(Some(block_size), |count| Some(count.div_ceil(2))).take_while(|&count| count > 1).collect()
 }
 

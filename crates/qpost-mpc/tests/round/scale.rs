@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use qpost_mpc::Step;
+use qpost_mpc::cost::predict_traffic;
 use qpost_protocol::parameters::{get_input_lanes, get_lanes};
 use qpost_protocol::{ServerId, ServerSet};
 
 use crate::world::*;
 
 /// All servers run on one thread, so the elapsed time bounds their CPU time, the network's included.
+/// Asserts that the predicted bytes are within 10% of those of the median server.
 async fn measure_round(server_count: u16, live_count: u16, client_count: usize, real_count: usize) {
     let mut world = World::new(server_count, client_count, 1);
     // The clients share their cells as if all servers were up.
@@ -34,13 +36,25 @@ async fn measure_round(server_count: u16, live_count: u16, client_count: usize, 
         step_maximums.entry(step).and_modify(|maximum| *maximum = bytes.max(*maximum)).or_insert(bytes);
         *totals.entry(server).or_default() += bytes;
     }
+    let mut totals = Vec::from_iter(totals.into_values());
+    totals.sort();
+    let (median, maximum) = (totals[totals.len() / 2] as usize, totals[totals.len() - 1]);
+    let mut traffic = predict_traffic(&world.parameters, server_count.into(), live_count.into(), real_count);
+    traffic.share_bytes.retain(|step, _| ![Step::PollDigits, Step::PollReplies].contains(step));
+    let predicted = traffic.share_bytes.values().sum::<usize>() + traffic.header_bytes;
     println!(
         "{live_count} of {server_count} servers, {client_count} cells, {real_count} real\n\
          CPU per server: shuffle {shuffle_time:?}, publish {publish_time:?}\n\
-         bytes sent per server: {:?} to {:?}\n{step_maximums:#?}",
-        totals.values().min(),
-        totals.values().max(),
+         bytes sent per server: median {median}, maximum {maximum}, predicted {predicted}\n{step_maximums:#?}",
     );
+    assert!(predicted.abs_diff(median) < median / 10, "{traffic:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn prediction_matches_a_small_network() {
+    for (live_count, real_count) in [(30, 3), (30, 60), (27, 3)] {
+        measure_round(30, live_count, 60, real_count).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
