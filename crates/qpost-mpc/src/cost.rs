@@ -15,7 +15,7 @@ use crate::coin::CHALLENGE_COUNT;
 use crate::dealing::ELEMENT_BYTES;
 use crate::inbox::HEADER_BYTES;
 use crate::poll::select_format;
-use crate::publish::{Delivery, get_word_layout};
+use crate::publish::{Delivery, get_plane_count, get_word_layout};
 use crate::shuffle::{Grid, list_power_counts};
 use crate::slices::Slicing;
 use crate::{Layout, Request, Step, balance_lanes};
@@ -98,7 +98,7 @@ impl Tally {
         let (block_count, block_size) = (grid.block_size, grid.block_count);
         let keep_bits = self.get_layout([1, block_count, block_size], grid.lanes, 1);
         self.add_opening(Step::KeepBits, get_word_layout(keep_bits).get_share_count());
-        let plane_count = predict_maximum(kept_count, block_count).min(block_size);
+        let plane_count = get_plane_count(kept_count, block_count, block_size);
         self.add_transposition(Step::Selection, Layout { plane_count, ..keep_bits }, grid.lanes);
         let address_length = cell_layout.high_digit_base + cell_layout.low_digit_base;
         let [body_lanes, address_lanes] = [BODY_ELEMENTS, address_length].map(|length| {

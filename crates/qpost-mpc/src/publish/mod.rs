@@ -12,6 +12,7 @@ use qpost_protocol::{Digest, ServerSet};
 
 pub(crate) use self::deliver::Delivery;
 pub use self::mailbox::{MailboxLayout, MailboxShares};
+pub(crate) use self::select::get_plane_count;
 use self::select::{SealedCells, select_kept_cells};
 use crate::coin::Coin;
 use crate::error::require_argument;

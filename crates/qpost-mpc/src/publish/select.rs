@@ -34,6 +34,12 @@ impl SealedCells {
     }
 }
 
+/// Returns a number of kept cells that any block exceeds in under 1% of the rounds: four standard deviations
+/// above the mean. In all other rounds, message sizes do not depend on where the kept cells are.
+pub(crate) fn get_plane_count(kept_count: usize, block_count: usize, block_size: usize) -> usize {
+    ((kept_count + 4 * (kept_count * block_count).isqrt()) / block_count + 2).min(block_size)
+}
+
 /// Returns the verified bodies and addresses, both `[r, j; w]`, and the plane and row that each of `kept`
 /// has in them. `kept` lists the outputs (m, j).
 pub(super) async fn select_kept_cells<C: Channel>(
@@ -51,7 +57,8 @@ pub(super) async fn select_kept_cells<C: Channel>(
         (outputs[block].len() - 1, block)
     };
     let slots = kept.iter().map(assign_slot).collect();
-    let plane_count = outputs.iter().map(Vec::len).max().unwrap_or(0);
+    let plane_count =
+        outputs.iter().map(Vec::len).fold(get_plane_count(kept.len(), block_count, block_size), usize::max);
 
     let get_output = |plane: usize, block: usize| Some((*outputs[block].get(plane)?, block));
     let rows = sealed.permutations.map(|permutations| permutations.gather_rows(plane_count, block_count, get_output));
