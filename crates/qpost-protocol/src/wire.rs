@@ -153,7 +153,7 @@ pub struct PublicStatus {
     pub unix_millis: u64,
     /// The number of the current epoch.
     pub epoch: u64,
-    /// The oldest dropbox row within retention.
+    /// The oldest dropbox row within retention. It stays stored until every poll that relies on this is answered.
     pub first_row: u64,
     /// The number of committed dropbox rows since genesis.
     pub row_count: u64,

@@ -95,7 +95,7 @@ impl Poller {
                 .map(|poll| (PollTarget { window: Window::Recent, column: poll.slot.column }, 0))
                 .collect();
         };
-        mailbox.expire_rows(extent.get_first_safe_row(), round, parameters.retention_rounds);
+        mailbox.expire_rows(extent.first_row, round, parameters.retention_rounds);
         mailbox.close_gaps(column_count);
         self.cancel_empty_windows(extent, mailbox);
 

@@ -17,7 +17,7 @@ const MAX_CREDIT_ROUNDS: u64 = 512;
 /// After an absence, one round in this many revisits the archive, until the absence leaves retention.
 const SWEEP_PERIOD_ROUNDS: u64 = 8;
 
-/// The rows that the entry committee reported as stored.
+/// The rows that the entry committee reported as within retention. They stay stored until a poll is answered.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Extent {
     pub first_row: u64,
@@ -25,15 +25,9 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// Returns the oldest row that will still be within retention when a poll is answered.
-    pub fn get_first_safe_row(&self) -> u64 {
-        let margin = if self.first_row == 0 { 0 } else { self.row_count.saturating_sub(self.first_row) / 32 };
-        self.first_row + margin
-    }
-
     /// Returns the rows that are polled through `window`. No row belongs to two windows.
     pub fn get_rows(&self, window: Window) -> Range<u64> {
-        let first_row = self.get_first_safe_row();
+        let first_row = self.first_row;
         let first_recent_row = first_row.max(self.row_count.saturating_sub(WINDOW_ROWS - RECENT_MARGIN_ROWS));
         match window {
             Window::Recent => first_recent_row..self.row_count,
@@ -46,7 +40,7 @@ impl Extent {
 
     /// Returns the indices of the archive windows that have rows.
     fn get_archive_indices(&self) -> Range<u64> {
-        let rows = self.get_first_safe_row()..self.get_rows(Window::Recent).start;
+        let rows = self.first_row..self.get_rows(Window::Recent).start;
         if rows.is_empty() { 0..0 } else { rows.start / WINDOW_ROWS..rows.end.div_ceil(WINDOW_ROWS) }
     }
 }

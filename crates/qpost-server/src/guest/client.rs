@@ -21,10 +21,11 @@ const MAX_REQUESTS: usize = 128;
 const MAX_EPOCH_REQUESTS: usize = 4;
 
 fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
+    let unix_millis = clock.get_unix_millis();
     PublicStatus {
-        unix_millis: clock.get_unix_millis(),
+        unix_millis,
         epoch: state.epoch.number,
-        first_row: state.rows.start,
+        first_row: state.find_first_pollable_row(state.get_parameters().get_round_at(unix_millis)),
         row_count: state.rows.end,
         directory_length: state.directory.get_admissions().len() as u32,
         revoked_count: state.revoked_clients.len() as u32,

@@ -95,7 +95,7 @@ pub struct LedgerState {
     pub rejected: SubmissionSet,
     /// No submission of an earlier round is shuffled any more.
     pub first_open_round: Round,
-    /// The dropbox rows within retention.
+    /// The stored dropbox rows: those within retention, and those that left it in the last few rounds.
     pub rows: Range<u64>,
     /// Pairs of a round and the row count at that time, from which retention is derived.
     pub row_checkpoints: VecDeque<(Round, u64)>,
@@ -156,7 +156,7 @@ impl LedgerState {
         &self.parameters.value
     }
 
-    /// Returns the size of one server's share of the rows within retention.
+    /// Returns the size of one server's share of the stored rows.
     pub fn get_dropbox_bytes(&self) -> u64 {
         let row_bytes = (self.get_parameters().get_group_count() * STORED_CELL_ELEMENTS * size_of::<u32>()) as u64;
         (self.rows.end - self.rows.start).saturating_mul(row_bytes)

@@ -3,6 +3,7 @@
 use qpost_protocol::wire::{Outcome, Refusal};
 
 use super::*;
+use crate::ledger::transition::EXPIRY_GRACE_ROUNDS;
 
 const REJECTED: Result<(), InvalidBlock> = Err(InvalidBlock::Transaction(Refusal::Rejected));
 
@@ -124,7 +125,7 @@ fn state_stays_flat_over_thousands_of_rounds_with_late_submissions() {
             if round % 20 == 19 {
                 state.try_join(10).unwrap();
             }
-            assert!(state.rows.end - state.rows.start <= 52);
+            assert!(state.rows.end - state.rows.start <= 52 + EXPIRY_GRACE_ROUNDS);
             encode(&state).len()
         };
         (0..1500).map(measure_bytes).max().unwrap()
@@ -167,4 +168,18 @@ fn restart_is_refused_for_another_state_or_too_few_survivors() {
     state.clone().try_transaction(create_order(Order::Restart(voted.clone()))).unwrap();
     state.run_action(&create_set(0..10));
     assert_eq!(state.try_transaction(create_order(Order::Restart(voted))), REJECTED);
+}
+
+#[test]
+fn pollable_row_stays_stored_for_the_grace_period() {
+    let (mut state, mut first_pollable_rows) = (create_genesis_state(10), Vec::new());
+    for _ in 0..80 {
+        state.run_rounds(1, &create_set(0..10));
+        first_pollable_rows.push(state.find_first_pollable_row(state.round));
+        let oldest_index = first_pollable_rows.len().saturating_sub(1 + EXPIRY_GRACE_ROUNDS as usize);
+        assert_eq!(state.rows.start, first_pollable_rows[oldest_index]);
+    }
+    assert!(state.rows.start > 0);
+    // A stalled ledger deletes many rows with its next block.
+    assert_eq!(state.find_first_pollable_row(state.round + 10), state.find_first_pollable_row(state.round) + 10);
 }
