@@ -1,5 +1,6 @@
 //! The public assignment of polls to batches.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -44,6 +45,30 @@ pub(super) struct WindowPlan {
     pub holders: ServerSet,
     /// A range of the plan's batches, in ascending order of group.
     pub batches: Range<usize>,
+    /// For each of `batches`, the plane of the replies that it is added to.
+    pub reply_planes: Vec<usize>,
+    pub reply_plane_count: usize,
+}
+
+/// Returns the plane of each batch, and the number of planes.
+///
+/// The last batches of each group have few polls, and their replies are zero in the other lanes. So batches
+/// with disjoint lanes share a plane. They are placed first-fit, fullest first.
+fn assign_reply_planes(batches: &[Batch]) -> (Vec<usize>, usize) {
+    let list_lanes = |batch: &Batch| Vec::from_iter((0..batch.polls.len()).filter(|&lane| batch.polls[lane].is_some()));
+    let mut ordered: Vec<(usize, Vec<usize>)> = batches.iter().map(list_lanes).enumerate().collect();
+    ordered.sort_by_key(|(_, lanes)| Reverse(lanes.len()));
+    let mut planes = vec![0; batches.len()];
+    let (mut occupied, mut full_count): (Vec<Vec<bool>>, usize) = (Vec::new(), 0);
+    for (index, lanes) in ordered {
+        let lane_count = batches[index].polls.len();
+        let free_plane = (full_count..occupied.len()).find(|&plane| lanes.iter().all(|&lane| !occupied[plane][lane]));
+        planes[index] = free_plane.unwrap_or(occupied.len());
+        occupied.extend(free_plane.is_none().then(|| vec![false; lane_count]));
+        lanes.iter().for_each(|&lane| occupied[planes[index]][lane] = true);
+        full_count += usize::from(lanes.len() == lane_count);
+    }
+    (planes, occupied.len())
 }
 
 /// The batches of one session. Every participant derives the same plan from public data.
@@ -88,7 +113,14 @@ impl PollPlan {
             plan.append_batches(fetches, window, stored_rows.end);
             if plan.batches.len() > first_batch {
                 let batches = first_batch..plan.batches.len();
-                plan.windows.push(WindowPlan { rows, holders: holders.clone(), batches });
+                let (reply_planes, reply_plane_count) = assign_reply_planes(&plan.batches[batches.clone()]);
+                plan.windows.push(WindowPlan {
+                    rows,
+                    holders: holders.clone(),
+                    batches,
+                    reply_planes,
+                    reply_plane_count,
+                });
             }
         }
         plan
@@ -126,5 +158,37 @@ impl PollPlan {
                 self.batches.push(Batch { group, layout, polls });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::time::Duration;
+
+    use qpost_protocol::ServerId;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha20Rng;
+
+    use super::*;
+
+    #[test]
+    fn batches_share_reply_planes_but_no_lane() {
+        let parameters = Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0);
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        let mut draw_target = |_| PollTarget { window: Window::Recent, column: rng.random_range(0..256) };
+        let create_header =
+            |_| FetchHeader { layout: DigitLayout::new(100, 32), targets: std::array::from_fn(&mut draw_target) };
+        let headers: Vec<FetchHeader> = (0..5000).map(create_header).collect();
+        let window_holders = BTreeMap::from([(Window::Recent, (0..500).map(ServerId).collect())]);
+        let plan = PollPlan::new(&parameters, 100, &headers, 0..1, &window_holders);
+        let mut slots = BTreeSet::new();
+        for (batch, &plane) in plan.batches.iter().zip(&plan.windows[0].reply_planes) {
+            slots.extend((0..32).filter(|&lane| batch.polls[lane].is_some()).map(|lane| (plane, lane)));
+        }
+        assert_eq!(slots.len(), 5000 * FETCH_CELLS);
+        let (plane_count, batch_count) = (plan.windows[0].reply_plane_count, plan.get_batch_count());
+        println!("{plane_count} {batch_count}");
+        assert!(plane_count < batch_count * 96 / 100, "{plane_count} planes for {batch_count} batches");
     }
 }

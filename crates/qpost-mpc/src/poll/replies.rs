@@ -31,7 +31,7 @@ fn select_decodable_format(live_count: usize, threshold: usize) -> ReplyFormat {
 
 fn create_requests(plan: &PollPlan, sources: &[Option<Vec<Fp>>], format: ReplyFormat) -> Vec<Request> {
     let request_window = |(index, window): (usize, &WindowPlan)| {
-        let shape = [window.batches.len(), STORED_CELL_ELEMENTS, plan.code_lanes];
+        let shape = [window.reply_plane_count, STORED_CELL_ELEMENTS, plan.code_lanes];
         let layout = Layout::new(shape, plan.code_lanes, plan.get_reply_degree());
         let source = sources.get(index).cloned().flatten().and_then(|shares| Tensor::from_shares(layout, shares));
         Request::transpose_from(window.holders.clone(), layout, source, format.lanes).without_checks()
@@ -89,7 +89,7 @@ pub async fn reshare_replies<C: Channel>(
     let rows_per_cell = STORED_CELL_ELEMENTS.div_ceil(format.lanes);
     let mut replies = vec![vec![Fp::ZERO; FETCH_CELLS * rows_per_cell]; plan.layouts.len()];
     for (window, tensor) in plan.windows.iter().zip(tensors) {
-        for (plane, batch) in plan.batches[window.batches.clone()].iter().enumerate() {
+        for (batch, &plane) in plan.batches[window.batches.clone()].iter().zip(&window.reply_planes) {
             for (lane, &entry) in batch.polls.iter().enumerate() {
                 let Some(PollIndex { fetch, poll }) = entry else { continue };
                 for (tile, share) in replies[fetch][poll * rows_per_cell..][..rows_per_cell].iter_mut().enumerate() {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use qpost_field::{Fp, Matrix, add_scaled, get_party_point, multiply_matrices};
+use qpost_field::{Fp, Matrix, add_assign, add_scaled, get_party_point, multiply_matrices};
 use qpost_protocol::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS, STORED_CELL_ELEMENTS, WINDOW_SIDE};
 use qpost_protocol::position::{Position, compute_body_checksum, compute_position_checksum};
 use qpost_protocol::window::{HIGH_DIGIT_BASE, INDEX_LINE_START, LINE_ROWS, get_row_digits, open_filler_stream};
@@ -14,7 +14,7 @@ use crate::tensor::compute_lane_weights;
 
 /// One server's shares of the polled cells, before they are reshared.
 pub struct ScannedReplies {
-    /// For each window of the plan that this server holds, one cell per batch.
+    /// For each window of the plan that this server holds, one cell per reply plane.
     pub(super) windows: Vec<Option<Vec<Fp>>>,
 }
 
@@ -61,7 +61,11 @@ pub fn scan_windows<E>(
             (0..plan.group_count).for_each(|group| line.write_cell(row, group, index_line.get_body(row, group)));
         }
         line.add_products(plan, window, &digits.shares, get_row_digits(INDEX_LINE_START)[0], &mut replies);
-        Ok(Some(replies))
+        let mut planes = vec![Fp::ZERO; window.reply_plane_count * STORED_CELL_ELEMENTS];
+        for (reply, plane) in replies.chunks(STORED_CELL_ELEMENTS).zip(&window.reply_planes) {
+            add_assign(&mut planes[plane * STORED_CELL_ELEMENTS..][..STORED_CELL_ELEMENTS], reply);
+        }
+        Ok(Some(planes))
     };
     Ok(ScannedReplies { windows: plan.windows.iter().map(scan_window).collect::<Result<_, _>>()? })
 }
