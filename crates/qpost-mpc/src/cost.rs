@@ -133,11 +133,15 @@ impl Tally {
             group_count * predict_maximum(parameters.client_capacity * FETCH_CELLS / group_count, code_lanes);
         let DigitLayout { lanes, degree } = DigitLayout::new(self.threshold, code_lanes);
         let digits = Layout::new([batch_count, code_lanes, DIGIT_ELEMENTS], lanes, degree);
-        self.add_transposition(Step::PollDigits, digits, code_lanes);
+        let request = Request::transpose_from(self.servers.clone(), digits, None, code_lanes).without_checks();
+        self.add_request(Step::PollDigits, &request);
         let (format, degree) =
             (select_format(self.servers.len(), self.threshold), get_reply_degree(self.threshold, code_lanes));
-        let replies = Layout::new([batch_count, STORED_CELL_ELEMENTS, code_lanes], code_lanes, degree);
-        self.add_transposition(Step::PollReplies, replies, format.lanes);
+        // The reply planes are about as many as the polls of the busiest lane over all groups.
+        let plane_count = predict_maximum(parameters.client_capacity * FETCH_CELLS, code_lanes);
+        let replies = Layout::new([plane_count, STORED_CELL_ELEMENTS, code_lanes], code_lanes, degree);
+        let request = Request::transpose_from(self.servers.clone(), replies, None, format.lanes).without_checks();
+        self.add_request(Step::PollReplies, &request);
         format
     }
 }

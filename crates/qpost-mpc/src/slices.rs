@@ -11,9 +11,9 @@ use std::sync::Arc;
 use qpost_field::{Fp, Matrix};
 use qpost_protocol::{ServerId, ServerSet};
 
-use crate::coin::CHALLENGE_COUNT;
 use crate::quorum::Quorum;
 use crate::reshare::{Checks, Dealings, Task, arrange_outputs, deal_tasks, interpolate_rows};
+use crate::witness::get_challenge_count;
 use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor};
 
 const MAX_SLICE_COUNT: usize = 16;
@@ -52,7 +52,7 @@ impl Slicing {
             Self {
                 slice_count,
                 dealt_count: dealt_slice_count * (task.sharing_count.div_ceil(slice_count) + 1),
-                witness_count: (slice_count - dealt_slice_count) * (CHALLENGE_COUNT + 1),
+                witness_count: (slice_count - dealt_slice_count) * (get_challenge_count(task) + 1),
             }
         };
         let get_cost = |slicing: &Self| slicing.dealt_count + slicing.witness_count + EXCHANGE_OVERHEAD_SHARINGS;

@@ -16,7 +16,7 @@ use qpost_field::{Fp, Matrix, dot_product};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::{ServerId, ServerSet};
 
-use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges};
+use crate::coin::{CHALLENGE_COUNT, Coin};
 use crate::quorum::Quorum;
 use crate::reshare::{Checks, Dealings, Task, deal_tasks};
 use crate::slices::{Reshared, Slice, SlicedTask};
@@ -24,6 +24,12 @@ use crate::{Channel, MpcError, Session, Step};
 
 /// This server's shares of the combinations of each holder.
 type Combinations = BTreeMap<ServerId, Vec<Fp>>;
+
+/// Returns the combinations per slice. Outside a verification, the challenges come from a leader that is
+/// trusted for progress, so nobody can try several, and the check that follows uses only one.
+pub(crate) fn get_challenge_count(task: &Task) -> usize {
+    if task.checks == Checks::None { 1 } else { CHALLENGE_COUNT }
+}
 
 /// Returns dealings that have zero syndromes only if `results` are correct. They serve no other purpose.
 ///
@@ -50,7 +56,8 @@ pub(crate) async fn exchange_witnesses<C: Channel>(
             quorum.require_count(&sliced.task.holders, sliced.task.min_dealer_count);
         }
         for slice in &sliced.slices {
-            let weights = draw_challenges(&mut stream, slice.sharings.len());
+            let weights =
+                Matrix::from_fn(get_challenge_count(&sliced.task), slice.sharings.len(), |_, _| stream.next_element());
             tasks.push(create_witness_task(sliced, slice, &weights, session.config.own_id));
             dealt_combinations.push(combine_shares(slice, &weights));
         }
@@ -83,10 +90,10 @@ fn create_witness_task(sliced: &SlicedTask, slice: &Slice, weights: &Matrix, own
     let secrets = sliced.get_secrets(slice).filter(|_| witnesses.contains(own_id)).map(|secrets| {
         weights.multiply(&Matrix::from_vec(slice.sharings.len(), sliced.task.layout.lanes, secrets.to_vec())).into_vec()
     });
-    sliced.create_task(witnesses, CHALLENGE_COUNT, secrets)
+    sliced.create_task(witnesses, weights.row_count(), secrets)
 }
 
 fn combine_shares(slice: &Slice, weights: &Matrix) -> Combinations {
-    let combine_row = |shares| (0..CHALLENGE_COUNT).map(|index| dot_product(weights.row(index), shares)).collect();
+    let combine_row = |shares| weights.iter_rows().map(|row| dot_product(row, shares)).collect();
     slice.collect_shares().into_iter().map(|(dealer, shares)| (dealer, combine_row(shares))).collect()
 }
