@@ -23,7 +23,7 @@ use crate::{Layout, Request, Step, balance_lanes};
 /// The verifications of a round: after the input, the first stage, the second stage and the mailboxes.
 const VERIFICATION_COUNT: usize = 4;
 /// The masks that a verification deals, and those of the step that it shares an exchange with.
-const MASKS_PER_VERIFICATION: usize = 8;
+const MASKS_PER_VERIFICATION: usize = 10;
 /// The exchanges other than those of the powers: 13 before the seal, 13 after it, and 5 for the polls.
 const FIXED_EXCHANGE_COUNT: usize = 31;
 

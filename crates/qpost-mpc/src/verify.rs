@@ -78,13 +78,14 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     let lanes = earlier_lanes.chain(requests.iter().filter_map(Request::get_verified_lanes)).max().unwrap_or(1);
     let layout = Layout::new([1, CHALLENGE_COUNT, lanes], lanes, get_degree(threshold, lanes));
     requests.extend([
+        request_coin_mask(session.config.participants.len(), lanes),
         // The degree mask is fixed before the coin, so a wrong one cannot cancel another error.
         Request::randomize([1, CHALLENGE_COUNT, lanes], lanes).without_checks(),
         Request::randomize([1, CHALLENGE_COUNT, lanes], lanes),
         request_zero_mask([1, CHALLENGE_COUNT, lanes], lanes, threshold),
     ]);
     let mut results = reshare_all(session, step, requests).await?;
-    let [degree_mask, factors, zero_mask] = take_array(&mut results);
+    let [_, degree_mask, factors, zero_mask] = take_array(&mut results);
 
     let mut quorum = Quorum::from_count(&session.config.participants, get_product_quorum(threshold, lanes));
     let sliced = std::mem::take(&mut session.unwitnessed);
@@ -110,6 +111,14 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     masked_syndromes.add_tensor(&build_zero_mask(&zero_mask, threshold, point));
     let input_syndromes = Tensor::from_fn(layout, |_, _, index| sums.input_syndromes[index]);
     Ok((results, SyndromeCheck { coin, input_syndromes, masked_syndromes, quorum, dealings: unverified }))
+}
+
+/// Requests random sharings whose only use is to enter [`CheckSums`], with weights that depend on the coin.
+///
+/// A leader can give servers different coins. The degree mask is the same for all coins, and would cancel in the
+/// difference of two openings. These sharings have enough entropy for a separate coin at every server.
+pub(crate) fn request_coin_mask(participant_count: usize, lanes: usize) -> Request {
+    Request::randomize([1, CHALLENGE_COUNT * participant_count.div_ceil(lanes), lanes], lanes)
 }
 
 /// Opens the masked degree check, and `extra_tensors` in the same exchange. Those must be safe to reveal
@@ -205,4 +214,22 @@ pub(crate) fn build_zero_mask(randomness: &Tensor, threshold: usize, point: Fp) 
     Tensor::from_fn(layout, |tile, plane, row| {
         dot_product(&weights, &randomness.get_plane(tile, plane)[row * weights.len()..][..weights.len()])
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::{ServerId, ServerSet};
+
+    use super::*;
+
+    #[test]
+    fn coin_mask_has_more_unknowns_than_the_honest_servers_open() {
+        for (server_count, lanes) in [(10, 1), (20, 1), (20, 3), (60, 4), (500, 32), (500, 75), (1000, 150)] {
+            let (servers, threshold): (ServerSet, _) = ((0..server_count).map(ServerId).collect(), server_count / 5);
+            let task = request_coin_mask(servers.len(), lanes).describe_task(&servers, threshold.into());
+            // Each sharing of an honest dealer keeps `lanes` unknown coefficients.
+            let unknown_count = (task.min_dealer_count - usize::from(threshold)) * task.sharing_count * lanes;
+            assert!(unknown_count >= CHALLENGE_COUNT * servers.len(), "{server_count} servers, {lanes} lanes");
+        }
+    }
 }

@@ -15,7 +15,7 @@ use crate::locate::{Syndromes, locate_wrong_values};
 use crate::quorum::Quorum;
 use crate::reshare::{Dealings, deal_requests, take_array};
 use crate::slices::{Reshared, deal_in_slices};
-use crate::verify::{CheckSums, verify_degrees};
+use crate::verify::{CheckSums, request_coin_mask, verify_degrees};
 use crate::witness::exchange_witnesses;
 use crate::{Channel, Layout, MpcError, OpenedTensor, Request, Session, Step, Tensor};
 
@@ -56,12 +56,14 @@ async fn run_digit_exchanges<C: Channel>(
     let participants = session.config.participants.clone();
     let create_requests = || {
         let mask = Request::randomize([1, CHALLENGE_COUNT, plan.code_lanes], plan.code_lanes).without_checks();
-        layouts.iter().map(|&layout| request_digits(plan, layout, &participants, digit_shares)).chain([mask]).collect()
+        let digits = layouts.iter().map(|&layout| request_digits(plan, layout, &participants, digit_shares));
+        [request_coin_mask(participants.len(), plan.code_lanes)].into_iter().chain(digits).chain([mask]).collect()
     };
     let tensors = reshare_digits(session, create_requests).await?;
 
     let mut shares = Matrix::zeros(plan.batches.len(), DIGIT_ELEMENTS);
-    for (&layout, digits) in layouts.iter().zip(tensors) {
+    // The first tensor is the coin mask.
+    for (&layout, digits) in layouts.iter().zip(&tensors[1..]) {
         for (plane, (batch_index, _)) in iter_batches(plan, layout).enumerate() {
             shares.row_mut(batch_index).copy_from_slice(digits.get_plane(0, plane));
         }
