@@ -3,7 +3,7 @@
 Notation: n servers, threshold t, l lanes, d = t + l - 1, and D the degree of the sharing that is reshared. Figures are
 for n = 500, t = 100 and 5,000 cells. Measured figures come from the ignored tests in
 `crates/qpost-mpc/tests/round/scale.rs`, and count payload bytes that one server sends. Options marked "on paper" were
-not built.
+not built. [sliced-reshares.md](sliced-reshares.md) later added witnesses and a fourth verification.
 
 ## The problem
 

@@ -54,6 +54,8 @@ hand v to a changed membership and return it to its layout.
 
 ## Measured
 
+These figures precede the changes in [sliced-reshares.md](sliced-reshares.md).
+
 500 servers and 5,000 cells, payload bytes sent by one server, from the ignored tests in
 `crates/qpost-mpc/tests/round/scale.rs`. Both runs verified every row and mailbox.
 

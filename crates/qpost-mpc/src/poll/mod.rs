@@ -5,7 +5,7 @@
 //! | Batch polls on distinct columns of one codeword | [`PollPlan::new`] | public |
 //! | Reshare the row digits | [`share_digits`] | `[batch, digit; column]`, degree t + k - 1 |
 //! | Sum `high[a] * low[b] * cell[a, b]` over the window | [`scan_windows`] | `[batch, element; column]`, degree 2t + 3k - 3 |
-//! | Reshare to one poll per row | [`reshare_replies`] | `[batch, column; element]` |
+//! | Reshare to one poll per row | [`reshare_replies`] | `[plane, column; element]`; batches with disjoint lanes share a plane |
 //!
 //! A nonzero syndrome never aborts a session, so a client's malformed digits affect only their own lane, and
 //! `2t + 3k - 2` servers suffice. Further servers correct wrong dealings.
