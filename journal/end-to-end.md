@@ -33,7 +33,7 @@ million; the whole body is then drawn again, since reducing the chunk would lose
 |---|---|
 | 32 | representative of the ephemeral key |
 | 16 | authenticator: keyed BLAKE3 of the representative and the content, under the static key of that direction of the pair |
-| 19 at most | version, sender, kind of frame, serial, session, length |
+| 24 at most | version, sender, kind of frame, run, serial, session, length |
 | 57 at most | Olm's header and MAC |
 | 4,192 at most | Olm's ciphertext: 15 random bytes, up to 80 for round, floor, receipts and fragment header, and 4,096 of text |
 | the rest | zeros |
@@ -79,6 +79,12 @@ to the ratchet a replay and a restored sender's new message look the same.
 Olm's message keys, from which Olm also derives the CBC IV. Each plaintext therefore starts with 15 random bytes, which
 act as the IV, and the envelope's key is new in any case. The recipient has erased those message keys, so the failure
 path follows. It needs the sender online once more.
+
+Only the first cell with a repeated key decrypts. In 2 of 1,160 simulated runs, the recipient fetched both at once and took
+the newer one, which lost a saved message that the restored sender no longer had. Each cell therefore names its run: the
+round of the first cell to that peer since the sender's store was opened. Earlier runs are decrypted first, and the first
+cell of a run waits for the planned polls of its own and earlier rows. Making it wait for every pending cell would let one
+junk cell delay the first message after each start. Keeping the used keys would have read the two out of order.
 
 **Randomness.** The library draws ratchet keys from the operating system, which would make a seeded simulation
 unrepeatable. The client takes that one step itself (X25519 and HKDF, as Olm defines it), and puts the result into the

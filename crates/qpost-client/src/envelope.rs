@@ -202,7 +202,7 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
-    use crate::conversation::{Fragment, MessageHeader, Payload, Ratchet, RatchetMessage, Receipt};
+    use crate::conversation::{Fragment, MessageHeader, Payload, Ratchet, RatchetMessage, Receipt, SendOrder};
     use crate::testing::{create_proptest_config, get_network};
 
     fn create_party(index: u8) -> (MessageSecret, Contact) {
@@ -230,7 +230,11 @@ mod tests {
             Ratchet::default().encrypt_payload(payload, &Secret::from_bytes([0; 32]), &mut Rng::seed_from_u64(0));
         // The index in the chain takes up to 9 more bytes.
         let ciphertext = [&message.ciphertext[..], &[0; 9]].concat();
-        Frame::Message(RatchetMessage { serial: u32::MAX, session_id: u32::MAX, ciphertext })
+        Frame::Message(RatchetMessage {
+            order: SendOrder { run_round: u32::MAX, serial: u32::MAX },
+            session_id: u32::MAX,
+            ciphertext,
+        })
     }
 
     #[test]
@@ -243,7 +247,7 @@ mod tests {
         let cell = recipient.decrypt_body(&body).unwrap();
         assert_eq!(cell.claimed_sender, sender_contact.id);
         assert_eq!(encode(&recipient.authenticate_cell(cell, &sender_contact).unwrap()), encode(&frame));
-        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 8);
+        assert_eq!(CONTENT_BYTES - encode(&(ENVELOPE_VERSION, sender.id, &frame)).len(), 3);
     }
 
     #[test]

@@ -27,6 +27,8 @@ pub struct Horizon {
     pub retention_rounds: u64,
     /// The lowest dropbox row in which a cell for this client is still to be polled.
     pub lowest_pending_row: Option<u64>,
+    /// The same, without the cells that wait for an index search or for a dummy poll of their column.
+    pub lowest_scheduled_row: Option<u64>,
 }
 
 /// What the caller must do with the stored fragments of a message.

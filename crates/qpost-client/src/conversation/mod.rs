@@ -20,7 +20,7 @@ use zeroize::Zeroizing;
 
 pub use incoming::{Arrival, Horizon, Incoming, Step};
 pub use outgoing::{CellIndex, CellResult, Outgoing, Transition};
-pub use ratchet::{Frame, Ratchet, RatchetMessage};
+pub use ratchet::{Frame, Ratchet, RatchetMessage, SendOrder};
 
 /// The random identifier of a message within one direction of a pair.
 pub type MessageId = u64;

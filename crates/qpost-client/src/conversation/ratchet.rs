@@ -30,11 +30,33 @@ pub enum Frame {
     SessionRequest(SessionRequest),
 }
 
+/// The order in which a sender's cells are decrypted.
+///
+/// A sender that is restored from a copy repeats serials and message keys, and only the first cell with each key
+/// decrypts. That must be the one from before the restore, because the sender can no longer resend it.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct SendOrder {
+    /// The round of the first message to this peer since the sender opened its store.
+    pub run_round: u32,
+    /// Counts the sender's messages to this peer, across sessions and runs.
+    pub serial: u32,
+}
+
+impl SendOrder {
+    fn get_successor(self) -> Self {
+        Self { serial: self.serial.wrapping_add(1), ..self }
+    }
+
+    /// Returns a key that sorts by run, then by serial.
+    pub fn to_sort_key(self) -> u64 {
+        u64::from(self.run_round) << 32 | u64::from(self.serial)
+    }
+}
+
 /// An encrypted [`Payload`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RatchetMessage {
-    /// Counts the sender's messages to this peer across sessions. It only orders their decryption.
-    pub serial: u32,
+    pub order: SendOrder,
     /// The sender's end.
     pub session_id: SessionId,
     pub ciphertext: Vec<u8>,
@@ -54,8 +76,10 @@ pub struct Ratchet {
     sessions: Vec<(SessionId, OlmSession)>,
     /// The sessions that never send again, and whose messages have been resent.
     retired_ids: Vec<SessionId>,
-    next_serial: u32,
-    expected_serial: u32,
+    /// The random identifier of the run that sent the latest message.
+    run_id: u64,
+    next_order: SendOrder,
+    expected_order: SendOrder,
     /// The private key of the session request, until a session starts from it.
     prekey: Option<Secret>,
     failed_ids: Vec<SessionId>,
@@ -77,29 +101,36 @@ fn derive_static_prekey(pair_key: &Secret) -> Secret {
 }
 
 impl Ratchet {
-    /// Returns the serial that follows the latest message that was decrypted or has failed.
-    pub fn get_expected_serial(&self) -> u32 {
-        self.expected_serial
+    /// Returns the successor of the latest message that was decrypted or has failed.
+    pub fn get_expected_order(&self) -> SendOrder {
+        self.expected_order
+    }
+
+    /// Records that the message of `round` is sent by the run `run_id`, which is new at each opening of the store.
+    pub fn record_run(&mut self, run_id: u64, round: Round) {
+        if std::mem::replace(&mut self.run_id, run_id) != run_id {
+            self.next_order.run_round = round as u32;
+        }
     }
 
     /// Encrypts `payload` in the most recent session. `pair_key` is that of the outgoing direction.
     ///
     /// If both sides have started a session, each thus continues in the other's, and both advance.
     pub fn encrypt_payload(&mut self, payload: Payload, pair_key: &Secret, rng: &mut Rng) -> RatchetMessage {
-        let (plaintext, serial) = (payload.encode_plaintext(rng), self.next_serial);
-        self.next_serial = serial.wrapping_add(1);
+        let (plaintext, order) = (payload.encode_plaintext(rng), self.next_order);
+        self.next_order = order.get_successor();
         if self.find_sending_session().is_none() {
             self.start_session(pair_key, derive_public_key(&derive_static_prekey(pair_key)), rng);
         }
         // A failure must not select the static prekey, which would silently end forward secrecy.
         let (id, session) = self.find_sending_session().expect("the static prekey starts a session");
         let ciphertext = session.encrypt(&plaintext, rng).expect("the library wrote the authenticated pickle");
-        RatchetMessage { serial, session_id: *id, ciphertext }
+        RatchetMessage { order, session_id: *id, ciphertext }
     }
 
     /// Returns the plaintext of `message`, and erases its key. `pair_key` is that of the incoming direction.
     pub fn decrypt_message(&mut self, message: &RatchetMessage, pair_key: &Secret) -> Option<Zeroizing<Vec<u8>>> {
-        self.expected_serial = message.serial.wrapping_add(1);
+        self.expected_order = message.order.get_successor();
         let own_id = message.session_id ^ 1;
         if let Some(index) = self.sessions.iter().position(|(id, _)| *id == own_id) {
             let plaintext = self.sessions[index].1.decrypt(&message.ciphertext)?;

@@ -68,7 +68,8 @@ impl Party {
     }
 
     fn read_messages(&mut self, round: Round, lowest_pending_row: Option<u64>) {
-        let horizon = Horizon { round, retention_rounds: RETENTION_ROUNDS, lowest_pending_row };
+        let horizon =
+            Horizon { round, retention_rounds: RETENTION_ROUNDS, lowest_pending_row, lowest_scheduled_row: None };
         while let Ok(Some(step)) =
             self.conversation.incoming.take_step(horizon, |id| Ok::<_, Infallible>(self.history.get(&id).copied()))
         {

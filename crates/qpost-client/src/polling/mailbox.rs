@@ -101,6 +101,12 @@ impl Mailbox {
         [cell_row, self.find_lowest_gap_row(), unread_row].into_iter().flatten().min()
     }
 
+    /// Returns the lowest row that has a cell for which a poll is planned, or will be.
+    pub fn find_lowest_scheduled_row(&self) -> Option<u64> {
+        let mut cells = self.pending.range((self.first_row, 0)..);
+        cells.find(|(_, state)| matches!(state, CellState::New | CellState::Planned)).map(|(&(row, _), _)| row)
+    }
+
     /// Compares `reading` with the snapshot. It is `None` if the reply did not open. Returns whether
     /// anything but the version changed.
     pub fn apply_reply(&mut self, reading: Option<MailboxReading>, column_count: usize) -> bool {

@@ -7,7 +7,7 @@ mod columns;
 mod gap;
 mod mailbox;
 #[cfg(test)]
-mod search_tests;
+pub mod search_tests;
 #[cfg(test)]
 mod tests;
 mod windows;

@@ -13,24 +13,24 @@ use super::*;
 use crate::MailboxHealth;
 use crate::testing::create_parameters;
 
-struct Model {
+pub struct Model {
     parameters: Parameters,
-    extent: Extent,
+    pub extent: Extent,
     /// The cells in the client's mailbox.
     delivered: BTreeSet<CellAddress>,
     /// The cells with a tag of the client.
     tagged: BTreeSet<CellAddress>,
-    fetched: BTreeSet<CellAddress>,
+    pub fetched: BTreeSet<CellAddress>,
     /// The probability that a server hides the tags of a page.
     tamper_probability: f64,
     poller: Poller,
-    mailbox: Mailbox,
-    round: Round,
+    pub mailbox: Mailbox,
+    pub round: Round,
     rng: Rng,
 }
 
 impl Model {
-    fn new(column_count: usize, row_count: u64) -> Self {
+    pub fn new(column_count: usize, row_count: u64) -> Self {
         let (delivered, tagged, fetched, poller, mailbox) = Default::default();
         Self {
             parameters: Parameters { column_count, retention_rounds: 43_200, ..create_parameters() },
@@ -55,7 +55,7 @@ impl Model {
         cells
     }
 
-    fn deliver_mail(&mut self, count: usize, rows: Range<u64>) -> BTreeSet<CellAddress> {
+    pub fn deliver_mail(&mut self, count: usize, rows: Range<u64>) -> BTreeSet<CellAddress> {
         let cells = self.draw_cells(count, rows);
         self.delivered.extend(&cells);
         self.tagged.extend(&cells);
@@ -63,7 +63,7 @@ impl Model {
     }
 
     /// Reads a mailbox that holds the cells from `first_row` on.
-    fn read_mailbox(&mut self, first_row: u64) {
+    pub fn read_mailbox(&mut self, first_row: u64) {
         let column_count = self.parameters.column_count;
         let cells = self.delivered.range((first_row, 0)..);
         let elements: Vec<Fp> = cells.map(|&(row, column)| Position { row, column }.to_element(column_count)).collect();
@@ -89,7 +89,7 @@ impl Model {
         });
     }
 
-    fn run_round(&mut self) -> Vec<PollTarget> {
+    pub fn run_round(&mut self) -> Vec<PollTarget> {
         self.round += 1;
         self.poller.record_status(self.round, self.extent, &self.parameters);
         let polls = self.poller.choose_polls(self.round, &mut self.mailbox, &self.parameters, &mut self.rng);
@@ -102,6 +102,13 @@ impl Model {
                     self.mailbox.remove_cell(address);
                 }
             }
+        }
+        let first_unfetched_cell = self
+            .tagged
+            .range((self.extent.first_row, 0)..)
+            .find(|cell| self.delivered.contains(cell) && !self.fetched.contains(cell));
+        if let Some(&(row, _)) = first_unfetched_cell {
+            assert!(self.mailbox.find_lowest_pending_row().is_some_and(|lowest_row| lowest_row <= row));
         }
         polls.into_iter().map(|(target, _)| target).collect()
     }

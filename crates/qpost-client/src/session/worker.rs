@@ -19,7 +19,7 @@ use super::replies::ReplyPolicy;
 use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
-use crate::conversation::{Arrival, CellResult, Frame, Horizon};
+use crate::conversation::{Arrival, CellResult, Frame};
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::Result;
@@ -376,10 +376,8 @@ impl Worker {
     }
 
     fn read_messages(&self, context: &Context, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
-        let (retention_rounds, lowest_pending_row) =
-            (view.get_parameters().retention_rounds, self.mailbox.find_lowest_pending_row());
         let is_revoked = |id| Ok(context.open_directory()?.get_revoked().contains(id));
-        let horizon = Horizon { round, retention_rounds, lowest_pending_row };
+        let horizon = records.compute_horizon(&self.mailbox, round, view.get_parameters().retention_rounds)?;
         records.decrypt_cells(&self.secret, horizon)?;
         records.read_messages(horizon, is_revoked)
     }

@@ -23,6 +23,7 @@ use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::{Environment, File, Rng};
+use rand::RngExt;
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -98,7 +99,7 @@ const KEY_SLOTS: Table<PeerKeys> = Table::new(34);
 const SLOT_COUNT: Table<u32> = Table::new(35);
 /// By peer.
 const RATCHETS: Table<Erasable<Ratchet>> = Table::new(36);
-/// By sender, serial and digest.
+/// By sender, send order and digest.
 const WAITING_CELLS: Table<WaitingCell> = Table::new(37);
 /// By sender and digest. The ratchet alone cannot tell a replay from a restored sender's message.
 const SEEN_FRAMES: Table<()> = Table::new(38);
@@ -110,6 +111,7 @@ pub struct Records<Raw> {
     raw: Raw,
     /// The local time at which the transaction began.
     unix_millis: u64,
+    run_id: u64,
     is_modified: bool,
     events: Vec<Event>,
     rng: Rng,
@@ -131,6 +133,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         Self {
             raw,
             unix_millis: store.environment.clock.get_unix_millis(),
+            run_id: store.run_id,
             rng: store.environment.entropy.create_rng(),
             key_file: store.key_file.clone(),
             key_cache: RefCell::default(),
@@ -185,6 +188,8 @@ pub struct Store {
     file: Arc<dyn File>,
     key_file: Arc<KeyFile>,
     environment: Environment,
+    /// Random, and new at each opening.
+    run_id: u64,
     observer: Arc<dyn Observer>,
 }
 
@@ -203,7 +208,8 @@ impl Store {
             environment.entropy.create_rng(),
         )?;
         let key_file = Arc::new(KeyFile::new(key_file, key.derive_secret("key file", &())));
-        Ok(Self { database, file, key_file, environment: environment.clone(), observer })
+        let run_id = environment.entropy.create_rng().random();
+        Ok(Self { database, file, key_file, environment: environment.clone(), run_id, observer })
     }
 
     /// Runs `function` on a snapshot, without blocking writers. An empty store gives the default.

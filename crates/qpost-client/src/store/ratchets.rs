@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::key_file::KeyKind;
 use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, SEEN_FRAMES, Transaction, WAITING_CELLS};
-use crate::conversation::{Arrival, Frame, Horizon, Payload, Ratchet, RatchetMessage};
+use crate::conversation::{Arrival, Frame, Horizon, Payload, Ratchet, RatchetMessage, SendOrder};
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
@@ -22,12 +22,17 @@ pub struct WaitingCell {
 
 impl WaitingCell {
     fn get_key(&self) -> Key {
-        (self.sender.0.into(), self.message.serial.into(), self.digest)
+        (self.sender.0.into(), self.message.order.to_sort_key(), self.digest)
     }
 
     /// Returns whether the earlier cells of its sender have been fetched, or never will be.
-    fn is_released(&self, horizon: Horizon) -> bool {
-        horizon.lowest_pending_row.is_none_or(|row| row > self.arrival.row)
+    ///
+    /// A new run that continues with `expected_serial` has an earlier cell only after a restore. That is rare, so it
+    /// waits only for the polls that are about to be sent.
+    fn is_released(&self, expected_serial: u32, horizon: Horizon) -> bool {
+        let is_continuation = self.message.order.serial == expected_serial;
+        let lowest_row = if is_continuation { horizon.lowest_scheduled_row } else { horizon.lowest_pending_row };
+        lowest_row.is_none_or(|row| row > self.arrival.row)
             || horizon.round.saturating_sub(self.arrival.round) > horizon.retention_rounds
     }
 }
@@ -54,6 +59,7 @@ impl Transaction<'_> {
         payload: Payload,
     ) -> Result<Frame> {
         let mut ratchet = self.load_ratchet(recipient.id)?;
+        ratchet.record_run(self.run_id, payload.round);
         let message = ratchet.encrypt_payload(payload, &secret.derive_outgoing_key(recipient), &mut self.rng);
         self.store_ratchet(recipient.id, &ratchet)?;
         Ok(Frame::Message(message))
@@ -127,7 +133,7 @@ impl Transaction<'_> {
 
     fn decrypt_cells_from(&mut self, secret: &MessageSecret, sender: &Contact, horizon: Horizon) -> Result<()> {
         let (mut ratchet, mut pair_key) = (self.load_ratchet(sender.id)?, None);
-        while let Some(cell) = self.find_next_cell(sender.id, ratchet.get_expected_serial(), horizon)? {
+        while let Some(cell) = self.find_next_cell(sender.id, ratchet.get_expected_order(), horizon)? {
             self.remove(WAITING_CELLS, cell.get_key())?;
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
             match ratchet.decrypt_message(&cell.message, pair_key) {
@@ -145,13 +151,13 @@ impl Transaction<'_> {
         pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &ratchet))
     }
 
-    fn find_next_cell(&self, sender: ClientId, expected_serial: u32, horizon: Horizon) -> Result<Option<WaitingCell>> {
-        let find_first = |first_serial: u32, last_serial: u32| {
-            let keys = (sender.0.into(), first_serial.into(), 0)..=(sender.0.into(), last_serial.into(), u64::MAX);
+    fn find_next_cell(&self, sender: ClientId, expected: SendOrder, horizon: Horizon) -> Result<Option<WaitingCell>> {
+        let find_first = |first_key: u64, last_key: u64| {
+            let keys = (sender.0.into(), first_key, 0)..=(sender.0.into(), last_key, u64::MAX);
             self.list_values(WAITING_CELLS, keys, 1).map(|mut cells| cells.pop())
         };
-        match find_first(expected_serial, expected_serial)? {
-            None => Ok(find_first(0, u32::MAX)?.filter(|cell| cell.is_released(horizon))),
+        match find_first(expected.to_sort_key(), expected.to_sort_key())? {
+            None => Ok(find_first(0, u64::MAX)?.filter(|cell| cell.is_released(expected.serial, horizon))),
             cell => Ok(cell),
         }
     }

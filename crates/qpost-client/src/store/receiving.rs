@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use super::agenda::{Peer, Task};
 use super::key_file::KeyKind;
 use super::timeline::MessageReference;
-use super::{FRAGMENTS, HISTORY, INBOX, Transaction};
+use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Transaction};
 use crate::conversation::{Arrival, Horizon, MessageHeader, Payload, Step};
 use crate::directory::Contact;
 use crate::error::Result;
-use crate::polling::CellAddress;
+use crate::polling::{CellAddress, Mailbox};
 use crate::{Event, InboxMessage};
 
 /// A cell whose claimed sender is not in the directory yet.
@@ -23,6 +23,18 @@ pub struct DeferredCell {
 }
 
 impl Transaction<'_> {
+    /// Returns the horizon of the cells that are pending in `mailbox`, and of the deferred ones.
+    pub fn compute_horizon(&self, mailbox: &Mailbox, round: Round, retention_rounds: u64) -> Result<Horizon> {
+        let deferred_row = self.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.pop().map(|cell| cell.address.0);
+        let lowest_pending_row = mailbox.find_lowest_pending_row().into_iter().chain(deferred_row).min();
+        Ok(Horizon {
+            round,
+            retention_rounds,
+            lowest_pending_row,
+            lowest_scheduled_row: mailbox.find_lowest_scheduled_row(),
+        })
+    }
+
     /// Applies the receipts of an authenticated `payload`, and stores its fragment unless it is a duplicate.
     pub(super) fn record_payload(
         &mut self,

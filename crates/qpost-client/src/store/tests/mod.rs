@@ -1,5 +1,6 @@
 //! Tests of whole stores that exchange frames directly.
 
+mod backlog;
 mod files;
 mod ratchets;
 mod scale;
@@ -7,7 +8,7 @@ mod scale;
 use futures::executor::block_on;
 use qpost_protocol::codec::{decode, encode};
 use qpost_runtime::{Entropy, MemoryDisk};
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 
 use super::*;
 use crate::conversation::{Arrival, CellResult, Horizon};
@@ -74,7 +75,12 @@ impl Party {
     }
 
     fn receive_cell(&self, from: &Party, cell: &Cell, lowest_pending_row: Option<u64>) {
-        let horizon = Horizon { round: cell.0, retention_rounds: 100_000, lowest_pending_row };
+        let horizon = Horizon {
+            round: cell.0,
+            retention_rounds: 100_000,
+            lowest_pending_row,
+            lowest_scheduled_row: lowest_pending_row,
+        };
         self.update(|records| {
             let arrival = Arrival { round: cell.0, row: cell.0 };
             records.record_frame(&self.secret, &from.contact, decode(&cell.1).unwrap(), arrival)?;

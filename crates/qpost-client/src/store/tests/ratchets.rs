@@ -2,7 +2,7 @@ use proptest::prelude::{any, prop_assert, proptest};
 use rand::seq::SliceRandom;
 
 use super::*;
-use crate::conversation::{Frame, Payload, RatchetMessage};
+use crate::conversation::{Frame, Payload, RatchetMessage, SendOrder};
 use crate::testing::create_proptest_config;
 
 /// Returns whether the keys that `party` holds now decrypt `cell`.
@@ -91,6 +91,28 @@ fn a_restored_sender_resends_with_forward_secrecy_although_a_request_is_lost() {
 }
 
 #[test]
+fn cells_from_before_a_restore_are_read_first_in_every_fetch_order() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "0", 0), None);
+    let (alice_copy, bob_copy) = (alice.disk.copy_contents(), bob.disk.copy_contents());
+    let mut cells = Vec::from_iter((1..3).map(|round| alice.send_message(&bob, &round.to_string(), round)));
+    let restored_disk = {
+        let alice = Party::open(alice_copy, 7);
+        cells.extend((3..5).map(|round| alice.send_message(&bob, &round.to_string(), round)));
+        alice.disk.copy_contents()
+    };
+    for seed in 0..24 {
+        let (alice, bob) = (Party::open(restored_disk.copy_contents(), 8), Party::open(bob_copy.copy_contents(), 9));
+        cells.shuffle(&mut Rng::seed_from_u64(seed));
+        for (index, cell) in cells.iter().enumerate() {
+            bob.receive_cell(&alice, cell, cells[index + 1..].iter().map(|cell| cell.0).min());
+        }
+        exchange_cells(&alice, &bob, 5..15);
+        assert_eq!(bob.list_texts(), ["0", "1", "2", "3", "4"]);
+    }
+}
+
+#[test]
 fn a_seeded_exchange_repeats_exactly() {
     let run_exchange = || {
         let (alice, bob) = (Party::create(0), Party::create(1));
@@ -146,7 +168,7 @@ proptest! {
         prop_assert!(exchange_cells(&parties[0], &parties[1], 400..440) == 0);
         for (party, expected) in parties.iter().zip(expected) {
             // A restore leaves gaps, which time out. No resend after retention has happened yet.
-            let horizon = Horizon { round: 440, retention_rounds: 0, lowest_pending_row: None };
+            let horizon = Horizon { round: 440, retention_rounds: 0, lowest_pending_row: None, lowest_scheduled_row: None };
             party.update(|records| records.read_messages(horizon, |_| Ok(false)));
             let texts = party.list_texts();
             prop_assert!(expected.iter().all(|text| texts.contains(text)), "{texts:?} lacks one of {expected:?}");
@@ -164,7 +186,7 @@ proptest! {
 
     #[test]
     fn arbitrary_bytes_do_not_decrypt_or_panic(ciphertext in any::<Vec<u8>>(), session_id: u32) {
-        let message = RatchetMessage { serial: u32::MAX, session_id, ciphertext };
+        let message = RatchetMessage { order: SendOrder { run_round: u32::MAX, serial: u32::MAX }, session_id, ciphertext };
         prop_assert!(Ratchet::default().decrypt_message(&message, &Secret::from_bytes([0; 32])).is_none());
         let fragment = Payload::decode_plaintext(&message.ciphertext).and_then(|payload| payload.fragment);
         prop_assert!(fragment.is_none_or(|fragment| fragment.index < fragment.header.fragment_count));

@@ -1,0 +1,80 @@
+//! The ratchet, fed in the order in which the poller fetches a backlog.
+
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::MailboxHealth;
+use crate::polling::search_tests::Model;
+use crate::polling::{CellAddress, Mailbox};
+
+const RETENTION_ROUNDS: u64 = 100_000;
+
+/// Returns a cell whose text is `index`. The sender cannot resend it.
+fn send_once(sender: &Party, recipient: &Party, index: usize) -> Cell {
+    let cell = sender.send_message(recipient, &index.to_string(), index as u64);
+    sender.update(|records| records.delete_conversation(recipient.contact.id));
+    cell
+}
+
+/// Records `cells` with their rows, and reads what the horizon of `mailbox` allows.
+fn receive_cells(recipient: &Party, sender: &Party, cells: Vec<(u64, Cell)>, mailbox: &Mailbox, round: Round) {
+    recipient.update(|records| {
+        for (row, (_, frame)) in cells {
+            records.record_frame(
+                &recipient.secret,
+                &sender.contact,
+                decode(&frame).unwrap(),
+                Arrival { round, row },
+            )?;
+        }
+        let horizon = records.compute_horizon(mailbox, round, RETENTION_ROUNDS)?;
+        records.decrypt_cells(&recipient.secret, horizon)?;
+        records.read_messages(horizon, |_| Ok(false))
+    });
+}
+
+fn list_expected_texts(count: usize) -> Vec<String> {
+    (0..count).map(|index| index.to_string()).collect()
+}
+
+#[test]
+fn newer_cells_wait_for_an_index_search() {
+    let (mut sender, recipient, mut model) = (Party::create(0), Party::create(1), Model::new(16, 600));
+    let mut addresses = model.deliver_mail(600, 0..600);
+    model.read_mailbox(0);
+    model.extent.row_count = 620;
+    addresses.extend(model.deliver_mail(20, 600..620));
+    model.read_mailbox(0);
+
+    let mut unfetched: BTreeMap<CellAddress, Cell> = BTreeMap::new();
+    for (index, address) in addresses.into_iter().enumerate() {
+        if index % 100 == 0 {
+            sender = Party::open(sender.disk.copy_contents(), 1000 + index as u64);
+        }
+        unfetched.insert(address, send_once(&sender, &recipient, index));
+    }
+    let mut fetch_count_during_search = 0;
+    while !unfetched.is_empty() {
+        model.run_round();
+        let fetched = unfetched.extract_if(.., |address, _| model.fetched.contains(address));
+        let cells = Vec::from_iter(fetched.map(|((row, _), cell)| (row, cell)));
+        if model.mailbox.get_health() == MailboxHealth::Overflow {
+            fetch_count_during_search += cells.len();
+        }
+        receive_cells(&recipient, &sender, cells, &model.mailbox, model.round);
+    }
+    assert!(fetch_count_during_search > 0);
+    assert_eq!(recipient.list_texts(), list_expected_texts(620));
+}
+
+#[test]
+fn newer_cell_waits_for_deferred_cells() {
+    let (sender, recipient, mailbox) = (Party::create(0), Party::create(1), Mailbox::default());
+    let mut cells = Vec::from_iter((0..100).map(|index| (index as u64, send_once(&sender, &recipient, index))));
+    let deferred = DeferredCell { address: (0, 0), round: 100, body: Vec::new().into() };
+    recipient.update(|records| records.insert(DEFERRED_CELLS, (0, 0, 0), &deferred));
+    receive_cells(&recipient, &sender, cells.split_off(99), &mailbox, 101);
+    recipient.update(|records| records.remove(DEFERRED_CELLS, (0, 0, 0)));
+    receive_cells(&recipient, &sender, cells, &mailbox, 102);
+    assert_eq!(recipient.list_texts(), list_expected_texts(100));
+}
