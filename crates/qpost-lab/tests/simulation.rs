@@ -44,6 +44,21 @@ fn seeds_that_once_failed_keep_every_promise() {
     std::thread::scope(|scope| entries.for_each(|entry| _ = scope.spawn(|| replay_file(entry.unwrap().path()))));
 }
 
+/// A server holds no fetches until an epoch has its key, so the manifest of a poll attempt that it leads omits it.
+#[test]
+fn joined_server_without_an_epoch_key_aborts_no_attempt_that_it_leads() {
+    let lines = [
+        r#"{"type":"header","servers":10,"clients":2,"rounds":24}"#,
+        r#"{"type":"server_join","server":10,"round":0}"#,
+        r#"{"type":"send","from":0,"to":1,"bytes":10,"round":23}"#,
+    ];
+    let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).unwrap();
+    let (_, record) =
+        simulate_seeds(0..1, Some(&workload), &SimulationOptions::default(), |_, _, record| record).remove(0);
+    // The raw record has the reason of each abort.
+    assert!(!format!("{:?}", record.unwrap()).contains("participants must include"));
+}
+
 #[test]
 fn seed_determines_every_observation() {
     let options = SimulationOptions { clients: 6, rounds: 6, ..SimulationOptions::default() };

@@ -46,6 +46,8 @@ struct Scenario {
     fetches: Vec<Fetch>,
     /// Participants that have neither digit shares nor a readable dropbox.
     abstaining: ServerSet,
+    /// Participants that deal digits, and then find a row that fails its checksum.
+    unreadable: ServerSet,
     network: MemoryNetwork,
     rng: ChaCha20Rng,
 }
@@ -69,6 +71,7 @@ impl Scenario {
             servers,
             fetches: Vec::new(),
             abstaining: ServerSet::default(),
+            unreadable: ServerSet::default(),
             network: MemoryNetwork::new(server_count as u64),
             rng: ChaCha20Rng::seed_from_u64(server_count as u64),
         }
@@ -147,7 +150,7 @@ impl Scenario {
         alter_digits: impl Fn(&mut DigitShares),
     ) -> (Vec<(ServerId, MpcError)>, Vec<Bodies>) {
         let plan = self.create_plan();
-        let Self { parameters, fetches, abstaining, participants, network, .. } = self;
+        let Self { parameters, fetches, abstaining, unreadable, participants, network, .. } = self;
         let results = network.run_attempt(participants, ServerId(0), parameters.min_threshold, async |session| {
             let own_id = session.get_config().own_id;
             let (index, is_dealer) = (usize::from(own_id.0), !abstaining.contains(own_id));
@@ -159,8 +162,13 @@ impl Scenario {
                 rows.for_each(|row| consume(row, &Self::encode_row(parameters, &weights, row)));
                 Ok(())
             });
-            let (format, mut replies) =
-                reshare_replies(session, &plan, &digits, is_dealer.then_some(scanned.unwrap())).await?;
+            let (format, mut replies) = reshare_replies(
+                session,
+                &plan,
+                &digits,
+                (is_dealer && !unreadable.contains(own_id)).then_some(scanned.unwrap()),
+            )
+            .await?;
             for (fetch, reply) in fetches.iter().zip(&mut replies) {
                 pad_reply_share(&fetch.keys[index], &fetch.shares[index], fetch.id, format, reply);
             }
@@ -221,6 +229,15 @@ async fn abstaining_servers_still_receive_reply_shares() {
     scenario.add_random_fetches(3);
     scenario.abstaining = collect_servers(0..3);
     assert_eq!(scenario.assert_replies().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_whose_scan_fails_is_neither_accused_nor_suspected() {
+    let mut scenario = Scenario::new(20, 0..3);
+    scenario.add_random_fetches(3);
+    scenario.unreadable = collect_servers(0..3);
+    assert_eq!(scenario.assert_replies().await, []);
+    assert_eq!(scenario.network.take_evidence(), []);
 }
 
 #[tokio::test(start_paused = true)]
