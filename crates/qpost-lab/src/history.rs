@@ -45,6 +45,8 @@ pub enum Entry {
     Saved { round: u64, id: u64 },
     /// The ledger has committed every cell of the message.
     Delivered { round: u64, id: u64 },
+    /// The sender has the recipient's receipt. Only the history of a run with a client restore has these.
+    Confirmed { round: u64, id: u64 },
     /// The recipient's client returned a text with the hash `sha256`.
     Read { round: u64, from: usize, to: usize, sha256: String },
     /// What a client that was online throughout the round sent, with the bytes at its sockets.
@@ -66,6 +68,7 @@ impl Entry {
             | Self::Resend { round, .. }
             | Self::Saved { round, .. }
             | Self::Delivered { round, .. }
+            | Self::Confirmed { round, .. }
             | Self::Read { round, .. }
             | Self::Traffic { round, .. }
             | Self::Round { round, .. }

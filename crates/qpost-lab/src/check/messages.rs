@@ -16,6 +16,10 @@ pub(crate) struct Message<'a> {
     pub read: Option<u64>,
     /// Whether a restore removed the message from its sender's outbox.
     is_rolled_back: bool,
+    /// Whether its sender has a receipt, and so never resends it.
+    is_confirmed: bool,
+    /// Whether its recipient was restored from a backup that lacks the message, and possibly its ratchet key.
+    is_recipient_restored: bool,
 }
 
 /// The messages of each sender and recipient, in send order.
@@ -39,6 +43,8 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
                 delivered: None,
                 read: None,
                 is_rolled_back: false,
+                is_confirmed: false,
+                is_recipient_restored: false,
             });
         }
     }
@@ -58,6 +64,11 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
                     if matches!(entry, Entry::Saved { .. }) { &mut message.saved } else { &mut message.delivered };
                 state.get_or_insert(round);
             }
+            Entry::Confirmed { id, .. } => {
+                if let Some((pair, index)) = indices.get(&id) {
+                    conversations.entry(*pair).and_modify(|messages| messages[*index].is_confirmed = true);
+                }
+            }
             Entry::Queued { id, from, .. } => {
                 _ = backups.entry(from).and_modify(|(_, ids): &mut (_, Vec<u64>)| ids.push(id))
             }
@@ -70,10 +81,12 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
                     conversations.entry(*pair).and_modify(|messages| messages[*index].is_rolled_back = true);
                 }
                 // The restored inbox lacks the later messages, so each must be read once more.
-                for (pair, next_index) in next_indices.iter_mut().filter(|((_, to), _)| *to == client) {
-                    *next_index = backup_indices.get(pair).copied().unwrap_or(0);
-                    let messages = conversations.get_mut(pair).into_iter().flatten();
-                    messages.skip(*next_index).for_each(|message| message.read = None);
+                for (pair, messages) in conversations.iter_mut().filter(|((_, to), _)| *to == client) {
+                    let next_index = backup_indices.get(pair).copied().unwrap_or(0);
+                    next_indices.insert(*pair, next_index);
+                    for message in &mut messages[next_index..] {
+                        (message.read, message.is_recipient_restored) = (None, true);
+                    }
                 }
             }
             Entry::Read { round, from, to, ref sha256 } => {
@@ -135,6 +148,8 @@ pub(super) fn check_loss(conversations: &Conversations, presence: &Presence, ver
                 verdict.messages_unsaved_sender_absent += 1;
             } else if message.is_rolled_back && message.saved.is_none() && message.delivered.is_none() {
                 verdict.messages_unsaved_sender_restored += 1;
+            } else if message.is_recipient_restored && (message.is_confirmed || message.is_rolled_back) {
+                verdict.messages_unrepeated_recipient_restored += 1;
             } else if is_retrievable && presence.has_departed(to) {
                 verdict.messages_delivered_recipient_absent += 1;
             } else if is_retrievable && has_gap {

@@ -68,6 +68,8 @@ pub struct Verdict {
     pub messages_unsaved_sender_absent: usize,
     /// Messages that were never saved, and that a restore removed from their sender's outbox.
     pub messages_unsaved_sender_restored: usize,
+    /// Messages that a restored recipient lacks, and whose sender has a receipt or was restored without them.
+    pub messages_unrepeated_recipient_restored: usize,
     /// Unread messages that are retrievable, and follow such an unsaved message of the same pair.
     pub messages_delivered_after_gap: usize,
     /// The pairs of client and round in which an injected outage kept the client from sending.
@@ -104,6 +106,7 @@ impl fmt::Display for Verdict {
             (self.messages_delivered_recipient_absent, "delivered to an absent recipient"),
             (self.messages_unsaved_sender_absent, "unsaved with an absent sender"),
             (self.messages_unsaved_sender_restored, "unsaved with a restored sender"),
+            (self.messages_unrepeated_recipient_restored, "not repeated to a restored recipient"),
             (self.messages_delivered_after_gap, "delivered after an unsaved message"),
             (self.unhealthy_rounds.len(), "unhealthy rounds"),
         ] {

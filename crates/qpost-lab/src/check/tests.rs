@@ -148,6 +148,21 @@ fn restored_recipient_reads_exactly_the_messages_after_its_backup_again() {
 }
 
 #[test]
+fn restored_recipient_may_lack_only_a_confirmed_message() {
+    for (confirmed_count, is_restored, expected) in
+        [(2, true, vec![]), (1, true, vec![Promise::NoLoss]), (2, false, vec![Promise::NoLoss])]
+    {
+        let mut history = build_history(&["a", "b"], &["a"]);
+        history.entries.extend((0..confirmed_count).map(|id| Entry::Confirmed { round: 19, id }));
+        add_events(&mut history, 19.1, [Action::ClientBackup { client: 1 }]);
+        if is_restored {
+            add_events(&mut history, 19.2, [Action::ClientRestore { client: 1 }, Action::ClientOnline { client: 1 }]);
+        }
+        assert_eq!(list_broken_promises(&history), expected);
+    }
+}
+
+#[test]
 fn partition_of_clients_explains_only_their_traffic() {
     for (client, expected) in [(2, vec![]), (1, vec![Promise::UniformTraffic])] {
         let mut history = build_history(&[], &[]);

@@ -141,6 +141,7 @@ impl ClientNode {
                 })
             }
             Event::Resend { id } => convert_message_event(id, &|message| Observation::Resend { id: message.id }),
+            Event::Receipted { id } => convert_message_event(id, &|message| Observation::Confirmed { id: message.id }),
             Event::Saved { id, submissions } => convert_message_event(id, &|message| Observation::Saved {
                 id: message.id,
                 submissions: submissions.clone(),

@@ -33,7 +33,9 @@ impl Record {
             _ => None,
         }));
         let presence = Presence::from_events(events.iter());
+        let has_restore = events.iter().any(|event| matches!(event.action, Action::ClientRestore { .. }));
         entries.retain(|(_, entry)| match *entry {
+            Entry::Confirmed { .. } => has_restore,
             Entry::Traffic { round, client, .. } => {
                 round <= self.round_count && presence.is_online_throughout(client, round)
             }
@@ -66,6 +68,7 @@ impl Record {
                 Entry::Queued { round, id, from, to, bytes, sha256: sha256.clone() }
             }
             Observation::Resend { id } => Entry::Resend { round, id },
+            Observation::Confirmed { id } => Entry::Confirmed { round, id },
             Observation::Saved { id, .. } => Entry::Saved { round, id },
             Observation::Read { from, to, ref sha256 } => Entry::Read { round, from, to, sha256: sha256.clone() },
             Observation::Traffic { round, client, cells_sent, polls_sent, bytes } => Entry::Traffic {

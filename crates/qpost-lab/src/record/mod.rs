@@ -117,6 +117,9 @@ pub(crate) enum Observation {
         bytes: usize,
         sha256: String,
     },
+    Confirmed {
+        id: u64,
+    },
     Resend {
         id: u64,
     },
