@@ -109,7 +109,7 @@ impl LedgerState {
     pub(super) fn is_departure_allowed(&self, departure: &Departure) -> bool {
         let is_new = |member: &Member| member.is_active() && Some(departure.round) > member.departure_round;
         self.members.get(&departure.server).is_some_and(is_new)
-            && 5 * (self.get_active_members().len() - 1) >= 4 * self.members.len()
+            && 5 * self.get_active_members().len().saturating_sub(1) >= 4 * self.members.len()
     }
 
     pub(super) fn record_departure(&mut self, departure: &Departure) {

@@ -63,6 +63,8 @@ pub struct LedgerState {
     pub height: u64,
     /// The round of the latest block.
     pub round: Round,
+    /// The size of the membership that voted on the latest block.
+    pub voter_count: usize,
     pub parameters: Signed<Parameters>,
     /// t, the privacy threshold.
     pub threshold: usize,
@@ -124,6 +126,7 @@ impl LedgerState {
             network,
             height: 0,
             round: 0,
+            voter_count: 0,
             parameters: genesis.parameters.clone(),
             threshold,
             committed_threshold: threshold,

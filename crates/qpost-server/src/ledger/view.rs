@@ -5,21 +5,25 @@ use std::sync::Arc;
 
 use qpost_protocol::admission::{ClientAdmission, Order};
 use qpost_protocol::certificate::{
-    Attestation, AttestationError, Certificate, DEPARTED_EXCLUSION_EPOCHS, Header, TrustAnchor,
+    Attestation, AttestationError, Certificate, DEPARTED_EXCLUSION_EPOCHS, Header, TrustAnchor, VoteKind, encode_vote,
 };
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_protocol::epoch::{Committees, Epoch};
-use qpost_protocol::keys::{NetworkId, Signed};
+use qpost_protocol::keys::{NetworkId, Signature, Signed};
+use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
 
 const SNAPSHOT_VERSION: u8 = 1;
 
+type Precommits = Vec<(ServerId, Signature)>;
+
 /// What makes the state in a snapshot trustworthy.
 #[derive(Serialize, Deserialize)]
 enum Proof {
-    Attestation(Attestation),
+    /// The attestation, and all precommits of the certificate.
+    Decision(Attestation, Precommits),
     /// An order that names the state's hash. The snapshot stands for the state after the order.
     Restart(Signed<Order>),
 }
@@ -29,6 +33,8 @@ pub struct LedgerView {
     pub state: LedgerState,
     /// The proof of `state`. The genesis has none, nor has the state directly after a restart without a vote.
     pub attestation: Option<Attestation>,
+    /// All precommits of the certificate from which `attestation` was built.
+    precommits: Precommits,
     /// The committees of each open epoch.
     committees: BTreeMap<u64, Committees>,
 }
@@ -42,16 +48,45 @@ pub enum SnapshotError {
     Unattested,
     #[error("the snapshot's attestation is invalid: {0}")]
     Attestation(#[from] AttestationError),
+    #[error("the snapshot has {signer_count} valid precommits, but a decision needs {required}")]
+    Undecided { signer_count: usize, required: usize },
     #[error("the snapshot has older parameters than the known state")]
     Outdated,
     #[error("the snapshot's restart order is not the organizer's, or is for another state")]
     InvalidRestart,
 }
 
+/// Verifies that the attested `state` is the only one that the ledger can decide at its height.
+///
+/// An attestation shows only that one honest server has precommitted, which a later consensus round can
+/// overrule. It cannot once so many honest servers are locked that the others are no quorum.
+fn verify_decision(
+    state: &LedgerState,
+    attestation: &Attestation,
+    precommits: &Precommits,
+) -> Result<(), SnapshotError> {
+    let Attestation { header, height, consensus_round, .. } = attestation;
+    let vote =
+        encode_vote(state.network, VoteKind::Precommit, *height, *consensus_round, Some(header.compute_value_id()));
+    let find_key = |id: &ServerId| {
+        let member_key = state.members.get(id).map(|member| &member.admission.keys.value.verifying_key);
+        member_key.or(state.departed_servers.get(id).map(|departed| &departed.verifying_key))
+    };
+    let mut signers = ServerSet::default();
+    let is_valid = |(id, signature): &&(ServerId, Signature)| {
+        signers.insert(*id) && find_key(id).is_some_and(|key| key.verify_bytes(&vote, signature))
+    };
+    let signer_count = precommits.iter().filter(is_valid).count();
+    // The difference from the quorum allows for signers that the block has revoked.
+    let quorum = state.voter_count - state.voter_count.saturating_sub(1) / 3;
+    let required = quorum.min(state.threshold + state.voter_count.div_ceil(3));
+    if signer_count >= required { Ok(()) } else { Err(SnapshotError::Undecided { signer_count, required }) }
+}
+
 impl LedgerView {
     pub fn new(state: LedgerState, attestation: Option<Attestation>) -> Self {
         let committees = state.iter_open_epochs().map(|epoch| (epoch.number, epoch.assign_committees())).collect();
-        Self { state, attestation, committees }
+        Self { state, attestation, precommits: Vec::new(), committees }
     }
 
     /// Returns the committees of `epoch`, which must be an open epoch of `state`.
@@ -83,7 +118,8 @@ impl LedgerView {
             .filter_map(|(id, signature)| Some(((*previous.members.get(id)?.admission).clone(), *signature)))
             .collect();
         let Certificate { height, consensus_round, .. } = *certificate;
-        Self::new(state, Some(Attestation { header, height, consensus_round, signers }))
+        let attestation = Attestation { header, height, consensus_round, signers };
+        Self { precommits: certificate.signatures.clone(), ..Self::new(state, Some(attestation)) }
     }
 
     fn encode_state(&self, proof: Option<Proof>) -> Vec<u8> {
@@ -91,7 +127,9 @@ impl LedgerView {
     }
 
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        self.encode_state(self.attestation.clone().map(Proof::Attestation))
+        self.encode_state(
+            self.attestation.clone().map(|attestation| Proof::Decision(attestation, self.precommits.clone())),
+        )
     }
 
     /// Returns the snapshot of the state after the restart `order`, whose base must be this state.
@@ -104,24 +142,25 @@ impl LedgerView {
         let (mut state, clients, proof): (LedgerState, Vec<ClientAdmission>, Option<Proof>) =
             decode_record(SNAPSHOT_VERSION, snapshot)?;
         state.directory = Arc::new(clients.into_iter().collect());
-        let (state, attestation) = match proof.ok_or(SnapshotError::Unattested)? {
-            Proof::Attestation(attestation) => {
+        let view = match proof.ok_or(SnapshotError::Unattested)? {
+            Proof::Decision(attestation, precommits) => {
                 attestation.verify_epoch(network, &state.epoch, anchor)?;
                 if attestation.header.state_digest != state.compute_digest() {
                     return Err(AttestationError::DigestMismatch.into());
                 }
-                (state, Some(attestation))
+                verify_decision(&state, &attestation, &precommits)?;
+                Self { precommits, ..Self::new(state, Some(attestation)) }
             }
             Proof::Restart(order) => match &order.value {
                 Order::Restart(restart) if order.is_signed_by(network, &network) => {
-                    (state.force_restart(restart).or(Err(SnapshotError::InvalidRestart))?, None)
+                    Self::new(state.force_restart(restart).or(Err(SnapshotError::InvalidRestart))?, None)
                 }
                 _ => return Err(SnapshotError::InvalidRestart),
             },
         };
-        if state.get_parameters().serial < anchor.serial {
+        if view.state.get_parameters().serial < anchor.serial {
             return Err(SnapshotError::Outdated);
         }
-        Ok(Self::new(state, attestation))
+        Ok(view)
     }
 }

@@ -58,7 +58,7 @@ fn unrelated_parameter_change_does_not_admit_a_lower_threshold() {
     for (min_threshold, is_accepted) in [(None, false), (Some(2), true)] {
         let mut state = small.clone();
         state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(min_threshold)))).unwrap();
-        let snapshot = attest_state(&state, &state, 0..3).encode_snapshot();
+        let snapshot = attest_state(&state, &state, 0..7).encode_snapshot();
         assert_eq!(verify_snapshot(&snapshot, &known, 2).is_ok(), is_accepted);
     }
 }
@@ -87,4 +87,18 @@ fn unused_restart_order_does_not_undo_later_rounds() {
         assert_eq!(application.install_snapshot(&snapshot).is_ok(), is_installed);
         state.run_action(&create_set(0..10));
     }
+}
+
+#[test]
+fn precommits_that_a_later_round_can_overrule_do_not_prove_a_snapshot() {
+    let known = create_genesis_state(20);
+    let mut state = known.clone();
+    state.run_action(&create_set(0..20));
+    // With 4 cheaters among 10 signers, 14 servers are not locked, and can decide another seal.
+    for signer_count in [5, 10] {
+        let snapshot = attest_state(&known, &state, 0..signer_count).encode_snapshot();
+        assert!(matches!(verify_snapshot(&snapshot, &known, 1), Err(SnapshotError::Undecided { required: 11, .. })));
+    }
+    let installed = verify_snapshot(&attest_state(&known, &state, 0..11).encode_snapshot(), &known, 1).unwrap();
+    assert!(verify_snapshot(&installed.encode_snapshot(), &known, 1).is_ok());
 }
