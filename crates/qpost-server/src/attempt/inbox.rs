@@ -11,6 +11,8 @@ use tokio::sync::Notify;
 
 /// The unread bytes that all senders together may have queued. Each sender gets an equal part.
 const QUEUE_BUDGET_BYTES: usize = 1 << 30;
+/// The size limit of a report and of a manifest. Each takes about one bit per client and pending round.
+const MAX_REPORT_BYTES: usize = 8 << 20;
 /// What a queued message costs beyond its payload.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 
@@ -109,6 +111,7 @@ impl AttemptInbox {
             state.attempt_change_count += 1;
         }
         match (kind, state.peers.get_mut(&from)) {
+            (MessageKind::Report | MessageKind::Manifest, _) if payload.len() > MAX_REPORT_BYTES => {}
             (MessageKind::Report, Some(peer)) => peer.report = Some(payload),
             (MessageKind::Manifest, Some(peer)) => peer.manifest = Some(payload),
             (MessageKind::Query, Some(peer)) => peer.has_queried = true,
@@ -149,6 +152,24 @@ impl AttemptInbox {
                 return value;
             }
             notified.await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oversized_report_and_manifest_are_not_stored() {
+        for (byte_count, is_stored) in [(MAX_REPORT_BYTES, true), (MAX_REPORT_BYTES + 1, false)] {
+            let inbox = AttemptInbox::default();
+            for kind in [MessageKind::Report, MessageKind::Manifest] {
+                let message = encode_message(AttemptId::from_round(0, 0), kind, &vec![0; byte_count]);
+                inbox.deliver_message(ServerId(1), &message.into());
+            }
+            let peer = &inbox.state.lock().peers[&ServerId(1)];
+            assert_eq!((peer.report.is_some(), peer.manifest.is_some()), (is_stored, is_stored));
         }
     }
 }

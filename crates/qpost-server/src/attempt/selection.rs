@@ -4,6 +4,16 @@ use std::collections::BTreeMap;
 
 use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
 
+/// Returns a superset of the inputs that have `quorum` holders: the union of all holdings but the `quorum - 1`
+/// largest. A server that reports more than every honest server thus adds nothing to it.
+fn collect_candidates(holdings: &[(ServerId, &SubmissionSet)], quorum: usize) -> SubmissionSet {
+    let mut sets: Vec<&SubmissionSet> = holdings.iter().map(|&(_, held)| held).collect();
+    sets.sort_by_cached_key(|held| held.len());
+    sets.truncate((sets.len() + 1).saturating_sub(quorum));
+    sets.dedup();
+    sets.into_iter().fold(SubmissionSet::default(), |candidates, held| candidates.union(held))
+}
+
 /// Returns a set of inputs and at least `quorum` servers that each hold all of them, or `None` if no
 /// input has `quorum` holders. It prefers more inputs to more dealers.
 pub fn select_inputs(holdings: &[(ServerId, &SubmissionSet)], quorum: usize) -> Option<(SubmissionSet, ServerSet)> {
@@ -15,9 +25,10 @@ pub fn select_inputs(holdings: &[(ServerId, &SubmissionSet)], quorum: usize) -> 
             None => classes.push((held, vec![server])),
         }
     }
+    let candidates = collect_candidates(holdings, quorum);
     let mut holder_counts: BTreeMap<SubmissionId, usize> = BTreeMap::new();
     for (held, servers) in &classes {
-        held.iter().for_each(|id| *holder_counts.entry(id).or_default() += servers.len());
+        held.intersection(&candidates).iter().for_each(|id| *holder_counts.entry(id).or_default() += servers.len());
     }
     let mut inputs: SubmissionSet =
         holder_counts.into_iter().filter(|&(_, count)| count >= quorum).map(|(id, _)| id).collect();
@@ -72,5 +83,13 @@ mod tests {
     #[test]
     fn nothing_is_selected_below_the_quorum() {
         assert_eq!(select_from(&[&[1], &[1], &[]], 3), None);
+    }
+
+    #[test]
+    fn invented_inputs_of_one_report_are_no_candidates() {
+        let (honest, invented) = (build_set(&[1, 2]), build_set(&Vec::from_iter(0..100_000)));
+        let holdings: Vec<_> = (0..).map(ServerId).zip([&invented, &honest, &honest, &honest]).collect();
+        assert_eq!(collect_candidates(&holdings, 3), honest);
+        assert_eq!(select_inputs(&holdings, 3), Some((honest.clone(), (0..4).map(ServerId).collect())));
     }
 }
