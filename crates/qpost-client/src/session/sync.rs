@@ -9,6 +9,7 @@ use qpost_protocol::certificate::Attestation;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::wire::{PublicStatus, Request, Response};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::Session;
 use super::link::Backoff;
@@ -20,7 +21,6 @@ use crate::directory::Directory;
 use crate::error::Result;
 use crate::identity::{BOOTSTRAP_FILE, EPOCH_FILE, read_record_file, write_record_file};
 
-/// The accepted epoch. Its key holders are the first servers that a restarted client contacts.
 /// The longest delay between requests for the first epoch, while servers refuse them.
 const MAX_REFUSED_DELAY: Duration = Duration::from_secs(1);
 /// The same while no server answers.
@@ -47,10 +47,16 @@ pub async fn run_sync(
         synchronizer.publish_view(view);
     }
     let mut agreed_status: Option<PublicStatus> = None;
+    let (mut epoch_number, mut adoption_time) = (None, Instant::now());
     loop {
-        let epoch_number = synchronizer.get_view().map(|view| view.epoch.number);
+        let current_number = synchronizer.get_view().map(|view| view.epoch.number);
+        if std::mem::replace(&mut epoch_number, current_number) != current_number {
+            adoption_time = Instant::now();
+        }
         let mut status = agreed_status;
-        if agreed_status.is_none_or(|status| Some(status.epoch) > epoch_number) || synchronizer.is_epoch_overdue() {
+        if agreed_status.is_none_or(|status| Some(status.epoch) > epoch_number)
+            || synchronizer.is_epoch_overdue(adoption_time)
+        {
             status = synchronizer.refresh_epoch(agreed_status.map_or(0, |status| status.epoch)).await?.or(status);
         }
         if let Some((status, view)) = agreed_status.or(status).zip(synchronizer.get_view()) {
@@ -69,10 +75,13 @@ impl Synchronizer<'_> {
     }
 
     /// Returns whether the epoch has outlived its longest lifetime, which an entry committee could conceal.
-    fn is_epoch_overdue(&self) -> bool {
+    /// The committee also sets the network clock, so the monotonic time since `adoption_time` counts as well.
+    fn is_epoch_overdue(&self, adoption_time: Instant) -> bool {
         self.get_view().is_some_and(|view| {
             let round = view.get_parameters().get_round_at(self.session.get_network_clock().get_unix_millis());
-            round.saturating_sub(view.epoch.first_round) > view.get_parameters().epoch_rounds.saturating_add(2)
+            let elapsed_rounds = adoption_time.elapsed().as_millis() as u64 / view.get_parameters().round_millis;
+            round.saturating_sub(view.epoch.first_round).max(elapsed_rounds)
+                > view.get_parameters().epoch_rounds.saturating_add(2)
         })
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_protocol::parameters::{MAX_TEXT_BYTES, Parameters};
-use qpost_protocol::wire::{Outcome, Refusal};
+use qpost_protocol::wire::{Outcome, PublicStatus, Refusal};
 use qpost_protocol::{ClientId, Round};
 use qpost_simulation::{HostId, Options, Simulation};
 
@@ -238,6 +238,21 @@ fn corrects_a_skew_of_minutes_in_both_directions() {
     network.run_rounds(6.0);
     assert_eq!((network.list_texts(1), network.list_texts(0)), (vec!["ahead".to_owned()], vec!["behind".to_owned()]));
     assert!(network.get_status(1).network.unwrap().clock_offset_millis.abs_diff(300_000) < 100);
+}
+
+#[test]
+fn entry_committee_that_stops_the_clock_cannot_conceal_the_next_epoch() {
+    let mut network = Network::with_parameters(1, Parameters { epoch_rounds: 8, ..create_parameters() });
+    network.start_epoch();
+    for step in 0..32 {
+        // The client submits once per round number, so the forged clock alternates between two rounds.
+        let unix_millis = network.servers.lock().get_parameters().get_round_time(step / 3 % 2 * 2, 0.1);
+        let status =
+            PublicStatus { unix_millis, epoch: 0, first_row: 0, row_count: 0, directory_length: 1, revoked_count: 0 };
+        network.servers.lock().forged_status = Some(status);
+        network.run_rounds(1.0);
+    }
+    assert_eq!(network.get_status(0).network.unwrap().epoch, Some(1));
 }
 
 #[test]

@@ -65,6 +65,8 @@ pub struct Servers {
     pub directory: Vec<ClientAdmission>,
     pub revoked: ClientSet,
     pub faults: BTreeMap<Round, Fault>,
+    /// The status that acknowledgements carry instead of the true one.
+    pub forged_status: Option<PublicStatus>,
     pub observations: BTreeMap<ClientId, Vec<Observation>>,
     pub outcomes: BTreeMap<SubmissionId, Outcome>,
     pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
@@ -134,7 +136,19 @@ impl Servers {
     pub fn new(parameters: Parameters, directory: Vec<ClientAdmission>) -> Self {
         let (revoked, faults, observations, outcomes, mailboxes, rows, submissions, fetches) = Default::default();
         let epochs = vec![create_epoch(0, parameters)];
-        Self { epochs, directory, revoked, faults, observations, outcomes, mailboxes, rows, submissions, fetches }
+        Self {
+            epochs,
+            directory,
+            revoked,
+            faults,
+            forged_status: None,
+            observations,
+            outcomes,
+            mailboxes,
+            rows,
+            submissions,
+            fetches,
+        }
     }
 
     pub fn get_parameters(&self) -> Parameters {
@@ -168,7 +182,13 @@ impl Servers {
         let response = match decode(frame).unwrap() {
             Request::Submit { epoch, round, choice, share, queries } => {
                 observe(format!("submit {epoch} {round} {choice} {queries:?}"));
-                let result = self.accept_submission(server, SubmissionId { round, client }, epoch, share, unix_millis);
+                let (result, status) = match self.forged_status {
+                    Some(status) => (Ok(()), status),
+                    None => (
+                        self.accept_submission(server, SubmissionId { round, client }, epoch, share, unix_millis),
+                        status,
+                    ),
+                };
                 let get_outcome =
                     |round| *self.outcomes.get(&SubmissionId { round, client }).unwrap_or(&Outcome::Unknown);
                 Response::Acknowledgement {
