@@ -1,11 +1,13 @@
 //! Starts a server's tasks, restarts them after a disk failure, and stops them on request.
 
 use std::convert::Infallible;
+use std::num::NonZeroU32;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use qpost_dropbox::{Dropbox, RepairConfig, create_repair_channel, run_repair};
-use qpost_net::{Mesh, Traffic};
+use qpost_net::{Mesh, Pacing, Traffic};
 use qpost_protocol::admission::Endpoint;
 use qpost_runtime::Environment;
 use tokio::sync::watch;
@@ -36,8 +38,19 @@ pub struct ServerOptions {
     pub listen_address: Option<String>,
     /// Servers to catch up from, in addition to those of the invitation and the ledger.
     pub bootstrap: Vec<Endpoint>,
+    /// The speed of the uplink, to which messages to other servers are paced. The default is 20 for rounds of 60 s,
+    /// and proportionally more for shorter ones.
+    pub upload_mbit_per_second: Option<NonZeroU32>,
     /// Receives events and the status.
     pub observer: Arc<dyn Observer>,
+}
+
+/// Returns the pacing for an uplink. A tenth of its speed is left for clients. See journal/pacing.md.
+fn select_pacing(upload_mbit_per_second: Option<NonZeroU32>, round_duration: Duration, timeouts: Timeouts) -> Pacing {
+    const DEFAULT_MBIT_PER_SECOND: f64 = 20.0;
+    let default_speed = DEFAULT_MBIT_PER_SECOND * (60.0 / round_duration.as_secs_f64()).max(1.0);
+    let mbit_per_second = upload_mbit_per_second.map_or(default_speed, |speed| speed.get().into());
+    Pacing { bytes_per_second: (0.9 * mbit_per_second * 1e6 / 8.0) as u64, max_delay: timeouts.step * 3 / 4 }
 }
 
 type Tasks = JoinSet<Result<Infallible, ServerError>>;
@@ -47,6 +60,7 @@ struct Process {
     environment: Environment,
     identity: Identity,
     bootstrap: Vec<Endpoint>,
+    upload_mbit_per_second: Option<NonZeroU32>,
     observer: Arc<dyn Observer>,
     mesh: Mesh,
     guests: Arc<GuestQueue>,
@@ -102,7 +116,18 @@ impl Process {
         let (mesh, guests) =
             Mesh::start(&environment, credentials, id, &listen_address, handler, traffic.clone()).await?;
         let (guests, observer, presence) = (Arc::new(GuestQueue::new(guests)), options.observer, Arc::default());
-        Ok(Self { environment, identity, bootstrap, observer, mesh, guests, traffic, presence, node })
+        Ok(Self {
+            environment,
+            identity,
+            bootstrap,
+            upload_mbit_per_second: options.upload_mbit_per_second,
+            observer,
+            mesh,
+            guests,
+            traffic,
+            presence,
+            node,
+        })
     }
 
     fn find_node(&self) -> Option<Arc<Node>> {
@@ -179,6 +204,7 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
     let round_duration = parameters.get_round_duration();
     let timeouts = Timeouts::from_round_duration(round_duration);
     mesh.set_idle_timeout(4 * timeouts.step);
+    mesh.set_pacing(select_pacing(process.upload_mbit_per_second, round_duration, timeouts));
 
     let node = Arc::new(Node {
         id,

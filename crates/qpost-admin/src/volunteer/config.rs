@@ -1,6 +1,7 @@
 //! A server's configuration file.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use qpost_protocol::admission::Endpoint;
@@ -31,6 +32,8 @@ pub enum LogFormat {
 pub struct ServerConfig {
     /// The address to listen on, instead of 0.0.0.0 and the admitted port.
     pub listen_address: Option<String>,
+    /// The speed of the uplink.
+    pub upload_mbit_per_second: Option<NonZeroU32>,
     /// The address of the Prometheus endpoint, which is disabled by default.
     pub metrics_address: Option<SocketAddr>,
     /// The format of log lines.

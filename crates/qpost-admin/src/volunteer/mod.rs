@@ -80,7 +80,12 @@ pub async fn run_server_directory(
     tokio::spawn(status_file::write_updates(directory.to_owned(), environment.clock.get_unix_millis(), receiver));
 
     let observer = Arc::new(StatusObserver(sender));
-    let options = ServerOptions { listen_address: config.listen_address, bootstrap, observer };
+    let options = ServerOptions {
+        listen_address: config.listen_address,
+        upload_mbit_per_second: config.upload_mbit_per_second,
+        bootstrap,
+        observer,
+    };
     Ok(qpost_server::run_server(environment, options, shutdown).await?)
 }
 

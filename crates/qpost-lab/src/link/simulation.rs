@@ -122,7 +122,12 @@ fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count
         });
         recorders.push(recorder.clone());
         simulation.start_program(host, move |environment| {
-            let options = ServerOptions { listen_address: None, bootstrap: Vec::new(), observer: recorder.clone() };
+            let options = ServerOptions {
+                listen_address: None,
+                upload_mbit_per_second: None,
+                bootstrap: Vec::new(),
+                observer: recorder.clone(),
+            };
             run_server(environment, options, std::future::pending())
         });
     }

@@ -95,7 +95,12 @@ pub fn run_child(config: &str) -> Result<()> {
                 plan.clone(),
             ));
             spawn_command_reader(table, plan, BTreeMap::new());
-            let options = ServerOptions { listen_address, bootstrap, observer };
+            let options = ServerOptions {
+                listen_address,
+                upload_mbit_per_second: manifest.upload_mbit_per_second,
+                bootstrap,
+                observer,
+            };
             let runtime = builder.enable_all().build()?;
             let result =
                 runtime.block_on(async { Ok(run_server(environment, options, listen_for_shutdown()?).await?) });

@@ -10,6 +10,7 @@ mod resources;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, TcpListener};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -39,6 +40,9 @@ pub struct RunOptions {
     /// Start with this many days of typical traffic in the dropbox, at 1,440 rounds a day
     #[arg(long, default_value_t = 0.0)]
     pub prefill_days: f64,
+    /// The uplink speed to which each server of this machine paces its messages [default: the server's]
+    #[arg(long)]
+    pub upload_mbit_per_second: Option<NonZeroU32>,
     /// The most rounds after the workload's last. With --hosts, all of them run
     #[arg(long, default_value_t = 40)]
     pub max_drain_rounds: u64,

@@ -1,6 +1,7 @@
 //! Creates the directories of one machine's nodes, or finds those of an interrupted run.
 
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,6 +32,7 @@ pub(super) struct Manifest {
     pub genesis_timeline: Timeline,
     /// Those of the founding and the joining servers, by index.
     pub endpoints: Arc<[Endpoint]>,
+    pub upload_mbit_per_second: Option<NonZeroU32>,
 }
 
 impl Manifest {
@@ -120,6 +122,7 @@ fn provision_nodes(workload: &Workload, options: &RunOptions, shard: Shard, base
     }
     let Parameters { start_unix_millis, round_millis, .. } = parameters;
     Ok(Manifest {
+        upload_mbit_per_second: options.upload_mbit_per_second,
         genesis_timeline: Timeline { genesis_unix_millis: start_unix_millis, round_millis, first_round: 0 },
         endpoints: admissions.into_iter().map(|admission| admission.keys.value.endpoint).collect(),
     })

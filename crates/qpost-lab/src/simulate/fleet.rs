@@ -132,7 +132,12 @@ impl SimulatedFleet {
         self.simulation.start_program(host, move |environment| {
             let clock = environment.clock.with_offset(-offset_millis);
             let observer = Arc::new(LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone()));
-            let options = ServerOptions { listen_address: None, bootstrap: endpoints.lock().clone(), observer };
+            let options = ServerOptions {
+                listen_address: None,
+                upload_mbit_per_second: None,
+                bootstrap: endpoints.lock().clone(),
+                observer,
+            };
             run_server(environment, options, shutdown.clone().notified_owned())
         });
     }

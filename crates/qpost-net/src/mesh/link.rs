@@ -17,15 +17,16 @@ pub(super) async fn run_link(shared: &Shared, peer: ServerId, queue: &SendQueue,
     tokio::select! {
         biased;
         error = queue.wait_for_failure() => error,
-        error = write_frames(queue, connection.sender) => error,
+        error = write_frames(shared, peer, queue, connection.sender) => error,
         error = monitor_progress(shared, queue, meter) => error,
         error = read_frames(shared, peer, connection.receiver) => error,
     }
 }
 
-async fn write_frames(queue: &SendQueue, mut sender: FrameSender) -> NetError {
+async fn write_frames(shared: &Shared, peer: ServerId, queue: &SendQueue, mut sender: FrameSender) -> NetError {
     loop {
         let plaintext = queue.wait_for_plaintext().await;
+        shared.pacer.wait_for_turn(peer, plaintext.len(), queue.get_queued_bytes()).await;
         if let Err(error) = sender.send_plaintext(plaintext).await {
             return error;
         }

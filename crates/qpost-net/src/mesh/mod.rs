@@ -2,6 +2,7 @@
 
 mod link;
 mod listener;
+mod pacer;
 mod peer;
 mod queue;
 
@@ -20,6 +21,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
 
+use self::pacer::Pacer;
+pub use self::pacer::Pacing;
 use self::peer::Peer;
 use crate::frame::Priority;
 use crate::{Credentials, Guest, MAX_FRAME_BYTES, Topic, Traffic};
@@ -44,7 +47,7 @@ pub struct Mesh(Arc<MeshOwner>);
 struct MeshOwner {
     shared: Arc<Shared>,
     local_address: String,
-    _listener_task: AbortOnDrop,
+    _tasks: [AbortOnDrop; 2],
 }
 
 impl Drop for MeshOwner {
@@ -72,6 +75,7 @@ struct Shared {
     runtime: Handle,
     connected: watch::Sender<ServerSet>,
     peers: RwLock<BTreeMap<ServerId, Peer>>,
+    pacer: Arc<Pacer>,
     dial_permits: Semaphore,
     next_connection_id: AtomicU64,
     queue_limit: AtomicUsize,
@@ -129,6 +133,7 @@ impl Mesh {
             runtime: Handle::current(),
             connected: watch::Sender::new([own_id].into_iter().collect()),
             peers: RwLock::default(),
+            pacer: Arc::default(),
             dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
             next_connection_id: AtomicU64::new(0),
             queue_limit: AtomicUsize::new(DEFAULT_QUEUE_LIMIT),
@@ -136,8 +141,11 @@ impl Mesh {
             idle_timeout_changed: Notify::new(),
         });
         let (guest_sender, guests) = mpsc::channel(GUEST_QUEUE_LENGTH);
-        let task = tokio::spawn(listener::run_listener(shared.clone(), listener, guest_sender));
-        let owner = MeshOwner { shared, local_address, _listener_task: AbortOnDrop(task.abort_handle()) };
+        let tasks = [
+            tokio::spawn(listener::run_listener(shared.clone(), listener, guest_sender)).abort_handle(),
+            tokio::spawn(shared.pacer.clone().release_waiters(own_id)).abort_handle(),
+        ];
+        let owner = MeshOwner { shared, local_address, _tasks: tasks.map(AbortOnDrop) };
         Ok((Self(Arc::new(owner)), guests))
     }
 
@@ -173,6 +181,11 @@ impl Mesh {
         if std::mem::replace(&mut *self.0.shared.idle_timeout.lock(), timeout) != timeout {
             self.0.shared.idle_timeout_changed.notify_waiters();
         }
+    }
+
+    /// Limits the rate of all writes to peers. By default there is no limit.
+    pub fn set_pacing(&self, pacing: Pacing) {
+        self.0.shared.pacer.set_pacing(pacing);
     }
 
     /// Sets the queued bytes per peer above which its connection is closed: 320 MiB by default.

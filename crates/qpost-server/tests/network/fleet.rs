@@ -119,7 +119,8 @@ impl Fleet {
         self.simulation.start_program(host, move |environment| {
             let (log, mut shutdown) = (log.clone(), shutdown.subscribe());
             let observer = Arc::new(LogObserver(log.clone()));
-            let options = ServerOptions { listen_address: None, bootstrap: Vec::new(), observer };
+            let options =
+                ServerOptions { listen_address: None, upload_mbit_per_second: None, bootstrap: Vec::new(), observer };
             async move {
                 let shutdown = async move { _ = shutdown.wait_for(|&is_requested| is_requested).await };
                 run_server(environment, options, shutdown).await.inspect(|()| log.lock().has_exited = true)
