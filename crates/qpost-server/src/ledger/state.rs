@@ -159,10 +159,10 @@ impl LedgerState {
         &self.parameters.value
     }
 
-    /// Returns the size of one server's share of the stored rows.
+    /// Returns the size of one server's share of the rows within retention.
     pub fn get_dropbox_bytes(&self) -> u64 {
         let row_bytes = (self.get_parameters().get_group_count() * STORED_CELL_ELEMENTS * size_of::<u32>()) as u64;
-        (self.rows.end - self.rows.start).saturating_mul(row_bytes)
+        self.rows.end.saturating_sub(self.find_first_pollable_row(self.round)).saturating_mul(row_bytes)
     }
 
     pub fn get_member_set(&self) -> ServerSet {
