@@ -30,20 +30,73 @@ pub fn select_inputs(holdings: &[(ServerId, &SubmissionSet)], quorum: usize) -> 
     for (held, servers) in &classes {
         held.intersection(&candidates).iter().for_each(|id| *holder_counts.entry(id).or_default() += servers.len());
     }
-    let mut inputs: SubmissionSet =
+    let eligible: Vec<SubmissionId> =
         holder_counts.into_iter().filter(|&(_, count)| count >= quorum).map(|(id, _)| id).collect();
 
-    classes.sort_by_cached_key(|(held, _)| inputs.difference(held).len());
-    let mut dealers = ServerSet::default();
-    for (held, servers) in classes {
-        if dealers.len() < quorum {
-            inputs = inputs.intersection(held);
-        }
-        if inputs.difference(held).is_empty() {
-            dealers = dealers.union(&servers.into_iter().collect());
+    let describe_class = |(held, servers): &(&SubmissionSet, Vec<ServerId>)| Class {
+        server_count: servers.len(),
+        missing: (0..eligible.len()).filter(|&index| !held.contains(eligible[index])).collect(),
+    };
+    let spare_count = holdings.len().checked_sub(quorum)?;
+    let described: Vec<Class> = classes.iter().map(describe_class).collect();
+    // The optimum is NP-hard, and each heuristic does well where the other does not.
+    let is_omitted = std::cmp::min_by_key(
+        omit_by_count(&described, eligible.len(), quorum),
+        omit_by_charge(described, eligible.len(), spare_count),
+        |is_omitted| is_omitted.iter().filter(|&&is_omitted| is_omitted).count(),
+    );
+    let inputs: SubmissionSet =
+        eligible.into_iter().zip(is_omitted).filter(|&(_, is_omitted)| !is_omitted).map(|(id, _)| id).collect();
+    classes.retain(|(held, _)| inputs.difference(held).is_empty());
+    let dealers = classes.into_iter().flat_map(|(_, servers)| servers).collect();
+    (!inputs.is_empty()).then_some((inputs, dealers))
+}
+
+/// Servers with equal holdings.
+struct Class {
+    server_count: usize,
+    /// The indices of the inputs that they lack.
+    missing: Vec<usize>,
+}
+
+/// Returns, for each input, whether one of the `quorum` servers that lack the fewest inputs lacks it.
+fn omit_by_count(classes: &[Class], input_count: usize, quorum: usize) -> Vec<bool> {
+    let mut classes = Vec::from_iter(classes);
+    classes.sort_by_key(|class| class.missing.len());
+    let (mut is_omitted, mut dealer_count) = (vec![false; input_count], 0);
+    for class in classes {
+        if dealer_count < quorum {
+            class.missing.iter().for_each(|&index| is_omitted[index] = true);
+            dealer_count += class.server_count;
         }
     }
-    (!inputs.is_empty()).then_some((inputs, dealers))
+    is_omitted
+}
+
+/// Returns, for each input, whether it is omitted so that at most `spare_count` servers lack one of the others.
+///
+/// Each missing input is charged in equal parts to the remaining servers that lack it, and the class with the
+/// highest charge per server is removed first. [`omit_by_count`] lets a few clients, whose shares many honest
+/// servers lack, make dealers of cheaters that each claim to lack other clients' inputs.
+fn omit_by_charge(mut classes: Vec<Class>, input_count: usize, mut spare_count: usize) -> Vec<bool> {
+    let (mut lacking_counts, mut is_omitted) = (vec![0; input_count], vec![false; input_count]);
+    for class in &classes {
+        class.missing.iter().for_each(|&index| lacking_counts[index] += class.server_count);
+    }
+    loop {
+        let compute_charge = |class: &Class| {
+            let missing = class.missing.iter().filter(|&&index| !is_omitted[index]);
+            missing.map(|&index| u64::from(u32::MAX / lacking_counts[index] as u32)).sum::<u64>()
+        };
+        let Some((1.., class_index)) = classes.iter().map(compute_charge).zip(0..).max() else { return is_omitted };
+        let Class { server_count, missing } = classes.remove(class_index);
+        if server_count <= spare_count {
+            spare_count -= server_count;
+            missing.into_iter().for_each(|index| lacking_counts[index] -= server_count);
+        } else {
+            missing.into_iter().for_each(|index| is_omitted[index] = true);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -91,5 +144,47 @@ mod tests {
         let holdings: Vec<_> = (0..).map(ServerId).zip([&invented, &honest, &honest, &honest]).collect();
         assert_eq!(collect_candidates(&holdings, 3), honest);
         assert_eq!(select_inputs(&holdings, 3), Some((honest.clone(), (0..4).map(ServerId).collect())));
+    }
+
+    #[test]
+    fn colluding_clients_and_servers_cannot_exclude_other_clients() {
+        // 30 honest servers lack the inputs of clients 0 to 5. Each of 20 cheaters claims to lack 5 others.
+        let list_held = |server: u32| match server {
+            0..30 => Vec::from_iter(6..500),
+            30..50 => (0..500).filter(|client| client / 5 != server).collect(),
+            _ => Vec::from_iter(0..500),
+        };
+        let held: Vec<Vec<u32>> = (0..100).map(list_held).collect();
+        let selection = select_from(&held.iter().map(Vec::as_slice).collect::<Vec<_>>(), 70);
+        assert_eq!(selection, Some((build_set(&held[0]), (0..30).chain(50..100).collect())));
+    }
+
+    #[test]
+    fn one_server_cannot_make_dealers_of_many_that_lack_half_of_the_inputs() {
+        let list_held = |server: u32| match server {
+            0..30 => Vec::from_iter(0..50),
+            30 => Vec::from_iter(3..100),
+            _ => Vec::from_iter(0..100),
+        };
+        let held: Vec<Vec<u32>> = (0..100).map(list_held).collect();
+        let selection = select_from(&held.iter().map(Vec::as_slice).collect::<Vec<_>>(), 70);
+        assert_eq!(selection, Some((build_set(&held[30]), (30..100).collect())));
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            failure_persistence: None,
+            ..Default::default()
+        })]
+
+        #[test]
+        fn a_quorum_of_dealers_holds_every_input(masks in proptest::collection::vec(0..32u32, 0..12), quorum in 1..10usize) {
+            let held: Vec<Vec<u32>> = masks.iter().map(|mask| (0..5).filter(|bit| mask >> bit & 1 == 1).collect()).collect();
+            if let Some((inputs, dealers)) = select_from(&held.iter().map(Vec::as_slice).collect::<Vec<_>>(), quorum) {
+                assert!(dealers.len() >= quorum);
+                assert!(dealers.iter().all(|&id| inputs.difference(&build_set(&held[usize::from(id)])).is_empty()));
+            }
+        }
     }
 }
