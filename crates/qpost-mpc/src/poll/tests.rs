@@ -465,3 +465,32 @@ async fn measures_polls_on_the_reference_network() {
 async fn measures_polls_in_an_outage() {
     measure_polls(400).await;
 }
+
+/// With equal masks, the difference of the two openings would be a combination of the digits alone: here zero.
+#[tokio::test(start_paused = true)]
+async fn leader_that_sends_two_coins_cannot_unmask_the_degree_check() {
+    let mut scenario = Scenario::new(20, 0..10);
+    scenario.add_random_fetches(1);
+    let (plan, Parameters { min_threshold, code_lanes, .. }) = (scenario.create_plan(), scenario.parameters);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    scenario.network.set_interceptor(move |envelope| {
+        // The paths of servers 8 to 15 end in the same node, so they get the same altered root.
+        if envelope.step == Step::Coin && envelope.receiver.0 >= 8 {
+            *envelope.payload.last_mut().unwrap() ^= 1;
+        } else if envelope.step == Step::DegreeCheck && envelope.sender.0 < 16 {
+            let share = qpost_field::decode_elements(envelope.payload.last_chunk::<4>().unwrap()).unwrap();
+            sender.send((envelope.sender, share)).unwrap();
+        }
+        Action::Deliver
+    });
+    let zeros = vec![Fp::ZERO; scenario.fetches[0].shares[0].digit_shares.len()];
+    let protocol = async |session: &mut _| share_digits(session, &plan, Some(&[&zeros])).await;
+    scenario.network.run_attempt(&scenario.participants, ServerId(0), min_threshold, protocol).await;
+
+    let mut first_shares: BTreeMap<_, _> = receiver.try_iter().collect();
+    let second_shares = first_shares.split_off(&ServerId(8));
+    let [first, second] = [first_shares, second_shares].map(|shares| {
+        crate::memory::reconstruct_elements(&shares, code_lanes, min_threshold + code_lanes - 1).unwrap()
+    });
+    assert!(first.iter().zip(&second).all(|(first, second)| first != second));
+}
