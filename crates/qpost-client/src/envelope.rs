@@ -54,6 +54,12 @@ pub(crate) struct UnverifiedCell {
     plaintext: Zeroizing<Vec<u8>>,
 }
 
+impl UnverifiedCell {
+    pub fn is_dummy(&self) -> bool {
+        matches!(self.frame, Frame::Dummy)
+    }
+}
+
 impl MessageSecret {
     pub fn derive(seed: &IdentitySeed, network: NetworkId, id: ClientId) -> Self {
         let halves = [0u8, 1].map(|half| seed.0.derive_secret("message key", &half));

@@ -5,6 +5,7 @@ mod cipher;
 mod client;
 mod contacts;
 mod conversation;
+mod cover;
 mod directory;
 mod envelope;
 mod error;
@@ -21,6 +22,7 @@ mod testing;
 pub use backup::restore_backup;
 pub use client::{Client, check_text_length};
 pub use contacts::{ContactCard, KeyApproval, Trust, compute_name_key};
+pub use cover::get_cover_probability;
 pub use directory::{DIRECTORY_FILE, encode_directory};
 pub use error::ClientError;
 pub use identity::{

@@ -20,6 +20,7 @@ use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
 use crate::conversation::{Arrival, CellResult, Frame};
+use crate::cover::IdleRound;
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::Result;
@@ -45,7 +46,7 @@ pub struct WireState {
     /// The offset at the latest submission, with which the next session starts.
     pub clock_offset_millis: i64,
     last_round: Option<Round>,
-    /// The submissions without an outcome. A dummy has no cargo.
+    /// The submissions without an outcome. A dummy or a cover cell has no cargo.
     unresolved: BTreeMap<Round, Option<Cargo>>,
     poller: Poller,
     reply_policy: ReplyPolicy,
@@ -157,6 +158,10 @@ impl Worker {
         records.insert(MAILBOX, SINGLE_KEY, &self.mailbox)
     }
 
+    fn get_own_contact(&self) -> Contact {
+        Contact { id: self.secret.get_id(), name: String::new(), message_key: self.secret.get_public_key() }
+    }
+
     /// Builds the requests of `round`. A dummy is encrypted, shared and recorded like a real cell.
     fn prepare_requests(
         &mut self,
@@ -186,13 +191,20 @@ impl Worker {
         }
         let queries: Vec<Round> = self.state.unresolved.keys().copied().take(MAX_OUTCOME_QUERIES).collect();
 
-        let own_contact = Contact { id: client, name: String::new(), message_key: self.secret.get_public_key() };
-        let (recipient, frame, cargo) = match records.take_frame(&self.secret, round)? {
-            Some((recipient, frame, cargo)) => (recipient, frame, Some(cargo)),
-            None => (own_contact, Frame::Dummy, None),
+        let client_count = match self.directory_length {
+            // No status has arrived in this session.
+            0 => context.open_directory()?.get_length(),
+            length => length,
         };
+        let idle_round = IdleRound::derive_choice(&context.identity.seed, round, parameters, client_count);
+        let (recipient, frame, cargo) =
+            match records.take_frame(&self.secret, round, idle_round.get_max_receipt_backlog())? {
+                Some((recipient, frame, cargo)) => (recipient, frame, Some(cargo)),
+                None => (self.get_own_contact(), Frame::Dummy, None),
+            };
+        let is_kept = cargo.is_some() || idle_round == IdleRound::Cover;
         let body = self.secret.seal_body(&recipient, round, &frame, &mut rng);
-        let cell = build_cell(parameters.get_cell_layout(), &body, cargo.map(|_| recipient.id));
+        let cell = build_cell(parameters.get_cell_layout(), &body, is_kept.then_some(recipient.id));
         let committee = view.committees.get_committee(client, choice);
         let shares = split_submission(&view.epoch, id, &view.keys, &cell, &committee, &mut rng);
         let encode_submit = |share| encode(&Request::Submit { epoch, round, choice, share, queries: queries.clone() });
@@ -365,6 +377,10 @@ impl Worker {
         body: &[Fp],
     ) -> Result<CellVerdict> {
         let Some(cell) = self.secret.decrypt_body(body) else { return Ok(CellVerdict::Invalid) };
+        if cell.claimed_sender == self.secret.get_id() && cell.is_dummy() {
+            let is_cover = self.secret.authenticate_cell(cell, &self.get_own_contact()).is_some();
+            return Ok(if is_cover { CellVerdict::Accepted } else { CellVerdict::Invalid });
+        }
         let sender = match records.find_contact(cell.claimed_sender)? {
             None => context.open_directory()?.find_by_id(cell.claimed_sender)?,
             contact => contact,

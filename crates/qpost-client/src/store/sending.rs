@@ -81,8 +81,13 @@ impl Transaction<'_> {
     }
 
     /// Returns what to submit in `round`: the oldest queued fragment, else the oldest due session
-    /// request, else the oldest due receipts, else `None` for a dummy.
-    pub fn take_frame(&mut self, secret: &MessageSecret, round: Round) -> Result<Option<(Contact, Frame, Cargo)>> {
+    /// request, else the oldest due receipts if more than `max_receipt_backlog` peers have some, else `None`.
+    pub fn take_frame(
+        &mut self,
+        secret: &MessageSecret,
+        round: Round,
+        max_receipt_backlog: usize,
+    ) -> Result<Option<(Contact, Frame, Cargo)>> {
         let sending_peer = self.list_due_peers(Task::SendFragment, u64::MAX, 1)?.pop();
         if sending_peer.is_none()
             && let Some((contact, frame)) = self.take_request(round)?
@@ -90,9 +95,9 @@ impl Transaction<'_> {
             let cargo = Cargo { peer: contact.id, cell: None, is_request: true };
             return Ok(Some((contact, frame, cargo)));
         }
-        let Some(id) = sending_peer.or(self.list_due_peers(Task::SendReceipts, round, 1)?.pop()) else {
-            return Ok(None);
-        };
+        let backlog = self.list_due_peers(Task::SendReceipts, round, max_receipt_backlog.saturating_add(1))?;
+        let receipt_peer = backlog.first().copied().filter(|_| backlog.len() > max_receipt_backlog);
+        let Some(id) = sending_peer.or(receipt_peer) else { return Ok(None) };
         self.update_peer(id, |records, peer| {
             let read_text = |id| records.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id));
             let (payload, cell) = peer.conversation.take_payload(round, read_text)?;

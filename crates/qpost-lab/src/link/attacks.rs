@@ -55,6 +55,7 @@ pub(super) fn run_attacks(view: &View, trials: &[Trial], is_crossed: &[bool]) ->
         ("intersection", compare(|margins| margins.intersection)),
         ("column_correlation", compare(|margins| margins.columns)),
         ("row_count", compare(|margins| margins.row_count)),
+        ("reply_row_count", compare(|margins| margins.reply_row_count)),
         ("classifier", classify(Features::list_values)),
     ]
 }

@@ -1,15 +1,15 @@
 //! The evidence in a view that one client writes to another.
 
-use super::scenario::{Grid, Trial, iter_online_rounds};
+use super::scenario::{Grid, REPLY_PROBABILITY, Trial, find_reply_round, iter_online_rounds};
 use super::view::{Prior, View};
 
 /// Indices into the recipient's online rounds, from the round of a message on. It reads its mailbox in
-/// the first, polls in the second, and sends the receipt in the third unless a poll was delayed.
+/// the first, polls in the second, and would send the receipt in the third if it did not wait for a cover round.
 const POLL_INDEX: usize = 1;
 const RECEIPT_INDEX: usize = 2;
 const REACTION_ROUNDS: usize = 4;
 
-/// Scores of a link. In the first four fields a larger score supports the link.
+/// Scores of a link. In the first five fields a larger score supports the link.
 #[derive(Default)]
 pub(super) struct Features {
     /// Rows of the sender's cells that are consistent with the recipient's address.
@@ -20,6 +20,8 @@ pub(super) struct Features {
     pub columns: f64,
     /// Surplus rows in the rounds in which the recipient would have sent a receipt.
     pub row_count: f64,
+    /// Surplus rows in the rounds in which the recipient would have replied.
+    pub reply_row_count: f64,
     /// Correlations of the two clients' frames.
     pub timing: Vec<f64>,
     /// Correlations with the patterns of polled columns, and with each volume at each lag.
@@ -28,8 +30,8 @@ pub(super) struct Features {
 
 impl Features {
     pub fn list_values(&self) -> Vec<f64> {
-        [&[self.reconstruction, self.intersection, self.columns, self.row_count], &self.timing[..], &self.others]
-            .concat()
+        let scores = [self.reconstruction, self.intersection, self.columns, self.row_count, self.reply_row_count];
+        [&scores, &self.timing[..], &self.others].concat()
     }
 
     fn add_scaled(&mut self, other: &Self, factor: f64) {
@@ -37,6 +39,7 @@ impl Features {
         self.intersection += factor * other.intersection;
         self.columns += factor * other.columns;
         self.row_count += factor * other.row_count;
+        self.reply_row_count += factor * other.reply_row_count;
         for (sums, values) in [(&mut self.timing, &other.timing), (&mut self.others, &other.others)] {
             sums.resize(values.len(), 0.0);
             sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += factor * value);
@@ -74,15 +77,26 @@ fn compute_residuals(points: &[(f64, Option<f64>)]) -> Vec<f64> {
     points.iter().map(|(x, y)| y.map_or(0.0, |y| y - mean_y - slope * (x - mean_x))).collect()
 }
 
-/// Returns the expected messages and receipts of each round, over both matchings of every trial.
-fn estimate_real_cells(view: &View, trials: &[Trial]) -> Vec<f64> {
+/// Returns the round of the receipt for a message of `round`, if `client` sent receipts at a fixed delay.
+pub(super) fn find_receipt_round(presence: &Grid<bool>, client: usize, round: usize) -> Option<usize> {
+    iter_online_rounds(presence, client, round).nth(RECEIPT_INDEX)
+}
+
+/// Returns the expected messages and responses of each round, over both matchings of every trial. A message
+/// has a response with `response_probability`, in the round that `find_response_round` returns.
+fn estimate_real_cells(
+    view: &View,
+    trials: &[Trial],
+    response_probability: f64,
+    find_response_round: fn(&Grid<bool>, usize, usize) -> Option<usize>,
+) -> Vec<f64> {
     let Prior { presence, send_probabilities } = &view.prior;
     let mut counts = Vec::from_iter(send_probabilities.iter().map(|clients| clients.iter().sum::<f64>()));
     for Trial { senders, recipients, rounds, .. } in trials {
         for (round, recipient) in rounds.clone().flat_map(|round| recipients.map(|recipient| (round, recipient))) {
-            if let Some(receipt_round) = iter_online_rounds(presence, recipient, round).nth(RECEIPT_INDEX) {
-                counts[receipt_round] +=
-                    senders.iter().map(|&sender| send_probabilities[round][sender] / 2.0).sum::<f64>();
+            if let Some(response_round) = find_response_round(presence, recipient, round) {
+                counts[response_round] += response_probability
+                    * senders.iter().map(|&sender| send_probabilities[round][sender] / 2.0).sum::<f64>();
             }
         }
     }
@@ -100,6 +114,8 @@ pub(super) struct FeatureExtractor<'a> {
     ordered_columns: Grid<usize>,
     /// Each volume by round, without the part that the expected number of real cells explains.
     volume_residuals: Vec<Vec<f64>>,
+    /// The row count by round, without the part that the expected messages and replies explain.
+    reply_residuals: Vec<f64>,
 }
 
 impl<'a> FeatureExtractor<'a> {
@@ -120,8 +136,8 @@ impl<'a> FeatureExtractor<'a> {
                 probabilities.iter().scan(0.0, |sum, probability| Some(std::mem::replace(sum, *sum + probability)));
             Vec::from_iter(ranks.map(|rank: f64| rank.round() as usize % view.column_count))
         };
-        let expected_counts = estimate_real_cells(view, trials);
-        let list_residuals = |index: usize| {
+        let expected_counts = estimate_real_cells(view, trials, 1.0, find_receipt_round);
+        let list_residuals = |expected_counts: &[f64], index: usize| {
             let points = expected_counts.iter().zip(&view.volumes).map(|(&count, volumes)| (count, volumes[index]));
             compute_residuals(&Vec::from_iter(points))
         };
@@ -133,7 +149,8 @@ impl<'a> FeatureExtractor<'a> {
             poll_counts: center_polls(&|_, _, columns| columns.len()),
             poll_patterns: [center_polls(&count_repeats), center_polls(&|_, _, columns| columns.iter().sum())],
             ordered_columns: probabilities.iter().map(list_columns).collect(),
-            volume_residuals: (0..view.volumes[0].len()).map(list_residuals).collect(),
+            volume_residuals: (0..view.volumes[0].len()).map(|index| list_residuals(&expected_counts, index)).collect(),
+            reply_residuals: list_residuals(&estimate_real_cells(view, trials, REPLY_PROBABILITY, find_reply_round), 0),
         }
     }
 
@@ -175,6 +192,8 @@ impl<'a> FeatureExtractor<'a> {
             reaction_rounds.map(|round| round.map_or(0.0, |round| probability * residuals[round]))
         };
         features.row_count = get_residuals(&self.volume_residuals[0])[RECEIPT_INDEX];
+        features.reply_row_count =
+            find_reply_round(presence, recipient, round).map_or(0.0, |round| probability * self.reply_residuals[round]);
         features.others.extend(self.volume_residuals.iter().flat_map(get_residuals));
         features
     }

@@ -19,7 +19,7 @@ const EDITOR_PRESENCE_ROUNDS: [f64; 2] = [12.0, 2.0];
 const REPORTER_PRESENCE_ROUNDS: [f64; 2] = [3.0, 3.0];
 /// The probabilities of a message in the first round of a session, and in each later one.
 const SEND_PROBABILITIES: [f64; 2] = [0.8, 0.1];
-const REPLY_PROBABILITY: f64 = 0.3;
+pub(super) const REPLY_PROBABILITY: f64 = 0.3;
 /// The fewest rounds from a message to its reply.
 const REPLY_DELAY_ROUNDS: usize = 3;
 /// The rounds after which a client without a steady contact changes its contact.
@@ -73,6 +73,11 @@ pub(super) fn iter_online_rounds(
     first_round: usize,
 ) -> impl Iterator<Item = usize> {
     (first_round..presence.len()).filter(move |&round| presence[round][client])
+}
+
+/// Returns the round in which `client` replies to a message of `round`, if it replies.
+pub(super) fn find_reply_round(presence: &Grid<bool>, client: usize, round: usize) -> Option<usize> {
+    iter_online_rounds(presence, client, round + REPLY_DELAY_ROUNDS).next()
 }
 
 fn draw_presence(client_count: usize, first_round: usize, round_count: usize, rng: &mut ChaCha8Rng) -> Grid<bool> {
@@ -137,7 +142,7 @@ impl Scenario {
                 let to = trial.recipients[index ^ usize::from(is_crossed)];
                 for round in trial.rounds.clone().filter(|&round| send_times[round][from]) {
                     messages.push(Message { round, from, to });
-                    let reply_round = iter_online_rounds(&presence, to, round + REPLY_DELAY_ROUNDS).next();
+                    let reply_round = find_reply_round(&presence, to, round);
                     let reply_round =
                         reply_round.filter(|round| rounds.contains(round) && rng.random_bool(REPLY_PROBABILITY));
                     messages.extend(reply_round.map(|round| Message { round, from: to, to: from }));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use qpost_protocol::parameters::{CellLayout, FETCH_CELLS};
+use rand::RngExt;
 
 use super::scenario::Message;
 use super::transcript::FrameKind;
@@ -50,12 +51,31 @@ fn timing_attack_finds_a_size_that_depends_on_waiting_mail() {
     assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
 }
 
-/// Returns a view of only the row counts, in a model where each message has one receipt at a fixed delay.
-fn create_row_count_view(scenario: &Scenario, column_count: usize) -> View {
+/// How the clients of a model send stand-alone receipts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum ReceiptPolicy {
+    /// Each message has one receipt at a fixed delay, and there are no cover cells.
+    FixedDelay,
+    /// Receipts replace cover cells, so the model needs only the cover cells.
+    ReplaceCover,
+}
+
+/// Returns a view of only the row counts.
+fn create_row_count_view(scenario: &Scenario, column_count: usize, policy: ReceiptPolicy) -> View {
     let mut cell_counts = vec![0; scenario.presence.len()];
-    for Message { round, to, .. } in scenario.schedule_cells() {
-        let receipt_round = scenario::iter_online_rounds(&scenario.presence, to, round).nth(2);
+    let mut is_idle = scenario.presence.clone();
+    for Message { round, from, to } in scenario.schedule_cells() {
+        is_idle[round][from] = false;
+        let receipt_round = features::find_receipt_round(&scenario.presence, to, round);
+        let receipt_round = receipt_round.filter(|_| policy == ReceiptPolicy::FixedDelay);
         receipt_round.into_iter().chain([round]).for_each(|round| cell_counts[round] += 1);
+    }
+    if policy == ReceiptPolicy::ReplaceCover {
+        let probability = qpost_client::get_cover_probability(column_count, scenario.client_count);
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
+        for (cell_count, clients) in cell_counts.iter_mut().zip(is_idle) {
+            *cell_count += clients.into_iter().filter(|&is_idle| is_idle && rng.random_bool(probability)).count();
+        }
     }
     let mut view = create_blind_view(scenario);
     for (volumes, cell_count) in view.volumes.iter_mut().zip(cell_counts) {
@@ -64,26 +84,60 @@ fn create_row_count_view(scenario: &Scenario, column_count: usize) -> View {
     view
 }
 
+/// Returns `scenario` with only the messages that `send_times` lists.
+fn remove_replies(mut scenario: Scenario) -> Scenario {
+    let mut messages = Vec::new();
+    for (trial, &is_crossed) in scenario.trials.iter().zip(&scenario.is_crossed) {
+        for (index, from) in trial.senders.into_iter().enumerate() {
+            let to = trial.recipients[index ^ usize::from(is_crossed)];
+            let rounds = trial.rounds.clone().filter(|&round| scenario.send_times[round][from]);
+            messages.extend(rounds.map(|round| Message { round, from, to }));
+        }
+    }
+    messages.sort();
+    scenario.messages = messages;
+    scenario
+}
+
 #[test]
-fn row_count_attack_finds_an_unpadded_count_of_real_cells() {
-    let scenario = generate_scenario(40, 1000, 1);
-    let result = find_attack(&create_row_count_view(&scenario, 1), &scenario, "row_count");
+fn row_count_attack_finds_receipts_at_a_fixed_delay_but_not_receipts_that_replace_cover() {
+    let scenario = remove_replies(generate_scenario(40, 1000, 1));
+    let run_attack = |policy| find_attack(&create_row_count_view(&scenario, 1, policy), &scenario, "row_count");
+    let result = run_attack(ReceiptPolicy::FixedDelay);
+    assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
+    let result = run_attack(ReceiptPolicy::ReplaceCover);
+    assert!(result.p_value > 0.05, "{result:?}");
+}
+
+#[test]
+fn reply_row_count_attack_finds_replies_in_an_unpadded_count() {
+    let scenario = generate_scenario(40, 2000, 1);
+    let view = create_row_count_view(&scenario, 1, ReceiptPolicy::ReplaceCover);
+    let result = find_attack(&view, &scenario, "reply_row_count");
     assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
 }
 
 #[test]
 #[ignore = "prints the measurements of docs/linking-test.md"]
 fn measure_row_count_leak() {
-    for (client_count, round_count) in [(100, 200), (100, 1440), (100, 10_080), (400, 200), (400, 1440), (400, 10_080)]
-    {
-        let scenario = generate_scenario(client_count, round_count, 1);
-        let mut view = create_row_count_view(&scenario, 16);
-        for knows_send_times in [false, true] {
-            view.prior = build_prior(&scenario, knows_send_times);
-            let AttackResult { accuracy, p_value, .. } = find_attack(&view, &scenario, "row_count/steady");
-            println!(
-                "{client_count} clients, {round_count} rounds, {knows_send_times}: {accuracy:.2}, p {p_value:.1e}"
-            );
+    let models = [
+        (ReceiptPolicy::FixedDelay, false, "row_count"),
+        (ReceiptPolicy::ReplaceCover, false, "row_count"),
+        (ReceiptPolicy::ReplaceCover, true, "reply_row_count"),
+    ];
+    for (client_count, round_count) in [(100, 1440), (400, 1440), (100, 10_080), (400, 10_080)] {
+        for (policy, has_replies, attack) in models {
+            let scenario = generate_scenario(client_count, round_count, 1);
+            let scenario = if has_replies { scenario } else { remove_replies(scenario) };
+            let mut view = create_row_count_view(&scenario, 16, policy);
+            for knows_send_times in [false, true] {
+                view.prior = build_prior(&scenario, knows_send_times);
+                let AttackResult { accuracy, p_value, .. } = find_attack(&view, &scenario, &format!("{attack}/steady"));
+                println!(
+                    "{client_count} clients, {round_count} rounds, {policy:?}, {attack}, \
+                     knows_send_times {knows_send_times}: {accuracy:.2}, p {p_value:.1e}"
+                );
+            }
         }
     }
 }

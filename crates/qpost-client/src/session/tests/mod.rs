@@ -1,5 +1,6 @@
 //! Whole clients on virtual time, against mock servers.
 
+mod cover;
 mod reading;
 mod servers;
 
@@ -148,8 +149,7 @@ fn delivers_long_texts_in_order_with_receipts_across_epochs() {
         34
     );
     assert_eq!(network.count_events(0, |event| matches!(event, Event::Resend { .. })), 0);
-    // The 18 cells of client 0, and one text and one receipt of client 1.
-    assert_eq!(network.servers.lock().mailboxes[&ClientId(1)].len(), 20);
+    assert_eq!(network.servers.lock().list_cell_rounds(0, 1).len(), 18);
 }
 
 #[test]
@@ -170,7 +170,7 @@ fn resends_with_new_ciphertexts_after_refusals_and_losses() {
     assert_eq!(network.list_texts(1), texts);
     assert_eq!(network.count_events(0, |event| matches!(event, Event::Resend { .. })), 3);
     let servers = network.servers.lock();
-    assert_eq!(servers.mailboxes[&ClientId(1)].len(), 4);
+    assert_eq!(servers.list_cell_rounds(0, 1).len(), 4);
     let was_sent =
         |prefix| servers.observations[&ClientId(0)].iter().any(|request| request.description.starts_with(prefix));
     assert!(was_sent("submit 0 1 0") && was_sent("submit 0 5 1"), "only the second refusal changes the committee");
@@ -186,7 +186,7 @@ fn resends_after_retention_and_the_recipient_shows_it_once() {
     network.run_rounds(14.0);
     assert_eq!((network.list_texts(1), network.list_states(0)), (vec!["text".to_owned()], vec![MessageState::Read]));
     let servers = network.servers.lock();
-    assert!(servers.mailboxes[&ClientId(1)].len() >= 2);
+    assert!(servers.list_cell_rounds(0, 1).len() >= 2);
     let prefixes: BTreeSet<_> = servers.rows.iter().flatten().map(|body| (body[0], body[1])).collect();
     assert_eq!(prefixes.len(), servers.rows.iter().flatten().count());
 }

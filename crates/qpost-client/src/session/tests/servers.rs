@@ -71,6 +71,8 @@ pub struct Servers {
     pub outcomes: BTreeMap<SubmissionId, Outcome>,
     pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
     pub rows: Vec<Vec<Vec<Fp>>>,
+    /// The submission and the recipient of each published cell.
+    pub kept_cells: Vec<(SubmissionId, ClientId)>,
     submissions: BTreeMap<SubmissionId, (u64, Vec<(ServerId, EntryShare)>)>,
     fetches: BTreeMap<SubmissionId, Fetch>,
 }
@@ -135,6 +137,7 @@ fn find_digit(one_hot: &[Fp]) -> (usize, Fp) {
 impl Servers {
     pub fn new(parameters: Parameters, directory: Vec<ClientAdmission>) -> Self {
         let (revoked, faults, observations, outcomes, mailboxes, rows, submissions, fetches) = Default::default();
+        let kept_cells = Vec::new();
         let epochs = vec![create_epoch(0, parameters)];
         Self {
             epochs,
@@ -146,6 +149,7 @@ impl Servers {
             outcomes,
             mailboxes,
             rows,
+            kept_cells,
             submissions,
             fetches,
         }
@@ -278,8 +282,9 @@ impl Servers {
                 [CellLayout::HIGH_DIGIT_INDEX, layout.get_low_digit_index()].map(|start| find_digit(&cell[start..]));
             let column = (id.client.0 as usize + 5 * row as usize) % column_count;
             bodies[column] = cell[..BODY_ELEMENTS].to_vec();
-            let mailbox = self.mailboxes.entry(ClientId((high * layout.low_digit_base + low) as u32)).or_default();
-            mailbox.push(Position { row, column }.to_element(column_count));
+            let recipient = ClientId((high * layout.low_digit_base + low) as u32);
+            self.kept_cells.push((id, recipient));
+            self.mailboxes.entry(recipient).or_default().push(Position { row, column }.to_element(column_count));
         }
         bodies.iter_mut().for_each(|body| body[STAMP_INDEX] = encode_stamp(round.saturating_sub(1)..=round));
         self.rows.push(bodies);
@@ -347,6 +352,12 @@ impl Servers {
             self.observations.entry(id.client).or_default().push(observation);
             let _ = outlet.send(response);
         }
+    }
+
+    /// Returns the submission rounds of the published cells from client `from` to client `to`.
+    pub fn list_cell_rounds(&self, from: u32, to: u32) -> Vec<Round> {
+        let cells = self.kept_cells.iter().filter(|(id, recipient)| (id.client.0, recipient.0) == (from, to));
+        cells.map(|(id, _)| id.round).collect()
     }
 
     /// Publishes `row_count` rows of random cells, and delivers all of them to `recipient`.

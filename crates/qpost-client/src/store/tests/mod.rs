@@ -63,7 +63,7 @@ impl Party {
 
     fn submit_cell(&self, round: Round, result: CellResult) -> Option<Cell> {
         self.update(|records| {
-            let Some((_, frame, cargo)) = records.take_frame(&self.secret, round)? else { return Ok(None) };
+            let Some((_, frame, cargo)) = records.take_frame(&self.secret, round, 0)? else { return Ok(None) };
             records.record_result(qpost_protocol::SubmissionId { round, client: self.contact.id }, cargo, result)?;
             Ok(Some((round, encode(&frame))))
         })
