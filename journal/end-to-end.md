@@ -116,8 +116,9 @@ n" would mark a message as read that the recipient had skipped as a gap, and the
 Each cell to a peer repeats two receipts: for the latest message read, and for the latest duplicate. The second is for a
 restored sender, which does not know the latest message and would otherwise resend until expiry.
 
-A receipt takes a cell of its own only if no text is queued, 4 rounds after the message, and at most once in 16 rounds
-per peer. Only a fragment causes one, so receipts are never answered. An editor sends at most one cell per round, and thus
+A receipt takes a cell of its own only in a cover round (`cover-cells.md`), if no text is queued, at least 4 rounds after
+the message, and at most once in 16 rounds per peer.
+Only a fragment causes one, so receipts are never answered. An editor sends at most one cell per round, and thus
 receives on average at most one such cell per round, against 6 polls. The delays are a judgment, not a measurement.
 
 A receipt that arrives tells the sender that the recipient was online. A lost receipt costs one resend after retention. So does

@@ -111,9 +111,9 @@ fn row_count_attack_finds_receipts_at_a_fixed_delay_but_not_receipts_that_replac
 
 #[test]
 fn reply_row_count_attack_finds_replies_in_an_unpadded_count() {
-    let scenario = generate_scenario(40, 2000, 1);
+    let scenario = generate_scenario(100, 3000, 1);
     let view = create_row_count_view(&scenario, 1, ReceiptPolicy::ReplaceCover);
-    let result = find_attack(&view, &scenario, "reply_row_count");
+    let result = find_attack(&view, &scenario, "reply_row_count/steady");
     assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
 }
 
