@@ -110,9 +110,14 @@ fn row_count_attack_finds_receipts_at_a_fixed_delay_but_not_receipts_that_replac
 }
 
 #[test]
-fn reply_row_count_attack_finds_replies_in_an_unpadded_count() {
-    let scenario = generate_scenario(100, 3000, 1);
-    let view = create_row_count_view(&scenario, 1, ReceiptPolicy::ReplaceCover);
+fn reply_row_count_attack_finds_a_reply_to_every_message_in_an_unpadded_count() {
+    let scenario = remove_replies(generate_scenario(300, 1200, 1));
+    let mut view = create_row_count_view(&scenario, 1, ReceiptPolicy::ReplaceCover);
+    for message in &scenario.messages {
+        if let Some(round) = scenario::find_reply_round(&scenario.presence, message.to, message.round) {
+            view.volumes[round][0] = view.volumes[round][0].map(|row_count| row_count + 1.0);
+        }
+    }
     let result = find_attack(&view, &scenario, "reply_row_count/steady");
     assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
 }
