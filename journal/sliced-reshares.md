@@ -62,8 +62,8 @@ Each row is measured against the row above it, on the busiest server of each ste
 
 The estimates add the 3.3 MB that 500 processes sent outside these steps, and the framing of the new exchanges. The
 busiest of them sent 0.3 MB more than the median. On 60
-processes with 300 clients, the busiest server went from 7.02 to 4.70 MB, before the last two changes. `qpost plan`
-predicted 4.72. Its prediction for shuffle and publish is within 2% of all three runs above, and it predicts 13.1 MB
+processes with 300 clients, the busiest server went from 7.02 to 4.65 MB (one run each). `qpost plan`
+predicts 4.63 without repair. Its prediction for shuffle and publish is within 2% of all three runs above, and it predicts 13.1 MB
 where the table estimates 13.4.
 
 ## What it costs
