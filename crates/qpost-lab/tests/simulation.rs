@@ -45,11 +45,12 @@ fn seeds_that_once_failed_keep_every_promise() {
 }
 
 /// A server holds no fetches until an epoch has its key, so the manifest of a poll attempt that it leads omits it.
+/// One join among 12 servers starts no early epoch.
 #[test]
 fn joined_server_without_an_epoch_key_aborts_no_attempt_that_it_leads() {
     let lines = [
-        r#"{"type":"header","servers":10,"clients":2,"rounds":24}"#,
-        r#"{"type":"server_join","server":10,"round":0}"#,
+        r#"{"type":"header","servers":12,"clients":2,"rounds":24}"#,
+        r#"{"type":"server_join","server":12,"round":0}"#,
         r#"{"type":"send","from":0,"to":1,"bytes":10,"round":23}"#,
     ];
     let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).unwrap();
