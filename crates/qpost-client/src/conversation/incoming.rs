@@ -44,6 +44,8 @@ struct BufferedMessage {
     header: MessageHeader,
     /// Bit i is set once fragment i is stored.
     fragment_mask: u32,
+    /// The submission round of the first fragment that arrived.
+    submission_round: Round,
     last_arrival_round: Round,
 }
 
@@ -104,7 +106,12 @@ impl Incoming {
             self.schedule_receipts(arrival.round);
             return Ok(None);
         }
-        let new_message = BufferedMessage { header: *header, fragment_mask: 0, last_arrival_round: arrival.round };
+        let new_message = BufferedMessage {
+            header: *header,
+            fragment_mask: 0,
+            submission_round: payload.round,
+            last_arrival_round: arrival.round,
+        };
         let message = self.buffered.entry((header.sequence, header.id)).or_insert(new_message);
         if message.header != *header {
             return Ok(None);
@@ -122,15 +129,20 @@ impl Incoming {
         horizon: Horizon,
         find_in_history: impl Fn(MessageId) -> Result<Option<Receipt>, E>,
     ) -> Result<Option<Step>, E> {
-        for &BufferedMessage { header, .. } in self.buffered.values().filter(|message| message.is_complete()) {
+        // Several messages are readable only if a restore has forked the chain. The older branch goes first.
+        let mut readable = Vec::new();
+        for &BufferedMessage { header, submission_round, .. } in
+            self.buffered.values().filter(|message| message.is_complete())
+        {
             let first_sequence = match header.previous_id {
                 None => Some(header.sequence),
                 Some(id) if self.buffered.contains_key(&(header.sequence.wrapping_sub(1), id)) => None,
                 Some(id) => find_in_history(id)?.map(|receipt| receipt.first_sequence),
             };
-            if let Some(first_sequence) = first_sequence {
-                return Ok(Some(self.read_message(header, first_sequence, 0, horizon.round)));
-            }
+            readable.extend(first_sequence.map(|first_sequence| (submission_round, header, first_sequence)));
+        }
+        if let Some((_, header, first_sequence)) = readable.into_iter().min_by_key(|&(round, ..)| round) {
+            return Ok(Some(self.read_message(header, first_sequence, 0, horizon.round)));
         }
         let Some(first) = self.buffered.values().next().filter(|first| self.is_gap_final(first, horizon)) else {
             return Ok(None);

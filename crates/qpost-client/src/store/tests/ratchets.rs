@@ -113,6 +113,18 @@ fn cells_from_before_a_restore_are_read_first_in_every_fetch_order() {
 }
 
 #[test]
+fn branches_that_decrypt_together_are_read_in_send_order() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let restored = Party::open(alice.disk.copy_contents(), 7);
+    let cells = [(&alice, 1), (&alice, 2), (&restored, 3)]
+        .map(|(sender, round)| sender.send_message(&bob, &round.to_string(), round));
+    for (index, lowest_pending_row) in [(2, Some(1)), (1, Some(1)), (0, None)] {
+        bob.receive_cell(&alice, &cells[index], lowest_pending_row);
+    }
+    assert_eq!(bob.list_texts(), ["1", "2", "3"]);
+}
+
+#[test]
 fn a_seeded_exchange_repeats_exactly() {
     let run_exchange = || {
         let (alice, bob) = (Party::create(0), Party::create(1));
