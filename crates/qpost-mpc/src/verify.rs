@@ -88,6 +88,8 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     let [_, degree_mask, factors, zero_mask] = take_array(&mut results);
 
     let mut quorum = Quorum::from_count(&session.config.participants, get_product_quorum(threshold, lanes));
+    // No two transcripts may pass, since later masks would hide the openings of one coin only.
+    quorum.require_count(&session.config.participants, (session.config.participants.len() + threshold) / 2 + 1);
     let sliced = std::mem::take(&mut session.unwitnessed);
     let mut unverified = Vec::new();
     if !sliced.is_empty() {
@@ -221,6 +223,7 @@ mod tests {
     use qpost_protocol::{ServerId, ServerSet};
 
     use super::*;
+    use crate::memory::{Action, MemoryNetwork};
 
     #[test]
     fn coin_mask_has_more_unknowns_than_the_honest_servers_open() {
@@ -230,6 +233,22 @@ mod tests {
             // Each sharing of an honest dealer keeps `lanes` unknown coefficients.
             let unknown_count = (task.min_dealer_count - usize::from(threshold)) * task.sharing_count * lanes;
             assert!(unknown_count >= CHALLENGE_COUNT * servers.len(), "{server_count} servers, {lanes} lanes");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn verification_fails_among_servers_that_another_transcript_could_match() {
+        // Of 13 servers, two groups of 7 can have only the 2 cheaters in common, and 7 are a product quorum.
+        for (live_count, is_verified) in [(7, false), (8, true)] {
+            let (servers, mut network) = ((0..13).map(ServerId).collect(), MemoryNetwork::new(1));
+            network.set_interceptor(
+                move |envelope| if envelope.sender.0 < live_count { Action::Deliver } else { Action::Drop },
+            );
+            let protocol = async |session: &mut _| {
+                reshare_and_verify(session, Step::Count, [Request::randomize([1, 1, 1], 1)]).await
+            };
+            let results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;
+            assert_eq!(results[&ServerId(0)].is_ok(), is_verified, "{live_count} live servers");
         }
     }
 }
