@@ -11,7 +11,7 @@ model wrote most of the fixes, and nobody else has reviewed those.
 | `qpost-mpc` | All protocol code, with slices, witnesses and the kept-only second stage | The in-memory network |
 | `qpost-server` | `attempt`, `round`, `ledger`, `entry`, `gateway`, `guest`, epoch keys | Joining, leaving, monitoring, the supervisor |
 | `qpost-protocol` | All | |
-| `qpost-client` | `session`, `polling`, `conversation`, the envelope, and the store's sending, receiving and ratchets | Cover cells, the store's encryption, backups, the local API and the web page |
+| `qpost-client` | `session`, `polling`, `conversation`, the envelope, cover cells, and the store's sending, receiving and ratchets | The store's encryption, backups, the local API and the web page |
 | `qpost-net` | Handshake, records, frames | The mesh |
 | `qpost-consensus` | The Malachite adapter, voter, log, store, gate and catch-up | The vote pool |
 
