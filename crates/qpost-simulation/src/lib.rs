@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+mod fuzzing;
 mod host;
 mod network;
 mod panics;
@@ -7,4 +8,5 @@ mod parallel;
 mod simulation;
 mod sockets;
 
+pub use fuzzing::{TrackingAllocator, find_mutation, mutate_bytes};
 pub use simulation::{HostId, Options, Simulation, SimulationError};

@@ -189,6 +189,12 @@ impl Simulation {
         self.spawn_programs(host, first_index);
     }
 
+    /// Restarts the host without any of its programs.
+    pub fn remove_programs(&mut self, host: HostId) {
+        self.hosts[host.0].programs.clear();
+        self.restart_host(host);
+    }
+
     fn spawn_programs(&mut self, host: HostId, first_index: usize) {
         let Host { process: Some(process), programs, disk, clock_offset_millis, .. } = &mut self.hosts[host.0] else {
             return;

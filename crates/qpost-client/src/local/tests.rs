@@ -1,3 +1,5 @@
+mod malformed;
+
 use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::thread;

@@ -4,5 +4,6 @@
 
 mod disk;
 mod fleet;
+mod malformed;
 mod membership;
 mod restart;

@@ -1,6 +1,7 @@
 //! Whole clients on virtual time, against mock servers.
 
 mod cover;
+mod malformed;
 mod reading;
 mod servers;
 

@@ -23,6 +23,8 @@ use qpost_protocol::window::HIGH_DIGIT_BASE;
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Outcome, PublicStatus, Refusal, Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
+use qpost_simulation::find_mutation;
+use rand::RngExt;
 use tokio::sync::mpsc;
 
 use crate::testing::{create_invitation, get_network, get_organizer_key};
@@ -71,6 +73,8 @@ pub struct Servers {
     pub outcomes: BTreeMap<SubmissionId, Outcome>,
     pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
     pub rows: Vec<Vec<Vec<Fp>>>,
+    /// The probability that a response is replaced by a mutation that still decodes.
+    pub mutation_probability: f64,
     /// The submission and the recipient of each published cell.
     pub kept_cells: Vec<(SubmissionId, ClientId)>,
     submissions: BTreeMap<SubmissionId, (u64, Vec<(ServerId, EntryShare)>)>,
@@ -149,6 +153,7 @@ impl Servers {
             outcomes,
             mailboxes,
             rows,
+            mutation_probability: 0.0,
             kept_cells,
             submissions,
             fetches,
@@ -414,9 +419,15 @@ async fn serve_guest(environment: Environment, servers: Arc<Mutex<Servers>>, ser
         _ => panic!("a client sent another guest's hello"),
     };
     let ((mut sender, mut receiver), (outlet, mut responses)) = (guest.connection.split(), mpsc::unbounded_channel());
+    let (shared_servers, mut rng) = (servers.clone(), environment.entropy.create_rng());
+    let mut encode_response = move |response: Response| {
+        let (frame, is_mutated) = (encode(&response), rng.random_bool(shared_servers.lock().mutation_probability));
+        let is_decodable = |frame: &[u8]| decode::<Response>(frame).is_ok();
+        is_mutated.then(|| find_mutation(&mut rng, &frame, is_decodable)).flatten().unwrap_or(frame)
+    };
     tokio::spawn(async move {
         while let Some(response) = responses.recv().await
-            && sender.send_frame(&encode(&response)).await.is_ok()
+            && sender.send_frame(&encode_response(response)).await.is_ok()
         {}
     });
     while let Ok(frame) = receiver.receive_frame(MAX_REQUEST_BYTES).await {

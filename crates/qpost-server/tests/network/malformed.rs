@@ -1,0 +1,284 @@
+//! Mutated and arbitrary input from members, guests and disks. A panic on any host fails the simulation.
+//!
+//! `QPOST_FUZZ_SEED` replaces the default seed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_admin::ParameterChanges;
+use qpost_net::{Credentials, Mesh, Traffic, connect};
+use qpost_protocol::admission::{Endpoint, ServerAdmission};
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::inquiry::Inquiry;
+use qpost_protocol::keys::{IdentitySeed, NetworkId};
+use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, MAX_SNAPSHOT_BYTES, Request};
+use qpost_protocol::{ClientId, ServerId};
+use qpost_runtime::{Disk, Environment, Rng};
+use qpost_server::{IDENTITY_FILE, Observer, ServerOptions, run_server};
+use qpost_simulation::{TrackingAllocator, find_mutation, mutate_bytes};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::fleet::{Fleet, ROUND};
+
+#[global_allocator]
+static ALLOCATOR: TrackingAllocator = TrackingAllocator;
+
+const MAX_ALLOCATION_BYTES: usize = 32 << 20;
+const SERVER_COUNT: usize = 10;
+const FAULTY_SERVER: usize = 9;
+const TOPIC_COUNT: u8 = 9;
+
+fn get_seed() -> u64 {
+    std::env::var("QPOST_FUZZ_SEED").map_or(1, |seed| seed.parse().unwrap())
+}
+
+fn start_fleet() -> Fleet {
+    Fleet::start_network(get_seed(), SERVER_COUNT, ParameterChanges::default())
+}
+
+/// Checks that the network still delivers a message, and that no allocation was excessive.
+#[track_caller]
+fn assert_unharmed(fleet: &mut Fleet) {
+    fleet.send_text(0, 1);
+    fleet.assert_all_read(20);
+    let max_bytes = ALLOCATOR.take_max_allocation_bytes();
+    assert!((1..=MAX_ALLOCATION_BYTES).contains(&max_bytes), "the largest allocation has {max_bytes} bytes");
+}
+
+/// Reads the credentials from the first two fields of an encoded client or server identity.
+fn parse_credentials(identity: &[u8]) -> Credentials {
+    let (network, seed): (NetworkId, IdentitySeed) = postcard::from_bytes(identity).unwrap();
+    Credentials { network, secret: seed.get_transport_secret() }
+}
+
+fn read_server_credentials(environment: &Environment) -> Credentials {
+    // A record starts with its version.
+    parse_credentials(&environment.disk.read_file(IDENTITY_FILE).unwrap().unwrap()[1..])
+}
+
+fn list_admissions(fleet: &Fleet) -> Vec<ServerAdmission> {
+    fleet.network.genesis.value.servers.clone()
+}
+
+fn replace_observer(fleet: &mut Fleet, server: usize, observer: Arc<dyn Observer>) {
+    fleet.simulation.remove_programs(fleet.servers[server].host);
+    fleet.simulation.start_program(fleet.servers[server].host, move |environment| {
+        let options = ServerOptions {
+            listen_address: None,
+            bootstrap: Vec::new(),
+            upload_mbit_per_second: None,
+            observer: observer.clone(),
+        };
+        run_server(environment, options, std::future::pending())
+    });
+}
+
+/// Mutates the first payloads of each protocol step, one for each other server.
+struct PayloadMutator {
+    rng: Mutex<Rng>,
+    mutation_counts: Mutex<BTreeMap<String, usize>>,
+}
+
+impl Observer for PayloadMutator {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        let mut mutation_counts = self.mutation_counts.lock();
+        let mutation_count = mutation_counts.entry(step.to_owned()).or_default();
+        if *mutation_count < SERVER_COUNT - 1 {
+            *mutation_count += 1;
+            mutate_bytes(&mut self.rng.lock(), payload);
+        }
+    }
+}
+
+/// A mutation often gets its sender excluded, so each new network reaches further steps.
+#[test]
+fn mutated_payloads_of_each_step_cause_no_panic() {
+    let mutator =
+        Arc::new(PayloadMutator { rng: Rng::seed_from_u64(get_seed()).into(), mutation_counts: Mutex::default() });
+    loop {
+        let (mut fleet, old_counts) = (start_fleet(), mutator.mutation_counts.lock().clone());
+        replace_observer(&mut fleet, FAULTY_SERVER, mutator.clone());
+        fleet.run_rounds(3);
+        assert_unharmed(&mut fleet);
+        if *mutator.mutation_counts.lock() == old_counts {
+            println!("mutation_counts is {old_counts:?}");
+            return assert!(old_counts.len() >= 20, "mutation_counts is {old_counts:?}");
+        }
+    }
+}
+
+/// Joins the mesh as the host's server, and answers each frame with mutations of it, also under other topics.
+async fn reflect_frames(
+    environment: Environment,
+    admissions: Vec<ServerAdmission>,
+    topics: Arc<Mutex<BTreeSet<u8>>>,
+) -> Result<Infallible, std::io::Error> {
+    let (sender, mut frames) = mpsc::unbounded_channel();
+    let handler = Arc::new(move |from, topic, payload| _ = sender.send((from, topic, payload)));
+    let (credentials, id) = (read_server_credentials(&environment), admissions[FAULTY_SERVER].get_id());
+    let (mesh, _guests) = Mesh::start(&environment, credentials, id, "0.0.0.0:7400", handler, Traffic::new()).await?;
+    mesh.set_peers(admissions.iter().map(|peer| (peer.get_id(), peer.keys.value.endpoint.clone())).collect());
+    let (mut rng, mut frame_counts) = (environment.entropy.create_rng(), BTreeMap::new());
+    loop {
+        let (from, topic, payload): (ServerId, u8, bytes::Bytes) = frames.recv().await.unwrap();
+        topics.lock().insert(topic);
+        // Reflected requests cause responses, so the frames per topic and second need a limit.
+        let frame_count = frame_counts.entry((topic, environment.clock.get_unix_millis() / 1000)).or_insert(0);
+        *frame_count += 1;
+        for index in (0..4).filter(|_| *frame_count <= 40) {
+            let mut mutated = payload.to_vec();
+            mutate_bytes(&mut rng, &mut mutated);
+            mesh.send(from, if index == 0 { rng.random_range(0..=TOPIC_COUNT) } else { topic }, mutated.into());
+        }
+    }
+}
+
+#[test]
+fn mutated_frames_of_every_topic_cause_no_panic() {
+    let mut fleet = start_fleet();
+    let (admissions, topics) = (list_admissions(&fleet), Arc::<Mutex<BTreeSet<u8>>>::default());
+    let shared_topics = topics.clone();
+    fleet.simulation.remove_programs(fleet.servers[FAULTY_SERVER].host);
+    fleet.simulation.start_program(fleet.servers[FAULTY_SERVER].host, move |environment| {
+        reflect_frames(environment, admissions.clone(), shared_topics.clone())
+    });
+    // A server without rows sends repair requests.
+    fleet.wipe_server(0);
+    fleet.run_rounds(8);
+    assert!(topics.lock().len() >= 6, "topics is {:?}", topics.lock());
+    fleet.crash_servers(FAULTY_SERVER..FAULTY_SERVER + 1);
+    assert_unharmed(&mut fleet);
+}
+
+/// Records the latest submission and fetch of client 1.
+#[derive(Default)]
+struct RequestRecorder(Mutex<[Option<Request>; 2]>);
+
+impl Observer for RequestRecorder {
+    fn observe_request(&self, client: ClientId, request: &Request) {
+        if client == ClientId(1) && matches!(request, Request::Submit { .. } | Request::Fetch { .. }) {
+            self.0.lock()[usize::from(matches!(request, Request::Fetch { .. }))] = Some(request.clone());
+        }
+    }
+}
+
+/// Sends `frames` on one guest connection, and returns the number of responses.
+async fn exchange_frames(
+    environment: &Environment,
+    credentials: &Credentials,
+    endpoint: &Endpoint,
+    hello: &[u8],
+    frames: &[Vec<u8>],
+) -> usize {
+    let Ok(connection) = connect(environment, credentials, endpoint, hello, &Traffic::new()).await else { return 0 };
+    let ((mut sender, mut receiver), mut response_count) = (connection.split(), 0);
+    for frame in frames {
+        _ = sender.send_frame(frame).await;
+    }
+    while let Ok(Ok(_)) = timeout(ROUND / 20, receiver.receive_frame(MAX_SNAPSHOT_BYTES)).await {
+        response_count += 1;
+    }
+    response_count
+}
+
+/// Returns mutations of `requests`. Only the last may be undecodable, because that closes the connection.
+fn mutate_requests(rng: &mut Rng, requests: &[Request]) -> Vec<Vec<u8>> {
+    let mutate_request = |index| {
+        let frame = encode(requests.choose(rng).unwrap());
+        find_mutation(rng, &frame, |mutated| index == 19 || decode::<Request>(mutated).is_ok())
+    };
+    (0..20).filter_map(mutate_request).collect()
+}
+
+#[test]
+fn mutated_requests_of_a_client_cause_no_panic() {
+    let (mut fleet, recorder) = (start_fleet(), Arc::<RequestRecorder>::default());
+    replace_observer(&mut fleet, 0, recorder.clone());
+    fleet.simulation.run_until(60 * ROUND, || recorder.0.lock().iter().all(Option::is_some)).unwrap();
+    fleet.stop_client(1);
+    let (host, _) = fleet.clients.pop().unwrap();
+    fleet.simulation.remove_programs(host);
+    let mut requests = Vec::from_iter(recorder.0.lock().iter().flatten().cloned());
+    requests.extend([Request::GetEpoch, Request::GetDirectory { start_index: 1 }]);
+    let (admissions, parameters) = (list_admissions(&fleet), fleet.network.genesis.value.parameters.value.clone());
+    let send_requests = |environment: Environment| async move {
+        let identity = qpost_client::Identity::unlock(&environment, qpost_client::Passphrase::refuse_request).unwrap();
+        let (credentials, hello) = (parse_credentials(&encode(&identity)), encode(&Hello::Client(ClientId(1))));
+        let (mut rng, mut response_count) = (environment.entropy.create_rng(), 0);
+        for admission in admissions.iter().cycle().take(10 * SERVER_COUNT) {
+            for request in &mut requests {
+                if let Request::Submit { round, .. } | Request::Fetch { round, .. } = request {
+                    *round = parameters.get_round_at(environment.clock.get_unix_millis());
+                }
+            }
+            let (endpoint, frames) = (&admission.keys.value.endpoint, mutate_requests(&mut rng, &requests));
+            response_count += exchange_frames(&environment, &credentials, endpoint, &hello, &frames).await;
+        }
+        let endpoint = &admissions[0].keys.value.endpoint;
+        let frames = [vec![0; MAX_REQUEST_BYTES + 1], encode(&Request::GetDirectory { start_index: 0 })];
+        assert_eq!(exchange_frames(&environment, &credentials, endpoint, &hello, &frames[1..]).await, 1);
+        assert_eq!(exchange_frames(&environment, &credentials, endpoint, &hello, &frames).await, 0);
+        response_count
+    };
+    let response_count = fleet.simulation.run_task(host, 30 * ROUND, send_requests).unwrap();
+    assert!(response_count > 500, "response_count is {response_count}");
+    fleet.install_client(host);
+    assert_unharmed(&mut fleet);
+}
+
+#[test]
+fn mutated_hellos_and_requests_of_a_joining_server_cause_no_panic() {
+    let mut fleet = start_fleet();
+    let admissions = list_admissions(&fleet);
+    let admission = Box::new(admissions[FAULTY_SERVER].clone());
+    let hellos = [
+        Hello::Client(ClientId(0)),
+        Hello::JoiningClient(Box::new(fleet.network.genesis.value.clients[0].clone())),
+        Hello::JoiningServer(admission.clone()),
+        Hello::Introduction(admission.clone()),
+        Hello::Inquiry(Inquiry::Probe(admission)),
+    ];
+    let send_hellos = |environment: Environment| async move {
+        let (credentials, mut rng) = (read_server_credentials(&environment), environment.entropy.create_rng());
+        let (requests, mut response_count) = ([Request::GetSnapshot, Request::GetDirectory { start_index: 0 }], 0);
+        for index in 0..300 {
+            let mut hello = encode(hellos.choose(&mut rng).unwrap());
+            if index % 4 != 0 {
+                mutate_bytes(&mut rng, &mut hello);
+            }
+            let endpoint = &admissions[index % FAULTY_SERVER].keys.value.endpoint;
+            let frames = mutate_requests(&mut rng, &requests);
+            response_count += exchange_frames(&environment, &credentials, endpoint, &hello, &frames).await;
+        }
+        response_count
+    };
+    let host = fleet.servers[FAULTY_SERVER].host;
+    let response_count = fleet.simulation.run_task(host, 30 * ROUND, send_hellos).unwrap();
+    assert!(response_count > 10, "response_count is {response_count}");
+    assert_unharmed(&mut fleet);
+}
+
+#[test]
+fn mutated_files_cause_no_panic() {
+    let mut fleet = start_fleet();
+    let mut rng = fleet.simulation.create_rng();
+    for server in (0..SERVER_COUNT).chain(0..SERVER_COUNT / 2) {
+        fleet.crash_servers(server..server + 1);
+        let disk = fleet.simulation.get_disk(fleet.servers[server].host);
+        for name in disk.list_files("").unwrap().iter().filter(|&name| name != IDENTITY_FILE) {
+            if rng.random_bool(0.4) {
+                let mut content = disk.read_file(name).unwrap().unwrap();
+                mutate_bytes(&mut rng, &mut content);
+                disk.replace_file(name, &content).unwrap();
+            }
+        }
+        fleet.restart_server(server);
+        fleet.wait_until_serving(server, 12);
+    }
+    assert_unharmed(&mut fleet);
+}
