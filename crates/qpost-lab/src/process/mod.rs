@@ -101,7 +101,7 @@ impl RunOptions {
     fn validate_ranges(&self) -> Result<()> {
         let Self { round_seconds, prefill_days, max_drain_rounds, .. } = *self;
         ensure!((0.1..=3600.0).contains(&round_seconds), "--round-seconds is {round_seconds}, expected 0.1 to 3600");
-        ensure!((0.0..=30.0).contains(&prefill_days), "--prefill-days is {prefill_days}, expected 0 to 30");
+        ensure!((0.0..=365.0).contains(&prefill_days), "--prefill-days is {prefill_days}, expected 0 to 365");
         ensure!(max_drain_rounds <= 100_000, "--max-drain-rounds is {max_drain_rounds}, expected at most 100000");
         for (option, hosts) in [("--hosts", &self.hosts), ("--client-hosts", &self.client_hosts)] {
             ensure!(BTreeSet::from_iter(hosts).len() == hosts.len(), "{option} has a repeated entry");

@@ -1,12 +1,14 @@
 //! Fills the founders' dropboxes with valid rows of random cells.
 
+use std::fs;
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 use anyhow::{Result, anyhow};
 use qpost_field::{Fp, Prf, compute_interpolation_matrix, get_lane_points, get_party_point, multiply_matrices};
 use qpost_protocol::parameters::{BODY_ELEMENTS, Parameters, STORED_CELL_ELEMENTS};
 use qpost_protocol::position::{Position, compute_checksum};
-use qpost_runtime::Environment;
+use qpost_runtime::{DirectoryDisk, Disk, Environment};
 use qpost_server::prefill_dropbox;
 
 use crate::TYPICAL_REAL_FRACTION;
@@ -73,6 +75,22 @@ pub(super) fn prefill_servers(servers: &[(u16, Environment)], parameters: &Param
         });
         results.collect()
     })
+}
+
+/// Gives the server directory `target` the dropbox of `source`. Full segments, to which no server appends, become hard
+/// links. The last segment and the index are copied.
+pub(super) fn link_dropbox(source: &Path, target: &Path) -> Result<()> {
+    let (source_disk, target_disk) = (DirectoryDisk::open(source)?, DirectoryDisk::open(target)?);
+    let parse_segment = |name: &str| name.rsplit('/').next()?.parse::<u64>().ok();
+    let names = source_disk.list_files("dropbox/")?;
+    let last_segment = names.iter().filter_map(|name| parse_segment(name)).max();
+    let (linked_names, copied_names): (Vec<_>, Vec<_>) =
+        names.iter().partition(|name| parse_segment(name).is_some_and(|segment| Some(segment) != last_segment));
+    // The copies also create the directories.
+    for name in copied_names {
+        target_disk.replace_file(name, &source_disk.read_file(name)?.unwrap_or_default())?;
+    }
+    Ok(linked_names.into_iter().try_for_each(|name| fs::hard_link(source.join(name), target.join(name)))?)
 }
 
 #[cfg(test)]

@@ -112,8 +112,14 @@ fn provision_nodes(workload: &Workload, options: &RunOptions, shard: Shard, base
     };
     let parameters = network.genesis.value.parameters.value.clone();
     if row_count > 0 && shard.servers.index.is_some() {
-        let servers = shard.servers.iter_nodes(server_count).map(|server| Ok((server as u16, open_server(server)?)));
-        prefill::prefill_servers(&servers.collect::<Result<Vec<_>>>()?, &parameters, row_count)?;
+        let mut servers = Vec::from_iter(shard.servers.iter_nodes(server_count));
+        // With one code lane, all servers hold the same share.
+        let replicas = servers.split_off(if parameters.code_lanes == 1 { servers.len().min(1) } else { servers.len() });
+        let environments = servers.iter().map(|&server| Ok((server as u16, open_server(server)?)));
+        prefill::prefill_servers(&environments.collect::<Result<Vec<_>>>()?, &parameters, row_count)?;
+        for replica in replicas {
+            prefill::link_dropbox(&layout.get_server_directory(servers[0]), &layout.get_server_directory(replica))?;
+        }
     }
     let mut admissions = network.genesis.value.servers.clone();
     for server in server_count..workload.count_servers() {
