@@ -1,10 +1,8 @@
-//! Checks a record against the promises. The faults stay within the tolerance, so only latency has an exemption.
+//! Checks a record against the promises. The faults stay within the tolerance, so nothing is exempt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::record::{Entry, Event, InboxEntry, Node, OutboxEntry, Record, SentMessage, State};
-
-const MAX_DELIVERY_ROUNDS: f64 = 5.0;
+use crate::record::{Entry, Event, InboxEntry, OutboxEntry, Record, SentMessage, State};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -22,7 +20,7 @@ pub enum Promise {
     TruthfulReceipt,
     /// No process exits by itself.
     NoCrash,
-    /// A saved message is delivered within 5 rounds without server faults.
+    /// A saved message is delivered and read within 5 rounds without server faults.
     Latency,
 }
 
@@ -30,7 +28,7 @@ pub enum Promise {
 pub type Violations = BTreeMap<Promise, String>;
 
 /// A sender, and a message's identifier in its outbox.
-type MessageKey = (usize, u64);
+pub type MessageKey = (usize, u64);
 
 #[derive(Default)]
 struct Checker<'a> {
@@ -154,42 +152,4 @@ pub fn check_record(record: &Record) -> Violations {
     // A record that ends early must not pass.
     checker.check_drain(&BTreeSet::new());
     checker.violations
-}
-
-#[derive(Default)]
-pub struct LatencyResult {
-    /// The longest interval in which a message was `saved`, its sender was running, and no server had a fault.
-    pub max_healthy_rounds: f64,
-    /// The same, with or without server faults.
-    pub max_rounds: f64,
-    pub violations: Violations,
-}
-
-/// Measures how long senders saw the state `saved`. A fault restarts the limit, with no time for recovery.
-pub fn check_latency(record: &Record) -> LatencyResult {
-    let mut result = LatencyResult::default();
-    let (mut healthy_since, mut running_since, mut saved_rounds) = (0.0, BTreeMap::new(), BTreeMap::new());
-    for &Entry { start_round, end_round, ref event } in &record.entries {
-        match *event {
-            Event::FaultStarted { .. } => healthy_since = f64::INFINITY,
-            Event::FaultEnded => healthy_since = end_round,
-            Event::Killed(Node::Client(client)) => _ = running_since.insert(client, f64::INFINITY),
-            Event::Started(Node::Client(client)) => _ = running_since.insert(client, end_round),
-            Event::Outbox { client, ref entries } => {
-                for entry in entries.iter().filter(|entry| entry.state == State::Saved) {
-                    let saved_round: f64 = *saved_rounds.entry((client, entry.id)).or_insert(end_round);
-                    let since = saved_round.max(running_since.get(&client).copied().unwrap_or(0.0));
-                    let healthy_rounds = start_round - since.max(healthy_since);
-                    result.max_rounds = result.max_rounds.max(start_round - since);
-                    result.max_healthy_rounds = result.max_healthy_rounds.max(healthy_rounds);
-                    if healthy_rounds > MAX_DELIVERY_ROUNDS {
-                        let detail = format!("round {start_round:.1}: message {} of client {client}", entry.id);
-                        result.violations.entry(Promise::Latency).or_insert(detail);
-                    }
-                }
-            }
-            _ => {}
-        }
-    }
-    result
 }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use crate::checker::{Promise, check_latency, check_record};
+use crate::checker::{Promise, check_record};
+use crate::latency::check_latency;
 use crate::record::{Entry, Event, Fault, InboxEntry, Node, OutboxEntry, Record, SentMessage, State};
 
 /// Returns a copy of `record`, with `alter_event` applied to each event from `start_index` on.
@@ -103,4 +104,17 @@ fn latency_limit_is_five_rounds_and_restarts_after_a_fault() {
     assert!(is_late(stay_saved(7)));
     assert!(!is_late([stay_saved(6), fault.clone(), stay_saved(5)].concat()));
     assert!(is_late([stay_saved(6), fault, stay_saved(6)].concat()));
+}
+
+#[test]
+fn saved_message_must_be_read_within_five_rounds() {
+    let message = SentMessage { sender: 1, id: 0, recipient: 0, digest: 7, byte_count: 2, is_saved: true };
+    let is_late = |observation_count, entries| {
+        let inboxes = vec![Event::Inbox { client: 0, entries }; observation_count];
+        let record = build_record([Event::Sent(message.clone())].into_iter().chain(inboxes));
+        !check_latency(&record).violations.is_empty()
+    };
+    assert!(!is_late(5, Vec::new()));
+    assert!(is_late(6, Vec::new()));
+    assert!(!is_late(9, vec![InboxEntry { sender: 1, digest: 7, missing_count: 0 }]));
 }

@@ -4,6 +4,7 @@
 mod checker;
 mod checker_tests;
 mod faults;
+mod latency;
 mod network;
 mod record;
 mod recorder;
@@ -12,8 +13,9 @@ mod text;
 use std::env;
 use std::str::FromStr;
 
-use self::checker::{check_latency, check_record};
+use self::checker::check_record;
 use self::checker_tests::assert_doctored_records_fail;
+use self::latency::check_latency;
 use self::recorder::{Options, record_run};
 
 fn read_variable<T: FromStr>(name: &str, default: T) -> T {
@@ -33,8 +35,8 @@ fn check_run(options: Options, has_latency_check: bool) {
     if has_latency_check {
         let latency = check_latency(&record);
         println!(
-            "longest observed stay in `saved`: {:.1} rounds without server faults, {:.1} in all",
-            latency.max_healthy_rounds, latency.max_rounds
+            "without server faults, a saved message stayed undelivered for {:.1} rounds, and unread for {:.1}",
+            latency.max_undelivered_rounds, latency.max_unread_rounds
         );
         violations.extend(latency.violations);
     }
