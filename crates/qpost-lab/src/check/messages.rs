@@ -20,6 +20,8 @@ pub(crate) struct Message<'a> {
     is_confirmed: bool,
     /// Whether its recipient was restored from a backup that lacks the message, and possibly its ratchet key.
     is_recipient_restored: bool,
+    /// Whether its recipient had read it before that restore. Otherwise a receipt is false.
+    was_read_before_restore: bool,
 }
 
 /// The messages of each sender and recipient, in send order.
@@ -45,6 +47,7 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
                 is_rolled_back: false,
                 is_confirmed: false,
                 is_recipient_restored: false,
+                was_read_before_restore: false,
             });
         }
     }
@@ -85,7 +88,8 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
                     let next_index = backup_indices.get(pair).copied().unwrap_or(0);
                     next_indices.insert(*pair, next_index);
                     for message in &mut messages[next_index..] {
-                        (message.read, message.is_recipient_restored) = (None, true);
+                        message.was_read_before_restore |= message.read.take().is_some();
+                        message.is_recipient_restored = true;
                     }
                 }
             }
@@ -148,7 +152,9 @@ pub(super) fn check_loss(conversations: &Conversations, presence: &Presence, ver
                 verdict.messages_unsaved_sender_absent += 1;
             } else if message.is_rolled_back && message.saved.is_none() && message.delivered.is_none() {
                 verdict.messages_unsaved_sender_restored += 1;
-            } else if message.is_recipient_restored && (message.is_confirmed || message.is_rolled_back) {
+            } else if (message.was_read_before_restore && message.is_confirmed)
+                || (message.is_recipient_restored && message.is_rolled_back)
+            {
                 verdict.messages_unrepeated_recipient_restored += 1;
             } else if is_retrievable && presence.has_departed(to) {
                 verdict.messages_delivered_recipient_absent += 1;

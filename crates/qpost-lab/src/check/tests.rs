@@ -148,13 +148,17 @@ fn restored_recipient_reads_exactly_the_messages_after_its_backup_again() {
 }
 
 #[test]
-fn restored_recipient_may_lack_only_a_confirmed_message() {
-    for (confirmed_count, is_restored, expected) in
-        [(2, true, vec![]), (1, true, vec![Promise::NoLoss]), (2, false, vec![Promise::NoLoss])]
-    {
+fn restored_recipient_may_lack_only_a_message_that_it_read_and_confirmed() {
+    for (is_read, confirmed_count, is_restored, expected) in [
+        (true, 2, true, vec![]),
+        (true, 1, true, vec![Promise::NoLoss]),
+        (false, 2, true, vec![Promise::NoLoss]),
+        (false, 2, false, vec![Promise::NoLoss]),
+    ] {
         let mut history = build_history(&["a", "b"], &["a"]);
-        history.entries.extend((0..confirmed_count).map(|id| Entry::Confirmed { round: 19, id }));
         add_events(&mut history, 19.1, [Action::ClientBackup { client: 1 }]);
+        history.entries.extend(is_read.then(|| Entry::Read { round: 19, from: 0, to: 1, sha256: "b".into() }));
+        history.entries.extend((0..confirmed_count).map(|id| Entry::Confirmed { round: 19, id }));
         if is_restored {
             add_events(&mut history, 19.2, [Action::ClientRestore { client: 1 }, Action::ClientOnline { client: 1 }]);
         }
