@@ -1,0 +1,100 @@
+# Promise check
+
+This is a check by a model that wrote none of the system. It is no audit.
+
+## Problem
+
+The lab's checker shares code with the system: it takes `delivered` from the ledger and traffic from the client's own
+counters. A wrong assumption could be in both. `crates/qpost/tests/promises` therefore uses only the `qpost` binary,
+signals and files.
+
+```sh
+cargo test -p qpost --test promises                       # 10 servers, 28 s on 2 cores, no latency check
+PROMISE_SEED=5 PROMISE_SERVERS=20 cargo test -p qpost --test promises -- --ignored --nocapture
+```
+
+`PROMISE_WRITERS`, `PROMISE_FAULTS` and `PROMISE_ROUND_SECONDS` default to 10, 10 and 2. A seed fixes the faults and the
+random streams, but not the timing. A failed run keeps its logs and `record.json`.
+
+## Promises
+
+| promise | source | check |
+|---|---|---|
+| A saved message arrives, and its sender may leave | Promise 1, reporter's guide | `NoLoss`, while the sender is dead |
+| It arrives once | Promise 1 | `ExactlyOnce`, also among equal texts |
+| A saved message needs no resend | Promise 2 | `SavedIsFinal` |
+| No accepted message is dropped | Promise 2 | `NoLoss`, with `missing_count` 0 |
+| Send order | Promise 3 | `Order` |
+| Retrievable within 5 healthy rounds | Promise 3 | `Latency`: until `delivered`, and until it is in the inbox |
+| Up to 64 KiB of UTF-8 arrives unaltered, with its sender's name | Reporter's guide | `Authenticity` |
+| A change is on disk before the response; after a failed `send` the outbox tells | Local API | `Durability`, under SIGKILL only |
+| `read` means that the recipient's client has it | Reporter's guide | `TruthfulReceipt` |
+| A server recovers from a wiped or stale disk; a crash of all loses nothing | Server README, promise 1 | All of the above, and `NoCrash` |
+| Equal traffic; no linking | Promises 4 and 5 | **Not checked**: the commands do not show them |
+| Retention, client restores, revocation, joins, partitions, power loss, cheaters | Various | **Not checked** |
+
+## Method
+
+Writers send to Zipf-distributed recipients, and are killed at random, also during a `send`. The busiest recipient is
+absent until the end. Each fault kills or pauses 20% of the servers, wipes or rolls back 20% of the disks, or kills every
+process. The same servers lose their disks each time, which keeps the run within the tolerance.
+
+A sender that stays online repairs a loss by resending, and so conceals it. Therefore, up to 0.6 rounds before each
+fault, one more sender is killed as soon as `send --wait saved` returns. Its message must be read before it restarts.
+
+After each run, the test doctors the real record in 12 ways, and requires the checker to name the broken promise each
+time. Two unit tests do that for latency.
+
+## Results
+
+No promise was broken. Rounds lasted 2 s, on a 32-core machine with a load average of 50 to 85. The code changed after seeds
+3 and 6; only seed 7 has cover cells. Seeds 1 to 3 predate the check of the time until reading.
+
+| seed | servers | rounds | messages | over 4 KiB | server kills | client kills | longest undelivered, unread (rounds) |
+|---|---|---|---|---|---|---|---|
+| 1 | 15 | 92 | 209 | 50 | 48 | 69 | 1.4 |
+| 2 | 20 | 131 | 306 | 62 | 64 | 92 | 1.3 |
+| 3 | 17 | 103 | 246 | 49 | 52 | 67 | 1.6 |
+| 4 | 15 | 92 | 230 | 31 | 48 | 73 | 1.0, 2.8 |
+| 5 | 20 | 85 | 214 | 39 | 64 | 76 | 0.9, 3.5 |
+| 6 | 18 | 124 | 316 | 72 | 54 | 89 | 1.7, 2.7 |
+| 7, with 5 faults | 20 | 51 | 108 | 23 | 32 | 32 | 0.9, 3.6 |
+
+The last column counts only intervals without a server fault, and restarts when the recipient's inbox grows.
+
+## The lab's checker
+
+| rule | finding |
+|---|---|
+| `latency` ends at the commit | **It hid a late read.** Polls may fail until the drain ends. In the 5 GB run below, nobody read for 5 rounds without an injected fault, one message took 9 rounds from saved to read, and the verdict was "every promise holds". The polls had timed out on the overloaded machine. Read `queued_to_read_rounds` and `abort_reasons` too. |
+| A restored recipient need not reread a confirmed message | The exemption is necessary, since the old copy has no ratchet key. It was too wide: it covered a confirmed message that nobody had read, even one sent after the restore. It now needs a read before the restore; the 7 saved seeds and 43 others pass with that. |
+| The same, if the sender was restored too | It exempts a saved message that nobody may ever read. That is a real exception to promise 1, and needs a restore at both ends. |
+| A `resend` after `saved` is ignored | An online sender can conceal the loss of a saved message. No such resend occurred among 2,602 messages of 29 seeds without restores or short retention. |
+| `uniform_traffic` compares counts, not bytes | It cannot see a size that depends on the content. In one run, rounds with and without a real cell had the same two usual sizes, 34,588 and 34,609 bytes sent. |
+| `messages_delivered_recipient_absent` | It trusts the ledger that the mailbox holds the message. Only a workload whose recipients return shows that. |
+| `messages_delivered_after_gap` | It would accept a saved message that is unreadable until its sender returns. It did not occur in those 29 seeds. |
+| Unhealthy rounds; unsaved messages of absent or restored senders | They match the promises. |
+
+## A dropbox of 5 GB per server
+
+`qpost-lab run --round-seconds 2 --prefill-days D`, with 10 servers, 12 clients, 190 rounds and 185 messages. Server 3 is
+wiped in round 4, and killed during its repair in round 45. Three others are killed and restarted, and all ten in round 100.
+
+| | D = 0 | D = 5 | D = 49 |
+|---|---|---|---|
+| Segment bytes per server at the end | 14 MB | 545,075,200 | 5,216,563,200 |
+| Peak RSS of any server, MB | 76 | 119 | 181 |
+| Median server's RSS in the last interval, MB | 54 | 78 | 120 |
+| Messages read; aborted rounds | 185; 0 | 185; 0 | 185; 0 |
+| Queued to read, p50 and max rounds | 2, 4 | 2, 4 | 2, 9 |
+| Start to first status, five runs, ms | 56 to 81 | not measured | 29 to 106 |
+
+At D = 49 each server held 70,754 rows, and about 0.51 GB of repair cache. The network held 52.2 GB of segments. At this
+size the code has one lane, so all shares are equal, and the nine servers that were not wiped shared their full segments
+as hard links and in the page cache. The run took 15.7 GB of disk. Server 3 repaired all 70,560 prefilled rows in 167
+rounds, and `diff -r` found its own 277 files equal to those of server 0. For the start-up times, the server's files were
+evicted from the page cache; it served a round again within 1.7 s.
+
+Memory is not constant: 5.2 GB of shares cost 105 MB more than none, and 62 MB more than a tenth as much. Right after
+start-up it is 15 MB either way. A repair batch grows with the stored rows up to a limit of 8 MiB, which this run
+reached. That may explain the difference, but it was not isolated. Repair with several code lanes was not run at this size.
