@@ -73,3 +73,8 @@ follows a coin must stay masked if every server has another coin, or must follow
 | `redb` | Commits have the default immediate durability, and the backend's `sync_data` reaches the file. They have one phase. The library describes a theoretical attack on that, which needs control of crashes and of the order of page writes. |
 | `vodozemac` 0.11.1 | It keeps 40 skipped keys and 5 receiving chains, and allows a gap of 2,000. The client decrypts in send order, and requests a new session after a failure. |
 | The client's own Diffie-Hellman step | It has the salt, input and 64-byte output of the library's `root_key::kdf`. A decryption refuses a ratchet key of small order, so a peer cannot make the next encryption panic. Editing the pickle depends on a private layout, so read it again at each upgrade. |
+
+## After the review
+
+Open finding 2 is bounded: a client now corrects its clock by at most an hour
+(`servers_cannot_move_the_clock_by_more_than_an_hour`). With a retention of under an hour, the finding still applies.

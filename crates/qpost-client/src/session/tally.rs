@@ -6,8 +6,9 @@ use qpost_protocol::parameters::CommitteeSizes;
 use qpost_protocol::wire::{Outcome, PublicStatus, Refusal};
 use qpost_protocol::{Round, ServerId};
 
-/// The largest clock error that a client corrects: a century.
-const MAX_CLOCK_OFFSET_MILLIS: i64 = 100 * 366 * 24 * 3600 * 1000;
+/// The largest clock error that a client corrects: an hour. A dishonest entry committee sets the offset, and could
+/// otherwise move the clock past retention, which expires the outbox.
+const MAX_CLOCK_OFFSET_MILLIS: i64 = 3600 * 1000;
 
 /// Returns the clock offset nearest to `current_offset` with which `server_millis` lies between the
 /// local times at which the request was sent and the response received.
@@ -203,6 +204,13 @@ mod tests {
     fn latency_does_not_move_a_correct_clock() {
         assert_eq!(estimate_offset(0, 1010, 1000, 9000), 0);
         assert_eq!(estimate_offset(0, 301_000, 1000, 1100), 299_900);
-        assert_eq!(estimate_offset(0, u64::MAX, 1000, 1100), MAX_CLOCK_OFFSET_MILLIS);
+    }
+
+    #[test]
+    fn servers_cannot_move_the_clock_by_more_than_an_hour() {
+        const DAY_MILLIS: u64 = 24 * 3600 * 1000;
+        assert_eq!(estimate_offset(0, u64::MAX, 1000, 1100), 3_600_000);
+        assert_eq!(estimate_offset(3_600_000, DAY_MILLIS, 1000, 1100), 3_600_000);
+        assert_eq!(estimate_offset(0, 0, DAY_MILLIS, DAY_MILLIS), -3_600_000);
     }
 }
