@@ -98,3 +98,43 @@ evicted from the page cache; it served a round again within 1.7 s.
 Memory is not constant: 5.2 GB of shares cost 105 MB more than none, and 62 MB more than a tenth as much. Right after
 start-up it is 15 MB either way. A repair batch grows with the stored rows up to a limit of 8 MiB, which this run
 reached. That may explain the difference, but it was not isolated. Repair with several code lanes was not run at this size.
+
+## The schedule change for restores under short retention
+
+Seeds 1346 and 1914 failed `no_loss` with a message that was delivered but never read. Since 843e080, if a workload sets
+`retention_rounds`, a client's backup is taken after its last send before the restore. A model that did not write that
+change checked it by reading the diff, the client, the checker and the saved seeds. It ran no simulation and did not have
+the two histories, so their cause is as the commit reports it: the row expired, and the restored sender could not resend.
+
+**Verdict: the old schedule exceeded the documented tolerance, but the replacement is not as strict.**
+
+### The old test was wrong
+
+- The brief promises that a saved message reaches the mailbox, and these did. It does not cover client restores.
+- `docs/promises.md` required a fetch within retention (161455c) and excluded restored clients (1249b55) before the change.
+- The schedule assumed three retention periods, which needs two resends. A sender restored without the message allows one
+  period, here 9 rounds. The default is 43,200 rounds. Once the row is deleted, neither side has the message.
+
+The two seeds still show a real limit. The restored sender reuses the sequence number, so the recipient may see no gap.
+That loss is silent, which is an exception to promise 2. The page said without qualification that the sender resends and
+that the recipient sees the missing count. It now states both exceptions, and that outages count toward retention.
+
+### The new schedule loses coverage
+
+The checker, the seeds and the random draws are unchanged. Runs with the default retention still roll back senders. But in
+the 40% of runs with a short retention, no restore removes a queued message any more, whether or not a row expires. The
+backup is also more recent, so a restored recipient has less to read again. Under saturated load it is under a round old.
+
+- The excluded combination is mostly within the tolerance: 2 of 2,016 seeds failed `no_loss`.
+- It finds defects. Five of the 11 saved seeds have it: 149, 391, 1035, 1890 and 6091. Seed 1890 exposed an ordering defect
+  in the same sweep. Its restore discards 5 sends under a retention of 13, which the new schedule cannot generate.
+- Only short retention reaches the gap timeout and the retention resends in a run of this length. Random runs no longer
+  combine those with a forked conversation, although `order`, `exactly_once` and `authenticity` must hold there.
+- The five saved seeds still replay that combination. Seeds 1346 and 1914 were not saved.
+
+### A replacement that is as strict
+
+This is not implemented. Revert the schedule, and let `no_loss` exempt and count a message only if a restore removed it
+from its sender's outbox, it was delivered, and its row expired before the recipient could fetch it. The last condition
+needs evidence of an outage or a backlog, or it would also exempt an undecryptable message. Save seeds 1346 and 1914 with
+their expected counts. Until then, a passing sweep is no evidence about sender rollback under short retention.
