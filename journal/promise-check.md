@@ -110,7 +110,7 @@ the two histories, so their cause is as the commit reports it: the row expired, 
 
 ### The old test was wrong
 
-- The brief promises that a saved message reaches the mailbox, and these did. It does not cover client restores.
+- The requirement is that a saved message reaches the mailbox, and these did. It does not cover client restores.
 - `docs/promises.md` required a fetch within retention (161455c) and excluded restored clients (1249b55) before the change.
 - The schedule assumed three retention periods, which needs two resends. A sender restored without the message allows one
   period, here 9 rounds. The default is 43,200 rounds. Once the row is deleted, neither side has the message.
