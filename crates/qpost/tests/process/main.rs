@@ -8,4 +8,5 @@ mod mail;
 mod operations;
 mod protection;
 mod restart;
+mod stored_formats;
 mod support;

@@ -1,0 +1,60 @@
+//! Directories that an earlier release wrote still open, with all their content.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{create_command, list_strings, query_json, run_qpost, run_successfully, wait_until};
+
+fn copy_stored_directories(release: &str) -> TempDir {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release).join(".");
+    let directory = TempDir::new().expect("a temporary directory");
+    run_successfully(Command::new("cp").arg("-R").arg(source).arg(directory.path()));
+    directory
+}
+
+struct KillOnDrop(Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[test]
+fn client_of_0_1_0_has_its_inbox_and_outbox() {
+    let directory = copy_stored_directories("0.1.0");
+    let query_client = |command: &str| -> Value {
+        let mut command = create_command(directory.path(), &format!("{command} --dir client --json"));
+        serde_json::from_str(&run_successfully(command.env("QPOST_PASSPHRASE", "stored format test"))).expect("JSON")
+    };
+    let inbox = query_client("inbox");
+    assert_eq!(list_strings(&inbox, "from"), ["client0"]);
+    assert_eq!(list_strings(&inbox, "text"), ["Stored by release 0.1.0: ✓"]);
+    assert_eq!(list_strings(&query_client("outbox"), "state"), ["delivered", "queued"]);
+}
+
+#[test]
+fn server_of_0_1_0_has_its_ledger_keys_and_dropbox() {
+    let directory = copy_stored_directories("0.1.0");
+    let mut command = create_command(directory.path(), "server run --dir server --listen 127.0.0.1:0");
+    let _server = KillOnDrop(command.stderr(Stdio::null()).spawn().expect("the server starts"));
+    let mut status = Value::Null;
+    wait_until("the server reports its status", || {
+        status = query_json(directory.path(), "server status --dir server")["status"].take();
+        status.is_object()
+    });
+    assert_eq!(status["last_committed_round"], 6);
+    assert_eq!(status["is_key_holder"], true);
+    assert_eq!((&status["retained_row_count"], &status["missing_row_count"]), (&7.into(), &0.into()));
+}
+
+#[test]
+fn organizer_of_0_1_0_has_its_registry() {
+    let directory = copy_stored_directories("0.1.0");
+    let listing = run_qpost(directory.path(), "network list --dir organizer");
+    assert!(listing.contains("operator9") && listing.contains("client1"), "{listing}");
+}
