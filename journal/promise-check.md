@@ -99,42 +99,50 @@ Memory is not constant: 5.2 GB of shares cost 105 MB more than none, and 62 MB m
 start-up it is 15 MB either way. A repair batch grows with the stored rows up to a limit of 8 MiB, which this run
 reached. That may explain the difference, but it was not isolated. Repair with several code lanes was not run at this size.
 
-## The schedule change for restores under short retention
+## Sender restores under short retention
 
-Seeds 1346 and 1914 failed `no_loss` with a message that was delivered but never read. Since 843e080, if a workload sets
-`retention_rounds`, a client's backup is taken after its last send before the restore. A model that did not write that
-change checked it by reading the diff, the client, the checker and the saved seeds. It ran no simulation and did not have
-the two histories, so their cause is as the commit reports it: the row expired, and the restored sender could not resend.
+Seeds 1346 and 1914 failed `no_loss` with a message that was delivered but never read.
 
-**Verdict: the old schedule exceeded the documented tolerance, but the replacement is not as strict.**
+**Verdict: both losses are within the documented tolerance. The random schedule is as strict as when it found them, and
+the checker exempts and counts this one case.**
 
-### The old test was wrong
+### Cause
 
-- The requirement is that a saved message reaches the mailbox, and these did. It does not cover client restores.
-- `docs/promises.md` required a fetch within retention (161455c) and excluded restored clients (1249b55) before the change.
-- The schedule assumed three retention periods, which needs two resends. A sender restored without the message allows one
-  period, here 9 rounds. The default is 43,200 rounds. Once the row is deleted, neither side has the message.
+Both seeds have a retention of 9 rounds; the default is 43,200. In each, the message is delivered in round 2, and its
+sender is restored in that round from a backup of round 0, so it cannot resend. The row is pollable through round 10.
 
-The two seeds still show a real limit. The restored sender reuses the sequence number, so the recipient may see no gap.
-That loss is silent, which is an exception to promise 2. The page said without qualification that the sender resends and
-that the recipient sees the missing count. It now states both exceptions, and that outages count toward retention.
+| | seed 1346 | seed 1914 |
+|---|---|---|
+| Message | 12, from client 0 to 1 | 3, from client 9 to 4 |
+| All servers down, rounds | 4.7 to 7.3, 11.2 to 12 | 3.5 to 4.3, 8.7 to 10.7 |
+| Recipient offline, rounds | 9 to 11 | 5 to 8; partitioned from 1 to 3.7 |
+| Its other messages of round 2 | 1 of 10 read in round 3; 9 only after their senders resent | All 4 read only after their senders resent |
+| Same workload with a retention of 10, 11, 12 | read, read, read | lost, read, read |
 
-### The new schedule loses coverage
+The last row shows that the cell was decryptable, and that expiry caused the loss. It remains a real limit: the restored
+sender reuses the sequence number, so the loss may be silent. `docs/promises.md` states that exception.
 
-The checker, the seeds and the random draws are unchanged. Runs with the default retention still roll back senders. But in
-the 40% of runs with a short retention, no restore removes a queued message any more, whether or not a row expires. The
-backup is also more recent, so a restored recipient has less to read again. Under saturated load it is under a round old.
+In seed 1914 the recipient also read nothing in rounds 11 to 15, although all servers were up and later rows were still
+within retention. Those messages were read after resends. The client retries failed polls first and then polls the oldest
+rows, which were expiring. That may explain the delay, but it was not isolated.
 
-- The excluded combination is mostly within the tolerance: 2 of 2,016 seeds failed `no_loss`.
-- It finds defects. Five of the 11 saved seeds have it: 149, 391, 1035, 1890 and 6091. Seed 1890 exposed an ordering defect
-  in the same sweep. Its restore discards 5 sends under a retention of 13, which the new schedule cannot generate.
-- Only short retention reaches the gap timeout and the retention resends in a run of this length. Random runs no longer
-  combine those with a forked conversation, although `order`, `exactly_once` and `authenticity` must hold there.
-- The five saved seeds still replay that combination. Seeds 1346 and 1914 were not saved.
+### Options
 
-### A replacement that is as strict
+| option | result |
+|---|---|
+| With a short retention, take the backup after the client's last send (843e080) | Reverted. In 40% of the runs, no restore removed a queued message. That combination failed `no_loss` in only 2 of 2,016 seeds, and five other saved seeds have it: 149, 391, 1035, 1890 and 6091. |
+| Exempt every delivered message that was rolled back and stayed unread for the retention | Rejected. The drain outlasts every short retention, so this would also exempt an undecryptable message. |
+| Also require faults that prevented the fetch | Implemented as `messages_expired_sender_restored`. |
 
-This is not implemented. Revert the schedule, and let `no_loss` exempt and count a message only if a restore removed it
-from its sender's outbox, it was delivered, and its row expired before the recipient could fetch it. The last condition
-needs evidence of an outage or a backlog, or it would also exempt an undecryptable message. Save seeds 1346 and 1914 with
-their expected counts. Until then, a passing sweep is no evidence about sender rollback under short retention.
+The exemption needs all of these conditions, and a unit test removes each:
+
+- A restore removed the message from its sender's outbox.
+- The message was delivered.
+- The workload sets `retention_rounds`, and that many rounds elapsed after the delivery.
+- Those rounds include no 3 consecutive healthy ones in which the recipient was online and reachable. A client needs 3 to
+  receive its mailbox, poll and receive the reply. Seed 1346 has 2, and seed 1914 has none.
+
+Both seeds are saved with their original workloads. The test expects a count of 1 for them, and 0 for the other saved seeds.
+
+The rule errs in two ways. It reports a row that expires behind a backlog despite 3 such rounds, which the tolerance
+allows. It exempts an undecryptable message that also meets all four conditions, since the history does not show polled rows.

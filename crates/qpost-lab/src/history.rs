@@ -20,6 +20,9 @@ pub struct Header {
     pub send_cells: usize,
     /// The polls that each client must send in each round.
     pub fetch_cells: usize,
+    /// The retention of the dropbox, if the workload sets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention_rounds: Option<u64>,
 }
 
 /// Whether the ledger committed the attempt that a round's deadline started.

@@ -11,6 +11,9 @@ use qpost_lab::record::Record;
 use qpost_lab::simulate::{Fault, SimulationOptions, simulate_seeds};
 use qpost_lab::workload::Workload;
 
+/// The saved seeds in which one message expires unread after its sender is restored without it.
+const EXPIRY_SEEDS: [u64; 2] = [1346, 1914];
+
 fn simulate_records(seeds: Range<u64>, options: &SimulationOptions) -> Vec<Record> {
     let results = simulate_seeds(seeds, None, options, |_, _, record| record);
     results.into_iter().map(|(seed, record)| record.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))).collect()
@@ -35,10 +38,13 @@ fn seeds_that_once_failed_keep_every_promise() {
     let replay_file = |path: PathBuf| {
         let seed: u64 = path.file_stem().unwrap().to_str().unwrap().parse().unwrap();
         let workload = read_file(&path, Workload::parse_bytes).unwrap();
-        let evaluate =
-            |_, _: &Workload, record: Result<Record>| check_history(&record?.assemble_history()).require_success();
+        let evaluate = |_, _: &Workload, record: Result<Record>| {
+            let verdict = check_history(&record?.assemble_history());
+            verdict.require_success().map(|()| verdict.messages_expired_sender_restored)
+        };
         let (_, result) = simulate_seeds(seed..seed + 1, Some(&workload), &options, evaluate).remove(0);
-        result.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        let expired_count = result.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        assert_eq!(expired_count, usize::from(EXPIRY_SEEDS.contains(&seed)), "seed {seed}: expired message count");
     };
     let entries = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/seeds")).unwrap();
     std::thread::scope(|scope| entries.for_each(|entry| _ = scope.spawn(|| replay_file(entry.unwrap().path()))));

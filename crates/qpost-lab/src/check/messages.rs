@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::expiry::has_expired_during_faults;
 use super::{Health, MAX_DELIVERY_ROUNDS, Presence, Promise, Verdict};
 use crate::history::{Entry, History};
 use crate::workload::{Action, Event};
@@ -135,8 +136,14 @@ fn match_read(
     })
 }
 
-/// Accounts for every message: it is read, a permanent absence explains why not, or it is lost.
-pub(super) fn check_loss(conversations: &Conversations, presence: &Presence, verdict: &mut Verdict) {
+/// Accounts for every message: it is read, a permanent absence or a restore explains why not, or it is lost.
+pub(super) fn check_loss(
+    history: &History,
+    conversations: &Conversations,
+    health: &Health,
+    presence: &Presence,
+    verdict: &mut Verdict,
+) {
     for (&(from, to), messages) in conversations {
         let mut has_gap = false;
         let last_read_index = messages.iter().rposition(|message| message.read.is_some());
@@ -160,6 +167,12 @@ pub(super) fn check_loss(conversations: &Conversations, presence: &Presence, ver
                 verdict.messages_delivered_recipient_absent += 1;
             } else if is_retrievable && has_gap {
                 verdict.messages_delivered_after_gap += 1;
+            } else if message.is_rolled_back
+                && message
+                    .delivered
+                    .is_some_and(|round| has_expired_during_faults(history, health, presence, to, round))
+            {
+                verdict.messages_expired_sender_restored += 1;
             } else {
                 let state = match (message.saved, message.delivered) {
                     (_, Some(round)) => format!("delivered in round {round} but never read"),

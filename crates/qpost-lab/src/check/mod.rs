@@ -1,5 +1,6 @@
 //! Checks a history against the network's promises.
 
+mod expiry;
 mod health;
 mod messages;
 mod presence;
@@ -68,6 +69,8 @@ pub struct Verdict {
     pub messages_unsaved_sender_absent: usize,
     /// Messages that were never saved, and that a restore removed from their sender's outbox.
     pub messages_unsaved_sender_restored: usize,
+    /// Delivered messages that a restore removed from their sender's outbox, and that expired unread during faults.
+    pub messages_expired_sender_restored: usize,
     /// Messages that a restored recipient lacks, and whose sender has a receipt or was restored without them.
     pub messages_unrepeated_recipient_restored: usize,
     /// Unread messages that are retrievable, and follow such an unsaved message of the same pair.
@@ -106,6 +109,7 @@ impl fmt::Display for Verdict {
             (self.messages_delivered_recipient_absent, "delivered to an absent recipient"),
             (self.messages_unsaved_sender_absent, "unsaved with an absent sender"),
             (self.messages_unsaved_sender_restored, "unsaved with a restored sender"),
+            (self.messages_expired_sender_restored, "expired with a restored sender"),
             (self.messages_unrepeated_recipient_restored, "not repeated to a restored recipient"),
             (self.messages_delivered_after_gap, "delivered after an unsaved message"),
             (self.unhealthy_rounds.len(), "unhealthy rounds"),
@@ -132,7 +136,7 @@ pub fn check_history(history: &History) -> Verdict {
         }
     }
     let conversations = match_messages(history, &mut verdict);
-    messages::check_loss(&conversations, &presence, &mut verdict);
+    messages::check_loss(history, &conversations, &health, &presence, &mut verdict);
     messages::check_latency(&conversations, &health, &mut verdict);
     recovery::check_recovery(history, &health, &mut verdict);
     traffic::check_traffic(history, &presence, &health, &mut verdict);

@@ -19,7 +19,10 @@ fn build_history(texts: &[&str], reads: &[&str]) -> History {
         entries.push(Entry::Round { round, outcome: Outcome::Committed, attempts: 1, live_servers: 20 });
         entries.extend((0..3).map(|client| build_traffic(round, client, 1, 6)));
     }
-    History { header: Header { servers: 20, clients: 3, send_cells: 1, fetch_cells: 6 }, entries }
+    History {
+        header: Header { servers: 20, clients: 3, send_cells: 1, fetch_cells: 6, retention_rounds: None },
+        entries,
+    }
 }
 
 fn build_traffic(round: u64, client: usize, cells_sent: usize, polls_sent: usize) -> Entry {
@@ -163,6 +166,74 @@ fn restored_recipient_may_lack_only_a_message_that_it_read_and_confirmed() {
             add_events(&mut history, 19.2, [Action::ClientRestore { client: 1 }, Action::ClientOnline { client: 1 }]);
         }
         assert_eq!(list_broken_promises(&history), expected);
+    }
+}
+
+/// Returns a history in which client 0 is restored without an unread message whose retention is rounds 2 to 10.
+/// `start_action` is applied at `times.start`, and `end_action` at `times.end`.
+fn build_rollback_history(times: std::ops::Range<f64>, [start_action, end_action]: [Action; 2]) -> History {
+    let mut history = build_history(&["a"], &[]);
+    history.header.retention_rounds = Some(9);
+    history.entries.insert(0, Entry::Applied(Event::from_time(0.0, Action::ClientBackup { client: 0 })));
+    add_events(&mut history, 2.5, [Action::ClientRestore { client: 0 }, Action::ClientOnline { client: 0 }]);
+    add_events(&mut history, times.start, [start_action]);
+    add_events(&mut history, times.end, [end_action]);
+    history
+}
+
+fn build_absence(client: usize) -> [Action; 2] {
+    [Action::ClientOffline { client }, Action::ClientOnline { client }]
+}
+
+fn assert_expiry_exemption(history: &History, is_exempt: bool, case: &str) {
+    let expected = if is_exempt { vec![] } else { vec![Promise::NoLoss] };
+    assert_eq!(list_broken_promises(history), expected, "{case}");
+    assert_eq!(check_history(history).messages_expired_sender_restored, usize::from(is_exempt), "{case}");
+}
+
+#[test]
+fn expiry_exemption_requires_rollback_delivery_and_elapsed_retention() {
+    let base_history = build_rollback_history(2.0..19.5, build_absence(1));
+    assert_expiry_exemption(&base_history, true, "all conditions hold");
+
+    let mut history = base_history.clone();
+    history
+        .entries
+        .retain(|entry| !matches!(entry, Entry::Applied(Event { action: Action::ClientRestore { .. }, .. })));
+    assert_expiry_exemption(&history, false, "the sender is not restored");
+
+    let mut history = base_history.clone();
+    history.entries.swap(0, 1);
+    assert_expiry_exemption(&history, false, "the backup contains the message");
+
+    let mut history = base_history.clone();
+    replace_entry(&mut history, Entry::Delivered { round: 2, id: 0 }, None);
+    assert_expiry_exemption(&history, false, "the message is saved but not delivered");
+
+    for (retention_rounds, is_exempt) in [(Some(17), true), (Some(18), false), (Some(u64::MAX), false), (None, false)] {
+        let mut history = base_history.clone();
+        history.header.retention_rounds = retention_rounds;
+        assert_expiry_exemption(&history, is_exempt, &format!("retention_rounds is {retention_rounds:?}"));
+    }
+}
+
+#[test]
+fn expiry_exemption_requires_faults_that_prevent_three_consecutive_fetch_rounds() {
+    let build_partition = |servers, clients| {
+        [Action::NetworkPartition(Partition { servers, clients, ..Partition::default() }), Action::NetworkHeal]
+    };
+    for (times, actions, is_exempt) in [
+        (4.5..8.5, build_absence(1), true),
+        (5.5..8.5, build_absence(1), false),
+        (4.5..7.5, build_absence(1), false),
+        (4.5..8.5, build_absence(2), false),
+        (4.5..8.5, build_partition(vec![], vec![1]), true),
+        (4.5..8.5, build_partition(vec![], vec![2]), false),
+        (4.5..6.5, build_partition(vec![0], vec![]), true),
+        (4.5..5.5, build_partition(vec![0], vec![]), false),
+    ] {
+        let case = format!("{actions:?} during {times:?}");
+        assert_expiry_exemption(&build_rollback_history(times, actions), is_exempt, &case);
     }
 }
 

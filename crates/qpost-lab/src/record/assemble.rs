@@ -8,7 +8,7 @@ use qpost_protocol::{Round, SubmissionId, SubmissionSet};
 use super::{Commit, Observation, Record};
 use crate::check::Presence;
 use crate::history::{Entry, Header, History, Outcome};
-use crate::workload::{Action, Event};
+use crate::workload::{self, Action, Event};
 
 type Commits<'a> = BTreeMap<Round, Vec<(u64, &'a Commit)>>;
 
@@ -46,8 +46,8 @@ impl Record {
         entries.extend(self.list_rounds(&commits, &events));
         entries.sort_by_key(|&(unix_millis, _)| unix_millis);
 
-        let (servers, clients) = (self.header.servers, self.header.clients);
-        let header = Header { servers, clients, send_cells: SEND_CELLS, fetch_cells: FETCH_CELLS };
+        let workload::Header { servers, clients, retention_rounds, .. } = self.header;
+        let header = Header { servers, clients, send_cells: SEND_CELLS, fetch_cells: FETCH_CELLS, retention_rounds };
         History { header, entries: entries.into_iter().map(|(_, entry)| entry).collect() }
     }
 
@@ -176,7 +176,6 @@ mod tests {
 
     use super::*;
     use crate::record::{Shard, Timeline};
-    use crate::workload;
 
     fn build_submission(round: Round) -> SubmissionId {
         SubmissionId { round, client: ClientId(0) }

@@ -151,32 +151,18 @@ impl<R: Rng> Schedule<'_, R> {
         }
     }
 
-    fn draw_client_fault(&mut self, client: usize, faults: &[Fault], workload: &Workload) {
-        let rounds = workload.header.rounds;
+    fn draw_client_fault(&mut self, client: usize, faults: &[Fault], rounds: u64) {
         // A crash in the first moments of a round could suppress the traffic report of the previous one.
         let start = self.rng.random_range(0..rounds) as f64 + self.rng.random_range(0.05..1.0);
         let times = start..(start + self.rng.random_range(0.01..MAX_FAULT_ROUNDS)).min(rounds as f64);
         if faults.contains(&Fault::ClientCrash) && self.rng.random_bool(CLIENT_CRASH_PROBABILITY) {
             self.add_interval(&times, Action::ClientCrash { client }, Action::ClientOnline { client });
         } else if faults.contains(&Fault::ClientRestore) && self.rng.random_bool(CLIENT_RESTORE_PROBABILITY) {
-            let mut backup_time = (start - self.rng.random_range(0.5..2.0 * MAX_FAULT_ROUNDS)).max(0.0);
-            // An outage can outlast one short retention period. Delivery then needs a resend, so the copy must
-            // hold every message.
-            if workload.header.retention_rounds.is_some() {
-                let send_time = find_last_send_time(workload, client, start);
-                backup_time = send_time.map_or(backup_time, |time| backup_time.max(time.midpoint(start)));
-            }
+            let backup_time = (start - self.rng.random_range(0.5..2.0 * MAX_FAULT_ROUNDS)).max(0.0);
             self.events.push(Event::from_time(backup_time, Action::ClientBackup { client }));
             self.add_interval(&times, Action::ClientRestore { client }, Action::ClientOnline { client });
         }
     }
-}
-
-/// Returns the time of the last message that `client` queues before `end_time`.
-fn find_last_send_time(workload: &Workload, client: usize, end_time: f64) -> Option<f64> {
-    let sends =
-        workload.events.iter().filter(|event| matches!(event.action, Action::Send { from, .. } if from == client));
-    sends.map(Event::get_time).rfind(|&time| time < end_time)
 }
 
 /// Adds faults of the kinds `faults`, which may overlap. All but departures end with `workload`. Apart from
@@ -221,7 +207,7 @@ pub(super) fn add_faults(workload: &mut Workload, faults: &[Fault], round_millis
     // A restart must not end one of the workload's absences.
     let is_absent = |client| workload.events.iter().any(|event| event.action == Action::ClientOffline { client });
     for client in (0..workload.header.clients).filter(|&client| !is_absent(client)) {
-        schedule.draw_client_fault(client, faults, workload);
+        schedule.draw_client_fault(client, faults, workload.header.rounds);
     }
     workload.insert_events(schedule.events);
 }
