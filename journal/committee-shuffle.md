@@ -61,3 +61,9 @@ the threshold, and that attack alone reached 0.87 with known send times. The joi
   pairs after a day at 100 clients (`docs/linking-test.md`). `cover-cells.md` has the remedy.
 - Independent segments on threads would have cut the steady pairs short, and could not speed up 500 servers over 5
   rounds. The simulation runs the hosts of a step in parallel instead.
+
+## After sliced reshares
+
+With [sliced reshares](sliced-reshares.md) and a second stage that follows the seal, the same command at 100 servers and
+300 cells gives 1.03 MB jointly and 0.73 MB in committees. Over 30 rounds, the committees are linked with an accuracy of
+0.97 under both coalitions.
