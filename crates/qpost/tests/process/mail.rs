@@ -1,18 +1,11 @@
 //! `qpost contacts`, the input of `qpost send`, and `qpost inbox --follow`.
 
 use std::fs::{self, File};
-use std::process::Child;
 
 use crate::localnet::NetworkDirectory;
-use crate::support::{assert_failure, create_command, list_strings, lock_network, query_json, run_qpost, wait_until};
-
-struct Follower(Child);
-
-impl Drop for Follower {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
+use crate::support::{
+    KillOnDrop, assert_failure, create_command, list_strings, lock_network, query_json, run_qpost, wait_until,
+};
 
 #[test]
 fn contacts_are_verified_and_the_inbox_is_followed() {
@@ -30,7 +23,7 @@ fn contacts_are_verified_and_the_inbox_is_followed() {
     assert_failure(root, &format!("send {sender} client text"), r#""client0", "client1""#);
     assert_failure(root, &format!("send {sender} client1"), "the text is empty");
     let mut follow = create_command(root, &format!("inbox {recipient} --follow --json"));
-    let _follower = Follower(follow.stdout(File::create(root.join("followed")).unwrap()).spawn().unwrap());
+    let _follower = KillOnDrop(follow.stdout(File::create(root.join("followed")).unwrap()).spawn().unwrap());
     let send_input = |input: &[u8]| {
         fs::write(root.join("input"), input).unwrap();
         let mut send = create_command(root, &format!("send {sender} Client1"));

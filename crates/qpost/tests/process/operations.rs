@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 use std::time::Duration;
 
 use qpost_admin::monitor::{Monitor, MonitorCredential};
@@ -12,18 +12,10 @@ use qpost_admin::{Organizer, decode_token, encode_token, open_environment};
 use qpost_protocol::keys::{ExchangeSecret, Secret};
 
 use crate::localnet::NetworkDirectory;
-use crate::support::{assert_failure, create_command, lock_network, query_json, run_qpost, wait_until};
+use crate::support::{KillOnDrop, assert_failure, create_command, lock_network, query_json, run_qpost, wait_until};
 
 /// The first record of a release with protocol version 77: the length, the magic bytes and the version.
 const OTHER_VERSION_RECORD: &[u8] = b"\x00\x04qp\x00\x4d";
-
-struct KillOnDrop(Child);
-
-impl Drop for KillOnDrop {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
 
 fn start_daemon(root: &Path, arguments: &str, log_name: &str) -> KillOnDrop {
     let log = File::create(root.join(log_name)).expect("the log is created");

@@ -3,23 +3,16 @@
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, thread};
 
 use crate::localnet::NetworkDirectory;
 use crate::support::{
-    assert_failure, create_command, list_strings, lock_network, query_json, run_qpost, run_successfully, wait_until,
+    KillOnDrop, assert_failure, create_command, list_strings, lock_network, query_json, run_qpost, run_successfully,
+    wait_until,
 };
-
-struct Daemon(Child);
-
-impl Drop for Daemon {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
 
 /// Serves one CONNECT request for a loopback address, and counts the bytes to the server.
 fn relay_connection(mut client: TcpStream, byte_count: &AtomicU64) -> io::Result<()> {
@@ -93,7 +86,7 @@ fn an_encrypted_client_is_restored_from_a_live_backup_and_converses_through_a_pr
     let (proxy_port, byte_count) = start_proxy().unwrap();
     let mut command =
         create_unlocked_command(root, &format!("client run --dir restored --socks5 127.0.0.1:{proxy_port}"));
-    let _daemon = Daemon(command.stderr(Stdio::null()).spawn().unwrap());
+    let _daemon = KillOnDrop(command.stderr(Stdio::null()).spawn().unwrap());
     wait_until("the daemon listens", || root.join("restored/api.json").exists());
     let inbox = query_json(root, "inbox --dir restored --wait-count 2 --timeout 60");
     assert_eq!(list_strings(&inbox, "text"), ["answer", "later"]);

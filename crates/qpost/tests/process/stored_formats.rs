@@ -1,27 +1,18 @@
 //! Directories that an earlier release wrote still open, with all their content.
 
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{create_command, list_strings, query_json, run_qpost, run_successfully, wait_until};
+use crate::support::{KillOnDrop, create_command, list_strings, query_json, run_qpost, run_successfully, wait_until};
 
 fn copy_stored_directories(release: &str) -> TempDir {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release).join(".");
     let directory = TempDir::new().expect("a temporary directory");
     run_successfully(Command::new("cp").arg("-R").arg(source).arg(directory.path()));
     directory
-}
-
-struct KillOnDrop(Child);
-
-impl Drop for KillOnDrop {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Running the binary, and waiting for conditions.
 
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,15 @@ use serde_json::Value;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_qpost");
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Kills a child process when the test ends, also by a panic.
+pub struct KillOnDrop(pub Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
 
 /// Lets one network run at a time, so that networks compete neither for cores nor for ports.
 pub fn lock_network() -> MutexGuard<'static, ()> {
