@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use rand::RngExt;
 
+use super::pages::PagedBytes;
 use super::{Disk, File, create_lock_error, validate_name};
 
 /// The unit that a power loss keeps or loses as a whole.
@@ -25,8 +26,8 @@ struct DiskState {
 
 #[derive(Clone, Default)]
 struct Content {
-    current: Vec<u8>,
-    durable: Vec<u8>,
+    current: PagedBytes,
+    durable: PagedBytes,
     unsynced: Vec<Change>,
     /// Alive while the handle that holds the lock is.
     lock_owner: Weak<()>,
@@ -38,16 +39,11 @@ enum Change {
     Resize { length: usize },
 }
 
-fn write_bytes(file: &mut Vec<u8>, offset: usize, data: &[u8]) {
-    file.resize(file.len().max(offset + data.len()), 0);
-    file[offset..][..data.len()].copy_from_slice(data);
-}
-
 impl Change {
-    fn apply_to(&self, file: &mut Vec<u8>) {
+    fn apply_to(&self, file: &mut PagedBytes) {
         match self {
-            Self::Write { offset, data } => write_bytes(file, *offset, data),
-            Self::Resize { length } => file.resize(*length, 0),
+            Self::Write { offset, data } => file.write_at(*offset, data),
+            Self::Resize { length } => file.set_length(*length),
         }
     }
 }
@@ -67,7 +63,7 @@ impl Content {
             // The outcome must not depend on the order in which a page cache with a hash table flushes its pages.
             sector_writes.sort_by_key(|(offset, _)| offset / SECTOR_BYTES);
             for (offset, data) in sector_writes.into_iter().filter(|_| is_kept()) {
-                write_bytes(&mut self.durable, offset, data);
+                self.durable.write_at(offset, data);
             }
             if let Some(resize @ Change::Resize { .. }) = run.last().filter(|_| is_kept()) {
                 resize.apply_to(&mut self.durable);
@@ -80,7 +76,7 @@ impl Content {
 
 impl DiskState {
     fn get_used_bytes(&self) -> u64 {
-        self.files.values().map(|content| content.lock().current.len() as u64).sum()
+        self.files.values().map(|content| content.lock().current.get_length() as u64).sum()
     }
 
     fn check_free_space(&self, added_bytes: u64) -> io::Result<()> {
@@ -153,14 +149,15 @@ impl Disk for MemoryDisk {
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         validate_name(name)?;
-        Ok(self.0.lock().files.get(name).map(|content| content.lock().current.clone()))
+        Ok(self.0.lock().files.get(name).map(|content| content.lock().current.to_vec()))
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
         validate_name(name)?;
         let mut state = self.0.lock();
         state.check_free_space(content.len() as u64)?;
-        let content = Content { current: content.to_vec(), durable: content.to_vec(), ..Content::default() };
+        let bytes = PagedBytes::from_slice(content);
+        let content = Content { current: bytes.clone(), durable: bytes, ..Content::default() };
         state.files.insert(name.to_owned(), Arc::new(Mutex::new(content)));
         Ok(())
     }
@@ -171,7 +168,7 @@ impl Disk for MemoryDisk {
 
     fn erase_file(&self, name: &str) -> io::Result<()> {
         if let Some(content) = self.take_file(name)? {
-            content.lock().current.fill(0);
+            content.lock().current.fill_with_zeros();
         }
         Ok(())
     }
@@ -210,10 +207,7 @@ impl MemoryFile {
 
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        let content = self.content.lock();
-        let data = content.current.get(offset as usize..).and_then(|rest| rest.get(..output.len()));
-        output.copy_from_slice(data.ok_or(io::ErrorKind::UnexpectedEof)?);
-        Ok(())
+        Ok(self.content.lock().current.read_at(offset as usize, output).ok_or(io::ErrorKind::UnexpectedEof)?)
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
@@ -225,7 +219,7 @@ impl File for MemoryFile {
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.content.lock().current.len() as u64)
+        Ok(self.content.lock().current.get_length() as u64)
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
@@ -234,7 +228,8 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         self.modify_content(0, |content| {
-            content.unsynced.drain(..).for_each(|change| change.apply_to(&mut content.durable));
+            content.unsynced.clear();
+            content.durable.clone_from(&content.current);
         })
     }
 

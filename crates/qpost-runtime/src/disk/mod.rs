@@ -2,6 +2,7 @@
 
 mod directory;
 mod memory;
+mod pages;
 
 use std::io;
 use std::sync::Arc;
