@@ -13,7 +13,7 @@ use qpost_lab::json_lines::{read_file, write_file};
 use qpost_lab::link::{LinkOptions, run_link_test};
 use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::record::{ExternalFault, Record};
-use qpost_lab::report::Report;
+use qpost_lab::report::{Axis, Report, draw_cost_plot};
 use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
 use qpost_lab::workload::{GeneratorOptions, Scenario, Workload, generate_scenario, generate_workload};
 use serde::Serialize;
@@ -94,6 +94,17 @@ enum Command {
         /// Write each seed's workload, history and report to this directory
         #[arg(long, value_name = "DIRECTORY")]
         output_directory: Option<PathBuf>,
+    },
+    /// Plot the predicted bytes per server, with the figures of measured runs
+    Plot {
+        /// The size to vary
+        #[arg(long, value_enum)]
+        against: Axis,
+        /// Reports of runs; those of other sizes are left out
+        reports: Vec<PathBuf>,
+        /// The SVG file to write
+        #[arg(long)]
+        output: PathBuf,
     },
     /// Test whether a coalition of 20% of the servers can link senders to recipients
     LinkTest(LinkOptions),
@@ -215,6 +226,11 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             }
             let base = workload.map(|path| read_file(&path, Workload::parse_bytes)).transpose()?;
             run_simulations(seeds, base.as_ref(), &options, output_directory.as_deref(), is_json)
+        }
+        Command::Plot { against, reports, output } => {
+            let read_report = |path: &PathBuf| read_file(path, |bytes| Ok(serde_json::from_slice(bytes)?));
+            let svg = draw_cost_plot(against, &reports.iter().map(read_report).collect::<Result<Vec<_>>>()?)?;
+            write_file(&output, |writer| writer.write_all(svg.as_bytes()))
         }
         Command::LinkTest(options) => {
             let report = run_link_test(&options)?;

@@ -9,7 +9,8 @@ use crate::workload::{Action, Event};
 
 /// The rounds in which a message first reached each state.
 pub(crate) struct Message<'a> {
-    id: u64,
+    pub id: u64,
+    pub byte_count: usize,
     sha256: &'a str,
     pub queued: u64,
     pub saved: Option<u64>,
@@ -33,13 +34,14 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
     let mut conversations = Conversations::new();
     let mut indices = BTreeMap::new();
     for entry in &history.entries {
-        if let &Entry::Queued { round, id, from, to, ref sha256, .. } = entry {
+        if let &Entry::Queued { round, id, from, to, bytes, ref sha256 } = entry {
             let messages = conversations.entry((from, to)).or_default();
             if indices.insert(id, ((from, to), messages.len())).is_some() {
                 verdict.add_violation(Promise::Consistency, format!("message {id} is queued twice"));
             }
             messages.push(Message {
                 id,
+                byte_count: bytes,
                 sha256,
                 queued: round,
                 saved: None,

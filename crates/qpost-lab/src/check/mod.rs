@@ -15,7 +15,7 @@ use std::fmt;
 use serde::Serialize;
 
 use self::health::Health;
-pub(crate) use self::messages::match_messages;
+pub(crate) use self::messages::{Conversations, Message, match_messages};
 pub(crate) use self::presence::Presence;
 use crate::history::{Entry, History};
 

@@ -1,18 +1,21 @@
 //! The measurements of a run. Costs and round figures exclude the warm-up and the drain.
 
+mod backlog;
+mod plot;
 mod trend;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
+pub use self::plot::{Axis, Measurement, draw_cost_plot};
 pub use self::trend::TrendInterval;
-use crate::check::{Verdict, check_history, match_messages};
+use crate::check::{Presence, Verdict, check_history, match_messages};
 use crate::history::{Entry, History, Outcome};
 use crate::record::{Observation, Record, Usage};
 
 /// The median and maximum over servers or clients. Both are 0 without samples.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Spread {
     /// The median.
     pub median: f64,
@@ -97,6 +100,10 @@ pub struct Report {
     pub saved_to_delivered_rounds: Percentiles,
     /// Over the messages that were read, absences of sender and recipient included.
     pub queued_to_read_rounds: Percentiles,
+    /// Over the one-cell messages between online clients that waited behind no other mail.
+    pub queued_to_read_rounds_without_backlog: Percentiles,
+    /// The number of those messages.
+    pub messages_without_backlog: usize,
     /// Payload bytes sent per server and round.
     pub bytes_per_step: BTreeMap<String, StepBytes>,
     /// The number of servers' reports of an aborted attempt, by phase and cause.
@@ -210,6 +217,8 @@ impl Report {
         }));
         let conversations = match_messages(history, &mut Verdict::default());
         let messages = conversations.values().flatten();
+        let presence = Presence::from_events(history.iter_events());
+        let latencies_without_backlog = backlog::list_latencies_without_backlog(&conversations, &presence);
         let costs = sum_server_costs(record);
         let verdict = check_history(history);
         Self {
@@ -238,6 +247,10 @@ impl Report {
             ),
             queued_to_read_rounds: Percentiles::from_samples(
                 messages.filter_map(|message| Some((message.read? - message.queued) as f64)),
+            ),
+            messages_without_backlog: latencies_without_backlog.len(),
+            queued_to_read_rounds_without_backlog: Percentiles::from_samples(
+                latencies_without_backlog.into_iter().map(|round_count| round_count as f64),
             ),
             bytes_per_step: compute_step_bytes(&costs),
             abort_reasons,
