@@ -48,8 +48,12 @@ define_steps! {
     Input = "input",
     /// Reshares the sum of the keep bits and the squares of the padding mask's seeds.
     Count = "count",
+    /// Deals every holder's shares of the clients' sharings, after a nonzero syndrome.
+    InputShares = "input_shares",
     /// Opens syndromes of the clients' sharings, to find inconsistent ones.
     InputSyndromes = "input_syndromes",
+    /// Opens the errors of a dealer's shares of the clients' sharings to that dealer.
+    InputErrors = "input_errors",
     /// Opens the constraints on keep bits and addresses.
     Validation = "validation",
     /// Zeroes the keep bits and addresses of rejected cells.

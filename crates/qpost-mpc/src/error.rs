@@ -45,7 +45,7 @@ pub enum MpcError {
     /// Jointly random values are unusable. Without a cheater, about one attempt in 5,000 ends so.
     #[error("the values opened in step {0:?} are degenerate: random values collided, or a server misbehaved")]
     DegenerateRandomness(Step),
-    /// Too many sharings are inconsistent in a way that either their clients or dealers may have caused.
+    /// Too many sharings do not decode, and the dealers are too few to show that their clients are at fault.
     #[error(
         "{rejected_count} cells have inconsistent shares, above the limit of {limit}: dealers or clients misbehaved"
     )]

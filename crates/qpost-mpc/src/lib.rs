@@ -3,6 +3,7 @@
 mod agreement;
 mod channel;
 mod coin;
+mod correction;
 pub mod cost;
 mod dealing;
 mod error;

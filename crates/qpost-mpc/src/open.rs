@@ -94,6 +94,29 @@ pub(crate) async fn open_from<C: Channel>(
     Ok(opened)
 }
 
+/// Reveals each of `tensors` to its server only. Returns this server's tensor, if it has one.
+pub(crate) async fn open_privately<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    tensors: BTreeMap<ServerId, Tensor>,
+) -> Result<Option<OpenedTensor>, MpcError> {
+    session.require_running()?;
+    for (&receiver, tensor) in &tensors {
+        let mut body = Vec::new();
+        encode_elements(tensor.get_shares(), &mut body);
+        session.send_message(receiver, step, Kind::Shares, &body);
+    }
+    let mut opened = None;
+    if let Some(layout) = tensors.get(&session.config.own_id).map(Tensor::get_layout) {
+        let holders = session.config.participants.clone();
+        let quorum = Quorum::from_count(&holders, get_dealer_quorum(session.config.threshold, layout.degree));
+        let result = receive_opening(session, step, &holders, &[layout], &quorum).await;
+        opened = session.abort_on_error(result)?.pop();
+    }
+    session.finish_exchange(&());
+    Ok(opened)
+}
+
 async fn receive_opening<C: Channel>(
     session: &mut Session<C>,
     step: Step,

@@ -123,6 +123,21 @@ pub(crate) fn request_coin_mask(participant_count: usize, lanes: usize) -> Reque
     Request::randomize([1, CHALLENGE_COUNT * participant_count.div_ceil(lanes), lanes], lanes)
 }
 
+/// Verifies that `dealings`, which include a [coin mask](request_coin_mask), have the degree of `mask`. Unlike a
+/// whole verification, it needs no product quorum. Returns its coin and the opened `extra_tensors`.
+pub(crate) async fn verify_dealing_degrees<C: Channel>(
+    session: &mut Session<C>,
+    dealings: &[Arc<Dealings>],
+    extra_tensors: &[&Tensor],
+    mask: &Tensor,
+) -> Result<(Coin, Vec<OpenedTensor>), MpcError> {
+    let (participants, layout) = (session.config.participants.clone(), mask.get_layout());
+    let quorum = Quorum::from_count(&participants, get_dealer_quorum(session.config.threshold, layout.degree));
+    let coin = draw_coin(session, &quorum).await?;
+    let sums = CheckSums::from_dealings(dealings, layout, session.get_own_point(), coin);
+    Ok((coin, verify_degrees(session, &sums, mask, extra_tensors).await?))
+}
+
 /// Opens the masked degree check, and `extra_tensors` in the same exchange. Those must be safe to reveal
 /// even if the check fails.
 pub(crate) async fn verify_degrees<C: Channel>(

@@ -140,9 +140,10 @@ impl CommitteeNetwork {
         let (mut network, threshold) = (MemoryNetwork::new(seed), self.sharing.threshold);
         let leader = members.iter().next().context("the committee is empty")?;
         let attempt = network.run_attempt(members, leader, threshold, async |session| {
-            let shares = shares.get(&session.get_config().own_id).cloned();
+            let shares = shares.get(&session.get_config().own_id).map(|own| own.iter().cloned().map(Some).collect());
             let group = InputGroup {
                 dealers: members.clone(),
+                holders: members.clone(),
                 lanes: self.sharing.lanes,
                 threshold,
                 submission_count: cells.len(),

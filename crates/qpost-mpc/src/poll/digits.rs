@@ -4,18 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qpost_field::{Fp, Matrix};
-use qpost_protocol::parameters::{FETCH_CELLS, get_dealer_quorum};
+use qpost_protocol::ServerId;
 use qpost_protocol::poll::{DIGIT_ELEMENTS, DigitLayout};
-use qpost_protocol::{ServerId, ServerSet};
 
+use super::inputs::{DigitInputs, DigitSharings};
 use super::plan::{Batch, PollIndex, PollPlan};
-use crate::coin::{CHALLENGE_COUNT, Coin, draw_coin};
+use crate::coin::{CHALLENGE_COUNT, Coin};
 use crate::error::require_argument;
-use crate::locate::{Syndromes, locate_wrong_values};
-use crate::quorum::Quorum;
+use crate::locate::{Syndromes, accuse_dealers, locate_wrong_values};
 use crate::reshare::{Dealings, deal_requests, take_array};
 use crate::slices::{Reshared, deal_in_slices};
-use crate::verify::{CheckSums, request_coin_mask, verify_degrees};
+use crate::verify::{request_coin_mask, verify_dealing_degrees};
 use crate::witness::exchange_witnesses;
 use crate::{Channel, Layout, MpcError, OpenedTensor, Request, Session, Step, Tensor};
 
@@ -29,37 +28,32 @@ pub struct DigitShares {
 }
 
 /// Reshares the digits of every batch of `plan`, and verifies the degree of the result.
-///
-/// `digit_shares` has this server's `FetchShare::digit_shares` for each fetch of the plan. A
-/// participant that passes `None` deals nothing, but receives as usual.
 pub async fn share_digits<C: Channel>(
     session: &mut Session<C>,
     plan: &PollPlan,
-    digit_shares: Option<&[&[Fp]]>,
+    inputs: DigitInputs,
 ) -> Result<DigitShares, MpcError> {
-    let result = run_digit_exchanges(session, plan, digit_shares).await;
+    let result = run_digit_exchanges(session, plan, inputs).await;
     session.abort_on_error(result)
 }
 
 async fn run_digit_exchanges<C: Channel>(
     session: &mut Session<C>,
     plan: &PollPlan,
-    digit_shares: Option<&[&[Fp]]>,
+    inputs: DigitInputs,
 ) -> Result<DigitShares, MpcError> {
-    let expected_lengths = plan.layouts.iter().map(|layout| FETCH_CELLS * layout.get_rows_per_poll());
-    let has_valid_lengths = digit_shares.is_none_or(|all| all.iter().map(|shares| shares.len()).eq(expected_lengths));
-    require_argument(has_valid_lengths, "digit_shares must match the layout of each fetch of the plan")?;
     require_argument(plan.threshold == session.config.threshold, "the plan must have the session's threshold")?;
     session.extend_transcript(plan);
 
     let layouts: BTreeSet<DigitLayout> = plan.batches.iter().map(|batch| batch.layout).collect();
-    let participants = session.config.participants.clone();
-    let create_requests = || {
+    let participant_count = session.config.participants.len();
+    let create_requests = |sharings: &DigitSharings| {
         let mask = Request::randomize([1, CHALLENGE_COUNT, plan.code_lanes], plan.code_lanes).without_checks();
-        let digits = layouts.iter().map(|&layout| request_digits(plan, layout, &participants, digit_shares));
-        [request_coin_mask(participants.len(), plan.code_lanes)].into_iter().chain(digits).chain([mask]).collect()
+        let digits = layouts.iter().map(|&layout| request_digits(plan, layout, sharings));
+        [request_coin_mask(participant_count, plan.code_lanes)].into_iter().chain(digits).chain([mask]).collect()
     };
-    let tensors = reshare_digits(session, create_requests).await?;
+    let sharings = DigitSharings::new(session, plan, inputs)?;
+    let tensors = reshare_digits(session, sharings, plan.code_lanes, create_requests).await?;
 
     let mut shares = Matrix::zeros(plan.batches.len(), DIGIT_ELEMENTS);
     // The first tensor is the coin mask.
@@ -73,13 +67,15 @@ async fn run_digit_exchanges<C: Channel>(
 
 /// Returns the result of each request but the last, which is the mask of the degree check.
 ///
-/// Slices have too few dealers to correct a wrong value, so after a nonzero syndrome every server deals
-/// everything. The value is the fault of its dealer or of a client, so the dealer is dropped but not accused.
+/// A nonzero syndrome is the fault of a dealer or of a client, so the clients' sharings are corrected first. Then
+/// every server deals everything, and a value that is still wrong is its dealer's fault.
 async fn reshare_digits<C: Channel>(
     session: &mut Session<C>,
-    create_requests: impl Fn() -> Vec<Request>,
+    mut sharings: DigitSharings,
+    lanes: usize,
+    create_requests: impl Fn(&DigitSharings) -> Vec<Request>,
 ) -> Result<Vec<Tensor>, MpcError> {
-    let mut results = deal_in_slices(session, Step::PollDigits, create_requests()).await?;
+    let mut results = deal_in_slices(session, Step::PollDigits, create_requests(&sharings)).await?;
     let [mask] = take_array(&mut results);
     let checked = exchange_witnesses(session, &results, Coin(session.get_transcript())).await?;
     let dealings: Vec<_> = results.iter().flat_map(Reshared::list_dealings).collect();
@@ -88,11 +84,13 @@ async fn reshare_digits<C: Channel>(
     }
     drop((results, checked, dealings));
 
-    let mut dealings = deal_requests(session, Step::PollDigits, create_requests()).await?;
+    sharings.correct_shares(session, lanes).await?;
+    let mut dealings = deal_requests(session, Step::PollDigits, create_requests(&sharings)).await?;
     let [mask] = take_array(&mut dealings);
     verify_dealings(session, &dealings, &[], &mask.combine_all()).await?;
     let participants = session.config.participants.clone();
     let error_sets = locate_wrong_values(session, &dealings, &participants).await?;
+    accuse_dealers(session, &error_sets);
     let tensors = (dealings.iter().zip(&error_sets))
         .map(|(dealings, error_sets)| dealings.combine_dealers(&dealings.select_correct_dealers(error_sets)));
     Ok(tensors.collect())
@@ -103,22 +101,17 @@ fn iter_batches(plan: &PollPlan, layout: DigitLayout) -> impl Iterator<Item = (u
 }
 
 /// Requests the transposition of `[batch, column; digit]` for the batches that have `layout`.
-fn request_digits(
-    plan: &PollPlan,
-    layout: DigitLayout,
-    participants: &ServerSet,
-    digit_shares: Option<&[&[Fp]]>,
-) -> Request {
+fn request_digits(plan: &PollPlan, layout: DigitLayout, sharings: &DigitSharings) -> Request {
     let batches: Vec<&Batch> = iter_batches(plan, layout).map(|(_, batch)| batch).collect();
     let source_layout = Layout::new([batches.len(), plan.code_lanes, DIGIT_ELEMENTS], layout.lanes, layout.degree);
     let rows_per_poll = layout.get_rows_per_poll();
-    let source = digit_shares.map(|digit_shares| {
+    let source = sharings.select_shares(layout).map(|get_shares| {
         Tensor::from_fn(source_layout, |tile, batch, lane| match batches[batch].polls[lane] {
-            Some(PollIndex { fetch, poll }) => digit_shares[fetch][poll * rows_per_poll + tile],
+            Some(PollIndex { fetch, poll }) => get_shares(fetch)[poll * rows_per_poll + tile],
             None => Fp::ZERO,
         })
     });
-    Request::transpose_from(participants.clone(), source_layout, source, plan.code_lanes).without_checks()
+    Request::transpose_from(sharings.get_dealers(layout), source_layout, source, plan.code_lanes).without_checks()
 }
 
 /// Verifies that `dealings` have the degree of `mask`. Returns whether the syndromes of `checked` are zero.
@@ -132,11 +125,7 @@ async fn verify_dealings<C: Channel>(
     checked: &[Arc<Dealings>],
     mask: &Tensor,
 ) -> Result<bool, MpcError> {
-    let (participants, layout) = (session.config.participants.clone(), mask.get_layout());
-    let quorum = Quorum::from_count(&participants, get_dealer_quorum(session.config.threshold, layout.degree));
-    let coin = draw_coin(session, &quorum).await?;
-    let sums = CheckSums::from_dealings(dealings, layout, session.get_own_point(), coin);
     let syndromes: Vec<Tensor> = checked.iter().filter_map(|each| Syndromes::compute_combination(each)).collect();
-    let syndromes = verify_degrees(session, &sums, mask, &Vec::from_iter(&syndromes)).await?;
+    let (_, syndromes) = verify_dealing_degrees(session, dealings, &Vec::from_iter(&syndromes), mask).await?;
     Ok(syndromes.iter().all(OpenedTensor::is_zero))
 }

@@ -16,6 +16,7 @@
 mod audit;
 mod digits;
 mod index_line;
+mod inputs;
 mod plan;
 mod replies;
 mod scan;
@@ -23,6 +24,7 @@ mod scan;
 mod tests;
 
 pub use digits::{DigitShares, share_digits};
+pub use inputs::DigitInputs;
 pub use plan::{FetchHeader, PollPlan};
 pub use replies::reshare_replies;
 pub(crate) use replies::select_format;

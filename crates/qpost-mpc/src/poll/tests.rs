@@ -34,6 +34,8 @@ struct Fetch {
     secrets: FetchSecrets,
     /// One per server.
     shares: Vec<FetchShare>,
+    /// The servers whose share has a wrong MAC.
+    lacking: ServerSet,
     expected: Bodies,
 }
 
@@ -103,7 +105,7 @@ impl Scenario {
         let (upload, secrets) = split_fetch(&epoch, id, &keys, &polls, &mut self.rng);
         let open_share = |(index, key)| upload.get_part(&epoch, id, index).open_part(&epoch, id, index, key).unwrap();
         let shares = keys.iter().enumerate().map(open_share).collect();
-        self.fetches.push_mut(Fetch { id, epoch, keys, secrets, shares, expected })
+        self.fetches.push_mut(Fetch { id, epoch, keys, secrets, shares, lacking: ServerSet::default(), expected })
     }
 
     /// Adds a fetch of `rows` in the recent window, on columns 0 to 5.
@@ -154,8 +156,11 @@ impl Scenario {
         let results = network.run_attempt(participants, ServerId(0), parameters.min_threshold, async |session| {
             let own_id = session.get_config().own_id;
             let (index, is_dealer) = (usize::from(own_id.0), !abstaining.contains(own_id));
-            let shares: Vec<&[Fp]> = fetches.iter().map(|fetch| &fetch.shares[index].digit_shares[..]).collect();
-            let mut digits = share_digits(session, &plan, is_dealer.then_some(&shares)).await?;
+            let get_shares =
+                |fetch: &Fetch| (!fetch.lacking.contains(own_id)).then(|| fetch.shares[index].digit_shares.clone());
+            let shares = is_dealer.then(|| fetches.iter().map(get_shares).collect());
+            let mut digits =
+                share_digits(session, &plan, DigitInputs { dealers: participants.clone(), shares }).await?;
             alter_digits(&mut digits);
             let weights = compute_lane_weights(parameters.code_lanes, get_party_point(own_id.0));
             let scanned = scan_windows::<Infallible>(&plan, &digits, |rows, consume| {
@@ -340,6 +345,36 @@ async fn wrong_digit_values_are_corrected_without_an_accusation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn malformed_fetches_do_not_keep_lying_dealers_from_being_corrected() {
+    for server_count in [10, 20, 60] {
+        let mut scenario = Scenario::new(server_count, 0..4);
+        scenario.add_random_fetches(24);
+        let threshold = scenario.parameters.min_threshold;
+        for (index, fetch) in scenario.fetches.iter_mut().enumerate() {
+            // Half of the clients are honest, and the first `threshold` servers lie about their digits.
+            let first_server = threshold + index % (server_count - 2 * threshold);
+            let wrong_servers = match index % 8 {
+                0 => 0..server_count,
+                1 => first_server..first_server + 1,
+                2 => first_server..first_server + threshold,
+                3 => 0..0,
+                _ => 0..threshold,
+            };
+            for share in &mut fetch.shares[wrong_servers] {
+                share.digit_shares.fill_with(|| Fp::random(&mut scenario.rng));
+            }
+            match index % 8 {
+                0 => fetch.expected.fill(None),
+                3 => fetch.lacking = collect_servers(first_server..first_server + threshold),
+                _ => {}
+            }
+        }
+        assert_eq!(scenario.assert_replies().await, []);
+        assert_eq!(scenario.network.take_evidence(), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn wrong_reply_values_are_corrected_and_their_dealers_accused() {
     let (mut scenario, cheaters) = (Scenario::new(20, 0..4), collect_servers(1..5));
     scenario.add_random_fetches(3);
@@ -484,7 +519,9 @@ async fn leader_that_sends_two_coins_cannot_unmask_the_degree_check() {
         Action::Deliver
     });
     let zeros = vec![Fp::ZERO; scenario.fetches[0].shares[0].digit_shares.len()];
-    let protocol = async |session: &mut _| share_digits(session, &plan, Some(&[&zeros])).await;
+    let dealers = scenario.participants.clone();
+    let create_inputs = || DigitInputs { dealers: dealers.clone(), shares: Some(vec![Some(zeros.clone())]) };
+    let protocol = async |session: &mut _| share_digits(session, &plan, create_inputs()).await;
     scenario.network.run_attempt(&scenario.participants, ServerId(0), min_threshold, protocol).await;
 
     let mut first_shares: BTreeMap<_, _> = receiver.try_iter().collect();

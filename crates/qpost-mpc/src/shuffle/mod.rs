@@ -20,14 +20,15 @@ pub use self::shares::{ShuffledLayout, ShuffledShares};
 use self::validate::validate_cells;
 use crate::error::require_argument;
 use crate::reshare::{run_pipelines, take_array};
-use crate::slices::deal_in_slices;
 use crate::verify::reshare_and_verify_degrees;
-use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare, reshare_and_verify};
+use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare, reshare_all, reshare_and_verify};
 
 /// The submissions of one epoch. Everything but `shares` is public, and the same on all participants.
 pub struct InputGroup {
-    /// The servers that hold a share of every submission of the group.
+    /// The servers that deal first. Unless they hold every submission, the group needs a correction.
     pub dealers: ServerSet,
+    /// The servers that deal in a correction, which include `dealers`.
+    pub holders: ServerSet,
     /// l_in.
     pub lanes: usize,
     /// The threshold of the group's epoch, which may differ from the session's. Each client's sharing
@@ -35,8 +36,8 @@ pub struct InputGroup {
     pub threshold: usize,
     /// The number of submissions.
     pub submission_count: usize,
-    /// This server's shares of each submission, or `None` unless it is a dealer.
-    pub shares: Option<Vec<Vec<Fp>>>,
+    /// This server's shares of each submission that it holds, or `None` unless it is one of `holders`.
+    pub shares: Option<Vec<Option<Vec<Fp>>>>,
 }
 
 /// The verified outcome of [`shuffle_cells`]. Servers with the same `transcript` agree on every public field.
@@ -86,8 +87,8 @@ async fn run_shuffle<C: Channel>(
 
     let submission_count = groups.iter().map(|group| group.submission_count).sum();
     let grid = Grid::choose(submission_count, filler_count, max_lanes);
-    let slots = grid.assign_slots(submission_count, session.get_transcript());
-    let mut requests = input::create_requests(groups, grid, &slots, cell_layout)?;
+    let inputs = Inputs::new(session, grid, cell_layout, groups)?;
+    let mut requests = inputs.create_requests();
     requests.extend([
         PowerTable::request_keys(grid.block_size, grid.block_count, grid.lanes),
         PowerTable::request_keys(grid.block_count, grid.block_size, grid.lanes),
@@ -95,13 +96,12 @@ async fn run_shuffle<C: Channel>(
         PaddingMask::request_seeds(),
         validate::request_masks(grid, threshold),
     ]);
-    let mut results = deal_in_slices(session, Step::Input, requests).await?;
-    let [first_keys, second_keys, filler_bodies, seeds, masks] =
-        take_array(&mut results).map(|part| part.combine_all());
+    let mut results = reshare_all(session, Step::Input, requests).await?;
+    let [first_keys, second_keys, filler_bodies, seeds, masks] = take_array(&mut results);
 
-    let inputs = Inputs::new(session, grid, cell_layout, slots, results);
+    let cells = inputs.combine_cells(results);
     let seed_squares = PaddingMask::request_squares(&seeds, grid.lanes);
-    let (valid, seed_squares) = validate_cells(session, inputs, &masks, seed_squares).await?;
+    let (valid, seed_squares) = validate_cells(session, inputs, cells, &masks, seed_squares).await?;
 
     let mut padding = PaddingMask::new(&seeds, &seed_squares, filler_count)?;
     let mut first_powers = PowerTable::new(first_keys, grid.block_size);

@@ -30,15 +30,15 @@ pub(super) fn request_masks(grid: Grid, threshold: usize) -> Request {
     request_zero_mask([CHALLENGE_COUNT, grid.input_plane_count + 1, grid.block_count], grid.lanes, threshold)
 }
 
-/// Verifies all dealings so far and validates `inputs`. `side_request` shares these exchanges: its result
+/// Verifies all dealings so far and validates `cells`, the result of `inputs`. `side_request` shares these exchanges: its result
 /// is verified and opened.
 pub(super) async fn validate_cells<C: Channel>(
     session: &mut Session<C>,
     mut inputs: Inputs,
+    mut cells: Tensor,
     masks: &Tensor,
     side_request: Request,
 ) -> Result<(ValidCells, OpenedTensor), MpcError> {
-    let mut cells = inputs.combine_cells();
     let requests = vec![request_block_counts(&cells), side_request];
     let (mut results, check) = reshare_and_verify_degrees(session, Step::Count, requests).await?;
     let [mut block_counts, side_result] = take_array(&mut results);
@@ -48,10 +48,9 @@ pub(super) async fn validate_cells<C: Channel>(
 
     let mut rejected_slots = BTreeSet::new();
     if !syndromes.is_zero() {
-        rejected_slots = inputs.resolve_inconsistencies(session, coin).await?;
-        cells = inputs.combine_cells();
         // The constraints of a cell that a dealer has altered would reveal its address.
-        (block_counts, coin) = discard_cells(session, &mut cells, &rejected_slots).await?;
+        (cells, rejected_slots) = inputs.correct_cells(session).await?;
+        (block_counts, coin) = count_and_verify(session, &cells).await?;
     }
 
     let plane_count = inputs.grid.input_plane_count;
@@ -124,6 +123,11 @@ async fn discard_cells<C: Channel>(
         reshare(session, Step::Discard, [Request::transpose(controls, balance_lanes(row_count, lanes))]).await?;
     let [controls] = reshare(session, Step::Discard, [Request::transpose(controls, lanes)]).await?;
     cells.write_block(0, CellLayout::KEEP_INDEX, &controls);
+    count_and_verify(session, cells).await
+}
+
+/// Verifies all dealings so far. Returns the block counts of `cells`, and a coin.
+async fn count_and_verify<C: Channel>(session: &mut Session<C>, cells: &Tensor) -> Result<(Tensor, Coin), MpcError> {
     let (mut results, check) =
         reshare_and_verify_degrees(session, Step::Count, vec![request_block_counts(cells)]).await?;
     let ([block_counts], coin) = (take_array(&mut results), check.coin);

@@ -12,14 +12,15 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::world::*;
 
-/// Runs a round that has an inconsistent and an invalid submission, so that it uses every step. Returns
-/// whether it committed, in which case the result was verified.
+/// Runs a round that has an inconsistent, a correctable and an invalid submission, so that it uses every step.
+/// Returns whether it committed, in which case the result was verified.
 async fn run_round_with_rejections(world: &mut World) -> bool {
     let mut messages = world.create_messages(6, 6);
     let mut cells = world.build_cells(&messages);
     cells[0][CellLayout::KEEP_INDEX] = Fp::new(2);
     let mut group = world.share_with_all(&cells);
     group.shares.values_mut().for_each(|shares| shares[1][0] = Fp::random(&mut world.rng));
+    group.shares.get_mut(&get_server(9)).expect("the server is a dealer")[2][0] += Fp::ONE;
     (messages[0].recipient, messages[1].recipient) = (None, None);
 
     let sealed = get_successes(world.run_shuffle(&[group]).await);

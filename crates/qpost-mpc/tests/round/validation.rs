@@ -48,7 +48,7 @@ async fn rejects_each_kind_of_invalid_cell() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn drops_lying_dealers_instead_of_clients() {
+async fn corrects_lying_dealers_instead_of_rejecting_clients() {
     let mut world = World::new(20, 9, 2);
     let messages = world.create_messages(40, 30);
     let cells = world.build_cells(&messages);
@@ -62,7 +62,7 @@ async fn drops_lying_dealers_instead_of_clients() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rejects_the_cell_when_no_dealer_can_be_dropped() {
+async fn rejects_the_cell_when_the_dealers_have_no_surplus() {
     let mut world = World::new(20, 9, 3);
     let messages = world.create_messages(10, 10);
     let mut group = world.share_cells(&world.build_cells(&messages), &create_servers(0..14), 6);
@@ -71,7 +71,7 @@ async fn rejects_the_cell_when_no_dealer_can_be_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn aborts_instead_of_rejecting_many_cells() {
+async fn aborts_instead_of_rejecting_many_cells_that_dealers_may_have_altered() {
     let mut world = World::new(20, 9, 4);
     let messages = world.create_messages(30, 30);
     let mut group = world.share_cells(&world.build_cells(&messages), &create_servers(0..14), 6);
@@ -93,4 +93,38 @@ async fn any_number_of_certainly_invalid_cells_harms_only_their_clients() {
     corrupt_shares(&mut group, 7, 24..27);
     assert_rejections(&mut world, &[group], messages, &Vec::from_iter(0..24)).await;
     assert_eq!(world.network.take_evidence(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_with_wrong_or_missing_shares_do_not_keep_lying_dealers_from_being_corrected() {
+    for server_count in [10, 20] {
+        let (mut world, threshold) = (World::new(server_count, 4, 6), server_count / 5);
+        let messages = world.create_messages(48, 40);
+        let mut group = world.share_messages(&messages);
+        for submission in 0..48 {
+            // A third of the clients are honest, and the first `threshold` servers lie about their cells.
+            let first_server = threshold + submission as u16 % (server_count - 2 * threshold);
+            let victims = first_server..first_server + threshold;
+            match submission % 6 {
+                0 => randomize_sharing(&mut world, &mut group, submission, 0),
+                1 => corrupt_shares(&mut group, first_server, [submission]),
+                2 => victims.for_each(|server| corrupt_shares(&mut group, server, [submission])),
+                3 => victims.for_each(|server| group.shares.get_mut(&get_server(server)).unwrap()[submission].clear()),
+                _ => (0..threshold).for_each(|server| corrupt_shares(&mut group, server, [submission])),
+            }
+        }
+        assert_rejections(&mut world, &[group], messages, &Vec::from_iter((0..48).step_by(6))).await;
+        assert_eq!(world.network.take_evidence(), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn constraints_apply_to_corrected_cells() {
+    let mut world = World::new(20, 4, 7);
+    let messages = world.create_messages(10, 10);
+    let mut cells = world.build_cells(&messages);
+    cells[3][CellLayout::KEEP_INDEX] = Fp::new(2);
+    let mut group = world.share_with_all(&cells);
+    corrupt_shares(&mut group, 5, [3, 4]);
+    assert_rejections(&mut world, &[group], messages, &[3]).await;
 }

@@ -51,7 +51,7 @@ pub struct Message {
     pub recipient: Option<ClientId>,
 }
 
-/// The shares of one input group: by server, then submission.
+/// The shares of one input group: by server, then submission. An empty share stands for a missing one.
 #[derive(Clone)]
 pub struct SharedGroup {
     pub lanes: usize,
@@ -138,10 +138,12 @@ impl World {
         let (leader, parameters, lanes, threshold) = (self.get_leader(), &self.parameters, self.lanes, self.threshold);
         let create_input = |group: &SharedGroup, own_id| InputGroup {
             dealers: group.shares.keys().copied().collect(),
+            holders: group.shares.keys().copied().collect(),
             lanes: group.lanes,
             threshold,
             submission_count: group.shares.values().next().map_or(0, Vec::len),
-            shares: group.shares.get(&own_id).cloned(),
+            shares: (group.shares.get(&own_id))
+                .map(|shares| shares.iter().map(|share| (!share.is_empty()).then(|| share.clone())).collect()),
         };
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use qpost_mpc::poll::{FetchHeader, PollPlan, reshare_replies, scan_windows, share_digits};
+use qpost_mpc::poll::{DigitInputs, FetchHeader, PollPlan, reshare_replies, scan_windows, share_digits};
 use qpost_protocol::ServerId;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::get_reply_degree;
@@ -48,8 +48,9 @@ async fn answer_polls(attempt: &Attempt<'_>, opened: &OpenedFetches, leader: Ser
     let mut session = attempt.start_session(leader, &manifest, hash_value("poll targets", &targets));
     let plan =
         PollPlan::new(state.get_parameters(), state.threshold, &headers, inputs.rows.clone(), &inputs.window_holders);
-    let digit_shares: Vec<_> = fetches.iter().map(|fetch| &fetch.share.digit_shares[..]).collect();
-    let digits = share_digits(&mut session, &plan, Some(&digit_shares)).await?;
+    let shares = Some(fetches.iter().map(|fetch| Some(fetch.share.digit_shares.clone())).collect());
+    let digits =
+        share_digits(&mut session, &plan, DigitInputs { dealers: manifest.participants.clone(), shares }).await?;
 
     let dropbox = node.dropbox.clone();
     let scan = move || {

@@ -86,10 +86,17 @@ fn build_input_groups(
         let mut shares = None;
         if inputs.dealers.contains(attempt.node.id) {
             let held = held.get_mut(&number)?;
-            shares = Some(inputs.submissions.iter().map(|id| held.remove(&id)).collect::<Option<_>>()?);
+            shares = Some(inputs.submissions.iter().map(|id| held.remove(&id).map(Some)).collect::<Option<_>>()?);
         }
         let (dealers, submission_count) = (inputs.dealers.clone(), inputs.submissions.len());
-        Some(InputGroup { dealers, lanes: epoch.input_lanes, threshold: epoch.threshold, submission_count, shares })
+        Some(InputGroup {
+            holders: dealers.clone(),
+            dealers,
+            lanes: epoch.input_lanes,
+            threshold: epoch.threshold,
+            submission_count,
+            shares,
+        })
     };
     inputs
         .iter()

@@ -1,0 +1,155 @@
+//! The local linear functions of the dealings that correction opens.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use qpost_field::{
+    Fp, Matrix, add_scaled, compute_interpolation_matrix, compute_parity_matrix, dot_product,
+    locate_errors_from_syndromes, multiply_matrices,
+};
+use qpost_protocol::{ServerId, ServerSet};
+
+use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges};
+use crate::locate::select_servers;
+use crate::reshare::Dealings;
+use crate::session::get_server_points;
+use crate::tensor::compute_lane_weights;
+use crate::{Layout, Tensor};
+
+/// Maps a set of dealers to the columns that are interpolated from it.
+pub(super) type Assignment = BTreeMap<ServerSet, Vec<usize>>;
+
+/// This server's shares of every dealer's `[row, 1; column]`. A column is one client's input.
+///
+/// Each column has its own linear function. Multiplying by the Lagrange polynomial of a lane selects that lane,
+/// and raises the degree by `lanes - 1`.
+pub(super) struct Decoder {
+    dealings: Arc<Dealings>,
+    input_degree: usize,
+    coin: Coin,
+    points: Vec<Fp>,
+    parity: Matrix,
+    lane_weights: Vec<Fp>,
+    /// Random combinations of the rows: one row per dealer, and one column per challenge and tile.
+    digests: Matrix,
+}
+
+impl Decoder {
+    /// `coin` must have been unpredictable to the dealers.
+    pub fn new(dealings: Arc<Dealings>, input_degree: usize, own_point: Fp, coin: Coin) -> Self {
+        let (row_count, tile_count) = (dealings.layout.plane_count, dealings.layout.get_tile_count());
+        let weights = draw_challenges(&mut coin.create_stream("input rows"), row_count);
+        let mut digests = Matrix::zeros(dealings.dealers.len(), CHALLENGE_COUNT * tile_count);
+        for (index, shares) in dealings.iter_shares().enumerate() {
+            let output = digests.row_mut(index);
+            multiply_matrices(weights.as_slice(), shares, output, CHALLENGE_COUNT, row_count, tile_count);
+        }
+        let points = get_server_points(&dealings.dealers);
+        let parity = compute_parity_matrix(&points, input_degree);
+        let lane_weights = compute_lane_weights(dealings.layout.lanes, own_point);
+        Self { dealings, input_degree, coin, points, parity, lane_weights, digests }
+    }
+
+    pub fn get_dealers(&self) -> &ServerSet {
+        &self.dealings.dealers
+    }
+
+    fn get_lanes(&self) -> usize {
+        self.lane_weights.len()
+    }
+
+    fn get_product_layout(&self, shape: [usize; 3]) -> Layout {
+        Layout::new(shape, self.get_lanes(), self.dealings.layout.degree + self.get_lanes() - 1)
+    }
+
+    /// Returns the index of each of `dealers` among all dealers.
+    fn list_indices(&self, dealers: &ServerSet) -> Vec<usize> {
+        self.get_dealers().iter().zip(0..).filter(|&(id, _)| dealers.contains(id)).map(|(_, index)| index).collect()
+    }
+
+    /// Returns, for each tile with one of `columns`, this server's share of 1 in their lanes and 0 in the others.
+    fn compute_selectors(&self, columns: &[usize]) -> BTreeMap<usize, Fp> {
+        let mut selectors = BTreeMap::new();
+        for column in columns {
+            *selectors.entry(column / self.get_lanes()).or_default() += self.lane_weights[column % self.get_lanes()];
+        }
+        selectors
+    }
+
+    pub fn group_by_lane(&self, columns: &BTreeSet<usize>) -> Vec<Vec<usize>> {
+        let mut columns_by_lane = vec![Vec::new(); self.get_lanes()];
+        columns.iter().for_each(|&column| columns_by_lane[column % self.get_lanes()].push(column));
+        columns_by_lane
+    }
+
+    /// Returns `[1, challenge; column]`: random combinations of each column's syndromes among its dealers.
+    pub fn combine_syndromes(&self, assignment: &Assignment) -> Tensor {
+        let layout = self.get_product_layout([1, CHALLENGE_COUNT, self.dealings.layout.column_count]);
+        let (mut syndromes, mut stream) = (Tensor::zeros(layout), self.coin.create_stream("input syndromes"));
+        for (dealers, columns) in assignment {
+            let parity = compute_parity_matrix(&get_server_points(dealers), self.input_degree);
+            let weights = draw_challenges(&mut stream, parity.row_count()).multiply(&parity);
+            let indices = self.list_indices(dealers);
+            for (tile, selector) in self.compute_selectors(columns) {
+                for (challenge, syndrome) in syndromes.get_plane_mut(tile, 0).iter_mut().enumerate() {
+                    let digest_index = challenge * layout.get_tile_count() + tile;
+                    let digests: Vec<Fp> = indices.iter().map(|&index| self.digests[(index, digest_index)]).collect();
+                    *syndrome += selector * dot_product(weights.row(challenge), &digests);
+                }
+            }
+        }
+        syndromes
+    }
+
+    /// Returns `[index, syndrome; lane]`: all syndromes of the first digest of `columns_by_lane[lane][index]`.
+    pub fn pack_syndromes(&self, columns_by_lane: &[Vec<usize>]) -> Tensor {
+        let depth = columns_by_lane.iter().map(Vec::len).max().unwrap_or(0);
+        let packed = Matrix::from_fn(self.points.len(), depth, |dealer, index| {
+            let select_digest = |(columns, &weight): (&Vec<usize>, &Fp)| {
+                Some(weight * self.digests[(dealer, columns.get(index)? / self.get_lanes())])
+            };
+            columns_by_lane.iter().zip(&self.lane_weights).filter_map(select_digest).sum()
+        });
+        let syndromes = self.parity.multiply(&packed);
+        let layout = self.get_product_layout([depth, syndromes.row_count(), self.get_lanes()]);
+        Tensor::from_fn(layout, |_, index, syndrome| syndromes[(syndrome, index)])
+    }
+
+    /// Returns the dealers on the nearest polynomial of a column, or `None` if its syndromes do not decode.
+    pub fn find_correct_dealers(&self, get_syndrome: impl Fn(usize) -> Fp) -> Option<ServerSet> {
+        let syndromes: Vec<Fp> = (0..self.parity.row_count()).map(get_syndrome).collect();
+        let errors = locate_errors_from_syndromes(&self.points, &syndromes)?;
+        Some(self.get_dealers().difference(&select_servers(self.get_dealers(), &errors)))
+    }
+
+    /// Returns `[row, 1; column]` for each dealer that is outside the dealers of some column: the values that it
+    /// dealt, minus those of the column's polynomial. It is zero in all other columns.
+    pub fn compute_errors(&self, assignment: &Assignment) -> BTreeMap<ServerId, Tensor> {
+        let Layout { plane_count: row_count, column_count, .. } = self.dealings.layout;
+        let layout = self.get_product_layout([row_count, 1, column_count]);
+        let mut errors: BTreeMap<ServerId, Tensor> = BTreeMap::new();
+        for (dealers, columns) in assignment {
+            let basis: ServerSet = dealers.iter().take(self.input_degree + 1).collect();
+            let wrong = self.get_dealers().difference(dealers);
+            let interpolation = compute_interpolation_matrix(&get_server_points(&basis), &get_server_points(&wrong));
+            let (basis_indices, wrong_indices) = (self.list_indices(&basis), self.list_indices(&wrong));
+            for (tile, selector) in self.compute_selectors(columns) {
+                let collect_shares = |indices: &[usize]| {
+                    Matrix::from_fn(indices.len(), row_count, |index, row| {
+                        self.dealings.shares[(indices[index], row * layout.get_tile_count() + tile)]
+                    })
+                };
+                let mut differences = collect_shares(&wrong_indices);
+                let expected = interpolation.multiply(&collect_shares(&basis_indices));
+                add_scaled(differences.as_mut_slice(), -Fp::ONE, expected.as_slice());
+                for (dealer, differences) in wrong.iter().zip(differences.iter_rows()) {
+                    let errors = errors.entry(dealer).or_insert_with(|| Tensor::zeros(layout));
+                    for (row, &difference) in differences.iter().enumerate() {
+                        errors.get_plane_mut(tile, row)[0] += selector * difference;
+                    }
+                }
+            }
+        }
+        errors
+    }
+}
