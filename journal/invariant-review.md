@@ -78,3 +78,5 @@ follows a coin must stay masked if every server has another coin, or must follow
 
 Open finding 2 is bounded: a client now corrects its clock by at most an hour
 (`servers_cannot_move_the_clock_by_more_than_an_hour`). With a retention of under an hour, the finding still applies.
+
+Open finding 3 is fixed: an epoch now [closes on evidence](closing-epochs.md).

@@ -109,7 +109,10 @@ impl Committees {
 
     /// Returns the entry committee of `client` for `choice`, modulo [`COMMITTEE_CHOICES`].
     pub fn get_committee(&self, client: ClientId, choice: u8) -> Vec<ServerId> {
-        let start_index = self.get_start_index(client, choice);
+        self.get_members_from(self.get_start_index(client, choice))
+    }
+
+    fn get_members_from(&self, start_index: usize) -> Vec<ServerId> {
         (start_index..start_index + self.member_count).map(|index| self.ring[index % self.ring.len()]).collect()
     }
 
@@ -120,6 +123,11 @@ impl Committees {
             (0..COMMITTEE_CHOICES)
                 .any(|choice| (index + length - self.get_start_index(client, choice)) % length < self.member_count)
         })
+    }
+
+    /// Returns the members of every committee that a client can have.
+    pub fn list_committees(&self) -> Vec<Vec<ServerId>> {
+        (0..self.ring.len()).map(|start_index| self.get_members_from(start_index)).collect()
     }
 
     /// Returns the largest number of servers in one committee for which `predicate` holds.

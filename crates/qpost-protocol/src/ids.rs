@@ -230,9 +230,9 @@ impl SubmissionSet {
         self.0.iter().map(|(&round, clients)| (round, clients))
     }
 
-    /// Removes the submissions of rounds before `first_round`.
-    pub fn remove_rounds_before(&mut self, first_round: Round) {
-        self.0 = self.0.split_off(&first_round);
+    /// Keeps the submissions of the rounds that satisfy `predicate`.
+    pub fn retain_rounds(&mut self, predicate: impl Fn(Round) -> bool) {
+        self.0.retain(|&round, _| predicate(round));
     }
 
     fn combine_rounds(&self, other: &Self, combine: impl Fn(&ClientSet, &ClientSet) -> ClientSet) -> Self {

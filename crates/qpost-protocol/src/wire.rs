@@ -170,9 +170,9 @@ pub enum Outcome {
     Pending,
     /// A committed round holds it.
     Delivered,
-    /// It will never be delivered: it was invalid, its round was voided, or its epoch ended first.
+    /// It will never be delivered: it was invalid, or its round was voided.
     Lost,
-    /// This server has no record of it.
+    /// It is overdue, and this server has no record of it. Its sender resends, although it may still be delivered.
     Unknown,
 }
 

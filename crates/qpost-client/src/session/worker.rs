@@ -185,7 +185,7 @@ impl Worker {
             self.record_outcomes(context, records, oldest_round, Vec::new())?;
         }
         // If the client stopped before its latest tally, possibly no server has that submission. Its
-        // outcome would then stay `Pending` until the epoch closes.
+        // outcome would then stay `Pending` until it is overdue.
         if let Some(&latest_round) = self.state.unresolved.keys().next_back() {
             self.record_result(context, records, latest_round, CellResult::Closed)?;
         }

@@ -87,6 +87,11 @@ impl EntryStore {
         self.shares.lock().range((client, first_round)..=(client, Round::MAX)).count()
     }
 
+    /// Returns whether this server holds a share of a submission of `epoch`.
+    pub fn has_shares(&self, epoch: u64) -> bool {
+        self.shares.lock().values().any(|share| share.epoch == epoch)
+    }
+
     pub fn find_share(&self, id: SubmissionId) -> Option<Arc<SavedShare>> {
         self.shares.lock().get(&(id.client, id.round)).cloned()
     }

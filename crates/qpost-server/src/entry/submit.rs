@@ -10,7 +10,7 @@ use qpost_protocol::{Round, SubmissionId};
 
 use super::store::SavedShare;
 use crate::Phase;
-use crate::ledger::{EPOCH_OVERLAP_ROUNDS, LedgerState};
+use crate::ledger::{EPOCH_OVERLAP_ROUNDS, LedgerState, MAX_LEDGER_LAG_ROUNDS};
 use crate::node::Node;
 
 /// Returns the epoch `number` if clients may use it in `round`.
@@ -41,6 +41,9 @@ fn check_submission(node: &Node, id: SubmissionId, choice: u8, saved: &SavedShar
     }
     if let Some(earlier) = node.entry.find_share(id) {
         return if encode(&earlier) == encode(saved) { Ok(()) } else { Err(Refusal::OverQuota) };
+    }
+    if id.round.saturating_sub(state.round) > MAX_LEDGER_LAG_ROUNDS {
+        return Err(Refusal::Unavailable);
     }
     if !state.is_submission_pending(saved.epoch, id) {
         return Err(Refusal::WrongRound);

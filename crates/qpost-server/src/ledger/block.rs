@@ -7,6 +7,7 @@ use qpost_protocol::keys::Signed;
 use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
+use super::closing::EpochRelease;
 use super::exclusions::Accusation;
 
 /// The most transactions in one block.
@@ -38,6 +39,8 @@ pub enum Transaction {
     LeaveServer(Signed<Departure>),
     /// Applies an order of the organizer.
     ApplyOrder(Box<Signed<Order>>),
+    /// Records that a key holder has no pending submission of a superseded epoch.
+    ReleaseEpoch(Signed<EpochRelease>),
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.
@@ -71,8 +74,6 @@ pub enum ActionKind {
 pub struct Seal {
     /// The round whose deadline started the attempt.
     pub round: Round,
-    /// The epochs that had submissions in the input set.
-    pub epochs: Vec<u64>,
     /// The valid submissions.
     pub accepted: SubmissionSet,
     /// The invalid submissions.

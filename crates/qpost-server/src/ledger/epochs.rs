@@ -1,4 +1,4 @@
-//! When epochs start and close.
+//! When epochs start.
 
 use std::sync::Arc;
 
@@ -7,20 +7,13 @@ use qpost_protocol::keys::Signed;
 use qpost_protocol::parameters::{Parameters, get_input_lanes, get_product_quorum};
 use qpost_protocol::{Digest, Round, ServerSet};
 
-use super::block::Seal;
+use super::closing::OpenEpoch;
 use super::members::Member;
-use super::state::{LedgerState, OpenEpoch};
+use super::state::LedgerState;
 
 /// The rounds after the start of an epoch in which the previous epoch still accepts submissions.
 /// It is also the shortest lifetime of an epoch.
 pub const EPOCH_OVERLAP_ROUNDS: Round = 2;
-/// The consecutive seals without one of its submissions after which a superseded epoch closes.
-const EPOCH_IDLE_SEALS: u32 = 10;
-/// The seals after which a superseded epoch closes in any case. Otherwise one client and its committee
-/// could keep it open with late submissions, and so prevent the erasure of its keys.
-const EPOCH_MAX_SEALS: u32 = 40;
-/// The superseded epochs at which no further one starts, unless the organizer changes the parameters.
-const MAX_EARLIER_EPOCHS: usize = 32;
 
 pub fn build_epoch<'a>(
     number: u64,
@@ -85,8 +78,7 @@ impl LedgerState {
     pub(super) fn renew_epoch(&mut self) {
         let has_enough_holders = self.get_active_members().len() >= get_product_quorum(self.threshold, 1);
         let is_overlap_over = self.round - self.epoch.first_round >= EPOCH_OVERLAP_ROUNDS;
-        let is_below_limit = self.earlier_epochs.len() < MAX_EARLIER_EPOCHS || self.epoch.parameters != self.parameters;
-        if !(has_enough_holders && is_overlap_over && is_below_limit && self.is_epoch_outdated()) {
+        if !(has_enough_holders && is_overlap_over && self.is_epoch_outdated()) {
             return;
         }
         let holders = self.get_active_members().into_iter().filter_map(|id| self.members.get(&id));
@@ -96,31 +88,7 @@ impl LedgerState {
         let epoch =
             build_epoch(number, self.round, &self.parameters, self.threshold, holders, self.coin, former_servers);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
-        self.earlier_epochs.push(OpenEpoch { epoch: previous, idle_seal_count: 0, seal_count: 0 });
+        self.earlier_epochs.push(OpenEpoch::new(previous, self.round));
         self.members.values_mut().for_each(|member| member.is_current_key_lost = false);
-    }
-
-    /// Closes the superseded epochs that have run out of submissions, and forgets their outcomes.
-    pub(super) fn close_idle_epochs(&mut self, seal: &Seal) {
-        for open in &mut self.earlier_epochs {
-            let is_used = seal.epochs.contains(&open.epoch.number);
-            open.idle_seal_count = if is_used { 0 } else { open.idle_seal_count + 1 };
-            open.seal_count += 1;
-        }
-        self.earlier_epochs.retain(|open| open.idle_seal_count < EPOCH_IDLE_SEALS && open.seal_count < EPOCH_MAX_SEALS);
-        let oldest_epoch = self.earlier_epochs.first().map_or(&self.epoch, |open| &open.epoch);
-        let first_open_round = if oldest_epoch.number > 0 && seal.epochs.contains(&oldest_epoch.number) {
-            // Its own submissions of the overlap have had `EPOCH_IDLE_SEALS` seals. What remains of those
-            // rounds belongs to the closed predecessor, and its senders must learn that it is lost.
-            oldest_epoch.first_round.saturating_add(EPOCH_OVERLAP_ROUNDS + 1)
-        } else {
-            // Entry committees accept the previous round, and their clocks may lag by one more.
-            oldest_epoch.first_round.saturating_sub(2)
-        };
-        if first_open_round > self.first_open_round {
-            self.first_open_round = first_open_round;
-            self.delivered.remove_rounds_before(first_open_round);
-            self.rejected.remove_rounds_before(first_open_round);
-        }
     }
 }

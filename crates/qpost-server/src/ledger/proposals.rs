@@ -12,7 +12,7 @@ use super::state::LedgerState;
 const HELD_DIGESTS_PER_SERVER: usize = 8;
 
 /// Identifies the transactions that replace each other. It bounds the pool by the number of
-/// invitations and orders that the organizer has signed.
+/// invitations and orders that the organizer has signed, and of open epochs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum TransactionKey {
     RevokeServer(ServerId),
@@ -24,6 +24,7 @@ enum TransactionKey {
     JoinServer(ServerId),
     AnnounceKey(ServerId),
     JoinClient(ClientId),
+    ReleaseEpoch(u64, ServerId),
 }
 
 impl TransactionKey {
@@ -34,6 +35,7 @@ impl TransactionKey {
             Transaction::AnnounceKey(announcement) => Self::AnnounceKey(announcement.value.server),
             Transaction::Accuse(accusation) => Self::Accuse(accusation.value.accuser),
             Transaction::LeaveServer(departure) => Self::LeaveServer(departure.value.server),
+            Transaction::ReleaseEpoch(release) => Self::ReleaseEpoch(release.value.epoch, release.value.server),
             Transaction::ApplyOrder(order) => match &order.value {
                 Order::RevokeServer(id) => Self::RevokeServer(*id),
                 Order::RevokeClient(id) => Self::RevokeClient(*id),
@@ -69,11 +71,12 @@ impl Proposals {
         self.transactions.values()
     }
 
-    /// Returns whether a transaction needs a block of its own. A routine key change waits for the
+    /// Returns whether a transaction needs a block of its own. A routine key change or a release waits for the
     /// next seal or commit.
     pub fn has_urgent_transaction(&self, state: &LedgerState, round: Round) -> bool {
         self.iter_transactions().any(|transaction| {
-            let is_routine = matches!(transaction, Transaction::AnnounceKey(key) if !key.value.is_current_key_lost);
+            let is_routine = matches!(transaction, Transaction::AnnounceKey(key) if !key.value.is_current_key_lost)
+                || matches!(transaction, Transaction::ReleaseEpoch(_));
             !is_routine && state.check_transaction(transaction, round).is_ok()
         })
     }

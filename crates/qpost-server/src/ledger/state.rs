@@ -17,19 +17,10 @@ use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId
 use serde::{Deserialize, Serialize};
 
 use super::block::Seal;
+use super::closing::OpenEpoch;
 use super::directory::Directory;
 use super::exclusions::Exclusions;
 use super::members::{DepartedServer, Member};
-
-/// An epoch whose submissions can still be shuffled.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct OpenEpoch {
-    pub epoch: Arc<Epoch>,
-    /// The consecutive seals without a submission of this epoch, since a newer epoch started.
-    pub idle_seal_count: u32,
-    /// All seals since a newer epoch started.
-    pub seal_count: u32,
-}
 
 /// A round that is sealed but not committed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,12 +82,12 @@ pub struct LedgerState {
     pub committed: Option<CommittedRound>,
     /// The mailboxes sum the positions in this row and later ones. Only a restart raises it.
     pub mailbox_first_row: u64,
-    /// The committed submissions from `first_open_round` on.
+    /// The committed submissions of the open epochs' rounds, and of the rounds that are not overdue.
     pub delivered: SubmissionSet,
-    /// The invalid and the voided submissions from `first_open_round` on.
+    /// The invalid and the voided submissions of the same rounds.
     pub rejected: SubmissionSet,
-    /// No submission of an earlier round is shuffled any more.
-    pub first_open_round: Round,
+    /// The rounds of the latest seals, oldest first.
+    pub recent_seal_rounds: Vec<Round>,
     /// The stored dropbox rows: those within retention, and those that left it in the last few rounds.
     pub rows: Range<u64>,
     /// Pairs of a round and the row count at that time, from which retention is derived.
@@ -145,7 +136,7 @@ impl LedgerState {
             mailbox_first_row: 0,
             delivered: SubmissionSet::default(),
             rejected: SubmissionSet::default(),
-            first_open_round: 0,
+            recent_seal_rounds: Vec::new(),
             rows: 0..genesis.row_count,
             row_checkpoints: VecDeque::new(),
         }
@@ -206,7 +197,7 @@ impl LedgerState {
         self.sealed.as_ref().map(|sealed| sealed.seal.round).or(committed_round)
     }
 
-    /// Returns the outcome of a submission, or `None` if it is older than the ledger's record.
+    /// Returns the outcome of a submission, or `None` if it is overdue and the ledger has no record of it.
     pub fn find_outcome(&self, id: SubmissionId) -> Option<Outcome> {
         if self.delivered.contains(id) {
             Some(Outcome::Delivered)
@@ -214,12 +205,12 @@ impl LedgerState {
             Some(Outcome::Lost)
         } else {
             let is_sealed = self.sealed.as_ref().is_some_and(|sealed| sealed.seal.accepted.contains(id));
-            (is_sealed || id.round >= self.first_open_round).then_some(Outcome::Pending)
+            (is_sealed || !self.is_round_overdue(id.round)).then_some(Outcome::Pending)
         }
     }
 
-    /// Returns whether a submission of `epoch` is neither final nor too old to become final.
+    /// Returns whether a submission of `epoch` can still become final. An overdue one can.
     pub fn is_submission_pending(&self, epoch: u64, id: SubmissionId) -> bool {
-        self.find_open_epoch(epoch).is_some() && self.find_outcome(id) == Some(Outcome::Pending)
+        self.is_round_open(epoch, id.round) && !self.delivered.contains(id) && !self.rejected.contains(id)
     }
 }

@@ -40,6 +40,8 @@ impl LedgerState {
             }),
             Transaction::LeaveServer(departure) => (self.members.get(&departure.value.server))
                 .is_some_and(|member| departure.is_signed_by(self.network, &member.admission.keys.value.verifying_key)),
+            Transaction::ReleaseEpoch(release) => (self.members.get(&release.value.server))
+                .is_some_and(|member| release.is_signed_by(self.network, &member.admission.keys.value.verifying_key)),
             Transaction::ApplyOrder(order) => {
                 order.is_signed_by(self.network, &self.network)
                     && match &order.value {
@@ -79,6 +81,10 @@ impl LedgerState {
                 let are_members = self.members.contains_key(accuser) && accused.is_subset(&self.get_member_set());
                 let is_new = are_members && !self.exclusions.find_new_opponents(*accuser, accused).is_empty();
                 require_condition(is_new && accusation_round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS, Refusal::Rejected)
+            }
+            Transaction::ReleaseEpoch(Signed { value: release, .. }) => {
+                let is_member = self.members.contains_key(&release.server);
+                require_condition(is_member && self.is_release_allowed(release), Refusal::Rejected)
             }
             Transaction::ApplyOrder(order) => {
                 require_condition(!self.is_order_applied(&order.value), Refusal::Rejected)?;
@@ -192,6 +198,7 @@ impl LedgerState {
                 self.exclusions.add_accusation(&accusation.value, self.round, self.threshold)
             }
             Transaction::LeaveServer(departure) => self.record_departure(&departure.value),
+            Transaction::ReleaseEpoch(release) => self.record_release(&release.value),
             Transaction::ApplyOrder(order) => self.apply_order(&order.value),
         }
     }

@@ -66,7 +66,7 @@ impl LedgerState {
     fn apply_seal(&mut self, action: &Action, seal: &Seal) {
         self.coin = seal.coin;
         self.rejected = self.rejected.union(&seal.rejected);
-        self.close_idle_epochs(seal);
+        self.record_seal(seal.round, &action.participants);
         let (digest, attempt_count) = (action.compute_digest(), action.attempt_count);
         self.sealed = Some(SealedRound { stage: action.stage, digest, attempt_count, seal: seal.clone() });
     }
@@ -75,6 +75,7 @@ impl LedgerState {
         self.delivered = self.delivered.union(&sealed.seal.accepted);
         self.rows.end = self.rows.end.saturating_add(commit.added_row_count);
         self.expire_rows();
+        self.close_epochs();
         // An excluded member is not silent: it stays in the membership, and in its disputes.
         self.record_participation(&action.participants.union(&self.exclusions.get_excluded()));
         self.committed_threshold = self.threshold;

@@ -8,6 +8,7 @@ use qpost_mpc::MailboxShares;
 use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
 
+use crate::entry::release_epochs;
 use crate::ledger::LedgerState;
 use crate::node::Node;
 use crate::status::report_status;
@@ -90,6 +91,7 @@ pub async fn run_settlement(
         }
         repair_view.send_if_modified(|current| std::mem::replace(current, build_repair_view(state)) != *current);
         node.entry.settle_submissions(state);
+        release_epochs(node, state);
         node.results.erase_obsolete_shares(state).await?;
         tokio::select! {
             biased;

@@ -127,7 +127,6 @@ pub async fn run_shuffle(attempt: &Attempt<'_>, view: &LedgerView, leader: Serve
     let rejected: SubmissionSet = shuffled.rejected.iter().map(|&index| submissions[index]).collect();
     let seal = Seal {
         round,
-        epochs: manifest.inputs.keys().copied().collect(),
         accepted: submissions.into_iter().filter(|&id| !rejected.contains(id)).collect(),
         rejected,
         coin: shuffled.coin,

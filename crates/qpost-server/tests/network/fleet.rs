@@ -10,7 +10,8 @@ use qpost_admin::{
     provision_network, submit_order,
 };
 use qpost_client::{Client, ClientError, Event};
-use qpost_protocol::Round;
+use qpost_protocol::wire::Request;
+use qpost_protocol::{ClientId, ClientSet, Round};
 use qpost_runtime::Disk;
 use qpost_server::{IDENTITY_FILE, Observer, Phase, ServerEvent, ServerOptions, ServerStatus, run_server};
 use qpost_simulation::{HostId, Options, Simulation};
@@ -26,6 +27,8 @@ pub struct ServerLog {
     /// Each committed round, with its attempt count.
     pub commits: Vec<(Round, u32)>,
     pub has_exited: bool,
+    /// The clients that have sent it a submission.
+    pub submitters: ClientSet,
 }
 
 struct LogObserver(Arc<Mutex<ServerLog>>);
@@ -40,6 +43,12 @@ impl Observer for LogObserver {
                 self.0.lock().commits.push((round, attempt_count))
             }
             _ => {}
+        }
+    }
+
+    fn observe_request(&self, client: ClientId, request: &Request) {
+        if matches!(request, Request::Submit { .. }) {
+            self.0.lock().submitters.insert(client);
         }
     }
 

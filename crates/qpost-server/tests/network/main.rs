@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod closing;
 mod disk;
 mod fleet;
 mod malformed;

@@ -1,5 +1,6 @@
 //! Tests of the ledger's rules, on states that are built without consensus.
 
+mod closing;
 mod properties;
 mod rules;
 mod snapshots;
@@ -115,7 +116,7 @@ impl LedgerState {
         }
     }
 
-    /// Returns the block of the next seal or commit. A seal starts a round, and uses every open epoch.
+    /// Returns the block of the next seal or commit. A seal starts a round.
     fn create_action_block(&self, participants: &ServerSet) -> Block {
         let kind = match self.sealed {
             Some(_) => ActionKind::Commit(Commit {
@@ -124,7 +125,6 @@ impl LedgerState {
             }),
             None => ActionKind::Seal(Seal {
                 round: self.round,
-                epochs: self.iter_open_epochs().map(|epoch| epoch.number).collect(),
                 accepted: [get_submission(self.round)].into_iter().collect(),
                 rejected: SubmissionSet::default(),
                 coin: hash_value("test coin", &self.round),

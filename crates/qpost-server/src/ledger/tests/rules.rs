@@ -116,11 +116,11 @@ fn threshold_falls_only_when_the_organizer_sets_it() {
 }
 
 #[test]
-fn state_stays_flat_over_thousands_of_rounds_with_late_submissions() {
+fn state_stays_flat_over_thousands_of_rounds_without_releases() {
     let mut state = create_genesis_state(11);
     let mut measure_peak_bytes = || {
         let measure_bytes = |round| {
-            // Server 10 departs and returns, and every seal keeps all open epochs in use.
+            // Server 10 departs and returns, and no server releases an epoch.
             state.run_rounds(1, &create_set(0..10));
             if round % 20 == 19 {
                 state.try_join(10).unwrap();

@@ -1,0 +1,36 @@
+# Closing epochs
+
+## Problem
+
+A superseded epoch closed after 10 seals without one of its submissions, or after 40, and its keys were erased. A saved
+submission whose committee had 9 members down for 10 rounds was thus lost, unless its sender came back to resend it. The
+keys cannot stay forever either: with t + 1 of them, recorded traffic reveals recipients.
+
+## Options
+
+| option | result |
+|---|---|
+| A longer timeout | Rejected on paper. Every key would live as long as the longest tolerated failure. |
+| Only releases: 9 members of every committee report that they hold nothing | Rejected on paper. One client keeps 15 honest members from releasing, with an invalid submission. 7 liars in any committee do the same, and a random 20% has them in 1.8% of the 500 committees. |
+| Only attendance: 20 seals with 11 members of every committee | Rejected on paper. Under churn, an epoch ends because a committee has lost 5 members, who may never return. |
+| Members report each submission that they hold | Not built. It does not remove the ambiguous case below, and clients would control the size of transactions. |
+| **Releases, then attendance, then a retention period** | Keys are erased 6 rounds after the next epoch starts, down from 10. A message survived 43 seals without 9 of its members, at 30 servers. |
+
+Attendance is a net count, because the leader chooses a seal's participants. A plain count would let the cheating fifth of
+the leaders close any epoch within 100 seals, by listing absent servers. With a consecutive count, 5 liars could keep it
+open by missing one seal in 20.
+
+## What cannot be decided
+
+If 6 members hold a submission, 4 have nothing and 5 are absent, it is either saved and valid, or the work of a client
+that gave garbage to 6 members. No rule can tell them apart before the 5 return. The ledger keeps the keys, for one
+retention period at most, and the organizer can end the wait by revoking the absent servers.
+
+## Consequences
+
+- The limit of 32 open epochs stopped new ones from starting. It is now 1,024, and closes the oldest. Each costs the state
+  its list of key holders and about 120 rounds of outcomes. The time per block at that limit was not measured.
+- The ledger kept all outcomes since the oldest open epoch, which would be 27 MB after 30 days. It now keeps those of each
+  open epoch's own rounds. That needs a last round, so a member refuses submissions once its ledger is 60 rounds old.
+- Closing used to tell the sender to resend. Now 10 seals do, in any epoch, while the submission stays pending. If both
+  copies are delivered, the recipient drops the second.
