@@ -26,6 +26,12 @@ If 6 members hold a submission, 4 have nothing and 5 are absent, it is either sa
 that gave garbage to 6 members. No rule can tell them apart before the 5 return. The ledger keeps the keys, for one
 retention period at most, and the organizer can end the wait by revoking the absent servers.
 
+## What failed
+
+The first run of that test lost nothing and delivered nothing. The 9 servers returned together, connected to each other by
+their old membership, and never asked to join, because more than t peers counted as being connected. A server whose ledger
+has stalled for 3 rounds now needs a consensus quorum of peers.
+
 ## Consequences
 
 - The limit of 32 open epochs stopped new ones from starting. It is now 1,024, and closes the oldest. Each costs the state

@@ -25,10 +25,20 @@ use crate::node::Node;
 
 /// The known servers that one attempt to join tries.
 const MAX_SPONSOR_CANDIDATES: usize = 16;
+/// The rounds without a block after which a server that lacks a consensus quorum of peers asks for a sponsor.
+const MAX_STALLED_ROUNDS: Round = 3;
 
 fn list_peers(node: &Node, state: &LedgerState) -> Vec<(ServerId, Endpoint)> {
     let peers = state.members.iter().filter(|&(&id, _)| id != node.id);
     peers.map(|(&id, member)| (id, member.admission.keys.value.endpoint.clone())).collect()
+}
+
+/// Returns whether this server's peers keep it up to date. Departed servers that return together connect to each other
+/// by their old membership, so more than t peers suffice only while the ledger advances.
+fn is_connected_to_network(node: &Node, state: &LedgerState) -> bool {
+    let connected_count = node.mesh.get_connected().len();
+    let is_ledger_stalled = node.get_round().saturating_sub(state.round) > MAX_STALLED_ROUNDS;
+    connected_count > if is_ledger_stalled { 2 * state.members.len() / 3 } else { state.threshold }
 }
 
 /// The state of the task that [`run_membership`] runs.
@@ -161,7 +171,7 @@ pub async fn run_membership(node: &Node, bootstrap: Vec<Endpoint>) -> Result<Inf
         let view = node.get_view();
         let state = &view.state;
         membership.update_peers(state);
-        if node.mesh.get_connected().len() > state.threshold {
+        if is_connected_to_network(node, state) {
             last_connected_time = Instant::now();
         }
         let is_cut_off = last_connected_time.elapsed() >= node.timeouts.step;

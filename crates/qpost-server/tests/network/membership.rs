@@ -48,6 +48,15 @@ fn network_resumes_after_all_servers_stop_together() {
 }
 
 #[test]
+fn more_than_t_departed_servers_return_together() {
+    let mut fleet = start_network(5, 10);
+    fleet.crash_servers(0..3);
+    fleet.wait_for_status(3, 10, |status| status.member_count == 7);
+    (0..3).for_each(|server| fleet.restart_server(server));
+    fleet.wait_for_status(3, 6, |status| status.member_count == 10);
+}
+
+#[test]
 fn silent_server_departs_and_returns_but_a_revoked_one_stays_out() {
     let mut fleet = start_network(4, 12);
     fleet.crash_servers(0..1);
