@@ -80,7 +80,12 @@ pub struct PackedDealer {
 impl PackedDealer {
     /// Prepares sharings of `lanes` secrets each. `seeded_points` must be distinct party points.
     pub fn new(lanes: usize, seeded_points: &[Fp], other_points: &[Fp]) -> Self {
-        let known_points = [get_lane_points(lanes).as_slice(), seeded_points].concat();
+        Self::from_lane_points(&get_lane_points(lanes), seeded_points, other_points)
+    }
+
+    /// Like [`PackedDealer::new`], with the secrets at the distinct `lane_points`.
+    pub fn from_lane_points(lane_points: &[Fp], seeded_points: &[Fp], other_points: &[Fp]) -> Self {
+        let (lanes, known_points) = (lane_points.len(), [lane_points, seeded_points].concat());
         let weights = compute_interpolation_matrix(&known_points, other_points);
         let select_columns = |first_column: usize, count: usize| {
             Matrix::from_fn(other_points.len(), count, |row, column| weights[(row, first_column + column)])

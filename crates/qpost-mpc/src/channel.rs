@@ -78,8 +78,6 @@ define_steps! {
     Addresses = "addresses",
     /// Reshares the updated mailboxes.
     Mailboxes = "mailboxes",
-    /// Opens the tags of the published cells.
-    Tags = "tags",
     /// Reshares the row digits of polls.
     PollDigits = "poll_digits",
     /// Reshares the replies to polls.

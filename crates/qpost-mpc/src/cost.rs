@@ -8,13 +8,15 @@ use qpost_protocol::parameters::{
     get_lanes, get_reply_degree,
 };
 use qpost_protocol::poll::{DIGIT_ELEMENTS, DigitLayout};
+use qpost_protocol::position::get_lane_set_count;
 use qpost_protocol::reply::{ReplyFormat, ReplyKind};
 use qpost_protocol::{ServerId, ServerSet};
 
 use crate::coin::CHALLENGE_COUNT;
 use crate::dealing::ELEMENT_BYTES;
 use crate::inbox::HEADER_BYTES;
-use crate::poll::select_format;
+use crate::merge::Merge;
+use crate::poll::{select_component_count, select_format};
 use crate::publish::{Delivery, get_plane_count, get_word_layout};
 use crate::shuffle::{Grid, list_power_counts};
 use crate::slices::Slicing;
@@ -24,8 +26,8 @@ use crate::{Layout, Request, Step, balance_lanes};
 const VERIFICATION_COUNT: usize = 4;
 /// The masks that a verification deals, and those of the step that it shares an exchange with.
 const MASKS_PER_VERIFICATION: usize = 10;
-/// The exchanges other than those of the powers: 13 before the seal, 13 after it, and 5 for the polls.
-const FIXED_EXCHANGE_COUNT: usize = 31;
+/// The exchanges other than those of the powers: 13 before the seal, 12 after it, and 5 for the polls.
+const FIXED_EXCHANGE_COUNT: usize = 30;
 
 /// What one server other than the leader sends in the joint computations of a round.
 #[derive(Clone, Debug)]
@@ -114,7 +116,6 @@ impl Tally {
         let cell_lanes = balance_lanes(kept_count, max_lanes);
         let addresses = self.get_layout([1, kept_count, address_length], address_lanes, 1);
         self.add_transposition(Step::KeptCells, addresses, cell_lanes);
-        self.add_opening(Step::Tags, kept_count / code_lanes);
 
         let delivery = Delivery::choose(cell_layout, parameters.client_capacity, kept_count, max_lanes);
         let ((high_count, low_count), lanes) = (delivery.get_rectangle_counts(), delivery.get_lanes());
@@ -129,19 +130,22 @@ impl Tally {
 
     fn add_polls(&mut self, parameters: &Parameters) -> ReplyFormat {
         let (code_lanes, group_count) = (parameters.code_lanes, parameters.get_group_count());
-        let batch_count =
-            group_count * predict_maximum(parameters.client_capacity * FETCH_CELLS / group_count, code_lanes);
+        let (poll_count, lane_set_count) =
+            (parameters.client_capacity * FETCH_CELLS, group_count.min(get_lane_set_count(code_lanes)));
+        let batch_count = group_count / lane_set_count * predict_maximum(poll_count / group_count, code_lanes);
         let DigitLayout { lanes, degree } = DigitLayout::new(self.threshold, code_lanes);
         let digits = Layout::new([batch_count, code_lanes, DIGIT_ELEMENTS], lanes, degree);
         let request = Request::transpose_from(self.servers.clone(), digits, None, code_lanes).without_checks();
-        self.add_request(Step::PollDigits, &request);
+        (0..lane_set_count).for_each(|_| self.add_request(Step::PollDigits, &request));
         let (format, degree) =
             (select_format(self.servers.len(), self.threshold), get_reply_degree(self.threshold, code_lanes));
-        // The reply planes are about as many as the polls of the busiest lane over all groups.
-        let plane_count = predict_maximum(parameters.client_capacity * FETCH_CELLS, code_lanes);
-        let replies = Layout::new([plane_count, STORED_CELL_ELEMENTS, code_lanes], code_lanes, degree);
-        let request = Request::transpose_from(self.servers.clone(), replies, None, format.lanes).without_checks();
-        self.add_request(Step::PollReplies, &request);
+        // The reply planes of a lane set are about as many as the polls of the busiest lane of all sets.
+        let plane_count = predict_maximum(poll_count, lane_set_count * code_lanes);
+        let first = Layout::new([plane_count, STORED_CELL_ELEMENTS, code_lanes], code_lanes, degree);
+        let component_count = select_component_count(first, lane_set_count, self.servers.len());
+        let merge = Merge { first, component_count };
+        let request = Request::transpose_merged(self.servers.clone(), merge, Vec::new(), format.lanes);
+        (0..lane_set_count / component_count).for_each(|_| self.add_request(Step::PollReplies, &request));
         format
     }
 }

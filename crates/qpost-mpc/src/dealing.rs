@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use qpost_field::{Fp, Matrix, PackedDealer, Prf, decode_elements, encode_elements, get_party_point};
+use qpost_field::{Fp, Matrix, PackedDealer, Prf, decode_elements, encode_elements, get_lane_point, get_party_point};
 use qpost_protocol::{ServerId, ServerSet};
 use rand::RngExt;
 
@@ -22,6 +22,7 @@ const ABSTENTION: &[u8] = &[0];
 
 /// The public description of the sharings that each dealer contributes to one request.
 pub(crate) struct Part {
+    pub first_lane: usize,
     pub lanes: usize,
     /// The shares of each sharing that come from seeds: `threshold` or 0. The degree is `lanes + seeded_count - 1`.
     pub seeded_count: usize,
@@ -122,8 +123,10 @@ fn send_dealings<C: Channel>(
             create_share_stream(seed, part_index).fill(seeded_shares.row_mut(offset));
         }
         let (seeded_points, explicit_points) = points.split_at(part.seeded_count);
-        let encoder = (session.encoders.entry((part.lanes, part.seeded_count)))
-            .or_insert_with(|| PackedDealer::new(part.lanes, seeded_points, explicit_points));
+        let encoder = (session.encoders.entry((part.first_lane, part.lanes, part.seeded_count))).or_insert_with(|| {
+            let lane_points: Vec<Fp> = (part.first_lane..).take(part.lanes).map(get_lane_point).collect();
+            PackedDealer::from_lane_points(&lane_points, seeded_points, explicit_points)
+        });
         let explicit_shares = encoder.deal(&secrets, &seeded_shares);
         for (index, body) in bodies[part.seeded_count..].iter_mut().enumerate() {
             encode_elements(explicit_shares.row(index), body);
@@ -175,7 +178,7 @@ mod tests {
         #[test]
         fn accepts_only_bodies_of_the_exact_length(body in prop::collection::vec(0..127u8, 0..24), has_seed: bool) {
             let holders = ServerSet::from_iter([ServerId(0)]);
-            let part = Part { lanes: 1, seeded_count: 2, sharing_count: 3, holders, min_dealer_count: 1 };
+            let part = Part { first_lane: 0, lanes: 1, seeded_count: 2, sharing_count: 3, holders, min_dealer_count: 1 };
             let expected_length = if has_seed { SEED_BYTES } else { 3 * ELEMENT_BYTES };
             let shares = decode_dealing(&[part], ServerId(0), has_seed, &body);
             prop_assert_eq!(shares.map(|shares| shares[0].len()), (body.len() == expected_length).then_some(3));

@@ -10,6 +10,7 @@ mod error;
 mod inbox;
 mod locate;
 pub mod memory;
+mod merge;
 mod open;
 pub mod poll;
 mod publish;

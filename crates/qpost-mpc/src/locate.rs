@@ -130,11 +130,9 @@ impl Syndromes {
         let rows = dealings.dealers.iter().zip(dealings.iter_shares()).filter(|(dealer, _)| dealers.contains(*dealer));
         let digests: Vec<Fp> = rows.map(|(_, shares)| dot_product(&weights, shares)).collect();
         let shares = compute_parity_matrix(&get_server_points(&dealers), source_degree).multiply_vector(&digests);
-        let Layout { lanes, degree, .. } = dealings.layout;
-        Some(Self {
-            dealers,
-            tensor: Tensor::from_shares(Layout::new([1, shares.len(), lanes], lanes, degree), shares)?,
-        })
+        let column_count = dealings.layout.lanes;
+        let layout = Layout { plane_count: 1, row_count: shares.len(), column_count, ..dealings.layout };
+        Some(Self { dealers, tensor: Tensor::from_shares(layout, shares)? })
     }
 
     /// Returns `[1, 1; lane]`, a random combination of the syndromes of `dealings` among all its dealers.

@@ -234,7 +234,7 @@ pub fn share_tensor(
     rng: &mut ChaCha20Rng,
     get_value: impl Fn(usize, usize, usize) -> Fp,
 ) -> BTreeMap<ServerId, Tensor> {
-    let Layout { plane_count, row_count, column_count, lanes, degree } = layout;
+    let Layout { plane_count, row_count, column_count, lanes, degree, first_lane } = layout;
     let secrets = Matrix::from_fn(lanes, layout.get_share_count(), |lane, index| {
         let column = index / row_count / plane_count * lanes + lane;
         if column < column_count {
@@ -243,9 +243,11 @@ pub fn share_tensor(
             Fp::ZERO
         }
     });
-    let random_points: Vec<Fp> = (lanes..=degree).map(get_lane_point).collect();
+    let random_points: Vec<Fp> = (first_lane + lanes..=first_lane + degree).map(get_lane_point).collect();
     let random_values = Matrix::from_fn(random_points.len(), secrets.column_count(), |_, _| Fp::random(rng));
-    let shares = PackedDealer::new(lanes, &random_points, &get_server_points(holders)).deal(&secrets, &random_values);
+    let dealer =
+        PackedDealer::from_lane_points(&layout.list_lane_points(), &random_points, &get_server_points(holders));
+    let shares = dealer.deal(&secrets, &random_values);
     let get_tensor = |(index, holder)| Some((holder, Tensor::from_shares(layout, shares.row(index).to_vec())?));
     holders.iter().enumerate().filter_map(get_tensor).collect()
 }

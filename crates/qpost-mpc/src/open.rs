@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use qpost_field::{
     Elements, Fp, Matrix, compute_interpolation_matrix, compute_parity_matrix, decode_elements, dot_product,
-    encode_elements, get_lane_points, locate_errors,
+    encode_elements, locate_errors,
 };
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{ServerId, ServerSet};
@@ -189,7 +189,7 @@ fn decode_tensors(
                 let basis_count = layout.degree + 1;
                 let basis =
                     Matrix::from_vec(basis_count, share_count, shares.as_slice()[..basis_count * share_count].to_vec());
-                let weights = compute_interpolation_matrix(&points[..basis_count], &get_lane_points(layout.lanes));
+                let weights = compute_interpolation_matrix(&points[..basis_count], &layout.list_lane_points());
                 return Some(OpenedTensor { layout, values: weights.multiply(&basis) });
             }
             let weights: Vec<Fp> = (0..share_count).map(|_| Fp::random(rng)).collect();

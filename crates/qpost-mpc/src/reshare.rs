@@ -1,14 +1,16 @@
 //! Resharing: degree reduction, transposition and a change of membership in one exchange.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_points, get_party_point};
+use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_point, get_party_point};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{ServerId, ServerSet};
 
 use crate::coin::Coin;
 use crate::dealing::{Part, exchange_dealings};
+use crate::merge::Merge;
 use crate::quorum::Quorum;
 use crate::slices::{Reshared, deal_in_slices};
 use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
@@ -36,8 +38,11 @@ pub(crate) enum Operation {
 /// One tensor to produce in a [`reshare`] exchange.
 pub struct Request {
     operation: Operation,
-    source: Option<Tensor>,
+    /// This server's shares of the source, or of each component of `merge`. Empty if it has none.
+    sources: Vec<Tensor>,
+    merge: Option<Merge>,
     holders: Option<ServerSet>,
+    first_lane: usize,
     lanes: usize,
     is_public: bool,
     checks: Checks,
@@ -57,6 +62,13 @@ impl Request {
         Self { holders: Some(holders), ..Self::from_operation(Operation::Transpose(layout), source, lanes) }
     }
 
+    /// Like [`Request::transpose_from`] without checks, for the concatenated columns of the components of `merge`.
+    /// The degree of one component bounds the dealers, so [`Reshared::is_complete`] may be false of the result.
+    pub(crate) fn transpose_merged(holders: ServerSet, merge: Merge, components: Vec<Tensor>, lanes: usize) -> Self {
+        let request = Self::transpose_from(holders, merge.get_layout(), None, lanes).without_checks();
+        Self { sources: components, merge: Some(merge).filter(|merge| merge.component_count > 1), ..request }
+    }
+
     /// Creates a uniformly random tensor of `[planes, rows, columns]` that no `threshold` servers know.
     pub fn randomize(shape: [usize; 3], lanes: usize) -> Self {
         Self::from_operation(Operation::Randomize(shape), None, lanes).with_checks(Checks::Degree)
@@ -64,7 +76,8 @@ impl Request {
 
     fn from_operation(operation: Operation, source: Option<Tensor>, lanes: usize) -> Self {
         let checks = Checks::DegreeAndSyndromes;
-        Self { operation, source, holders: None, lanes: lanes.max(1), is_public: false, checks }
+        let (sources, lanes) = (Vec::from_iter(source), lanes.max(1));
+        Self { operation, sources, merge: None, holders: None, first_lane: 0, lanes, is_public: false, checks }
     }
 
     /// Exempts the request from verification, so that `source degree + 1` dealers suffice. A dealer can
@@ -75,6 +88,11 @@ impl Request {
 
     pub(crate) fn with_checks(self, checks: Checks) -> Self {
         Self { checks, ..self }
+    }
+
+    /// Sets the result's [`Layout::first_lane`]. A verification covers no such lanes, so this also exempts the request.
+    pub(crate) fn with_first_lane(self, first_lane: usize) -> Self {
+        Self { first_lane, ..self.without_checks() }
     }
 
     /// Deals without random points, which gives degree `lanes - 1` and reveals the source.
@@ -92,7 +110,8 @@ impl Request {
             Operation::Transpose(source) => [source.plane_count, source.column_count, source.row_count],
             Operation::Randomize(shape) => shape,
         };
-        Layout::new(shape, self.lanes, self.lanes - 1 + if self.is_public { 0 } else { threshold })
+        let degree = self.lanes - 1 + if self.is_public { 0 } else { threshold };
+        Layout { first_lane: self.first_lane, ..Layout::new(shape, self.lanes, degree) }
     }
 
     /// Returns what each dealer has to deal, without the secrets.
@@ -101,7 +120,10 @@ impl Request {
         let (sharing_count, min_dealer_count) = match self.operation {
             Operation::Transpose(source) => (
                 source.get_tile_count() * source.plane_count * layout.get_tile_count(),
-                get_dealer_quorum(if self.checks == Checks::None { 0 } else { threshold }, source.degree),
+                get_dealer_quorum(
+                    if self.checks == Checks::None { 0 } else { threshold },
+                    self.merge.map_or(source, |merge| merge.first).degree,
+                ),
             ),
             // A dealer quorum has `degree + 1` honest dealers, and yields that many sharings for each one dealt.
             Operation::Randomize(_) => {
@@ -109,19 +131,24 @@ impl Request {
             }
         };
         let holders = self.holders.as_ref().unwrap_or(participants).clone();
-        let Self { operation, checks, .. } = *self;
-        Task { operation, checks, layout, holders, min_dealer_count, sharing_count, secrets: None }
+        let Self { operation, checks, merge, .. } = *self;
+        let (secrets, component_secrets) = (None, Vec::new());
+        Task { operation, checks, layout, holders, min_dealer_count, sharing_count, secrets, merge, component_secrets }
     }
 
     pub(crate) fn into_task<C: Channel>(self, session: &mut Session<C>) -> Task {
         let task = self.describe_task(&session.config.participants, session.config.threshold);
-        let secrets = match self.operation {
-            Operation::Transpose(_) => self.source.map(|source| pack_rows(&source, self.lanes)),
-            Operation::Randomize(_) => {
+        let pack_source = |source: &Tensor| pack_rows(source, self.lanes);
+        let secrets = match (self.operation, self.merge) {
+            (Operation::Transpose(_), Some(merge)) if !self.sources.is_empty() => {
+                Some(pack_source(&merge.merge_components(&self.sources, session.get_own_point())))
+            }
+            (Operation::Transpose(_), _) => self.sources.first().map(pack_source),
+            (Operation::Randomize(_), _) => {
                 Some((0..task.sharing_count * self.lanes).map(|_| Fp::random(&mut session.rng)).collect())
             }
         };
-        Task { secrets, ..task }
+        Task { secrets, component_secrets: self.sources.iter().skip(1).map(pack_source).collect(), ..task }
     }
 }
 
@@ -138,6 +165,9 @@ pub(crate) struct Task {
     pub sharing_count: usize,
     /// This server's secrets: `layout.lanes` for each sharing in turn.
     pub secrets: Option<Vec<Fp>>,
+    pub merge: Option<Merge>,
+    /// Like `secrets`, for each component of `merge` but the first.
+    pub component_secrets: Vec<Vec<Fp>>,
 }
 
 impl Task {
@@ -148,6 +178,7 @@ impl Task {
 
     fn describe_part(&self) -> Part {
         Part {
+            first_lane: self.layout.first_lane,
             lanes: self.layout.lanes,
             seeded_count: self.layout.degree + 1 - self.layout.lanes,
             sharing_count: self.sharing_count + 1,
@@ -184,15 +215,15 @@ pub(crate) fn arrange_outputs(outputs: &Matrix, source: Layout, layout: Layout) 
     })
 }
 
-/// Interpolates the `shares` of each sharing, one row per dealer, to the points of `lanes` lanes.
-pub(crate) fn interpolate_rows<'a>(shares: impl Iterator<Item = (ServerId, &'a [Fp])>, lanes: usize) -> Matrix {
+/// Interpolates the `shares` of each sharing, one row per dealer, to the points of `lanes`.
+pub(crate) fn interpolate_rows<'a>(shares: impl Iterator<Item = (ServerId, &'a [Fp])>, lanes: Range<usize>) -> Matrix {
     let (points, rows): (Vec<Fp>, Vec<&[Fp]>) = shares.map(|(dealer, row)| (get_party_point(dealer.0), row)).unzip();
     let sharing_count = rows.first().map_or(0, |row| row.len());
     if sharing_count == 0 {
-        return Matrix::zeros(lanes, 0);
+        return Matrix::zeros(lanes.len(), 0);
     }
     let shares = Matrix::from_vec(points.len(), sharing_count, rows.concat());
-    compute_interpolation_matrix(&points, &get_lane_points(lanes)).multiply(&shares)
+    compute_interpolation_matrix(&points, &Vec::from_iter(lanes.map(get_lane_point))).multiply(&shares)
 }
 
 /// The sharings that this server received for one request.
@@ -232,16 +263,16 @@ impl Dealings {
         let Some(source) = self.get_source_layout() else {
             // Every square submatrix of an interpolation matrix is invertible, so the honest dealers
             // alone make the outputs uniform.
-            let outputs = self.interpolate_lanes(dealers, dealers.len(), layout.degree + 1);
+            let outputs = self.interpolate_lanes(dealers, dealers.len(), 0..layout.degree + 1);
             let mut shares = outputs.into_vec().into_iter();
             return Tensor::from_fn(layout, |_, _, _| shares.next().unwrap_or_default());
         };
-        let outputs = self.interpolate_lanes(dealers, source.degree + 1, source.lanes.min(source.column_count));
+        let outputs = self.interpolate_lanes(dealers, source.degree + 1, source.get_used_lanes());
         arrange_outputs(&outputs, source, layout)
     }
 
-    /// Interpolates from the first `dealer_count` of `dealers` to the points of `lanes` lanes.
-    fn interpolate_lanes(&self, dealers: &ServerSet, dealer_count: usize, lanes: usize) -> Matrix {
+    /// Interpolates from the first `dealer_count` of `dealers` to the points of `lanes`.
+    fn interpolate_lanes(&self, dealers: &ServerSet, dealer_count: usize, lanes: Range<usize>) -> Matrix {
         let shares = self.dealers.iter().zip(self.iter_shares()).filter(|&(dealer, _)| dealers.contains(dealer));
         interpolate_rows(shares.take(dealer_count), lanes)
     }

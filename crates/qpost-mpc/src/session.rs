@@ -62,8 +62,8 @@ pub struct Session<C> {
     pub(crate) evidence: Evidence,
     /// For each dealer, the receivers that this leader has disregarded for lack of its dealing.
     pub(crate) omission_counts: BTreeMap<ServerId, usize>,
-    /// The encoders of this server's dealings, by lanes and number of seeded shares.
-    pub(crate) encoders: BTreeMap<(usize, usize), PackedDealer>,
+    /// The encoders of this server's dealings, by first lane, lanes and number of seeded shares.
+    pub(crate) encoders: BTreeMap<(usize, usize, usize), PackedDealer>,
 }
 
 /// The progress of collecting one kind of message in the current exchange.

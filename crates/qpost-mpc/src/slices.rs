@@ -34,14 +34,16 @@ pub(crate) struct Slicing {
     pub witness_count: usize,
 }
 
-fn get_spare_count(candidate_count: usize) -> usize {
+pub(crate) fn get_spare_count(candidate_count: usize) -> usize {
     candidate_count.div_ceil(CANDIDATES_PER_SPARE_DEALER)
 }
 
 impl Slicing {
     /// Returns the slicing in which the busiest of `candidate_count` dealers deals the fewest sharings.
     pub fn choose(task: &Task, candidate_count: usize) -> Self {
-        let whole = Self { slice_count: 1, dealt_count: task.sharing_count + 1, witness_count: 0 };
+        // Every holder is a witness of the components of each slice.
+        let component_count = task.merge.map_or(0, |merge| merge.component_count - 1) * get_challenge_count(task);
+        let whole = Self { slice_count: 1, dealt_count: task.sharing_count + 1, witness_count: component_count };
         let Some(source) = task.get_source_layout() else { return whole };
         let dealer_count = source.degree + 1 + get_spare_count(candidate_count);
         if dealer_count >= candidate_count {
@@ -52,12 +54,13 @@ impl Slicing {
             Self {
                 slice_count,
                 dealt_count: dealt_slice_count * (task.sharing_count.div_ceil(slice_count) + 1),
-                witness_count: (slice_count - dealt_slice_count) * (get_challenge_count(task) + 1),
+                witness_count: (slice_count - dealt_slice_count) * (get_challenge_count(task) + 1)
+                    + slice_count * component_count,
             }
         };
         let get_cost = |slicing: &Self| slicing.dealt_count + slicing.witness_count + EXCHANGE_OVERHEAD_SHARINGS;
         let best = (2..=MAX_SLICE_COUNT).map(create_slicing).min_by_key(get_cost);
-        best.filter(|best| get_cost(best) < whole.dealt_count).unwrap_or(whole)
+        best.filter(|best| get_cost(best) < whole.dealt_count + whole.witness_count).unwrap_or(whole)
     }
 }
 
@@ -95,17 +98,18 @@ impl SlicedTask {
         Self { slices: (0..slice_count).map(create_slice).collect(), task, source }
     }
 
-    /// Returns this server's secrets of `slice`.
-    pub fn get_secrets(&self, slice: &Slice) -> Option<&[Fp]> {
+    /// Returns the part of `secrets`, which cover the whole request, that belongs to `slice`.
+    pub fn select_secrets<'a>(&self, secrets: &'a [Fp], slice: &Slice) -> &'a [Fp] {
         let lanes = self.task.layout.lanes;
-        self.task.secrets.as_ref()?.get(slice.sharings.start * lanes..slice.sharings.end * lanes)
+        &secrets[slice.sharings.start * lanes..slice.sharings.end * lanes]
     }
 
     /// Returns a task in which `holders` deal `sharing_count` sharings, with the lanes and degree of the result.
     pub fn create_task(&self, holders: ServerSet, sharing_count: usize, secrets: Option<Vec<Fp>>) -> Task {
         let checks = if self.task.checks == Checks::None { Checks::None } else { Checks::Degree };
         let Task { operation, layout, .. } = self.task;
-        Task { operation, checks, layout, holders, min_dealer_count: 0, sharing_count, secrets }
+        let (min_dealer_count, merge, component_secrets) = (0, None, Vec::new());
+        Task { operation, checks, layout, holders, min_dealer_count, sharing_count, secrets, merge, component_secrets }
     }
 
     /// Returns the servers that have to deal slice `index` next, or `None` if it has enough dealers.
@@ -123,12 +127,16 @@ impl SlicedTask {
     }
 
     fn combine_slices(&self) -> Tensor {
-        let lanes = self.source.lanes.min(self.source.column_count);
-        let mut outputs = Matrix::zeros(lanes, self.task.sharing_count);
+        let lanes = self.source.get_used_lanes();
+        let mut outputs = Matrix::zeros(lanes.len(), self.task.sharing_count);
         for slice in &self.slices {
-            let values = interpolate_rows(slice.collect_shares().into_iter().take(self.source.degree + 1), lanes);
-            (0..lanes).for_each(|lane| outputs.row_mut(lane)[slice.sharings.clone()].copy_from_slice(values.row(lane)));
+            let values =
+                interpolate_rows(slice.collect_shares().into_iter().take(self.source.degree + 1), lanes.clone());
+            for (lane, values) in values.iter_rows().enumerate() {
+                outputs.row_mut(lane)[slice.sharings.clone()].copy_from_slice(values);
+            }
         }
+        self.task.merge.iter().for_each(|merge| merge.remove_weights(&mut outputs));
         arrange_outputs(&outputs, self.source, self.task.layout)
     }
 }
@@ -141,7 +149,20 @@ pub(crate) enum Reshared {
 }
 
 impl Reshared {
-    /// Computes the result of the request.
+    /// Returns whether the dealings determine the result. That can be false only if the source is merged.
+    pub fn is_complete(&self) -> bool {
+        let Self::Sliced(sliced) = self else { return true };
+        sliced.slices.iter().all(|slice| slice.get_dealers().len() > sliced.source.degree)
+    }
+
+    /// Returns whether the holders among `witnesses` determine a merged source. Only then does the check of their
+    /// components also cover a dealer that has left since it dealt.
+    pub fn is_determined_by(&self, witnesses: &ServerSet) -> bool {
+        let Self::Sliced(sliced) = self else { return true };
+        sliced.task.merge.is_none() || sliced.task.holders.intersection(witnesses).len() > sliced.source.degree
+    }
+
+    /// Computes the result of the request, which must be complete.
     pub fn combine_all(&self) -> Tensor {
         match self {
             Self::Whole(dealings) => dealings.combine_all(),
@@ -175,7 +196,7 @@ pub(crate) async fn deal_in_slices<C: Channel>(
         let task = request.into_task(session);
         let candidate_count = task.holders.intersection(&session.latest_dealers).len();
         let slice_count = Slicing::choose(&task, candidate_count).slice_count;
-        match task.get_source_layout().filter(|_| slice_count > 1) {
+        match task.get_source_layout().filter(|_| slice_count > 1 || task.merge.is_some()) {
             Some(source) => {
                 quorum.require_count(&task.holders, task.min_dealer_count);
                 entries.insert(index, Reshared::Sliced(Box::new(SlicedTask::new(task, source, slice_count))));
@@ -183,7 +204,7 @@ pub(crate) async fn deal_in_slices<C: Channel>(
             None => _ = whole_tasks.insert(index, task),
         }
     }
-    // In the last exchange every holder has dealt or deals, so `quorum` completes every slice.
+    // In the last exchange every holder has dealt or deals, so `quorum` completes every slice that is not merged.
     for exchange_index in 0..=SELECTIVE_EXCHANGE_COUNT {
         // The keys are the indices of the request and of the slice.
         let mut tasks: BTreeMap<(usize, usize), Task> =
@@ -193,8 +214,9 @@ pub(crate) async fn deal_in_slices<C: Channel>(
             for (slice_index, slice) in sliced.slices.iter().enumerate() {
                 let is_selective = exchange_index < SELECTIVE_EXCHANGE_COUNT;
                 if let Some(dealers) = sliced.select_dealers(slice_index, &session.latest_dealers, is_selective) {
-                    let secrets = sliced.get_secrets(slice).filter(|_| dealers.contains(session.config.own_id));
-                    let task = sliced.create_task(dealers, slice.sharings.len(), secrets.map(<[Fp]>::to_vec));
+                    let secrets = sliced.task.secrets.as_ref().filter(|_| dealers.contains(session.config.own_id));
+                    let secrets = secrets.map(|secrets| sliced.select_secrets(secrets, slice).to_vec());
+                    let task = sliced.create_task(dealers, slice.sharings.len(), secrets);
                     tasks.insert((index, slice_index), task);
                 }
             }

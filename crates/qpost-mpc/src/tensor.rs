@@ -22,12 +22,24 @@ pub struct Layout {
     pub lanes: usize,
     /// The degree of each sharing.
     pub degree: usize,
+    /// The index of the first lane's point. It is nonzero only in polls, whose sharings have the dropbox code's points.
+    pub first_lane: usize,
 }
 
 impl Layout {
     /// Returns the layout of `[planes, rows, columns]` with the given packing.
     pub fn new([plane_count, row_count, column_count]: [usize; 3], lanes: usize, degree: usize) -> Self {
-        Self { plane_count, row_count, column_count, lanes, degree }
+        Self { plane_count, row_count, column_count, lanes, degree, first_lane: 0 }
+    }
+
+    /// Returns the points at which each sharing has its secrets.
+    pub fn list_lane_points(&self) -> Vec<Fp> {
+        (self.first_lane..self.first_lane + self.lanes).map(get_lane_point).collect()
+    }
+
+    /// Returns the indices of the points of the lanes that hold a column.
+    pub(crate) fn get_used_lanes(&self) -> Range<usize> {
+        self.first_lane..self.first_lane + self.lanes.min(self.column_count)
     }
 
     /// Returns the number of sharings that hold one row of one plane.
@@ -86,6 +98,10 @@ impl Tensor {
     /// Returns all shares, ordered by tile, plane and row.
     pub fn get_shares(&self) -> &[Fp] {
         &self.shares
+    }
+
+    pub(crate) fn get_shares_mut(&mut self) -> &mut [Fp] {
+        &mut self.shares
     }
 
     /// Returns all shares in their serializable form.
@@ -186,7 +202,8 @@ impl Tensor {
     }
 
     fn assert_same_packing(&self, other: &Self) {
-        assert_eq!((self.layout.column_count, self.layout.lanes), (other.layout.column_count, other.layout.lanes));
+        let get_packing = |layout: Layout| (layout.column_count, layout.lanes, layout.first_lane);
+        assert_eq!(get_packing(self.layout), get_packing(other.layout));
     }
 }
 

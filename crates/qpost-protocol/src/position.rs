@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use qpost_field::{Fp, Matrix, Prf, dot_product};
+use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, dot_product, get_lane_point};
 use serde::{Deserialize, Serialize};
 
 use crate::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS};
@@ -44,6 +44,24 @@ impl Position {
         let period_count = row_count.checked_sub(residue + 1)? / period;
         Some(Self { row: period_count * period + residue, column: (index % column_count as u64) as usize })
     }
+}
+
+/// Returns the number of disjoint sets of lane points that the groups of the dropbox code have in turn. Servers merge
+/// the replies to polls of groups with different sets into one sharing.
+///
+/// With one lane, a single set keeps the sizes of all messages independent of the polled columns.
+pub fn get_lane_set_count(code_lanes: usize) -> usize {
+    if code_lanes == 1 { 1 } else { 4 }
+}
+
+/// Returns the points at which the codeword of `group` has its `code_lanes` columns.
+pub fn get_code_points(code_lanes: usize, group: usize) -> Vec<Fp> {
+    (0..code_lanes).map(|lane| get_lane_point(group % get_lane_set_count(code_lanes) * code_lanes + lane)).collect()
+}
+
+/// Returns the weights that turn one value for each column of `group` into the code share at `point`.
+pub fn compute_code_weights(code_lanes: usize, group: usize, point: Fp) -> Vec<Fp> {
+    compute_interpolation_matrix(&get_code_points(code_lanes, group), &[point]).into_vec()
 }
 
 /// Returns the checksum that follows `body` at `position`: the sum of [`compute_body_checksum`] and

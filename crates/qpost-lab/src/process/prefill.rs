@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 use anyhow::{Result, anyhow};
-use qpost_field::{Fp, Prf, compute_interpolation_matrix, get_lane_points, get_party_point, multiply_matrices};
+use qpost_field::{Fp, Prf, get_party_point, multiply_matrices};
 use qpost_protocol::parameters::{BODY_ELEMENTS, Parameters, STORED_CELL_ELEMENTS};
-use qpost_protocol::position::{Position, compute_checksum};
+use qpost_protocol::position::{Position, compute_checksum, compute_code_weights};
 use qpost_runtime::{DirectoryDisk, Disk, Environment};
 use qpost_server::prefill_dropbox;
 
@@ -37,25 +37,24 @@ fn generate_row(row: u64, column_count: usize) -> Vec<Fp> {
     cells
 }
 
-/// Returns one server's code shares of a row. `coefficients` map the lanes to that server's point.
-fn encode_row(cells: &[Fp], coefficients: &[Fp]) -> Vec<Fp> {
-    let lanes = coefficients.len();
+/// Returns one server's code shares of a row. `point` is that server's.
+fn encode_row(cells: &[Fp], lanes: usize, point: Fp) -> Vec<Fp> {
     let mut shares = vec![Fp::ZERO; cells.len() / lanes];
-    for (group, share) in cells.chunks(lanes * STORED_CELL_ELEMENTS).zip(shares.chunks_mut(STORED_CELL_ELEMENTS)) {
-        multiply_matrices(coefficients, group, share, 1, lanes, STORED_CELL_ELEMENTS);
+    let groups = cells.chunks(lanes * STORED_CELL_ELEMENTS).enumerate();
+    for ((index, group), share) in groups.zip(shares.chunks_mut(STORED_CELL_ELEMENTS)) {
+        multiply_matrices(&compute_code_weights(lanes, index, point), group, share, 1, lanes, STORED_CELL_ELEMENTS);
     }
     shares
 }
 
 /// Stores `row_count` rows on each of `servers`. Each row is generated once, and encoded by one thread per server.
 pub(super) fn prefill_servers(servers: &[(u16, Environment)], parameters: &Parameters, row_count: u64) -> Result<()> {
-    let lane_points = get_lane_points(parameters.code_lanes);
     std::thread::scope(|scope| {
         let (mut senders, mut threads) = (Vec::new(), Vec::new());
         for (server, environment) in servers {
             let (sender, receiver) = mpsc::sync_channel::<Arc<Vec<Fp>>>(QUEUED_ROWS);
-            let coefficients = compute_interpolation_matrix(&lane_points, &[get_party_point(*server)]).into_vec();
-            let rows = receiver.into_iter().map(move |cells| encode_row(&cells, &coefficients));
+            let (lanes, point) = (parameters.code_lanes, get_party_point(*server));
+            let rows = receiver.into_iter().map(move |cells| encode_row(&cells, lanes, point));
             senders.push(sender);
             threads.push((server, scope.spawn(move || prefill_dropbox(environment, rows))));
         }
@@ -95,17 +94,17 @@ pub(super) fn link_dropbox(source: &Path, target: &Path) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use qpost_field::Matrix;
+    use qpost_field::{Matrix, compute_interpolation_matrix};
+    use qpost_protocol::position::get_code_points;
 
     use super::*;
 
     #[test]
     fn any_lane_count_of_servers_recovers_cells_with_valid_checksums() {
-        let (cells, lane_points) = (generate_row(5, 4), get_lane_points(2));
+        let (cells, lane_points) = (generate_row(5, 4), get_code_points(2, 1));
         let server_points = [get_party_point(3), get_party_point(8)];
-        let encoder = compute_interpolation_matrix(&lane_points, &server_points);
         let second_groups =
-            (0..2).flat_map(|index| encode_row(&cells, encoder.row(index)).split_off(STORED_CELL_ELEMENTS));
+            server_points.iter().flat_map(|&point| encode_row(&cells, 2, point).split_off(STORED_CELL_ELEMENTS));
         let shares = Matrix::from_vec(2, STORED_CELL_ELEMENTS, second_groups.collect());
         let decoded = compute_interpolation_matrix(&server_points, &lane_points).multiply(&shares);
         let (body, checksum) = decoded.row(1).split_at(BODY_ELEMENTS);

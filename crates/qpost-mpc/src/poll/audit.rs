@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use qpost_field::{Fp, compute_parity_matrix, decode_elements, encode_elements, get_lane_points};
+use qpost_field::{Fp, compute_parity_matrix, decode_elements, encode_elements};
 
 use crate::inbox::Kind;
 use crate::locate::Syndromes;
@@ -45,7 +45,7 @@ async fn collect_shares<C: Channel>(session: &mut Session<C>, layout: Layout) ->
     };
     let (mut collection, awaited) = (Collection::new(Step::Audit, Kind::Report), session.expected.clone());
     session.collect_messages(&mut collection, &Quorum::default(), &awaited, accept).await?;
-    let points = [get_server_points(&collection.accepted), get_lane_points(layout.lanes)].concat();
+    let points = [get_server_points(&collection.accepted), layout.list_lane_points()].concat();
     let values: Vec<Fp> = shares.into_values().chain(std::iter::repeat_n(Fp::ZERO, layout.lanes)).collect();
     Ok(compute_parity_matrix(&points, layout.degree).multiply_vector(&values).iter().all(|&value| value == Fp::ZERO))
 }

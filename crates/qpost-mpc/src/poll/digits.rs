@@ -45,11 +45,11 @@ async fn run_digit_exchanges<C: Channel>(
     require_argument(plan.threshold == session.config.threshold, "the plan must have the session's threshold")?;
     session.extend_transcript(plan);
 
-    let layouts: BTreeSet<DigitLayout> = plan.batches.iter().map(|batch| batch.layout).collect();
+    let keys: BTreeSet<RequestKey> = plan.batches.iter().map(get_request_key).collect();
     let participant_count = session.config.participants.len();
     let create_requests = |sharings: &DigitSharings| {
         let mask = Request::randomize([1, CHALLENGE_COUNT, plan.code_lanes], plan.code_lanes).without_checks();
-        let digits = layouts.iter().map(|&layout| request_digits(plan, layout, sharings));
+        let digits = keys.iter().map(|&key| request_digits(plan, key, sharings));
         [request_coin_mask(participant_count, plan.code_lanes)].into_iter().chain(digits).chain([mask]).collect()
     };
     let sharings = DigitSharings::new(session, plan, inputs)?;
@@ -57,8 +57,8 @@ async fn run_digit_exchanges<C: Channel>(
 
     let mut shares = Matrix::zeros(plan.batches.len(), DIGIT_ELEMENTS);
     // The first tensor is the coin mask.
-    for (&layout, digits) in layouts.iter().zip(&tensors[1..]) {
-        for (plane, (batch_index, _)) in iter_batches(plan, layout).enumerate() {
+    for (&key, digits) in keys.iter().zip(&tensors[1..]) {
+        for (plane, (batch_index, _)) in iter_batches(plan, key).enumerate() {
             shares.row_mut(batch_index).copy_from_slice(digits.get_plane(0, plane));
         }
     }
@@ -96,13 +96,20 @@ async fn reshare_digits<C: Channel>(
     Ok(tensors.collect())
 }
 
-fn iter_batches(plan: &PollPlan, layout: DigitLayout) -> impl Iterator<Item = (usize, &Batch)> {
-    plan.batches.iter().enumerate().filter(move |(_, batch)| batch.layout == layout)
+/// The digit layout and the lane set, which the batches of one request have in common.
+type RequestKey = (DigitLayout, usize);
+
+fn get_request_key(batch: &Batch) -> RequestKey {
+    (batch.layout, batch.get_lane_set())
 }
 
-/// Requests the transposition of `[batch, column; digit]` for the batches that have `layout`.
-fn request_digits(plan: &PollPlan, layout: DigitLayout, sharings: &DigitSharings) -> Request {
-    let batches: Vec<&Batch> = iter_batches(plan, layout).map(|(_, batch)| batch).collect();
+fn iter_batches(plan: &PollPlan, key: RequestKey) -> impl Iterator<Item = (usize, &Batch)> {
+    plan.batches.iter().enumerate().filter(move |(_, batch)| get_request_key(batch) == key)
+}
+
+/// Requests the transposition of `[batch, column; digit]` for the batches that have `key`.
+fn request_digits(plan: &PollPlan, key @ (layout, lane_set): RequestKey, sharings: &DigitSharings) -> Request {
+    let batches: Vec<&Batch> = iter_batches(plan, key).map(|(_, batch)| batch).collect();
     let source_layout = Layout::new([batches.len(), plan.code_lanes, DIGIT_ELEMENTS], layout.lanes, layout.degree);
     let rows_per_poll = layout.get_rows_per_poll();
     let source = sharings.select_shares(layout).map(|get_shares| {
@@ -111,7 +118,8 @@ fn request_digits(plan: &PollPlan, layout: DigitLayout, sharings: &DigitSharings
             None => Fp::ZERO,
         })
     });
-    Request::transpose_from(sharings.get_dealers(layout), source_layout, source, plan.code_lanes).without_checks()
+    Request::transpose_from(sharings.get_dealers(layout), source_layout, source, plan.code_lanes)
+        .with_first_lane(lane_set * plan.code_lanes)
 }
 
 /// Verifies that `dealings` have the degree of `mask`. Returns whether the syndromes of `checked` are zero.

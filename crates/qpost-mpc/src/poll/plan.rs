@@ -1,6 +1,5 @@
 //! The public assignment of polls to batches.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -8,7 +7,10 @@ use qpost_protocol::ServerSet;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::{FETCH_CELLS, Parameters, get_reply_degree};
 use qpost_protocol::poll::{DigitLayout, PollTarget, Window};
+use qpost_protocol::position::get_lane_set_count;
 use serde::{Deserialize, Serialize};
+
+use super::planes::assign_reply_planes;
 
 /// The polls that one column of one window may have beyond twice the mean. Uniformly random polls exceed
 /// that with a probability below 10^-10 per column.
@@ -38,6 +40,13 @@ pub(super) struct Batch {
     pub polls: Vec<Option<PollIndex>>,
 }
 
+impl Batch {
+    /// Returns the index of the set of lane points that the batch's group has.
+    pub fn get_lane_set(&self) -> usize {
+        self.group % get_lane_set_count(self.polls.len())
+    }
+}
+
 /// A window that is polled and can be answered.
 #[derive(Clone, Debug, Serialize)]
 pub(super) struct WindowPlan {
@@ -48,27 +57,6 @@ pub(super) struct WindowPlan {
     /// For each of `batches`, the plane of the replies that it is added to.
     pub reply_planes: Vec<usize>,
     pub reply_plane_count: usize,
-}
-
-/// Returns the plane of each batch, and the number of planes.
-///
-/// The last batches of each group have few polls, and their replies are zero in the other lanes. So batches
-/// with disjoint lanes share a plane. They are placed first-fit, fullest first.
-fn assign_reply_planes(batches: &[Batch]) -> (Vec<usize>, usize) {
-    let list_lanes = |batch: &Batch| Vec::from_iter((0..batch.polls.len()).filter(|&lane| batch.polls[lane].is_some()));
-    let mut ordered: Vec<(usize, Vec<usize>)> = batches.iter().map(list_lanes).enumerate().collect();
-    ordered.sort_by_key(|(_, lanes)| Reverse(lanes.len()));
-    let mut planes = vec![0; batches.len()];
-    let (mut occupied, mut full_count): (Vec<Vec<bool>>, usize) = (Vec::new(), 0);
-    for (index, lanes) in ordered {
-        let lane_count = batches[index].polls.len();
-        let free_plane = (full_count..occupied.len()).find(|&plane| lanes.iter().all(|&lane| !occupied[plane][lane]));
-        planes[index] = free_plane.unwrap_or(occupied.len());
-        occupied.extend(free_plane.is_none().then(|| vec![false; lane_count]));
-        lanes.iter().for_each(|&lane| occupied[planes[index]][lane] = true);
-        full_count += usize::from(lanes.len() == lane_count);
-    }
-    (planes, occupied.len())
 }
 
 /// The batches of one session. Every participant derives the same plan from public data.
@@ -113,7 +101,8 @@ impl PollPlan {
             plan.append_batches(fetches, window, stored_rows.end);
             if plan.batches.len() > first_batch {
                 let batches = first_batch..plan.batches.len();
-                let (reply_planes, reply_plane_count) = assign_reply_planes(&plan.batches[batches.clone()]);
+                let (reply_planes, reply_plane_count) =
+                    assign_reply_planes(&plan.batches[batches.clone()], plan.get_lane_set_count());
                 plan.windows.push(WindowPlan {
                     rows,
                     holders: holders.clone(),
@@ -129,6 +118,10 @@ impl PollPlan {
     /// Returns the number of batches, to which the traffic of a session is proportional.
     pub fn get_batch_count(&self) -> usize {
         self.batches.len()
+    }
+
+    pub(super) fn get_lane_set_count(&self) -> usize {
+        self.group_count.min(get_lane_set_count(self.code_lanes))
     }
 
     pub(super) fn get_reply_degree(&self) -> usize {
@@ -188,6 +181,6 @@ mod tests {
         }
         assert_eq!(slots.len(), 5000 * FETCH_CELLS);
         let (plane_count, batch_count) = (plan.windows[0].reply_plane_count, plan.get_batch_count());
-        assert!(plane_count < batch_count * 92 / 100, "{plane_count} planes for {batch_count} batches");
+        assert!(plane_count < batch_count, "{plane_count} planes for {batch_count} batches");
     }
 }

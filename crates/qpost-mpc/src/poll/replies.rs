@@ -10,8 +10,9 @@ use super::plan::{PollIndex, PollPlan, WindowPlan};
 use super::scan::ScannedReplies;
 use crate::coin::Coin;
 use crate::locate::{accuse_dealers, locate_wrong_values};
+use crate::merge::Merge;
 use crate::reshare::deal_requests;
-use crate::slices::{Reshared, deal_in_slices};
+use crate::slices::{Reshared, deal_in_slices, get_spare_count};
 use crate::witness::exchange_witnesses;
 use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes};
 
@@ -29,20 +30,76 @@ fn select_decodable_format(live_count: usize, threshold: usize) -> ReplyFormat {
     ReplyFormat { kind: ReplyKind::Polls, degree: get_degree(threshold, lanes), lanes }
 }
 
-fn create_requests(plan: &PollPlan, sources: &[Option<Vec<Fp>>], format: ReplyFormat) -> Vec<Request> {
-    let request_window = |(index, window): (usize, &WindowPlan)| {
-        let shape = [window.reply_plane_count, STORED_CELL_ELEMENTS, plan.code_lanes];
-        let layout = Layout::new(shape, plan.code_lanes, plan.get_reply_degree());
-        let source = sources.get(index).cloned().flatten().and_then(|shares| Tensor::from_shares(layout, shares));
-        Request::transpose_from(window.holders.clone(), layout, source, format.lanes).without_checks()
+/// Returns the most lane sets whose merged replies `holder_count` holders can deal, with the usual spare dealers.
+pub(crate) fn select_component_count(first: Layout, lane_set_count: usize, holder_count: usize) -> usize {
+    let is_feasible = |&component_count: &usize| {
+        let degree = Merge { first, component_count }.get_layout().degree;
+        lane_set_count.is_multiple_of(component_count) && degree + get_spare_count(holder_count) < holder_count
     };
-    plan.windows.iter().enumerate().map(request_window).collect()
+    (2..=lane_set_count).rev().find(is_feasible).unwrap_or(1)
 }
 
-/// Returns the format of the replies, and one tensor per window.
+/// Returns the layout of the scanned replies of one lane set of `window`.
+fn get_source_layout(plan: &PollPlan, window: &WindowPlan, lane_set: usize) -> Layout {
+    let shape = [window.reply_plane_count / plan.get_lane_set_count(), STORED_CELL_ELEMENTS, plan.code_lanes];
+    Layout { first_lane: lane_set * plan.code_lanes, ..Layout::new(shape, plan.code_lanes, plan.get_reply_degree()) }
+}
+
+/// Returns the requests of each window in turn. Each covers the window's entry of `component_counts` lane sets.
+fn create_requests(
+    plan: &PollPlan,
+    sources: &[Option<Vec<Fp>>],
+    format: ReplyFormat,
+    component_counts: &[usize],
+) -> Vec<Request> {
+    let mut requests = Vec::new();
+    for (index, (window, &component_count)) in plan.windows.iter().zip(component_counts).enumerate() {
+        let get_component = |lane_set: usize| {
+            let layout = get_source_layout(plan, window, lane_set);
+            let shares = sources.get(index)?.as_ref()?.chunks(layout.get_share_count()).nth(lane_set)?;
+            Tensor::from_shares(layout, shares.to_vec())
+        };
+        for first_set in (0..plan.get_lane_set_count()).step_by(component_count) {
+            let merge = Merge { first: get_source_layout(plan, window, first_set), component_count };
+            let components: Option<Vec<Tensor>> = (first_set..first_set + component_count).map(get_component).collect();
+            let (holders, components) = (window.holders.clone(), components.unwrap_or_default());
+            requests.push(Request::transpose_merged(holders, merge, components, format.lanes));
+        }
+    }
+    requests
+}
+
+/// The outcome of dealing the replies in the compact format.
+enum CompactOutcome {
+    Passed(Vec<Tensor>),
+    /// Too few holders have answered to determine or to check a merged source.
+    TooFewDealers,
+    FailedAudit,
+}
+
+async fn deal_compact_replies<C: Channel>(
+    session: &mut Session<C>,
+    requests: Vec<Request>,
+) -> Result<CompactOutcome, MpcError> {
+    let results = deal_in_slices(session, Step::PollReplies, requests).await?;
+    if !results.iter().all(Reshared::is_complete) {
+        return Ok(CompactOutcome::TooFewDealers);
+    }
+    let checked = exchange_witnesses(session, &results, Coin(session.get_transcript())).await?;
+    Ok(if !results.iter().all(|result| result.is_determined_by(&session.latest_dealers)) {
+        CompactOutcome::TooFewDealers
+    } else if audit_dealings(session, &checked).await? {
+        CompactOutcome::Passed(results.iter().map(Reshared::combine_all).collect())
+    } else {
+        CompactOutcome::FailedAudit
+    })
+}
+
+/// Returns the format of the replies, and the result of each request of [`create_requests`].
 ///
-/// The compact format has too little redundancy to locate a cheater. After a failed audit, the cells are
-/// reshared again in a format that has enough, so that a cheater is either correct or located.
+/// Lane sets are merged if enough holders answer. The compact format has too little redundancy to locate a cheater.
+/// After a failed audit, the cells are reshared again in a format that has enough, so that a cheater is either correct
+/// or located.
 async fn reshare_cells<C: Channel>(
     session: &mut Session<C>,
     plan: &PollPlan,
@@ -53,16 +110,23 @@ async fn reshare_cells<C: Channel>(
     if plan.windows.is_empty() {
         return Ok((format, Vec::new()));
     }
-    let results = deal_in_slices(session, Step::PollReplies, create_requests(plan, sources, format)).await?;
-    let checked = exchange_witnesses(session, &results, Coin(session.get_transcript())).await?;
-    if audit_dealings(session, &checked).await? {
-        return Ok((format, results.iter().map(Reshared::combine_all).collect()));
+    let select_count = |window: &WindowPlan| {
+        let holder_count = window.holders.intersection(&session.latest_dealers).len();
+        select_component_count(get_source_layout(plan, window, 0), plan.get_lane_set_count(), holder_count)
+    };
+    let (merged, unmerged) = (Vec::from_iter(plan.windows.iter().map(select_count)), vec![1; plan.windows.len()]);
+    for component_counts in [&merged, &unmerged] {
+        let outcome = deal_compact_replies(session, create_requests(plan, sources, format, component_counts)).await?;
+        session.unverified.clear();
+        match outcome {
+            CompactOutcome::Passed(tensors) => return Ok((format, tensors)),
+            CompactOutcome::TooFewDealers => continue,
+            CompactOutcome::FailedAudit => break,
+        }
     }
-    drop((results, checked));
-    session.unverified.clear();
 
     let format = select_decodable_format(live_count, plan.threshold);
-    let dealings = deal_requests(session, Step::PollReplies, create_requests(plan, sources, format)).await?;
+    let dealings = deal_requests(session, Step::PollReplies, create_requests(plan, sources, format, &unmerged)).await?;
     let participants = session.config.participants.clone();
     let error_sets = locate_wrong_values(session, &dealings, &participants).await?;
     accuse_dealers(session, &error_sets);
@@ -88,12 +152,18 @@ pub async fn reshare_replies<C: Channel>(
 
     let rows_per_cell = STORED_CELL_ELEMENTS.div_ceil(format.lanes);
     let mut replies = vec![vec![Fp::ZERO; FETCH_CELLS * rows_per_cell]; plan.layouts.len()];
-    for (window, tensor) in plan.windows.iter().zip(tensors) {
+    // The tensor and the first row of each lane set of each window in turn.
+    let lane_sets: Vec<(&Tensor, usize)> = (tensors.iter())
+        .flat_map(|tensor| (0..tensor.get_layout().row_count).step_by(plan.code_lanes).map(move |row| (tensor, row)))
+        .collect();
+    for (window, lane_sets) in plan.windows.iter().zip(lane_sets.chunks(plan.get_lane_set_count())) {
         for (batch, &plane) in plan.batches[window.batches.clone()].iter().zip(&window.reply_planes) {
+            let (tensor, first_row) = lane_sets[batch.get_lane_set()];
+            let plane = plane % tensor.get_layout().plane_count;
             for (lane, &entry) in batch.polls.iter().enumerate() {
                 let Some(PollIndex { fetch, poll }) = entry else { continue };
                 for (tile, share) in replies[fetch][poll * rows_per_cell..][..rows_per_cell].iter_mut().enumerate() {
-                    *share = tensor.get_share(tile, plane, lane);
+                    *share = tensor.get_share(tile, plane, first_row + lane);
                 }
             }
         }

@@ -4,13 +4,12 @@ use std::ops::Range;
 
 use qpost_field::{Fp, Matrix, add_assign, add_scaled, get_party_point, multiply_matrices};
 use qpost_protocol::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS, STORED_CELL_ELEMENTS, WINDOW_SIDE};
-use qpost_protocol::position::{Position, compute_body_checksum, compute_position_checksum};
+use qpost_protocol::position::{Position, compute_body_checksum, compute_code_weights, compute_position_checksum};
 use qpost_protocol::window::{HIGH_DIGIT_BASE, INDEX_LINE_START, LINE_ROWS, get_row_digits, open_filler_stream};
 
 use super::digits::DigitShares;
 use super::index_line::{INDEX_ROWS, IndexLine};
 use super::plan::{PollPlan, WindowPlan};
-use crate::tensor::compute_lane_weights;
 
 /// One server's shares of the polled cells, before they are reshared.
 pub struct ScannedReplies {
@@ -41,7 +40,9 @@ pub fn scan_windows<E>(
 ) -> Result<ScannedReplies, ScanError<E>> {
     let mut line = Line {
         groups: vec![Matrix::zeros(WINDOW_SIDE, STORED_CELL_ELEMENTS); plan.group_count],
-        lane_weights: compute_lane_weights(plan.code_lanes, get_party_point(digits.own_id.0)),
+        code_weights: (0..plan.group_count)
+            .map(|group| compute_code_weights(plan.code_lanes, group, get_party_point(digits.own_id.0)))
+            .collect(),
     };
     let scan_window = |window: &WindowPlan| {
         if !window.holders.contains(digits.own_id) {
@@ -74,8 +75,8 @@ pub fn scan_windows<E>(
 struct Line {
     /// For each group, one cell per low digit.
     groups: Vec<Matrix>,
-    /// Turns one public value per column of a group into this server's code share.
-    lane_weights: Vec<Fp>,
+    /// For each group, turns one public value per column into this server's code share.
+    code_weights: Vec<Vec<Fp>>,
 }
 
 impl Line {
@@ -109,8 +110,8 @@ impl Line {
     /// Writes the code share `body` of a row that is not stored, and the code share of its checksum.
     fn write_cell(&mut self, row: u64, group: usize, body: &[Fp]) {
         let mut checksum: [Fp; CHECKSUM_ELEMENTS] = compute_body_checksum(body);
-        for (lane, &weight) in self.lane_weights.iter().enumerate() {
-            let column = group * self.lane_weights.len() + lane;
+        for (lane, &weight) in self.code_weights[group].iter().enumerate() {
+            let column = group * self.code_weights[group].len() + lane;
             add_scaled(&mut checksum, weight, &compute_position_checksum(Position { row, column }));
         }
         let cell = self.groups[group].row_mut(get_row_digits(row)[1]);

@@ -13,7 +13,7 @@ use qpost_protocol::index::{create_empty_page, get_index_row, get_page, write_en
 use qpost_protocol::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
 use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS, Parameters, STORED_CELL_ELEMENTS, get_reply_degree};
 use qpost_protocol::poll::{DIGIT_ELEMENTS, DigitLayout, FetchSecrets, FetchShare, PollTarget, Window, split_fetch};
-use qpost_protocol::position::{Position, compute_checksum, compute_position_checksum};
+use qpost_protocol::position::{Position, compute_checksum, compute_code_weights, compute_position_checksum};
 use qpost_protocol::reply::{combine_reply, pad_reply_share};
 use qpost_protocol::window::HIGH_DIGIT_BASE;
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
@@ -22,9 +22,10 @@ use rand_chacha::ChaCha20Rng;
 
 use super::*;
 use crate::memory::{Action, MemoryNetwork};
-use crate::tensor::compute_lane_weights;
-use crate::{MpcError, Step};
+use crate::merge::Merge;
+use crate::{Layout, MpcError, Step};
 
+type AlterReplies = dyn Fn(ServerId, &mut [Fp]);
 type Bodies = Vec<Option<Vec<Fp>>>;
 
 struct Fetch {
@@ -50,6 +51,8 @@ struct Scenario {
     abstaining: ServerSet,
     /// Participants that deal digits, and then find a row that fails its checksum.
     unreadable: ServerSet,
+    /// Changes a server's scanned planes of a window.
+    alter_replies: Box<AlterReplies>,
     network: MemoryNetwork,
     rng: ChaCha20Rng,
 }
@@ -74,6 +77,7 @@ impl Scenario {
             fetches: Vec::new(),
             abstaining: ServerSet::default(),
             unreadable: ServerSet::default(),
+            alter_replies: Box::new(|_, _| {}),
             network: MemoryNetwork::new(server_count as u64),
             rng: ChaCha20Rng::seed_from_u64(server_count as u64),
         }
@@ -123,14 +127,18 @@ impl Scenario {
         }
     }
 
-    /// Returns the code shares of `row`, given a server's lane weights.
-    fn encode_row(parameters: &Parameters, weights: &[Fp], row: u64) -> Vec<Fp> {
+    /// Returns the code shares of `row`, given a server's weights for each group.
+    fn encode_row(parameters: &Parameters, weights: &[Vec<Fp>], row: u64) -> Vec<Fp> {
         let mut shares = vec![Fp::ZERO; parameters.get_group_count() * STORED_CELL_ELEMENTS];
         for column in 0..parameters.column_count {
             let mut cell = generate_body(row, column);
             cell.extend(compute_checksum(Position { row, column }, parameters.column_count, &cell));
-            let group = &mut shares[column / weights.len() * STORED_CELL_ELEMENTS..][..STORED_CELL_ELEMENTS];
-            add_scaled(group, weights[column % weights.len()], &cell);
+            let (group, lane) = (column / parameters.code_lanes, column % parameters.code_lanes);
+            add_scaled(
+                &mut shares[group * STORED_CELL_ELEMENTS..][..STORED_CELL_ELEMENTS],
+                weights[group][lane],
+                &cell,
+            );
         }
         shares
     }
@@ -152,7 +160,7 @@ impl Scenario {
         alter_digits: impl Fn(&mut DigitShares),
     ) -> (Vec<(ServerId, MpcError)>, Vec<Bodies>) {
         let plan = self.create_plan();
-        let Self { parameters, fetches, abstaining, unreadable, participants, network, .. } = self;
+        let Self { parameters, fetches, abstaining, unreadable, participants, alter_replies, network, .. } = self;
         let results = network.run_attempt(participants, ServerId(0), parameters.min_threshold, async |session| {
             let own_id = session.get_config().own_id;
             let (index, is_dealer) = (usize::from(own_id.0), !abstaining.contains(own_id));
@@ -162,16 +170,19 @@ impl Scenario {
             let mut digits =
                 share_digits(session, &plan, DigitInputs { dealers: participants.clone(), shares }).await?;
             alter_digits(&mut digits);
-            let weights = compute_lane_weights(parameters.code_lanes, get_party_point(own_id.0));
+            let compute_weights = |group| compute_code_weights(parameters.code_lanes, group, get_party_point(own_id.0));
+            let weights = Vec::from_iter((0..parameters.get_group_count()).map(compute_weights));
             let scanned = scan_windows::<Infallible>(&plan, &digits, |rows, consume| {
                 rows.for_each(|row| consume(row, &Self::encode_row(parameters, &weights, row)));
                 Ok(())
             });
+            let mut scanned = scanned.unwrap();
+            scanned.windows.iter_mut().flatten().for_each(|planes| alter_replies(own_id, planes));
             let (format, mut replies) = reshare_replies(
                 session,
                 &plan,
                 &digits,
-                (is_dealer && !unreadable.contains(own_id)).then_some(scanned.unwrap()),
+                (is_dealer && !unreadable.contains(own_id)).then_some(scanned),
             )
             .await?;
             for (fetch, reply) in fetches.iter().zip(&mut replies) {
@@ -473,6 +484,65 @@ async fn wrong_values_are_corrected_when_digits_and_replies_are_dealt_in_slices(
     assert!(scenario.fetches.iter().map(|fetch| &fetch.expected).eq(&replies));
     assert!(scenario.network.take_evidence().iter().map(|(_, own)| &own.accused).eq([&cheaters; 30]));
     assert!(scenario.network.get_sent_bytes().contains_key(&(ServerId(0), Step::Witnesses)));
+}
+
+/// 60 servers merge 4 lane sets into the degree 45, which has 14 syndromes. A component has 26.
+fn create_merging_scenario() -> Scenario {
+    let mut scenario = Scenario::new(60, 0..4);
+    scenario.add_random_fetches(20);
+    scenario
+}
+
+fn get_reply_bytes(scenario: &Scenario) -> u64 {
+    scenario.network.get_sent_bytes()[&(ServerId(0), Step::PollReplies)]
+}
+
+#[tokio::test(start_paused = true)]
+async fn merged_replies_take_under_half_of_the_bytes() {
+    let (mut merged, mut unmerged) = (create_merging_scenario(), create_merging_scenario());
+    unmerged.window_holders.insert(Window::Recent, collect_servers(0..36));
+    assert_eq!((merged.assert_replies().await, unmerged.assert_replies().await), (vec![], vec![]));
+    let total_bytes = [merged, unmerged].map(|scenario| {
+        let bytes = scenario.network.get_sent_bytes().into_iter().filter(|((_, step), _)| *step == Step::PollReplies);
+        bytes.map(|(_, bytes)| bytes).sum::<u64>()
+    });
+    assert!(2 * total_bytes[0] < total_bytes[1], "{total_bytes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_are_dealt_unmerged_after_the_loss_of_too_many_holders() {
+    for step in [Step::PollReplies, Step::Witnesses] {
+        let (mut scenario, mut has_dealt_replies) = (create_merging_scenario(), false);
+        // 45 holders remain, and all 60 servers still return shares.
+        scenario.window_holders.insert(Window::Recent, collect_servers(0..50));
+        scenario.network.set_interceptor(move |envelope| {
+            has_dealt_replies |= envelope.step == Step::PollReplies;
+            let has_failed = has_dealt_replies && envelope.step == step && (1..6).contains(&envelope.sender.0);
+            if has_failed { Action::Crash } else { Action::Deliver }
+        });
+        let mut reference = create_merging_scenario();
+        reference.window_holders = scenario.window_holders.clone();
+        assert_eq!((scenario.assert_replies().await, reference.assert_replies().await), (vec![], vec![]));
+        assert!(get_reply_bytes(&scenario) > 2 * get_reply_bytes(&reference), "step {step:?}");
+    }
+}
+
+/// With 50 holders, the merged source has 4 syndromes. The errors of 5 cheaters are a codeword of it.
+#[tokio::test(start_paused = true)]
+async fn errors_that_the_merged_syndromes_miss_are_corrected() {
+    let mut scenario = create_merging_scenario();
+    scenario.window_holders.insert(Window::Recent, collect_servers(0..50));
+    let merge = Merge { first: Layout::new([1, 1, 4], 4, 33), component_count: 4 };
+    let plane_count = scenario.create_plan().windows[0].reply_plane_count;
+    assert_eq!((scenario.parameters.code_lanes, merge.get_layout().degree), (4, 45));
+    scenario.alter_replies = Box::new(move |id, planes| {
+        let point = get_party_point(id.0);
+        let error = (5..50).fold(Fp::ONE, |product, honest| product * (point - get_party_point(honest)));
+        for plane in planes.chunks_mut(STORED_CELL_ELEMENTS).take(plane_count / 4) {
+            plane[0] += error * merge.compute_weight(0, point).inverse().unwrap();
+        }
+    });
+    assert_eq!(scenario.assert_replies().await, []);
 }
 
 async fn measure_polls(live_count: usize) {

@@ -2,16 +2,17 @@
 
 mod deliver;
 mod mailbox;
+mod rows;
 mod select;
 
-use qpost_field::{Fp, dot_product};
-use qpost_protocol::index::STAMP_INDEX;
-use qpost_protocol::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS, Parameters, STORED_CELL_ELEMENTS};
-use qpost_protocol::position::{Position, compute_body_checksum, compute_position_checksum};
+use qpost_field::Fp;
+use qpost_protocol::parameters::Parameters;
+use qpost_protocol::position::Position;
 use qpost_protocol::{Digest, ServerSet};
 
 pub(crate) use self::deliver::Delivery;
 pub use self::mailbox::{MailboxLayout, MailboxShares};
+use self::rows::{build_rows, request_codewords};
 pub(crate) use self::select::get_plane_count;
 use self::select::{SealedCells, select_kept_cells};
 use crate::coin::Coin;
@@ -19,10 +20,9 @@ use crate::error::require_argument;
 use crate::open::{OpenedTensor, open_from};
 use crate::quorum::Quorum;
 use crate::reshare::take_array;
-use crate::tensor::compute_lane_weights;
 use crate::{
-    Channel, Layout, MpcError, Request, Session, ShuffledLayout, ShuffledShares, Step, Tensor, balance_lanes, open,
-    reshare, reshare_all, reshare_and_verify,
+    Channel, Layout, MpcError, Request, Session, ShuffledLayout, ShuffledShares, Step, Tensor, balance_lanes, reshare,
+    reshare_all, reshare_and_verify,
 };
 
 /// The most bits whose binary number stays below the modulus.
@@ -53,10 +53,8 @@ pub struct PublishInput {
 
 /// The verified outcome of [`publish_cells`].
 pub struct Published {
-    /// This server's code shares of each new row: [`STORED_CELL_ELEMENTS`] for each group in turn.
+    /// This server's code shares of each new row: one stored cell for each group in turn.
     pub rows: Vec<Vec<Fp>>,
-    /// The tag of each column of each new row.
-    pub tags: Vec<Vec<Fp>>,
     /// This server's shares of the updated mailboxes.
     pub mailboxes: MailboxShares,
     /// The hash of the attempt's dealer sets, coins and opened values.
@@ -124,14 +122,12 @@ async fn run_publish<C: Channel>(
     let sealed = SealedCells { layout: shuffled_layout, holders, cells, permutations };
     let ([bodies, addresses], slots) = select_kept_cells(session, sealed, &kept, max_lanes).await?;
 
-    // Moves the kept cells of `source` into `lanes` lanes, `row_count` cells to a plane.
-    let request_kept = |source: Tensor, row_count: usize, lanes: usize| {
-        let get_slot = |plane, row| Some(slots[plane * row_count + row]);
-        Request::transpose(source.gather_rows(kept.len() / row_count, row_count, get_slot), lanes)
+    let gather_kept = |source: Tensor, row_count: usize| {
+        source.gather_rows(kept.len() / row_count, row_count, |plane, row| Some(slots[plane * row_count + row]))
     };
     let requests = [
-        request_kept(bodies, code_lanes, code_lanes).without_privacy(),
-        request_kept(addresses, kept.len(), balance_lanes(kept.len(), max_lanes)),
+        request_codewords(gather_kept(bodies, code_lanes), parameters.get_group_count()),
+        Request::transpose(gather_kept(addresses, kept.len()), balance_lanes(kept.len(), max_lanes)),
     ];
     let [codewords, addresses] = reshare(session, Step::KeptCells, requests).await?;
 
@@ -144,11 +140,8 @@ async fn run_publish<C: Channel>(
     let request = delivery.request_updated(&digits, &elements, results.pop());
     let [mailboxes] = reshare_and_verify(session, Step::Mailboxes, [request]).await?;
 
-    let [tags] = open(session, Step::Tags, [&codewords.slice_rows(0..1)]).await?;
-    let tags: Vec<Fp> = (0..kept.len() / code_lanes).flat_map(|group| tags.get_row(group, 0)).collect();
     Ok(Published {
         rows: build_rows(&codewords, &positions, parameters.get_group_count(), session.get_own_point(), input.stamp),
-        tags: tags.chunks(column_count).map(<[Fp]>::to_vec).collect(),
         mailboxes: delivery.extract_mailboxes(&mailboxes),
         transcript: session.get_transcript(),
     })
@@ -182,27 +175,4 @@ fn order_kept_cells(
     require_argument(is_valid, "the sealed keep bits do not fill whole rows of column_count cells")?;
     coin.shuffle_items("dropbox order", &mut kept);
     Ok(kept)
-}
-
-/// Adds the stamp and the code shares of the checksums to `codewords`, `[group, w; column]`, and splits them into rows.
-fn build_rows(codewords: &Tensor, positions: &[Position], group_count: usize, point: Fp, stamp: Fp) -> Vec<Vec<Fp>> {
-    let Layout { plane_count, lanes, .. } = codewords.get_layout();
-    let lane_weights = compute_lane_weights(lanes, point);
-    let mut rows = vec![Vec::new(); plane_count / group_count];
-    for (group, positions) in positions.chunks(lanes).enumerate() {
-        let (body, row) = (codewords.get_plane(0, group), &mut rows[group / group_count]);
-        let position_checksums: Vec<_> = positions.iter().copied().map(compute_position_checksum).collect();
-        let mut stored_cell = [Fp::ZERO; STORED_CELL_ELEMENTS];
-        stored_cell[..BODY_ELEMENTS].copy_from_slice(body);
-        // Every column has the same stamp, so its codeword is constant.
-        stored_cell[STAMP_INDEX] = stamp;
-        let body_checksum = compute_body_checksum(&stored_cell[..BODY_ELEMENTS]);
-        stored_cell[BODY_ELEMENTS..].copy_from_slice(&body_checksum);
-        for index in 0..CHECKSUM_ELEMENTS {
-            let values: Vec<Fp> = position_checksums.iter().map(|checksum| checksum[index]).collect();
-            stored_cell[BODY_ELEMENTS + index] += dot_product(&lane_weights, &values);
-        }
-        row.extend(stored_cell);
-    }
-    rows
 }

@@ -111,7 +111,7 @@ mod tests {
                 let [sums] = open(session, Step::PowerSums, [powers.get_power_sums()]).await?;
                 let request = Request::transpose(powers.compute_permutations(&sums)?, lanes);
                 let [matrices] = reshare_and_verify(session, Step::Permutations, [request]).await?;
-                open(session, Step::Tags, [&matrices]).await
+                open(session, Step::KeepBits, [&matrices]).await
             })
             .await;
         let [matrices] = results.pop_first().unwrap().1.unwrap();

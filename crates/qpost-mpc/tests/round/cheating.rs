@@ -111,7 +111,7 @@ async fn an_opening_corrects_wrong_shares() {
     let results = network
         .run_attempt(&servers, get_server(0), 3, async |session| {
             let own_shares = &shares[&session.get_config().own_id];
-            let [opened] = open(session, Step::Tags, [own_shares]).await?;
+            let [opened] = open(session, Step::KeepBits, [own_shares]).await?;
             Ok(opened.get_value(1, 2, 4))
         })
         .await;

@@ -11,17 +11,17 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::world::*;
 
-/// Each step that deals, and the first opening that must not follow its corruption.
-const DEALING_STEPS: [(Step, Step); 9] = [
-    (Step::Input, Step::Validation),
-    (Step::Count, Step::Validation),
-    (Step::Powers, Step::KeepBits),
-    (Step::Permutations, Step::KeepBits),
-    (Step::FirstStage, Step::KeepBits),
-    (Step::SecondStage, Step::KeepBits),
-    (Step::KeptCells, Step::Tags),
-    (Step::Addresses, Step::Tags),
-    (Step::Mailboxes, Step::Tags),
+/// Each step that deals, and the first opening that must not follow its corruption. The last steps precede none.
+const DEALING_STEPS: [(Step, Option<Step>); 9] = [
+    (Step::Input, Some(Step::Validation)),
+    (Step::Count, Some(Step::Validation)),
+    (Step::Powers, Some(Step::KeepBits)),
+    (Step::Permutations, Some(Step::KeepBits)),
+    (Step::FirstStage, Some(Step::KeepBits)),
+    (Step::SecondStage, Some(Step::KeepBits)),
+    (Step::KeptCells, None),
+    (Step::Addresses, None),
+    (Step::Mailboxes, None),
 ];
 
 /// Runs a round in which `cheaters` corrupt their dealings of `step` for `victims`. Returns the world, and
@@ -54,7 +54,7 @@ async fn every_server_accuses_each_inconsistent_dealer_before_anything_is_opened
     for (step, forbidden_step) in DEALING_STEPS {
         let (mut world, holders) = run_corrupted_round(step, &cheaters, &honest).await;
         let sent_steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
-        assert!(holders.is_empty() && !sent_steps.contains(&forbidden_step), "step {step:?}");
+        assert!(holders.is_empty() && forbidden_step.is_none_or(|step| !sent_steps.contains(&step)), "step {step:?}");
         let evidence: BTreeMap<_, _> = world.network.take_evidence().into_iter().collect();
         assert!(honest.iter().all(|id| evidence[&id].accused == cheaters), "step {step:?}: {evidence:?}");
     }

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qpost_field::Fp;
+use qpost_field::{Fp, compute_interpolation_matrix, dot_product, get_lane_points};
 use qpost_mpc::memory::{Envelope, MemoryNetwork, reconstruct_elements, share_tensor};
 use qpost_mpc::{InputGroup, Layout, MailboxShares, MpcError, PublishInput, Published, Shuffled};
 use qpost_mpc::{publish_cells, shuffle_cells};
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::index::STAMP_INDEX;
 use qpost_protocol::parameters::*;
-use qpost_protocol::position::{Position, compute_checksum};
+use qpost_protocol::position::{Position, compute_checksum, get_code_points};
 use qpost_protocol::{ClientId, ServerId, ServerSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -181,20 +181,21 @@ impl World {
             .await
     }
 
-    /// Decodes the new rows, and verifies their checksums and tags.
+    /// Decodes the new rows, and verifies their checksums.
     pub fn decode_rows(&self, published: &BTreeMap<ServerId, Published>) -> Vec<(Position, Vec<Fp>)> {
         let Parameters { column_count, code_lanes, .. } = self.parameters;
         let shares = published.iter().map(|(&id, own)| (id, own.rows.concat())).collect();
         let elements = reconstruct_elements(&shares, code_lanes, code_lanes - 1).expect("code shares are consistent");
         let decode_cell = |index: usize| {
             let group = &elements[index / code_lanes * code_lanes * STORED_CELL_ELEMENTS..];
-            let cell: Vec<Fp> =
-                group.iter().skip(index % code_lanes).step_by(code_lanes).take(STORED_CELL_ELEMENTS).copied().collect();
+            let point = get_code_points(code_lanes, index % column_count / code_lanes)[index % code_lanes];
+            let weights = compute_interpolation_matrix(&get_lane_points(code_lanes), &[point]).into_vec();
+            let values = group.chunks(code_lanes).take(STORED_CELL_ELEMENTS);
+            let cell: Vec<Fp> = values.map(|values| dot_product(&weights, values)).collect();
             let (body, checksum) = cell.split_at(BODY_ELEMENTS);
             let position =
                 Position { row: self.row_count + (index / column_count) as u64, column: index % column_count };
             assert_eq!(checksum, compute_checksum(position, column_count, body));
-            assert!(published.values().all(|own| own.tags[index / column_count][position.column] == body[0]));
             assert_eq!(body[STAMP_INDEX], STAMP);
             (position, body.to_vec())
         };
