@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde_json::json;
 
 /// The steps that are not part of a multi-party computation.
-const SERVER_STEPS: [&str; 5] = ["ready", "manifest", "forward", "poll forward", "ledger"];
+const SERVER_STEPS: [&str; 6] = ["ready", "manifest", "relay", "forward", "poll forward", "ledger"];
 
 /// The servers whose messages a cheater corrupts.
 #[derive(Clone, Copy, Debug)]
@@ -184,6 +184,17 @@ fn leader_that_omits_or_replays_submissions_costs_an_attempt() {
         let outcome = assert_delivery(&Scenario::new(10, 2, &["manifest"], mode));
         assert!(outcome.record_text.contains(expected_reason), "no server refused a manifest of mode {mode:?}");
         assert_eq!(outcome.participant_count, 10);
+    }
+}
+
+#[test]
+fn gateways_that_alter_or_withhold_shares_and_parts_delay_no_message() {
+    for mode in [CorruptionMode::LastElement, CorruptionMode::Omit] {
+        // Each server is the gateway once in 10 rounds. Without faults, a message is read two rounds after it was sent.
+        for (cheater_count, step) in [(10, "relay"), (2, "forward")] {
+            let scenario = Scenario { round_count: 10, ..Scenario::new(10, cheater_count, &[step], mode) };
+            assert_eq!(assert_delivery(&scenario).max_latency, Some(2), "{scenario:?}");
+        }
     }
 }
 

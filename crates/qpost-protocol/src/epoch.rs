@@ -8,7 +8,7 @@ use crate::admission::Endpoint;
 use crate::codec::hash_value;
 use crate::keys::{ExchangeKey, Signed};
 use crate::parameters::{CommitteeSizes, Parameters, get_dealer_quorum, get_degree};
-use crate::{ClientId, Digest, Round, ServerId, ServerSet};
+use crate::{ClientId, ClientSet, Digest, Round, ServerId, ServerSet};
 
 /// The entry committees that a client may use in one epoch. It tries them cyclically.
 pub const COMMITTEE_CHOICES: u8 = 4;
@@ -85,7 +85,12 @@ impl Epoch {
         let mut ring: Vec<ServerId> = self.holders.iter().map(|holder| holder.id).collect();
         ring.sort_by_cached_key(|id| hash_value("committee ring", &(self.committee_coin, id)));
         let ring_indexes = ring.iter().copied().zip(0..).collect();
-        Committees { ring, ring_indexes, member_count: self.get_committee_sizes().member_count }
+        let member_count = self.get_committee_sizes().member_count;
+        let mut committees = Committees { ring, ring_indexes, member_count, lowest_clients: Vec::new() };
+        let mut lowest_clients: Vec<_> = (0..self.holders.len() as u32).map(ClientId).collect();
+        lowest_clients.sort_by_key(|&client| committees.get_start_index(client, 0));
+        committees.lowest_clients = lowest_clients;
+        committees
     }
 }
 
@@ -96,7 +101,16 @@ pub struct Committees {
     ring: Vec<ServerId>,
     ring_indexes: BTreeMap<ServerId, usize>,
     member_count: usize,
+    /// For each ring index, the lowest client whose first committee starts there.
+    lowest_clients: Vec<ClientId>,
 }
+
+/// Some clients of one committee member, with one bit for each client that it may serve.
+///
+/// Bitmap i has the clients whose committee i is their first with that member. A client's bit is
+/// `client / ring length * member_count`, plus the member's index in that committee.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServedClients([ClientSet; COMMITTEE_CHOICES as usize]);
 
 impl Committees {
     fn get_start_index(&self, client: ClientId, choice: u8) -> usize {
@@ -116,13 +130,50 @@ impl Committees {
         (start_index..start_index + self.member_count).map(|index| self.ring[index % self.ring.len()]).collect()
     }
 
+    /// Returns the first choice of `client` whose committee has `server`, and the server's index in it.
+    fn find_membership(&self, server: ServerId, client: ClientId) -> Option<(u8, usize)> {
+        let (index, length) = (self.ring_indexes.get(&server)?, self.ring.len());
+        (0..COMMITTEE_CHOICES)
+            .map(|choice| (choice, (index + length - self.get_start_index(client, choice)) % length))
+            .find(|&(_, member_index)| member_index < self.member_count)
+    }
+
     /// Returns whether `server` is in any of the committees of `client`.
     pub fn is_serving(&self, server: ServerId, client: ClientId) -> bool {
-        let length = self.ring.len();
-        self.ring_indexes.get(&server).is_some_and(|index| {
-            (0..COMMITTEE_CHOICES)
-                .any(|choice| (index + length - self.get_start_index(client, choice)) % length < self.member_count)
-        })
+        self.find_membership(server, client).is_some()
+    }
+
+    /// Encodes those of `clients` that `server` serves.
+    pub fn encode_clients(&self, server: ServerId, clients: impl IntoIterator<Item = ClientId>) -> ServedClients {
+        let mut served = ServedClients::default();
+        for client in clients {
+            if let Some((choice, member_index)) = self.find_membership(server, client) {
+                let bit = client.0 as usize / self.ring.len() * self.member_count + member_index;
+                served.0[usize::from(choice)].insert(ClientId(bit as u32));
+            }
+        }
+        served
+    }
+
+    /// Reverses [`Self::encode_clients`], in the order of the bits. Whatever `served` is, the result has
+    /// distinct clients below `client_capacity`, which `server` serves.
+    pub fn decode_clients(&self, server: ServerId, served: &ServedClients, client_capacity: usize) -> Vec<ClientId> {
+        let (Some(ring_index), length) = (self.ring_indexes.get(&server), self.ring.len()) else { return Vec::new() };
+        let mut clients = Vec::new();
+        for (choice, bitmap) in (0..).zip(&served.0) {
+            let shifted_index = ring_index + 2 * length - self.get_start_index(ClientId(0), choice);
+            let bit_count = client_capacity.div_ceil(length) * self.member_count;
+            for bit in (0..bit_count).filter(|&bit| !bitmap.is_empty() && bitmap.contains(ClientId(bit as u32))) {
+                let member_index = bit % self.member_count;
+                let lowest_client = self.lowest_clients[(shifted_index - member_index) % length];
+                let index = bit / self.member_count * length + lowest_client.0 as usize;
+                let client = ClientId(index as u32);
+                if index < client_capacity && self.find_membership(server, client) == Some((choice, member_index)) {
+                    clients.push(client);
+                }
+            }
+        }
+        clients
     }
 
     /// Returns the members of every committee that a client can have.
@@ -144,5 +195,43 @@ impl Committees {
         let first_index = round % members.len() as u64;
         members.rotate_left(first_index as usize);
         members
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::RngExt;
+
+    use super::*;
+    use crate::codec::{decode, encode};
+    use crate::fixtures::{Fixture, mutate_bytes};
+
+    #[test]
+    fn served_clients_decode_to_the_encoded_clients_and_mutations_to_other_served_ones() {
+        for holder_count in [7, 10, 20, 60, 500] {
+            let Fixture { epoch, mut rng, .. } = Fixture::new(holder_count);
+            let committees = epoch.assign_committees();
+            for server in epoch.holders.iter().step_by(holder_count / 7).map(|holder| holder.id) {
+                let mut expected: Vec<_> = (0..1003).map(ClientId).filter(|_| rng.random()).collect();
+                let served = committees.encode_clients(server, expected.clone());
+                expected.retain(|&client| committees.is_serving(server, client));
+                let mut clients = committees.decode_clients(server, &served, 1003);
+                clients.sort();
+                assert_eq!(clients, expected);
+                for mutated in (0..20).filter_map(|_| decode(&mutate_bytes(&mut rng, encode(&served))).ok()) {
+                    let (clients, mut seen) = (committees.decode_clients(server, &mutated, 901), ClientSet::default());
+                    let is_valid = |client: ClientId| client.0 < 901 && committees.is_serving(server, client);
+                    assert!(clients.into_iter().all(|client| is_valid(client) && seen.insert(client)));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn first_choice_clients_of_a_reference_member_take_23_bytes() {
+        let epoch = Fixture::new(500).epoch;
+        let (committees, server) = (epoch.assign_committees(), epoch.holders[0].id);
+        let clients = (0..5000).map(ClientId).filter(|&client| committees.get_committee(client, 0).contains(&server));
+        assert_eq!(encode(&committees.encode_clients(server, clients)).len(), 23);
     }
 }

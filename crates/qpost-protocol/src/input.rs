@@ -15,10 +15,9 @@ use crate::codec::encode;
 use crate::epoch::Epoch;
 use crate::keys::LinkKey;
 
-/// 124 bits.
-pub(crate) const NONCE_ELEMENTS: usize = 4;
-/// 62 bits. A forgery needs one online attempt per guess.
-const MAC_ELEMENTS: usize = 2;
+/// 62 bits. A nonce only has to differ among the sharings of one client in one round, and only a copied
+/// or restored client creates more than one.
+pub const NONCE_ELEMENTS: usize = 2;
 
 /// The random value that makes the PRF streams of one sharing unique.
 pub type Nonce = [Fp; NONCE_ELEMENTS];
@@ -34,6 +33,8 @@ pub(crate) struct InputSharing<'a> {
     pub id: SubmissionId,
     /// Separates the PRF streams of submissions and fetches.
     pub domain: &'static str,
+    /// The elements of a MAC. A forgery needs one online attempt per guess.
+    pub mac_length: usize,
     pub lanes: usize,
     pub row_count: usize,
 }
@@ -53,7 +54,7 @@ impl InputSharing<'_> {
 
     /// Returns the offset of the envelope that has `rank` envelopes before it.
     fn get_offset(&self, rank: usize) -> usize {
-        rank * MAC_ELEMENTS + rank.saturating_sub(self.get_seeded_count()) * self.row_count
+        rank * self.mac_length + rank.saturating_sub(self.get_seeded_count()) * self.row_count
     }
 
     /// Returns the number of elements in all envelopes.
@@ -98,14 +99,14 @@ impl InputSharing<'_> {
         let mut seeded_shares = Matrix::zeros(seeded_count, self.row_count);
         for (rank, key) in keys[..seeded_count].iter().enumerate() {
             labels.open_stream(key).fill(seeded_shares.row_mut(rank));
-            envelopes.extend(labels.compute_mac(key, &[]));
+            envelopes.extend(labels.compute_mac(key, &[], self.mac_length));
         }
         let dealer = PackedDealer::new(self.lanes, &points[..seeded_count], &points[seeded_count..]);
         for (key, share) in keys[seeded_count..].iter().zip(dealer.deal(secrets, &seeded_shares).iter_rows()) {
             let mut ciphertext = labels.open_stream(key).take_elements(self.row_count);
             add_assign(&mut ciphertext, share);
             envelopes.extend_from_slice(&ciphertext);
-            envelopes.extend(labels.compute_mac(key, &ciphertext));
+            envelopes.extend(labels.compute_mac(key, &ciphertext, self.mac_length));
         }
         envelopes
     }
@@ -119,10 +120,10 @@ impl InputSharing<'_> {
         associated_data: &impl Serialize,
         envelope: &[Fp],
     ) -> Option<Vec<Fp>> {
-        let (ciphertext, mac) = envelope.split_last_chunk::<MAC_ELEMENTS>()?;
+        let (ciphertext, mac) = envelope.split_at(envelope.len().checked_sub(self.mac_length)?);
         let labels = self.encode_labels(nonce, associated_data);
         // The comparison has no early exit, so its duration does not reveal a partial match.
-        let difference_bits = (labels.compute_mac(key, ciphertext).iter().zip(mac))
+        let difference_bits = (labels.compute_mac(key, ciphertext, self.mac_length).iter().zip(mac))
             .fold(0, |bits, (expected, actual)| bits | (expected.value() ^ actual.value()));
         if envelope.len() != self.get_envelope_range(holder_index).len() || difference_bits != 0 {
             return None;
@@ -145,13 +146,11 @@ impl Labels {
         Prf::new(key.0.expose_bytes(), &self.stream)
     }
 
-    fn compute_mac(&self, key: &LinkKey, ciphertext: &[Fp]) -> [Fp; MAC_ELEMENTS] {
+    fn compute_mac(&self, key: &LinkKey, ciphertext: &[Fp], mac_length: usize) -> Vec<Fp> {
         let mut message = Vec::with_capacity(self.mac.len() + 4 * ciphertext.len());
         message.extend_from_slice(&self.mac);
         encode_elements(ciphertext, &mut message);
-        let mut mac = [Fp::ZERO; MAC_ELEMENTS];
-        Prf::new(key.0.expose_bytes(), &message).fill(&mut mac);
-        mac
+        Prf::new(key.0.expose_bytes(), &message).take_elements(mac_length)
     }
 }
 
@@ -202,7 +201,7 @@ mod tests {
     fn envelope_opens_only_in_its_own_context() {
         let Fixture { epoch, keys, mut rng } = Fixture::new(10);
         let other_epoch = Epoch { number: epoch.number + 1, ..epoch.clone() };
-        let sharing = InputSharing { epoch: &epoch, id: ID, domain: "test", lanes: 3, row_count: 4 };
+        let sharing = InputSharing { epoch: &epoch, id: ID, domain: "test", mac_length: 2, lanes: 3, row_count: 4 };
         let (nonce, other_nonce) = (generate_nonce(&mut rng), generate_nonce(&mut rng));
         let envelopes = sharing.seal_envelopes(&keys, &nonce, &1, &Matrix::zeros(3, 4));
         let other_sharings = [
@@ -232,8 +231,8 @@ mod tests {
         for holder_index in 0..60 {
             let is_seeded = |&client: &u32| {
                 let id = SubmissionId { round: 0, client: ClientId(client) };
-                let sharing = InputSharing { epoch: &epoch, id, domain: "test", lanes: 3, row_count: 4 };
-                sharing.get_envelope_range(holder_index).len() == MAC_ELEMENTS
+                let sharing = InputSharing { epoch: &epoch, id, domain: "test", mac_length: 2, lanes: 3, row_count: 4 };
+                sharing.get_envelope_range(holder_index).len() == sharing.mac_length
             };
             assert_eq!((0..300).filter(is_seeded).count(), 60);
         }

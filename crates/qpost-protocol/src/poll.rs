@@ -7,8 +7,8 @@ use zeroize::{Zeroize, ZeroizeOnDrop};
 
 use crate::SubmissionId;
 use crate::epoch::Epoch;
-pub use crate::input::Nonce;
 use crate::input::{InputSharing, Packing, generate_nonce};
+pub use crate::input::{NONCE_ELEMENTS, Nonce};
 use crate::keys::LinkKey;
 use crate::parameters::{FETCH_CELLS, WINDOW_SIDE, get_degree, get_reply_degree};
 pub use crate::window::Window;
@@ -16,6 +16,9 @@ use crate::window::{HIGH_DIGIT_BASE, get_row_digits};
 
 /// The elements of a poll: the one-hot high digit of the row, then the one-hot low digit.
 pub const DIGIT_ELEMENTS: usize = HIGH_DIGIT_BASE + WINDOW_SIDE;
+/// 31 bits. A gateway has one guess per holder. A right guess gives that holder a wrong share, which any
+/// client can do to its own fetch, and whose effect does not depend on the polled row.
+pub const FETCH_MAC_ELEMENTS: usize = 1;
 
 /// The public part of a poll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -111,7 +114,8 @@ pub(crate) struct PollSecret {
 
 fn describe_sharing(epoch: &Epoch, id: SubmissionId) -> InputSharing<'_> {
     let packing = DigitLayout::from_epoch(epoch).get_packing();
-    InputSharing { epoch, id, domain: "fetch", lanes: packing.lanes, row_count: packing.get_row_count() }
+    let (lanes, row_count) = (packing.lanes, packing.get_row_count());
+    InputSharing { epoch, id, domain: "fetch", mac_length: FETCH_MAC_ELEMENTS, lanes, row_count }
 }
 
 fn are_targets_valid(epoch: &Epoch, targets: &[PollTarget; FETCH_CELLS]) -> bool {
@@ -238,7 +242,7 @@ mod tests {
     fn mutated_part_does_not_open() {
         let Fixture { epoch, keys, mut rng } = Fixture::new(500);
         let part = split_fetch(&epoch, ID, &keys, &list_polls(), &mut rng).0.get_part(&epoch, ID, 0);
-        assert!(encode(&part).len() <= 64);
+        assert!(encode(&part).len() <= 52);
         for _ in 0..2000 {
             if let Ok(mutated) = decode::<FetchPart>(&mutate_bytes(&mut rng, encode(&part))) {
                 assert_eq!(mutated.open_part(&epoch, ID, 0, &keys[0]).is_some(), mutated == part);

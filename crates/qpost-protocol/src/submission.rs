@@ -1,9 +1,10 @@
 //! A cell on its way from the client, through its entry committee, to the key holders.
 //!
-//! The nonce and the envelopes of all holders are cut into Reed-Solomon messages of
-//! `reconstruct_count` elements. A member's share is its symbol of every codeword, and the piece that
-//! it forwards to a holder is its symbols of the codewords that cover the nonce and that holder's
-//! envelope. Envelopes are not aligned to codewords, which saves 27% of the upload at 500 holders.
+//! The upload is the nonce and the envelopes of all holders. A holder's part is the nonce and its envelope.
+//!
+//! The upload is cut into Reed-Solomon messages of `reconstruct_count` elements. A member's share is
+//! its symbol of every codeword, and its piece for a holder is its symbols of the codewords that cover
+//! that holder's part. Envelopes are not aligned to codewords, which saves 27% of a share at 500 holders.
 
 use std::ops::Range;
 
@@ -14,10 +15,24 @@ use qpost_field::{
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::hash_value;
 use crate::epoch::Epoch;
-use crate::input::{InputSharing, NONCE_ELEMENTS, Packing, generate_nonce};
+use crate::input::{InputSharing, NONCE_ELEMENTS, Nonce, Packing, generate_nonce};
 use crate::keys::LinkKey;
 use crate::{ServerId, ServerSet, SubmissionId};
+
+/// 62 bits. One forged share, with the wrong shares of t dealers, could alter a cell undetected.
+pub const SUBMISSION_MAC_ELEMENTS: usize = 2;
+
+/// 128 bits. Only second preimages matter, since a client with a collision harms only its own submission.
+pub type ShareDigest = [u8; 16];
+
+/// What a client sends to its gateway. The shares of all members follow from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubmissionUpload {
+    nonce: Nonce,
+    envelopes: Elements,
+}
 
 /// What one member of the entry committee stores of a submission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +55,8 @@ impl<'a> Layout<'a> {
         let segment_length = epoch.parameters.value.get_cell_layout().get_element_count();
         let packing = Packing { segment_count: 1, segment_length, lanes: epoch.input_lanes };
         let (lanes, row_count) = (packing.lanes, packing.get_row_count());
-        let sharing = InputSharing { epoch, id, domain: "submission", lanes, row_count };
+        let sharing =
+            InputSharing { epoch, id, domain: "submission", mac_length: SUBMISSION_MAC_ELEMENTS, lanes, row_count };
         let message_length = epoch.get_committee_sizes().reconstruct_count.max(1);
         Self { packing, sharing, message_length, nonce_codeword_count: NONCE_ELEMENTS.div_ceil(message_length) }
     }
@@ -80,32 +96,69 @@ fn stack_pieces(pieces: &[Piece<'_>]) -> (Vec<Fp>, Matrix) {
     (points, Matrix::from_fn(pieces.len(), piece_length, |row, column| pieces[row].1[column]))
 }
 
-/// Shares `cell` among the key holders, and returns one share per member of `committee`.
+/// Shares `cell` among the key holders.
 ///
-/// A server's share does not depend on the rest of `committee`, so one call can serve several
-/// committees. Panics unless `keys` is parallel to `epoch.holders` and `cell` has the epoch's layout.
+/// Panics unless `keys` is parallel to `epoch.holders` and `cell` has the epoch's layout.
 pub fn split_submission(
     epoch: &Epoch,
     id: SubmissionId,
     keys: &[LinkKey],
     cell: &[Fp],
-    committee: &[ServerId],
     rng: &mut impl CryptoRng,
-) -> Vec<EntryShare> {
-    let layout = Layout::new(epoch, id);
-    let nonce = generate_nonce(rng);
-    let mut messages = nonce.to_vec();
-    messages.resize(layout.nonce_codeword_count * layout.message_length, Fp::ZERO);
-    messages.extend(layout.sharing.seal_envelopes(keys, &nonce, &(), &layout.packing.pack_elements(cell)));
-    messages.resize(layout.get_codeword_count() * layout.message_length, Fp::ZERO);
-    let messages = Matrix::from_vec(layout.get_codeword_count(), layout.message_length, messages).transpose();
+) -> SubmissionUpload {
+    let (Layout { packing, sharing, .. }, nonce) = (Layout::new(epoch, id), generate_nonce(rng));
+    SubmissionUpload {
+        nonce,
+        envelopes: sharing.seal_envelopes(keys, &nonce, &(), &packing.pack_elements(cell)).into(),
+    }
+}
 
-    let points: Vec<Fp> = committee.iter().map(|member| get_party_point(member.0)).collect();
-    let symbols = compute_interpolation_matrix(&get_lane_points(layout.message_length), &points).multiply(&messages);
-    symbols.iter_rows().map(|row| EntryShare { symbols: row.to_vec().into() }).collect()
+impl SubmissionUpload {
+    /// Returns whether the upload has the length of a submission of `epoch`.
+    pub fn has_valid_length(&self, epoch: &Epoch, id: SubmissionId) -> bool {
+        self.envelopes.len() == Layout::new(epoch, id).sharing.get_total_length()
+    }
+
+    /// Returns one share per member of `committee`. A server's share does not depend on the other members.
+    pub fn encode_shares(&self, epoch: &Epoch, id: SubmissionId, committee: &[ServerId]) -> Vec<EntryShare> {
+        let layout = Layout::new(epoch, id);
+        let mut messages = self.nonce.to_vec();
+        messages.resize(layout.nonce_codeword_count * layout.message_length, Fp::ZERO);
+        messages.extend_from_slice(&self.envelopes);
+        messages.resize(layout.get_codeword_count() * layout.message_length, Fp::ZERO);
+        let messages = Matrix::from_vec(layout.get_codeword_count(), layout.message_length, messages).transpose();
+
+        let points: Vec<Fp> = committee.iter().map(|member| get_party_point(member.0)).collect();
+        let symbols =
+            compute_interpolation_matrix(&get_lane_points(layout.message_length), &points).multiply(&messages);
+        symbols.iter_rows().map(|row| EntryShare { symbols: row.to_vec().into() }).collect()
+    }
+
+    /// Returns what a gateway forwards to a holder. If the upload is too short, the part does not open.
+    pub fn get_part(&self, epoch: &Epoch, id: SubmissionId, holder_index: usize) -> Vec<Fp> {
+        let envelope = self.envelopes.get(Layout::new(epoch, id).sharing.get_envelope_range(holder_index));
+        [&self.nonce, envelope.unwrap_or_default()].concat()
+    }
+}
+
+/// Returns the length of the result of [`SubmissionUpload::get_part`].
+pub fn get_part_length(epoch: &Epoch, id: SubmissionId, holder_index: usize) -> usize {
+    NONCE_ELEMENTS + Layout::new(epoch, id).sharing.get_envelope_range(holder_index).len()
+}
+
+/// Returns the holder's share of the cell, one element per row, if `part` has a valid MAC.
+pub fn open_part(epoch: &Epoch, id: SubmissionId, holder_index: usize, key: &LinkKey, part: &[Fp]) -> Option<Vec<Fp>> {
+    let (nonce, envelope) = part.split_first_chunk()?;
+    Layout::new(epoch, id).sharing.open_envelope(holder_index, key, nonce, &(), envelope)
 }
 
 impl EntryShare {
+    /// Returns the hash by which the client authenticates a share that its gateway relays.
+    pub fn compute_digest(&self, epoch_number: u64, id: SubmissionId) -> ShareDigest {
+        let digest = hash_value("entry share", &(epoch_number, id, self));
+        std::array::from_fn(|index| digest[index])
+    }
+
     /// Returns whether the share has the length of a submission of `epoch`.
     pub fn has_valid_length(&self, epoch: &Epoch, id: SubmissionId) -> bool {
         self.symbols.len() == Layout::new(epoch, id).get_codeword_count()
@@ -187,6 +240,7 @@ mod tests {
         fixture: Fixture,
         cell: Vec<Fp>,
         committee: Vec<ServerId>,
+        upload: SubmissionUpload,
         shares: Vec<EntryShare>,
     }
 
@@ -196,8 +250,9 @@ mod tests {
             let Fixture { epoch, keys, rng } = &mut fixture;
             let cell = generate_elements(rng, epoch.parameters.value.get_cell_layout().get_element_count());
             let committee = epoch.assign_committees().get_committee(ID.client, 0);
-            let shares = split_submission(epoch, ID, keys, &cell, &committee, rng);
-            Self { fixture, cell, committee, shares }
+            let upload = split_submission(epoch, ID, keys, &cell, rng);
+            let shares = upload.encode_shares(epoch, ID, &committee);
+            Self { fixture, cell, committee, upload, shares }
         }
 
         fn get_pieces(&self, holder_index: usize) -> Vec<OwnedPiece> {
@@ -259,8 +314,43 @@ mod tests {
     }
 
     #[test]
-    fn reference_upload_is_below_40_kilobytes() {
-        assert!(Submission::new(500).shares.iter().map(|share| encode(share).len()).sum::<usize>() < 40_000);
+    fn reference_upload_is_below_19_kilobytes_and_its_shares_below_40() {
+        let Submission { upload, shares, .. } = Submission::new(500);
+        assert!(encode(&upload).len() < 19_000);
+        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 40_000);
+    }
+
+    #[test]
+    fn part_opens_to_the_same_share_as_the_pieces_unless_it_is_altered() {
+        let submission = Submission::new(60);
+        let Fixture { epoch, keys, .. } = &submission.fixture;
+        for (index, key) in keys.iter().enumerate() {
+            let part = submission.upload.get_part(epoch, ID, index);
+            assert_eq!(part.len(), get_part_length(epoch, ID, index));
+            let expected = submission.join_pieces(index, &submission.get_pieces(index)).unwrap();
+            assert_eq!(open_part(epoch, ID, index, key, &part), Some(expected));
+            for altered_index in 0..part.len() {
+                let mut altered = part.clone();
+                altered[altered_index] += Fp::ONE;
+                assert_eq!(open_part(epoch, ID, index, key, &altered), None);
+                assert_eq!(open_part(epoch, ID, index, key, &part[..altered_index]), None);
+            }
+        }
+    }
+
+    #[test]
+    fn mutated_upload_is_refused_or_changes_the_digests_of_the_shares() {
+        let Submission { fixture: Fixture { epoch, mut rng, .. }, upload, shares, committee, .. } = Submission::new(60);
+        let truncated = SubmissionUpload { envelopes: upload.envelopes[..9].to_vec().into(), ..upload };
+        assert!(!truncated.has_valid_length(&epoch, ID) && upload.has_valid_length(&epoch, ID));
+        let mutated = (0..300).filter_map(|_| decode(&mutate_bytes(&mut rng, encode(&upload))).ok());
+        for mutated in mutated.chain([truncated]).filter(|mutated| *mutated != upload) {
+            assert!(mutated.get_part(&epoch, ID, 59).len() <= get_part_length(&epoch, ID, 59));
+            let share = &mutated.encode_shares(&epoch, ID, &committee)[0];
+            assert!(
+                !mutated.has_valid_length(&epoch, ID) || share.compute_digest(2, ID) != shares[0].compute_digest(2, ID)
+            );
+        }
     }
 
     #[test]

@@ -13,7 +13,7 @@ use crate::keys::Signed;
 use crate::poll::FetchUpload;
 use crate::reply::{PaddedReply, ReplyEncoding};
 use crate::restart::{ServerReport, SurveyPermit};
-use crate::submission::EntryShare;
+use crate::submission::{EntryShare, ShareDigest, SubmissionUpload};
 use crate::{ClientId, ClientSet, Round};
 
 /// The size limit of a request.
@@ -48,6 +48,15 @@ pub enum Hello {
     Inquiry(Inquiry),
 }
 
+/// How a member of the entry committee gets its share.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ShareSource {
+    /// From the gateway. Unless the member refuses the request, it answers only once it has the share with this digest.
+    Relayed(ShareDigest),
+    /// With the request, because the member has not answered the relayed form in time.
+    Attached(EntryShare),
+}
+
 /// A guest's request.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
@@ -60,7 +69,7 @@ pub enum Request {
         /// Which of the client's entry committees this is.
         choice: u8,
         /// The member's share.
-        share: EntryShare,
+        share: ShareSource,
         /// The rounds of earlier submissions, real or dummy, whose outcome the client lacks.
         queries: Vec<Round>,
     },
@@ -88,6 +97,17 @@ pub enum Request {
     /// For joining servers only: proposes the guest for the membership. The answer is
     /// [`Refusal::NotAdmitted`] if the proposal is valid, and otherwise the reason that it is not.
     Join(Signed<KeyAnnouncement>),
+    /// To the gateway, which sends each member of the entry committee its share. Only a refusal is answered.
+    Relay {
+        /// The number of the epoch among whose key holders the cell is shared.
+        epoch: u64,
+        /// The current round.
+        round: Round,
+        /// Which of the client's entry committees this is.
+        choice: u8,
+        /// The submission.
+        upload: SubmissionUpload,
+    },
 }
 
 /// A server's response.

@@ -11,7 +11,7 @@ use qpost_protocol::{Round, ServerId};
 use qpost_runtime::Environment;
 
 use crate::attempt::{AttemptError, AttemptInbox, BatchInbox, EvidenceStore, Timeouts};
-use crate::entry::EntryStore;
+use crate::entry::{EntryStore, PieceRequestQuota, RelayStore};
 use crate::gateway::Gateway;
 use crate::identity::Identity;
 use crate::ledger::{Ledger, LedgerView};
@@ -45,11 +45,14 @@ pub struct Node {
     pub epoch_keys: EpochKeys,
     pub presence: Arc<Presence>,
     pub entry: EntryStore,
+    pub relay: RelayStore,
     pub gateway: Gateway,
     pub results: ResultStore,
     pub dropbox: Dropbox,
     pub repair: RepairHandle,
     pub forwarded_pieces: BatchInbox,
+    pub requested_pieces: BatchInbox,
+    pub piece_request_quota: PieceRequestQuota,
     pub forwarded_fetches: BatchInbox,
     pub round_inbox: AttemptInbox,
     pub poll_inbox: AttemptInbox,

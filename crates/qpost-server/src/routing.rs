@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use qpost_protocol::ServerId;
 
+use crate::entry::{answer_piece_request, deliver_relayed_share};
 use crate::node::Node;
 
 /// The kinds of message between servers. The values are part of the wire format.
@@ -11,7 +12,7 @@ use crate::node::Node;
 pub enum Topic {
     Consensus = 0,
     Transaction = 1,
-    /// Entry committees' pieces of submissions.
+    /// Entry committees' lists, parts and pieces of submissions.
     Forward = 2,
     /// Attempts to shuffle and to publish.
     Round = 3,
@@ -24,10 +25,16 @@ pub enum Topic {
     /// Padded shares of replies, to gateways.
     Reply = 7,
     Repair = 8,
+    /// Gateways' shares of submissions, to the members of entry committees.
+    Relay = 9,
+    /// Key holders' requests for pieces.
+    PieceRequest = 10,
+    /// The answers to those requests.
+    Pieces = 11,
 }
 
 impl Topic {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 12] = [
         Self::Consensus,
         Self::Transaction,
         Self::Forward,
@@ -37,6 +44,9 @@ impl Topic {
         Self::Poll,
         Self::Reply,
         Self::Repair,
+        Self::Relay,
+        Self::PieceRequest,
+        Self::Pieces,
     ];
 }
 
@@ -51,6 +61,9 @@ pub fn route_message(node: &Node, from: ServerId, topic: u8, message: Bytes) {
         Some(topic @ (Topic::Round | Topic::Poll)) => node.get_attempt_inbox(topic).deliver_message(from, &message),
         Some(Topic::Reply) => node.gateway.deliver_reply_shares(from, &message),
         Some(Topic::Repair) => node.repair.deliver_message(from, message),
+        Some(Topic::Relay) => deliver_relayed_share(node, from, &message),
+        Some(Topic::PieceRequest) => answer_piece_request(node, from, &message),
+        Some(Topic::Pieces) => node.requested_pieces.deliver_batch(from, message),
         None => {}
     }
 }

@@ -6,16 +6,19 @@ use qpost_mpc::cost::predict_traffic;
 use qpost_protocol::parameters::{
     CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, STORED_CELL_ELEMENTS, get_input_lanes,
 };
-use qpost_protocol::poll::DigitLayout;
+use qpost_protocol::poll::{DigitLayout, FETCH_MAC_ELEMENTS, NONCE_ELEMENTS};
 use qpost_protocol::reply::ReplyFormat;
+use qpost_protocol::submission::SUBMISSION_MAC_ELEMENTS;
 use serde::Serialize;
 
 const ELEMENT_BYTES: f64 = 4.0;
-/// The MAC of a client's sub-share.
-const MAC_ELEMENTS: f64 = 2.0;
 const CLIENT_ID_BYTES: f64 = 2.0;
 /// The nonce, targets, epoch and length of a forwarded fetch.
-const FETCH_HEADER_BYTES: f64 = 33.0;
+const FETCH_HEADER_BYTES: f64 = 25.0;
+/// The round, epoch and lengths of a forwarded batch of submissions, without its two bitmaps.
+const BATCH_HEADER_BYTES: f64 = 15.0;
+/// A `Submit` with a digest, and its acknowledgement, without framing.
+const SUBMIT_BYTES: f64 = 45.0;
 /// The messages to each other server outside the joint computations: forwarding, replies and ledger votes.
 const OTHER_MESSAGE_COUNT: f64 = 14.0;
 /// The attempt header, frame header and authentication tag of one message. Measured.
@@ -61,13 +64,19 @@ pub(super) fn predict_cost(parameters: &Parameters, server_count: usize, load: f
     let (servers, clients) = (server_count as f64, parameters.client_capacity as f64);
 
     // The mean elements of a key holder's envelope. The sub-shares of `threshold` holders come from PRFs.
-    let predict_envelope = |row_count: usize| MAC_ELEMENTS + (row_count * (server_count - threshold)) as f64 / servers;
+    let predict_envelope = |row_count: usize, mac_length: usize| {
+        mac_length as f64 + (row_count * (server_count - threshold)) as f64 / servers
+    };
     let element_count = parameters.get_cell_layout().get_element_count();
-    let cell_envelope = predict_envelope(element_count.div_ceil(get_input_lanes(server_count, threshold)));
-    let fetch_envelope =
-        predict_envelope(FETCH_CELLS * DigitLayout::new(threshold, parameters.code_lanes).get_rows_per_poll());
-    // One symbol of the nonce, and one of each codeword that overlaps the envelope.
-    let piece_bytes = (2.0 + (cell_envelope - 1.0) / reconstruct_count) * ELEMENT_BYTES;
+    let cell_envelope =
+        predict_envelope(element_count.div_ceil(get_input_lanes(server_count, threshold)), SUBMISSION_MAC_ELEMENTS);
+    let fetch_envelope = predict_envelope(
+        FETCH_CELLS * DigitLayout::new(threshold, parameters.code_lanes).get_rows_per_poll(),
+        FETCH_MAC_ELEMENTS,
+    );
+    let upload_bytes = servers * cell_envelope * ELEMENT_BYTES;
+    let relay_bytes = (member_count - 1.0) * (upload_bytes / reconstruct_count + MESSAGE_OVERHEAD_BYTES);
+    let part_bytes = (NONCE_ELEMENTS as f64 + cell_envelope) * ELEMENT_BYTES;
     let get_share_bytes = |format: ReplyFormat| format.get_share_length().unwrap_or(0) as f64 * ELEMENT_BYTES;
     let reply_bytes = (FETCH_CELLS * STORED_CELL_ELEMENTS) as f64 * ELEMENT_BYTES;
     let mailbox @ ReplyFormat { degree, lanes, .. } = traffic.mailbox_format;
@@ -80,7 +89,8 @@ pub(super) fn predict_cost(parameters: &Parameters, server_count: usize, load: f
     let message_count = (traffic.exchange_count as f64 + OTHER_MESSAGE_COUNT) * servers;
 
     let mut server_steps = vec![
-        ("forward", clients * member_count * (piece_bytes + CLIENT_ID_BYTES)),
+        ("relay", clients / servers * relay_bytes),
+        ("forward", clients * (part_bytes + 2.0 * member_count / 8.0) + servers * BATCH_HEADER_BYTES),
         ("poll forward", clients * (fetch_envelope * ELEMENT_BYTES + FETCH_HEADER_BYTES + CLIENT_ID_BYTES)),
         ("poll return", clients * (get_share_bytes(traffic.reply_format) + CLIENT_ID_BYTES)),
         ("mailbox return", clients * (get_share_bytes(mailbox) + CLIENT_ID_BYTES)),
@@ -91,7 +101,7 @@ pub(super) fn predict_cost(parameters: &Parameters, server_count: usize, load: f
     ];
     server_steps.extend(traffic.share_bytes.iter().map(|(step, &bytes)| (step.get_name(), bytes as f64)));
     let client_steps = [
-        ("submission", servers * cell_envelope * ELEMENT_BYTES * member_count / reconstruct_count),
+        ("submission", upload_bytes + member_count * SUBMIT_BYTES),
         ("polls", servers * fetch_envelope * ELEMENT_BYTES),
         ("poll_replies", reply_bytes),
         ("mailbox", mailbox_bytes),

@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use super::Session;
 
 /// The requests of two rounds.
-const QUEUE_FRAMES: usize = 4;
+const QUEUE_FRAMES: usize = 8;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Exponential backoff with jitter.

@@ -15,7 +15,7 @@ use super::Session;
 use super::link::{Delivery, Link, LinkState};
 use super::tally::{Answer, Tally, estimate_offset};
 use super::view::View;
-use super::worker::{Job, Requests};
+use super::worker::{Job, Requests, SubmitFrames};
 use crate::Event;
 
 // The timeline, in fractions of a round.
@@ -28,6 +28,8 @@ const FIRST_SEND_TIME: f64 = 0.66;
 const SEND_SPREAD: f64 = 0.14;
 /// The time between the start of building the requests and sending them, which hides the work's duration.
 const PREPARATION_TIME: f64 = 0.08;
+/// The time after sending at which the members that have not answered get their shares from the client.
+const RELAY_TIMEOUT: f64 = 0.1;
 /// A client that cannot send by this time skips the round.
 const LAST_SEND_TIME: f64 = 0.97;
 
@@ -144,8 +146,9 @@ impl RoundLoop {
             self.connect_committee(round);
         }
         self.wait_until(round, send_time - PREPARATION_TIME).await?;
-        self.submit_and_fetch(round).await;
+        let attached_submits = self.submit_and_fetch(round).await;
         self.report_send_time(round + 1, send_time);
+        self.send_unrelayed_shares(round, attached_submits).await;
         self.wait_until(round, 1.0).await
     }
 
@@ -209,30 +212,52 @@ impl RoundLoop {
 
     /// Has the worker build the requests, and sends them `PREPARATION_TIME` later. No response is
     /// processed meanwhile, so that a server cannot make work on its reply delay the sending.
-    async fn submit_and_fetch(&mut self, round: Round) {
+    ///
+    /// Returns the `Submit` with the attached share of each member that depends on the gateway.
+    async fn submit_and_fetch(&mut self, round: Round) -> BTreeMap<ServerId, Vec<u8>> {
         self.close_tally();
         self.connect_committee(round);
         let (clock, parameters) = (self.session.get_network_clock(), self.view.get_parameters());
         let send_unix_millis = clock.get_unix_millis() + (parameters.round_millis as f64 * PREPARATION_TIME) as u64;
         if send_unix_millis > parameters.get_round_time(round, LAST_SEND_TIME) {
-            return;
+            return BTreeMap::new();
         }
         let (response, requests) = oneshot::channel();
         let (view, clock_offset_millis) = (self.view.clone(), self.session.get_clock_offset());
         self.queue_job(Job::Prepare { view, round, choice: self.choice, clock_offset_millis, response });
-        let Ok(Some(requests)) = requests.await else { return };
+        let Ok(Some(requests)) = requests.await else { return BTreeMap::new() };
         clock.sleep_until(send_unix_millis).await;
-        self.send_requests(round, requests);
+        self.send_requests(round, requests)
     }
 
-    fn send_requests(&mut self, round: Round, Requests { submits, fetch, queries }: Requests) {
+    /// Waits for `RELAY_TIMEOUT`, and sends its `Submit` in `attached_submits` to each member that has not answered.
+    async fn send_unrelayed_shares(&mut self, round: Round, mut attached_submits: BTreeMap<ServerId, Vec<u8>>) {
+        let parameters = self.view.get_parameters();
+        let elapsed_millis =
+            self.session.get_network_clock().get_unix_millis().saturating_sub(parameters.get_round_time(round, 0.0));
+        let timeout_fraction = elapsed_millis as f64 / parameters.round_millis as f64 + RELAY_TIMEOUT;
+        self.wait_until(round, timeout_fraction.min(LAST_SEND_TIME)).await;
+        for (server, _) in self.tally.iter().flat_map(Tally::iter_members).filter(|&(_, has_answered)| !has_answered) {
+            if let Some((member, frame)) = self.members.get(&server).zip(attached_submits.remove(&server)) {
+                member.link.send_frame(frame);
+            }
+        }
+    }
+
+    fn send_requests(&mut self, round: Round, requests: Requests) -> BTreeMap<ServerId, Vec<u8>> {
+        let Requests { submits, relay, fetch, queries } = requests;
         let sent_unix_millis = self.session.get_local_time();
         let send_frame = |server, frame| self.members.get(&server).is_some_and(|member| member.link.send_frame(frame));
-        let recipients: Vec<ServerId> =
-            submits.into_iter().filter_map(|(server, frame)| send_frame(server, frame).then_some(server)).collect();
         let order = self.view.committees.get_gateway_order(self.get_client_id(), self.choice, round);
         let find_member = |state| order.iter().copied().find(|&server| self.get_link_state(server) == Some(state));
         let gateway = find_member(LinkState::Connected).or_else(|| find_member(LinkState::Connecting));
+        let is_relayed = gateway.is_some_and(|gateway| send_frame(gateway, relay));
+        let (mut recipients, mut attached_submits) = (Vec::new(), BTreeMap::new());
+        for SubmitFrames { member, relayed, attached } in submits {
+            let (frame, fallback) = if is_relayed { (relayed, Some(attached)) } else { (attached, None) };
+            recipients.extend(send_frame(member, frame).then_some(member));
+            attached_submits.extend(fallback.map(|frame| (member, frame)));
+        }
         let gateway = gateway.filter(|&gateway| send_frame(gateway, fetch));
 
         self.gateways.extend(gateway.map(|gateway| (round, (gateway, 0))));
@@ -244,6 +269,7 @@ impl RoundLoop {
         }
         let connected_count = self.count_members(LinkState::Connected);
         self.session.context.update_status(|status| status.connected_count = connected_count);
+        attached_submits
     }
 
     fn handle_delivery(&mut self, Delivery { server, response, received_unix_millis }: Delivery) {

@@ -9,8 +9,8 @@ use qpost_protocol::codec::encode;
 use qpost_protocol::index::find_tagged_rows;
 use qpost_protocol::poll::{FetchSecrets, split_fetch};
 use qpost_protocol::reply::{PaddedReply, ReplyKind};
-use qpost_protocol::submission::split_submission;
-use qpost_protocol::wire::{MAX_OUTCOME_QUERIES, Outcome, PublicStatus, Request};
+use qpost_protocol::submission::{EntryShare, split_submission};
+use qpost_protocol::wire::{MAX_OUTCOME_QUERIES, Outcome, PublicStatus, Request, ShareSource};
 use qpost_protocol::{Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -52,9 +52,17 @@ pub struct WireState {
     reply_policy: ReplyPolicy,
 }
 
+/// The two encodings of the `Submit` for one member.
+pub struct SubmitFrames {
+    pub member: ServerId,
+    pub relayed: Vec<u8>,
+    pub attached: Vec<u8>,
+}
+
 /// The encoded requests of one round.
 pub struct Requests {
-    pub submits: Vec<(ServerId, Vec<u8>)>,
+    pub submits: Vec<SubmitFrames>,
+    pub relay: Vec<u8>,
     pub fetch: Vec<u8>,
     pub queries: Vec<Round>,
 }
@@ -206,9 +214,16 @@ impl Worker {
         let body = self.secret.seal_body(&recipient, round, &frame, &mut rng);
         let cell = build_cell(parameters.get_cell_layout(), &body, is_kept.then_some(recipient.id));
         let committee = view.committees.get_committee(client, choice);
-        let shares = split_submission(&view.epoch, id, &view.keys, &cell, &committee, &mut rng);
+        let upload = split_submission(&view.epoch, id, &view.keys, &cell, &mut rng);
         let encode_submit = |share| encode(&Request::Submit { epoch, round, choice, share, queries: queries.clone() });
-        let submits = committee.into_iter().zip(shares.into_iter().map(encode_submit)).collect();
+        let encode_frames = |(&member, share): (&ServerId, EntryShare)| SubmitFrames {
+            member,
+            relayed: encode_submit(ShareSource::Relayed(share.compute_digest(epoch, id))),
+            attached: encode_submit(ShareSource::Attached(share)),
+        };
+        let submits =
+            committee.iter().zip(upload.encode_shares(&view.epoch, id, &committee)).map(encode_frames).collect();
+        let relay = encode(&Request::Relay { epoch, round, choice, upload });
         self.state.unresolved.insert(round, cargo);
 
         let polls = self.state.poller.choose_polls(round, &mut self.mailbox, parameters, &mut rng);
@@ -217,7 +232,12 @@ impl Worker {
         self.fetches.insert(round, (view, secrets));
         self.store_state(records)?;
         let encoding = self.state.reply_policy.choose_encoding(round);
-        Ok(Some(Requests { submits, fetch: encode(&Request::Fetch { epoch, round, upload, encoding }), queries }))
+        Ok(Some(Requests {
+            submits,
+            relay,
+            fetch: encode(&Request::Fetch { epoch, round, upload, encoding }),
+            queries,
+        }))
     }
 
     fn record_result(

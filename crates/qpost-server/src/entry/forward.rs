@@ -1,81 +1,164 @@
-//! Step 2, forward: members send each key holder its pieces, from which it recovers its shares.
+//! Step 2, forward: what a member of entry committees sends to each key holder.
 //!
-//! Every pending submission is forwarded again at each deadline, so key holders store nothing.
+//! Of the deadline's own round, a member lists the submissions that it has saved, and only the gateway
+//! sends a holder its part. Pieces follow on request. Of older pending submissions, every member sends
+//! its pieces at each deadline, so key holders store nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use qpost_field::{Elements, Fp};
-use qpost_protocol::submission::{get_piece_length, join_pieces};
+use qpost_protocol::codec::decode;
+use qpost_protocol::epoch::{Epoch, ServedClients};
+use qpost_protocol::submission::SubmissionUpload;
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 
+use super::store::SavedShare;
 use crate::attempt::encode_batch;
-use crate::ledger::{LedgerState, LedgerView};
+use crate::ledger::LedgerView;
 use crate::node::Node;
 use crate::routing::Topic;
 
-/// One member's pieces, for one key holder, of the submissions of one epoch and round.
-#[derive(Serialize, Deserialize)]
-struct PieceGroup {
-    epoch: u64,
-    round: Round,
-    clients: Vec<ClientId>,
-    /// The concatenated pieces.
-    pieces: Elements,
+/// The requests for pieces that a member answers per key holder and round: one for each attempt.
+const MAX_PIECE_REQUESTS: usize = 4;
+
+/// One member's message to one key holder.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Batch {
+    groups: Vec<GroupHeader>,
+    /// The concatenated elements of all groups.
+    elements: Elements,
 }
 
-/// This server's shares of clients' cells, by epoch.
-pub type HeldShares = BTreeMap<u64, BTreeMap<SubmissionId, Vec<Fp>>>;
+/// Describes the submissions of one epoch and round in a [`Batch`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct GroupHeader {
+    pub epoch: u64,
+    pub round: Round,
+    /// The clients of which the member has saved a share.
+    pub saved: ServedClients,
+    /// The clients whose parts are the group's elements. Without it, they are the pieces of `saved`.
+    pub relayed: Option<ServedClients>,
+    element_count: usize,
+}
+
+impl Batch {
+    /// Iterates over the groups and their elements, up to the first that is truncated.
+    pub fn iter_groups(&self) -> impl Iterator<Item = (&GroupHeader, &[Fp])> {
+        let mut rest = &self.elements[..];
+        self.groups.iter().map_while(move |group| Some((group, rest.split_off(..group.element_count)?)))
+    }
+}
+
+/// A round, and for each epoch the clients whose pieces a key holder needs.
+pub(super) type PieceRequest = (Round, BTreeMap<u64, ServedClients>);
+
+type SavedShares = BTreeMap<ClientId, Arc<SavedShare>>;
+
+/// What this member holds of the submissions of one epoch and round, in the order of the wire.
+struct HeldGroup<'a> {
+    epoch: &'a Epoch,
+    round: Round,
+    saved: ServedClients,
+    source: ContentSource,
+}
+
+enum ContentSource {
+    Uploads(ServedClients, Vec<(SubmissionId, Arc<SubmissionUpload>)>),
+    Shares(Vec<(SubmissionId, Arc<SavedShare>)>),
+}
+
+impl<'a> HeldGroup<'a> {
+    fn new(
+        node: &Node,
+        view: &LedgerView,
+        epoch: &'a Arc<Epoch>,
+        round: Round,
+        shares: &SavedShares,
+        has_pieces: bool,
+    ) -> Self {
+        let (committees, capacity) = (view.get_committees(epoch), epoch.parameters.value.client_capacity);
+        let saved = committees.encode_clients(node.id, shares.keys().copied());
+        // Clients keep their relative order in every subset.
+        let ids = committees.decode_clients(node.id, &saved, capacity).into_iter();
+        let ids = ids.map(|client| SubmissionId { round, client });
+        let source = if has_pieces {
+            ContentSource::Shares(ids.map(|id| (id, shares[&id.client].clone())).collect())
+        } else {
+            let uploads = Vec::from_iter(ids.filter_map(|id| Some((id, node.relay.find_upload(epoch.number, id)?))));
+            ContentSource::Uploads(committees.encode_clients(node.id, uploads.iter().map(|(id, _)| id.client)), uploads)
+        };
+        Self { epoch, round, saved, source }
+    }
+
+    fn append_to_batch(&self, batch: &mut Batch, holder: ServerId) {
+        let (epoch, start, elements) = (self.epoch, batch.elements.len(), &mut batch.elements.0);
+        let Some(index) = epoch.find_holder_index(holder) else { return };
+        let relayed = match &self.source {
+            ContentSource::Uploads(relayed, uploads) => {
+                elements.extend(uploads.iter().flat_map(|(id, upload)| upload.get_part(epoch, *id, index)));
+                Some(relayed.clone())
+            }
+            ContentSource::Shares(shares) => {
+                elements.extend(shares.iter().flat_map(|(id, saved)| saved.share.get_piece(epoch, *id, index)));
+                None
+            }
+        };
+        let (round, saved, element_count) = (self.round, self.saved.clone(), elements.len() - start);
+        batch.groups.push(GroupHeader { epoch: epoch.number, round, saved, relayed, element_count });
+    }
+}
+
+fn encode_groups(round: Round, groups: &[HeldGroup<'_>], holder: ServerId) -> Vec<u8> {
+    let mut batch = Batch::default();
+    groups.iter().for_each(|group| group.append_to_batch(&mut batch, holder));
+    encode_batch(round, &batch)
+}
 
 /// Forwards the pending submissions of `round` and earlier.
-pub fn forward_pieces(node: &Node, state: &LedgerState, round: Round) {
-    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+pub fn forward_pieces(node: &Node, view: &LedgerView, round: Round) {
+    let mut pending: BTreeMap<_, SavedShares> = BTreeMap::new();
     for (id, saved) in node.entry.list_shares() {
-        if id.round <= round && state.is_submission_pending(saved.epoch, id) {
-            groups.entry((saved.epoch, id.round)).or_default().push((id, saved));
+        if id.round <= round && view.state.is_submission_pending(saved.epoch, id) {
+            pending.entry((saved.epoch, id.round)).or_default().insert(id.client, saved);
         }
     }
+    let groups = pending.iter().filter_map(|(&(number, group_round), shares)| {
+        Some(HeldGroup::new(node, view, view.state.find_open_epoch(number)?, group_round, shares, group_round < round))
+    });
+    let groups: Vec<_> = groups.collect();
     for holder in node.mesh.get_connected().iter() {
-        let batch = groups.iter().filter_map(|(&(number, round), shares)| {
-            let epoch = state.find_open_epoch(number)?;
-            let holder_index = epoch.find_holder_index(holder)?;
-            let pieces = shares.iter().flat_map(|(id, saved)| saved.share.get_piece(epoch, *id, holder_index));
-            let clients = shares.iter().map(|(id, _)| id.client).collect();
-            Some(PieceGroup { epoch: number, round, clients, pieces: pieces.collect::<Vec<_>>().into() })
-        });
-        node.send_payload(holder, Topic::Forward, "forward", encode_batch(round, &batch.collect::<Vec<_>>()));
+        node.send_payload(holder, Topic::Forward, "forward", encode_groups(round, &groups, holder));
     }
 }
 
-/// Recovers this server's shares from the pieces that were forwarded at the deadline of `round`.
-pub fn join_forwarded_pieces(node: &Node, view: &LedgerView, round: Round) -> HeldShares {
-    let state = &view.state;
-    let batches: Vec<(ServerId, Vec<PieceGroup>)> = node.forwarded_pieces.decode_batches(round);
-    let mut held = HeldShares::new();
-    for epoch in state.iter_open_epochs() {
-        let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { continue };
-        let committees = view.get_committees(epoch);
-        let mut pieces: BTreeMap<SubmissionId, Vec<(ServerId, &[Fp])>> = BTreeMap::new();
-        for (member, groups) in &batches {
-            for group in groups.iter().filter(|group| group.epoch == epoch.number && group.round <= round) {
-                let mut rest = &group.pieces[..];
-                for &client in &group.clients {
-                    let id = SubmissionId { round: group.round, client };
-                    let Some(piece) = rest.split_off(..get_piece_length(epoch, id, holder_index)) else { break };
-                    if state.is_submission_pending(epoch.number, id) && committees.is_serving(*member, client) {
-                        let received = pieces.entry(id).or_default();
-                        // Batches are ordered by member, so a repeated piece follows the first.
-                        received
-                            .extend(received.last().is_none_or(|(last, _)| last != member).then_some((*member, piece)));
-                    }
-                }
-            }
-        }
-        let shares = pieces.into_iter().filter_map(|(id, pieces)| {
-            let link_key = epoch_key.get_link_key(state, id.client)?;
-            Some((id, join_pieces(epoch, id, holder_index, &link_key, &pieces)?))
-        });
-        held.insert(epoch.number, shares.collect());
+/// The round of each key holder's latest request for pieces, and its number of requests in that round.
+#[derive(Default)]
+pub struct PieceRequestQuota(Mutex<BTreeMap<ServerId, (Round, usize)>>);
+
+impl PieceRequestQuota {
+    fn count_request(&self, holder: ServerId, current_round: Round) -> usize {
+        let mut counts = self.0.lock();
+        let (round, count) = counts.entry(holder).or_default();
+        (*round, *count) = (current_round, if *round == current_round { count.saturating_add(1) } else { 1 });
+        *count
     }
-    held
+}
+
+/// Sends `holder` the pieces that its [`PieceRequest`] names.
+pub fn answer_piece_request(node: &Node, holder: ServerId, message: &[u8]) {
+    if node.piece_request_quota.count_request(holder, node.get_round()) > MAX_PIECE_REQUESTS {
+        return;
+    }
+    let (Ok((round, requested)), view) = (decode::<PieceRequest>(message), node.get_view()) else { return };
+    let groups = view.state.iter_open_epochs().filter_map(|epoch| {
+        let (served, capacity) = (requested.get(&epoch.number)?, epoch.parameters.value.client_capacity);
+        let clients = view.get_committees(epoch).decode_clients(node.id, served, capacity);
+        let find_share = |client| Some((client, node.entry.find_share(SubmissionId { round, client })?));
+        let shares = clients.into_iter().filter_map(find_share).filter(|(_, saved)| saved.epoch == epoch.number);
+        Some(HeldGroup::new(node, &view, epoch, round, &shares.collect(), true))
+    });
+    node.send_payload(holder, Topic::Pieces, "forward", encode_groups(round, &Vec::from_iter(groups), holder));
 }

@@ -1,11 +1,15 @@
-//! This server's work as a member of entry committees.
+//! This server's work as a member of entry committees, and as a key holder that receives from them.
 
 mod forward;
+mod join;
+mod relay;
 mod release;
 mod store;
 mod submit;
 
-pub use self::forward::{HeldShares, forward_pieces, join_forwarded_pieces};
+pub use self::forward::{PieceRequestQuota, answer_piece_request, forward_pieces};
+pub use self::join::{HeldShares, join_forwarded_pieces};
+pub use self::relay::{RelayStore, deliver_relayed_share, relay_upload};
 pub use self::release::release_epochs;
-pub use self::store::{EntryStore, SavedShare};
-pub use self::submit::{find_accepting_epoch, get_outcome, save_submission};
+pub use self::store::EntryStore;
+pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, get_outcome, save_submission};

@@ -5,13 +5,24 @@ use std::sync::Arc;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::MAX_PENDING_SUBMISSIONS;
+use qpost_protocol::submission::EntryShare;
 use qpost_protocol::wire::{Outcome, Refusal};
-use qpost_protocol::{Round, SubmissionId};
+use qpost_protocol::{Round, ServerId, SubmissionId};
+use serde::{Deserialize, Serialize};
 
 use super::store::SavedShare;
 use crate::Phase;
 use crate::ledger::{EPOCH_OVERLAP_ROUNDS, LedgerState, MAX_LEDGER_LAG_ROUNDS};
 use crate::node::Node;
+
+/// What a client states with a share or an upload.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SubmissionHeader {
+    pub id: SubmissionId,
+    pub epoch: u64,
+    /// Which of the client's entry committees this is.
+    pub choice: u8,
+}
 
 /// Returns the epoch `number` if clients may use it in `round`.
 pub fn find_accepting_epoch(state: &LedgerState, number: u64, round: Round) -> Result<&Arc<Epoch>, Refusal> {
@@ -25,18 +36,26 @@ fn is_storage_full(state: &LedgerState) -> bool {
     state.get_dropbox_bytes() >= state.get_parameters().storage_budget_bytes
 }
 
-fn check_submission(node: &Node, id: SubmissionId, choice: u8, saved: &SavedShare) -> Result<(), Refusal> {
-    let view = node.get_view();
-    let state = &view.state;
+/// Returns the epoch and the committee of `header`, if this server is a member and accepts its round.
+pub fn check_header(node: &Node, header: SubmissionHeader) -> Result<(Arc<Epoch>, Vec<ServerId>), Refusal> {
+    let (view, id) = (node.get_view(), header.id);
     if !node.ledger.is_caught_up() || node.presence.is_leaving() {
         return Err(Refusal::Unavailable);
     }
     if id.round.abs_diff(node.get_round()) > 1 {
         return Err(Refusal::WrongRound);
     }
-    let epoch = find_accepting_epoch(state, saved.epoch, id.round)?;
-    let is_member = view.get_committees(epoch).get_committee(id.client, choice).contains(&node.id);
-    if !is_member || !saved.share.has_valid_length(epoch, id) {
+    let epoch = find_accepting_epoch(&view.state, header.epoch, id.round)?;
+    let committee = view.get_committees(epoch).get_committee(id.client, header.choice);
+    if !committee.contains(&node.id) || view.state.directory.find_client(id.client).is_none() {
+        return Err(Refusal::Malformed);
+    }
+    Ok((epoch.clone(), committee))
+}
+
+fn check_submission(node: &Node, header: SubmissionHeader, saved: &SavedShare) -> Result<(), Refusal> {
+    let ((epoch, _), state, id) = (check_header(node, header)?, &node.get_view().state, header.id);
+    if !saved.share.has_valid_length(&epoch, id) {
         return Err(Refusal::Malformed);
     }
     if let Some(earlier) = node.entry.find_share(id) {
@@ -60,8 +79,9 @@ fn check_submission(node: &Node, id: SubmissionId, choice: u8, saved: &SavedShar
 }
 
 /// Saves a share. `Ok` is the acknowledgement, and follows the fsync.
-pub async fn save_submission(node: &Node, id: SubmissionId, choice: u8, saved: SavedShare) -> Result<(), Refusal> {
-    check_submission(node, id, choice, &saved)?;
+pub async fn save_submission(node: &Node, header: SubmissionHeader, share: EntryShare) -> Result<(), Refusal> {
+    let (id, saved) = (header.id, SavedShare { epoch: header.epoch, share });
+    check_submission(node, header, &saved)?;
     if !node.entry.save_share(id, Arc::new(saved)).await {
         return Err(Refusal::Unavailable);
     }

@@ -1,15 +1,20 @@
 //! Serves one client's connection.
 
+use std::convert::Infallible;
+
 use qpost_net::Connection;
 use qpost_protocol::admission::ClientAdmission;
-use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, MAX_OUTCOME_QUERIES, PublicStatus, Refusal, Request, Response};
+use qpost_protocol::submission::ShareDigest;
+use qpost_protocol::wire::{
+    DIRECTORY_PAGE_ENTRIES, MAX_OUTCOME_QUERIES, PublicStatus, Refusal, Request, Response, ShareSource,
+};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_runtime::Clock;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use super::quota::{Quotas, Resource};
 use super::{GuestError, receive_request, send_response};
-use crate::entry::{SavedShare, get_outcome, save_submission};
+use crate::entry::{SubmissionHeader, check_header, get_outcome, relay_upload, save_submission};
 use crate::ledger::{LedgerState, Transaction, propose_transaction};
 use crate::node::Node;
 
@@ -19,6 +24,14 @@ const RESPONSE_QUEUE_LENGTH: usize = 8;
 pub const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUESTS: usize = 128;
 const MAX_EPOCH_REQUESTS: usize = 4;
+
+/// A client's latest submission whose share comes from its gateway.
+#[derive(Clone)]
+struct ExpectedShare {
+    header: SubmissionHeader,
+    digest: ShareDigest,
+    queries: Vec<Round>,
+}
 
 fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
     let unix_millis = clock.get_unix_millis();
@@ -90,20 +103,28 @@ async fn handle_request(
     admission: &ClientAdmission,
     request: Request,
     responses: &mpsc::Sender<Response>,
+    expected_share: &watch::Sender<Option<ExpectedShare>>,
 ) -> Option<Response> {
     let (client, admitted) = (admission.get_id(), check_admission(node, admission));
     let result = match (request, admitted) {
         (Request::Submit { epoch, round, choice, share, queries }, admitted) => {
-            let id = SubmissionId { round, client };
-            return Some(match admitted {
-                Ok(()) => {
-                    let result = save_submission(node, id, choice, SavedShare { epoch, share }).await;
-                    build_acknowledgement(node, id, result, &queries)
+            let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
+            let result = match (share, admitted.and_then(|()| check_header(node, header))) {
+                (_, Err(refusal)) => Err(refusal),
+                (ShareSource::Attached(share), _) => save_submission(node, header, share).await,
+                (ShareSource::Relayed(digest), _) => {
+                    let queries = queries.into_iter().take(MAX_OUTCOME_QUERIES).collect();
+                    expected_share.send_replace(Some(ExpectedShare { header, digest, queries }));
+                    return None;
                 }
-                Err(refusal) => build_acknowledgement(node, id, Err(refusal), &[]),
-            });
+            };
+            Ok(build_acknowledgement(node, header.id, result, if admitted.is_ok() { &queries } else { &[] }))
         }
         (_, Err(refusal)) => Err(refusal),
+        (Request::Relay { epoch, round, choice, upload }, _) => {
+            let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
+            return relay_upload(node, header, upload).err().map(Response::Refused);
+        }
         (Request::Fetch { epoch, round, upload, encoding }, _) => {
             let id = SubmissionId { round, client };
             return node
@@ -117,6 +138,31 @@ async fn handle_request(
         (Request::GetSnapshot | Request::Join(_), _) => Err(Refusal::Malformed),
     };
     Some(result.unwrap_or_else(Response::Refused))
+}
+
+/// Saves and acknowledges the latest of `expected_shares` once it is relayed. Other requests do not wait for that.
+async fn save_relayed_shares(
+    node: &Node,
+    mut expected_shares: watch::Receiver<Option<ExpectedShare>>,
+    responses: &mpsc::Sender<Response>,
+) -> Infallible {
+    let mut expected = None;
+    loop {
+        let wait_for_share = async {
+            let ExpectedShare { header, digest, queries } = expected.take()?;
+            Some((header, node.relay.wait_for_share(header.id, digest).await, queries))
+        };
+        tokio::select! {
+            biased;
+            Some((header, share, queries)) = wait_for_share => {
+                let result = save_submission(node, header, share).await;
+                _ = responses.send(build_acknowledgement(node, header.id, result, &queries)).await;
+            }
+            Ok(()) = expected_shares.changed() => expected = expected_shares.borrow_and_update().clone(),
+            // The sender is dropped only when the connection ends.
+            else => std::future::pending().await,
+        }
+    }
 }
 
 /// Returns the response with which a server whose disk has failed refuses `request`.
@@ -139,12 +185,14 @@ pub async fn serve_client(
     use_quota(Resource::ClientConnection(admission.get_id()), MAX_CONNECTIONS)?;
     let (mut sender, mut receiver) = connection.split();
     let (responses, mut queued_responses) = mpsc::channel(RESPONSE_QUEUE_LENGTH);
+    let (expected_share, expected_shares) = watch::channel(None);
     let read_requests = async {
         loop {
             let request = receive_request(node, &mut receiver).await?;
             node.observer.observe_request(admission.get_id(), &request);
             use_quota(Resource::ClientRequest(admission.get_id()), MAX_REQUESTS)?;
-            if let Some(response) = handle_request(node, quotas, &admission, request, &responses).await {
+            if let Some(response) = handle_request(node, quotas, &admission, request, &responses, &expected_share).await
+            {
                 _ = responses.send(response).await;
             }
         }
@@ -160,5 +208,6 @@ pub async fn serve_client(
         biased;
         result = write_responses => result,
         result = read_requests => result,
+        never = save_relayed_shares(node, expected_shares, &responses) => match never {},
     }
 }

@@ -93,7 +93,7 @@ async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerEr
         let is_sealed = view.state.sealed.is_some();
         if !is_sealed && forwarded_round.replace(id.round) != Some(id.round) {
             node.report_phase(id.round, Phase::Forward);
-            forward_pieces(node, &view.state, id.round);
+            forward_pieces(node, &view, id.round);
         }
         if wait_if_excluded(node, id.round).await {
             continue;

@@ -108,7 +108,7 @@ fn build_input_groups(
 /// Runs the attempt, and returns its action once this server's shuffled shares are fsynced.
 pub async fn run_shuffle(attempt: &Attempt<'_>, view: &LedgerView, leader: ServerId) -> Result<Action, AttemptError> {
     let (node, state, round) = (attempt.node, attempt.state, attempt.id.round);
-    let held = join_forwarded_pieces(node, view, round);
+    let held = join_forwarded_pieces(node, view, round).await;
     held.values().flatten().for_each(|(&id, share)| node.observer.observe_cell_share(id, share));
     let report: Report = held.iter().map(|(&epoch, shares)| (epoch, shares.keys().copied().collect())).collect();
     let manifest = attempt.agree_on_manifest(leader, &report, |reports| Ok(build_manifest(state, reports))).await?;

@@ -31,7 +31,7 @@ static ALLOCATOR: TrackingAllocator = TrackingAllocator;
 const MAX_ALLOCATION_BYTES: usize = 32 << 20;
 const SERVER_COUNT: usize = 10;
 const FAULTY_SERVER: usize = 9;
-const TOPIC_COUNT: u8 = 9;
+const TOPIC_COUNT: u8 = 12;
 
 fn get_seed() -> u64 {
     std::env::var("QPOST_FUZZ_SEED").map_or(1, |seed| seed.parse().unwrap())
@@ -155,14 +155,20 @@ fn mutated_frames_of_every_topic_cause_no_panic() {
     assert_unharmed(&mut fleet);
 }
 
-/// Records the latest submission and fetch of client 1.
+/// Records the latest `Submit`, `Relay` and `Fetch` of client 1.
 #[derive(Default)]
-struct RequestRecorder(Mutex<[Option<Request>; 2]>);
+struct RequestRecorder(Mutex<[Option<Request>; 3]>);
 
 impl Observer for RequestRecorder {
     fn observe_request(&self, client: ClientId, request: &Request) {
-        if client == ClientId(1) && matches!(request, Request::Submit { .. } | Request::Fetch { .. }) {
-            self.0.lock()[usize::from(matches!(request, Request::Fetch { .. }))] = Some(request.clone());
+        let index = match request {
+            Request::Submit { .. } => 0,
+            Request::Relay { .. } => 1,
+            Request::Fetch { .. } => 2,
+            _ => return,
+        };
+        if client == ClientId(1) {
+            self.0.lock()[index] = Some(request.clone());
         }
     }
 }
@@ -212,7 +218,9 @@ fn mutated_requests_of_a_client_cause_no_panic() {
         let (mut rng, mut response_count) = (environment.entropy.create_rng(), 0);
         for admission in admissions.iter().cycle().take(10 * SERVER_COUNT) {
             for request in &mut requests {
-                if let Request::Submit { round, .. } | Request::Fetch { round, .. } = request {
+                if let Request::Submit { round, .. } | Request::Relay { round, .. } | Request::Fetch { round, .. } =
+                    request
+                {
                     *round = parameters.get_round_at(environment.clock.get_unix_millis());
                 }
             }

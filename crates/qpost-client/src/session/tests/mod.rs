@@ -178,6 +178,20 @@ fn resends_with_new_ciphertexts_after_refusals_and_losses() {
 }
 
 #[test]
+fn sends_the_shares_itself_only_in_the_round_in_which_the_gateway_drops_the_upload() {
+    let mut network = Network::new(2);
+    network.add_faults(&[(0, Fault::DropUploads)]);
+    network.queue_message(0, 1, "text");
+    network.run_rounds(1.0);
+    assert_eq!(network.list_states(0), [MessageState::Saved]);
+    network.run_rounds(4.0);
+    assert_eq!(network.list_texts(1), ["text"]);
+    let observations = &network.servers.lock().observations[&ClientId(0)];
+    let count_requests = |prefix| observations.iter().filter(|request| request.description.starts_with(prefix)).count();
+    assert_eq!(["submit 0 0 ", "submit 0 1 ", "relay 0 1 "].map(count_requests), [20, 10, 1]);
+}
+
+#[test]
 fn resends_after_retention_and_the_recipient_shows_it_once() {
     let mut network = Network::with_parameters(2, Parameters { retention_rounds: 8, ..create_parameters() });
     network.simulation.crash_host(network.clients[1].host);

@@ -18,9 +18,9 @@ use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, FETCH_CELLS, Paramet
 use qpost_protocol::poll::{DigitLayout, FetchShare, FetchUpload};
 use qpost_protocol::position::{Position, compute_checksum};
 use qpost_protocol::reply::{ReplyEncoding, ReplyFormat, ReplyKind, combine_reply, concatenate_reply, pad_reply_share};
-use qpost_protocol::submission::{EntryShare, join_pieces};
+use qpost_protocol::submission::{EntryShare, SubmissionUpload, join_pieces};
 use qpost_protocol::window::HIGH_DIGIT_BASE;
-use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Outcome, PublicStatus, Refusal, Request, Response};
+use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Outcome, PublicStatus, Refusal, Request, Response, ShareSource};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
 use qpost_simulation::find_mutation;
@@ -36,6 +36,8 @@ const SERVER_COUNT: u16 = 10;
 pub enum Fault {
     Refuse(Refusal),
     LoseSubmissions,
+    /// The gateway sends the members no share.
+    DropUploads,
     DropPollReplies,
     /// The gateway alters both replies.
     CorruptReplies,
@@ -62,6 +64,13 @@ struct Fetch {
     outlet: Outlet,
 }
 
+/// A `Submit` that waits for its gateway's share.
+struct WaitingSubmit {
+    server: ServerId,
+    request: Request,
+    outlet: Outlet,
+}
+
 pub struct Servers {
     pub epochs: Vec<Epoch>,
     pub directory: Vec<ClientAdmission>,
@@ -79,6 +88,8 @@ pub struct Servers {
     pub kept_cells: Vec<(SubmissionId, ClientId)>,
     submissions: BTreeMap<SubmissionId, (u64, Vec<(ServerId, EntryShare)>)>,
     fetches: BTreeMap<SubmissionId, Fetch>,
+    uploads: BTreeMap<SubmissionId, SubmissionUpload>,
+    waiting_submits: BTreeMap<SubmissionId, Vec<WaitingSubmit>>,
 }
 
 fn get_seed(server: u16) -> IdentitySeed {
@@ -157,6 +168,8 @@ impl Servers {
             kept_cells,
             submissions,
             fetches,
+            uploads: BTreeMap::new(),
+            waiting_submits: BTreeMap::new(),
         }
     }
 
@@ -172,6 +185,33 @@ impl Servers {
     }
 
     fn handle_frame(&mut self, server: ServerId, client: ClientId, frame: &[u8], unix_millis: u64, outlet: &Outlet) {
+        let request = decode(frame).unwrap();
+        let description = match &request {
+            Request::Submit { epoch, round, choice, queries, .. } => {
+                Some(format!("submit {epoch} {round} {choice} {queries:?}"))
+            }
+            Request::Relay { epoch, round, choice, .. } => Some(format!("relay {epoch} {round} {choice}")),
+            Request::Fetch { epoch, round, upload, encoding } => Some(format!(
+                "fetch {epoch} {round} {encoding:?} {:?}",
+                upload.get_targets().map(|target| target.window)
+            )),
+            _ => None,
+        };
+        if let Some(description) = description {
+            let observation = Observation { unix_millis, server, byte_count: frame.len(), description };
+            self.observations.entry(client).or_default().push(observation);
+        }
+        self.handle_request(server, client, request, unix_millis, outlet);
+    }
+
+    fn handle_request(
+        &mut self,
+        server: ServerId,
+        client: ClientId,
+        request: Request,
+        unix_millis: u64,
+        outlet: &Outlet,
+    ) {
         let status = PublicStatus {
             unix_millis,
             epoch: self.epochs.len() as u64 - 1,
@@ -180,17 +220,35 @@ impl Servers {
             directory_length: self.directory.len() as u32,
             revoked_count: self.revoked.len() as u32,
         };
-        let mut observe = |description| {
-            self.observations.entry(client).or_default().push(Observation {
-                unix_millis,
-                server,
-                byte_count: frame.len(),
-                description,
-            });
-        };
-        let response = match decode(frame).unwrap() {
-            Request::Submit { epoch, round, choice, share, queries } => {
-                observe(format!("submit {epoch} {round} {choice} {queries:?}"));
+        let response = match request.clone() {
+            Request::Relay { round, upload, .. } => {
+                let id = SubmissionId { round, client };
+                if self.faults.get(&round) != Some(&Fault::DropUploads) {
+                    self.uploads.insert(id, upload);
+                    for WaitingSubmit { server, request, outlet } in
+                        self.waiting_submits.remove(&id).unwrap_or_default()
+                    {
+                        self.handle_request(server, client, request, unix_millis, &outlet);
+                    }
+                }
+                return;
+            }
+            Request::Submit { epoch, round, share, queries, .. } => {
+                let id = SubmissionId { round, client };
+                let share = match share {
+                    ShareSource::Attached(share) => share,
+                    ShareSource::Relayed(digest) => {
+                        let encode_share = |upload: &SubmissionUpload| {
+                            upload.encode_shares(&self.epochs[epoch as usize], id, &[server]).remove(0)
+                        };
+                        let share = self.uploads.get(&id).map(encode_share);
+                        let Some(share) = share.filter(|share| share.compute_digest(epoch, id) == digest) else {
+                            let waiting = WaitingSubmit { server, request, outlet: outlet.clone() };
+                            return self.waiting_submits.entry(id).or_default().push(waiting);
+                        };
+                        share
+                    }
+                };
                 let (result, status) = match self.forged_status {
                     Some(status) => (Ok(()), status),
                     None => (
@@ -208,10 +266,6 @@ impl Servers {
                 }
             }
             Request::Fetch { epoch, round, upload, encoding } => {
-                observe(format!(
-                    "fetch {epoch} {round} {encoding:?} {:?}",
-                    upload.get_targets().map(|target| target.window)
-                ));
                 assert!(upload.is_well_formed(&self.epochs[epoch as usize], SubmissionId { round, client }));
                 self.fetches.insert(
                     SubmissionId { round, client },
@@ -252,8 +306,10 @@ impl Servers {
         }
         assert_eq!(*self.outcomes.entry(id).or_insert(Outcome::Pending), Outcome::Pending);
         let (_, shares) = self.submissions.entry(id).or_insert((epoch, Vec::new()));
-        assert!(shares.iter().all(|(member, _)| *member != server), "a client submitted twice in a round");
-        shares.push((server, share));
+        match shares.iter().find(|(member, _)| *member == server) {
+            Some((_, earlier)) => assert_eq!(*earlier, share, "a client submitted twice in a round"),
+            None => shares.push((server, share)),
+        }
         Ok(())
     }
 

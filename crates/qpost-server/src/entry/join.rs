@@ -1,0 +1,164 @@
+//! Step 2, forward: a key holder recovers its shares from what the entry committees send.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use qpost_field::Fp;
+use qpost_protocol::codec::encode;
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::submission::{get_part_length, get_piece_length, join_pieces, open_part};
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
+use tokio::time::sleep;
+
+use super::forward::{Batch, PieceRequest};
+use crate::ledger::LedgerView;
+use crate::node::Node;
+use crate::routing::Topic;
+
+/// How often a key holder looks for the pieces that it has requested, within half of a grace period.
+/// A leader waits a whole one for the last reports, so silent members cannot get a holder left out.
+const ANSWER_CHECK_COUNT: u32 = 16;
+
+/// This server's shares of clients' cells, by epoch.
+pub type HeldShares = BTreeMap<u64, BTreeMap<SubmissionId, Vec<Fp>>>;
+
+/// What the members have sent of one submission. Each member occurs at most once in each list.
+#[derive(Default)]
+struct Received<'a> {
+    /// The members that have saved a share.
+    members: Vec<ServerId>,
+    parts: Vec<(ServerId, &'a [Fp])>,
+    pieces: Vec<(ServerId, &'a [Fp])>,
+}
+
+/// A submission that enough members have saved, and whose gateway has sent no valid part.
+struct MissingShare {
+    members: Vec<ServerId>,
+    /// The number of pieces from which joining has failed.
+    tried_piece_count: usize,
+}
+
+/// The missing shares by epoch.
+type MissingShares = BTreeMap<(u64, SubmissionId), MissingShare>;
+
+/// Appends `elements`, unless `list` has some of `member`. Batches are ordered by member.
+fn push_once<'a>(list: &mut Vec<(ServerId, &'a [Fp])>, member: ServerId, elements: Option<&'a [Fp]>) {
+    if list.last().is_none_or(|&(last, _)| last != member) {
+        list.extend(elements.map(|elements| (member, elements)));
+    }
+}
+
+/// Groups the content of `batches` by submission, for the pending submissions of `epoch` up to `round`.
+fn collect_submissions<'a>(
+    view: &LedgerView,
+    (epoch, holder_index): (&Arc<Epoch>, usize),
+    round: Round,
+    batches: &'a [(ServerId, Batch)],
+) -> BTreeMap<SubmissionId, Received<'a>> {
+    let (committees, capacity) = (view.get_committees(epoch), epoch.parameters.value.client_capacity);
+    let mut submissions: BTreeMap<SubmissionId, Received<'a>> = BTreeMap::new();
+    for &(member, ref batch) in batches {
+        let groups = batch.iter_groups().filter(|(group, _)| group.epoch == epoch.number && group.round <= round);
+        for (group, mut elements) in groups {
+            let iter_ids = |served| {
+                let clients = committees.decode_clients(member, served, capacity);
+                clients.into_iter().map(|client| SubmissionId { round: group.round, client })
+            };
+            for id in iter_ids(&group.saved) {
+                let has_pieces = group.relayed.is_none();
+                let piece = has_pieces.then(|| elements.split_off(..get_piece_length(epoch, id, holder_index)));
+                if view.state.is_submission_pending(epoch.number, id) {
+                    let received = submissions.entry(id).or_default();
+                    received.members.extend((received.members.last() != Some(&member)).then_some(member));
+                    push_once(&mut received.pieces, member, piece.flatten());
+                }
+            }
+            for id in group.relayed.iter().flat_map(iter_ids) {
+                let part = elements.split_off(..get_part_length(epoch, id, holder_index));
+                submissions.get_mut(&id).into_iter().for_each(|received| push_once(&mut received.parts, member, part));
+            }
+        }
+    }
+    submissions
+}
+
+/// Opens the parts and pieces that were forwarded at the deadline of `round`.
+///
+/// A part counts only if `reconstruct_count` members have saved the submission, so a gateway cannot
+/// bring in one that its committee has refused.
+fn open_batches(node: &Node, view: &LedgerView, round: Round) -> (HeldShares, MissingShares) {
+    let batches = node.forwarded_pieces.decode_batches(round);
+    let (mut held, mut missing) = (HeldShares::new(), MissingShares::new());
+    for epoch in view.state.iter_open_epochs() {
+        let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { continue };
+        let (shares, sizes) = (held.entry(epoch.number).or_default(), epoch.get_committee_sizes());
+        let submissions = collect_submissions(view, (epoch, holder_index), round, &batches).into_iter();
+        for (id, received) in submissions.filter(|(_, received)| received.members.len() >= sizes.reconstruct_count) {
+            let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
+            let Received { members, parts, pieces } = received;
+            let share = parts.iter().find_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part));
+            match share.or_else(|| join_pieces(epoch, id, holder_index, &link_key, &pieces)) {
+                Some(share) => _ = shares.insert(id, share),
+                None if id.round < round => {}
+                None => _ = missing.insert((epoch.number, id), MissingShare { members, tried_piece_count: 0 }),
+            }
+        }
+    }
+    (held, missing)
+}
+
+fn request_pieces(node: &Node, view: &LedgerView, round: Round, missing: &MissingShares) {
+    let mut requests: BTreeMap<ServerId, BTreeMap<u64, Vec<ClientId>>> = BTreeMap::new();
+    for (&(epoch, id), MissingShare { members, .. }) in missing {
+        members
+            .iter()
+            .for_each(|&member| requests.entry(member).or_default().entry(epoch).or_default().push(id.client));
+    }
+    for (member, clients_by_epoch) in requests {
+        let requested = clients_by_epoch.into_iter().filter_map(|(number, clients)| {
+            Some((number, view.get_committees(view.state.find_open_epoch(number)?).encode_clients(member, clients)))
+        });
+        let request: PieceRequest = (round, requested.collect());
+        node.send_payload(member, Topic::PieceRequest, "piece request", encode(&request));
+    }
+}
+
+/// Joins the requested pieces that have arrived. A share stops being missing once it is joined, or once
+/// all members or `save_count` have answered, since `join_pieces` succeeds by then if it can.
+fn join_answers(node: &Node, view: &LedgerView, round: Round, held: &mut HeldShares, missing: &mut MissingShares) {
+    let batches = node.requested_pieces.decode_batches(round);
+    let numbers: BTreeSet<u64> = missing.keys().map(|&(number, _)| number).collect();
+    for epoch in numbers.into_iter().filter_map(|number| view.state.find_open_epoch(number)) {
+        let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { continue };
+        for (id, Received { mut pieces, .. }) in collect_submissions(view, (epoch, holder_index), round, &batches) {
+            let Some(entry) = missing.get_mut(&(epoch.number, id)) else { continue };
+            pieces.retain(|(member, _)| entry.members.contains(member));
+            if std::mem::replace(&mut entry.tried_piece_count, pieces.len()) == pieces.len() {
+                continue;
+            }
+            let link_key = epoch_key.get_link_key(&view.state, id.client);
+            let share = link_key.and_then(|link_key| join_pieces(epoch, id, holder_index, &link_key, &pieces));
+            if share.is_some() || pieces.len() >= entry.members.len().min(epoch.get_committee_sizes().save_count) {
+                missing.remove(&(epoch.number, id));
+            }
+            held.entry(epoch.number).or_default().extend(share.map(|share| (id, share)));
+        }
+    }
+}
+
+/// Recovers this server's shares of the submissions that were forwarded at the deadline of `round`.
+/// It waits only if a gateway has failed, or a client has sent a wrong MAC.
+pub async fn join_forwarded_pieces(node: &Node, view: &LedgerView, round: Round) -> HeldShares {
+    let (mut held, mut missing) = open_batches(node, view, round);
+    // An earlier attempt of this round may have requested the pieces.
+    join_answers(node, view, round, &mut held, &mut missing);
+    request_pieces(node, view, round, &missing);
+    for _ in 0..ANSWER_CHECK_COUNT {
+        if missing.is_empty() {
+            break;
+        }
+        sleep(node.timeouts.grace / (2 * ANSWER_CHECK_COUNT)).await;
+        join_answers(node, view, round, &mut held, &mut missing);
+    }
+    held
+}
