@@ -28,9 +28,9 @@ pub(super) fn corrupt_payload(payload: &mut Vec<u8>, mode: CorruptionMode) {
 }
 
 /// Headers come first and shares last, so the payload usually still parses, and only an integrity check
-/// can reject it.
+/// can reject it. One bit per element would add 1 or -1, and receivers with equal errors have consistent shares.
 fn flip_bits(bytes: &mut [u8]) {
-    bytes.rchunks_exact_mut(ELEMENT_BYTES).for_each(|element| element[0] ^= 1);
+    bytes.rchunks_exact_mut(ELEMENT_BYTES).for_each(|element| element[0] ^= 0x7f);
 }
 
 /// Replaces each epoch's submissions if `payload` is a shuffle's manifest.

@@ -36,10 +36,10 @@ pub struct Corruption {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CorruptionMode {
-    /// Flips a bit in every four bytes of the second half. In a short payload that includes the header.
+    /// Flips 7 bits in every four bytes of the second half. In a short payload that includes the header.
     #[default]
     SecondHalf,
-    /// Flips a bit in the last four bytes, which leaves every header valid.
+    /// Flips 7 bits in the last four bytes, which leaves every header valid.
     LastElement,
     /// Empties the payload, so that the receiver discards it.
     Omit,
