@@ -177,7 +177,7 @@ fn dealer_that_corrupts_only_polls_is_excluded() {
 #[test]
 fn leader_that_omits_or_replays_submissions_costs_an_attempt() {
     let cases = [
-        (CorruptionMode::OmitSenders, "it leaves out more than 10% of the submissions"),
+        (CorruptionMode::OmitSenders, "it leaves out more than 10% of the inputs"),
         (CorruptionMode::ReplaySubmissions, "it names a submission that is not pending"),
     ];
     for (mode, expected_reason) in cases {

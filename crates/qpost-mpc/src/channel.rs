@@ -78,6 +78,8 @@ define_steps! {
     Addresses = "addresses",
     /// Reshares the updated mailboxes.
     Mailboxes = "mailboxes",
+    /// Deals and opens a public vector of one server: the headers of fetches.
+    Broadcast = "broadcast",
     /// Reshares the row digits of polls.
     PollDigits = "poll_digits",
     /// Reshares the replies to polls.

@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod agreement;
+mod broadcast;
 mod channel;
 mod coin;
 mod correction;
@@ -23,6 +24,7 @@ mod tensor;
 mod verify;
 mod witness;
 
+pub use broadcast::broadcast_digits;
 pub use channel::{Channel, Event, Step};
 pub use error::MpcError;
 pub use locate::Evidence;

@@ -11,8 +11,10 @@ const ELEMENT_BYTES: usize = 4;
 /// The message kind of a manifest.
 const MANIFEST_KIND: u8 = 2;
 
-/// The attempt, the message kind, the participants, and each epoch's submissions and dealers.
-type ShuffleManifest = ((u64, Round, u8), u8, ServerSet, BTreeMap<u64, (SubmissionSet, ServerSet)>);
+/// The attempt, the message kind, the participants, and each epoch's selection.
+type ShuffleManifest = ((u64, Round, u8), u8, ServerSet, BTreeMap<u64, Selection>);
+/// The submissions, the incomplete ones, the holders and the dealers.
+type Selection = (SubmissionSet, SubmissionSet, ServerSet, ServerSet);
 
 pub(super) fn corrupt_payload(payload: &mut Vec<u8>, mode: CorruptionMode) {
     let length = payload.len();
@@ -36,7 +38,7 @@ fn flip_bits(bytes: &mut [u8]) {
 /// Replaces each epoch's submissions if `payload` is a shuffle's manifest.
 fn replace_submissions(payload: &mut Vec<u8>, replace: impl Fn(&SubmissionSet) -> SubmissionSet) {
     if let Ok(mut manifest @ (_, MANIFEST_KIND, _, _)) = decode::<ShuffleManifest>(payload) {
-        manifest.3.values_mut().for_each(|(submissions, _)| *submissions = replace(submissions));
+        manifest.3.values_mut().for_each(|(submissions, ..)| *submissions = replace(submissions));
         *payload = encode(&manifest);
     }
 }

@@ -46,7 +46,15 @@ async fn corrupting_any_step_never_yields_a_wrong_result() {
     let unused_steps: Vec<Step> = Step::ALL.iter().copied().filter(|step| !steps.contains(step)).collect();
     assert_eq!(
         unused_steps,
-        [Step::PollDigits, Step::PollReplies, Step::Digests, Step::DealerSyndromes, Step::Audit, Step::Abort]
+        [
+            Step::Broadcast,
+            Step::PollDigits,
+            Step::PollReplies,
+            Step::Digests,
+            Step::DealerSyndromes,
+            Step::Audit,
+            Step::Abort
+        ]
     );
 
     let mut outcomes = BTreeSet::new();

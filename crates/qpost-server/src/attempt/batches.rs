@@ -30,6 +30,13 @@ impl BatchInbox {
         }
     }
 
+    /// Returns the number of servers that have sent a batch of `round`.
+    pub fn count_senders(&self, round: Round) -> usize {
+        let has_round =
+            |batch: &Bytes| postcard::take_from_bytes::<Round>(batch).is_ok_and(|(first, _)| first == round);
+        self.0.lock().values().filter(|batch| has_round(batch)).count()
+    }
+
     /// Decodes the batches of `round`, and drops older and malformed ones.
     pub fn decode_batches<T: DeserializeOwned>(&self, round: Round) -> Vec<(ServerId, T)> {
         let mut decoded = Vec::new();

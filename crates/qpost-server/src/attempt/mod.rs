@@ -3,6 +3,7 @@
 
 mod batches;
 mod channel;
+mod comparison;
 mod evidence;
 mod inbox;
 mod schedule;
@@ -23,12 +24,13 @@ use tokio::time::timeout;
 
 pub use self::batches::{BatchInbox, encode_batch};
 use self::channel::AttemptChannel;
+pub use self::comparison::{HoldingsReport, InputComparison};
 use self::evidence::AttemptSession;
 pub use self::evidence::{EvidenceStore, run_accusations, wait_for_accusations, wait_if_excluded};
 pub use self::inbox::{AttemptId, AttemptInbox};
 use self::inbox::{InboxState, MessageKind, encode_message};
 pub use self::schedule::wait_for_due_attempt;
-pub use self::selection::select_inputs;
+pub use self::selection::{Holdings, Selection, select_inputs};
 use crate::ServerError;
 use crate::ledger::LedgerState;
 use crate::node::Node;
@@ -268,7 +270,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Asks all servers for the reports that they sent to the leader. Returns none without a quorum of them.
-    pub async fn query_reports<Report: DeserializeOwned>(&self) -> BTreeMap<ServerId, Report> {
+    async fn query_reports<Report: DeserializeOwned>(&self) -> BTreeMap<ServerId, Report> {
         self.get_candidates().iter().for_each(|to| self.send_message(to, "manifest", MessageKind::Query, &[]));
         self.collect_reports().await.unwrap_or_default()
     }

@@ -1,190 +1,176 @@
-//! How a leader picks inputs, and the dealers that hold all of them.
+//! How a leader picks inputs and their dealers.
+//!
+//! A dealer may lack inputs, since its missing shares are corrected. So no input costs a dealer, and whether an
+//! input is selected does not depend on the others.
 
 use std::collections::BTreeMap;
 
 use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
+use serde::{Deserialize, Serialize};
 
-/// Returns a superset of the inputs that have `quorum` holders: the union of all holdings but the `quorum - 1`
-/// largest. A server that reports more than every honest server thus adds nothing to it.
-fn collect_candidates(holdings: &[(ServerId, &SubmissionSet)], quorum: usize) -> SubmissionSet {
-    let mut sets: Vec<&SubmissionSet> = holdings.iter().map(|&(_, held)| held).collect();
+/// The inputs that a manifest may leave out in any case, since holdings differ slightly.
+pub(super) const MIN_TOLERATED_OMISSIONS: usize = 2;
+
+/// The inputs of one kind that a server holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub inputs: SubmissionSet,
+    /// Whether a quorum has forwarded to the server. The inputs that it lacks are then the fault of others.
+    pub is_supplied: bool,
+}
+
+impl Holdings {
+    /// Returns whether it means anything that the server lacks one of `inputs`. A server that has just restarted
+    /// lacks most inputs.
+    pub fn is_informative(&self, inputs: &SubmissionSet) -> bool {
+        let held_count = self.inputs.intersection(inputs).len();
+        2 * held_count >= inputs.len() || (self.is_supplied && !self.inputs.is_empty())
+    }
+}
+
+/// The inputs of one kind in a manifest.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    pub inputs: SubmissionSet,
+    /// The inputs that one of `holders` lacks.
+    pub incomplete: SubmissionSet,
+    /// The servers that deal in a correction.
+    pub holders: ServerSet,
+    /// The holders that deal first.
+    pub dealers: ServerSet,
+}
+
+/// Returns the inputs that more than half of `holdings` have. Their candidates come from the smaller half, so a
+/// server that reports more than every honest server adds none.
+fn find_majority_inputs(holdings: &[(ServerId, &Holdings)]) -> SubmissionSet {
+    let mut sets: Vec<&SubmissionSet> = holdings.iter().map(|(_, held)| &held.inputs).collect();
     sets.sort_by_cached_key(|held| held.len());
-    sets.truncate((sets.len() + 1).saturating_sub(quorum));
+    sets.truncate(holdings.len().div_ceil(2));
     sets.dedup();
-    sets.into_iter().fold(SubmissionSet::default(), |candidates, held| candidates.union(held))
+    let candidates = sets.into_iter().fold(SubmissionSet::default(), |candidates, held| candidates.union(held));
+    let lacking_counts = count_lacking(holdings.iter().map(|&(_, held)| held), &candidates);
+    let minority = lacking_counts.into_iter().filter(|&(_, count)| 2 * count >= holdings.len());
+    candidates.difference(&minority.map(|(id, _)| id).collect())
 }
 
-/// Returns a set of inputs and at least `quorum` servers that each hold all of them, or `None` if no
-/// input has `quorum` holders. It prefers more inputs to more dealers.
-pub fn select_inputs(holdings: &[(ServerId, &SubmissionSet)], quorum: usize) -> Option<(SubmissionSet, ServerSet)> {
-    // Nearly all servers report the same set, so each distinct set is counted once.
-    let mut classes: Vec<(&SubmissionSet, Vec<ServerId>)> = Vec::new();
-    for &(server, held) in holdings {
-        match classes.iter_mut().find(|(class_set, _)| *class_set == held) {
-            Some((_, servers)) => servers.push(server),
-            None => classes.push((held, vec![server])),
-        }
+/// Returns how many of `holdings` lack each of `inputs`, unless none does.
+pub(super) fn count_lacking<'a>(
+    holdings: impl Iterator<Item = &'a Holdings>,
+    inputs: &SubmissionSet,
+) -> BTreeMap<SubmissionId, usize> {
+    let mut counts = BTreeMap::new();
+    for held in holdings {
+        inputs.difference(&held.inputs).iter().for_each(|id| *counts.entry(id).or_default() += 1);
     }
-    let candidates = collect_candidates(holdings, quorum);
-    let mut holder_counts: BTreeMap<SubmissionId, usize> = BTreeMap::new();
-    for (held, servers) in &classes {
-        held.intersection(&candidates).iter().for_each(|id| *holder_counts.entry(id).or_default() += servers.len());
-    }
-    let eligible: Vec<SubmissionId> =
-        holder_counts.into_iter().filter(|&(_, count)| count >= quorum).map(|(id, _)| id).collect();
-
-    let describe_class = |(held, servers): &(&SubmissionSet, Vec<ServerId>)| Class {
-        server_count: servers.len(),
-        missing: (0..eligible.len()).filter(|&index| !held.contains(eligible[index])).collect(),
-    };
-    let spare_count = holdings.len().checked_sub(quorum)?;
-    let described: Vec<Class> = classes.iter().map(describe_class).collect();
-    // The optimum is NP-hard, and each heuristic does well where the other does not.
-    let is_omitted = std::cmp::min_by_key(
-        omit_by_count(&described, eligible.len(), quorum),
-        omit_by_charge(described, eligible.len(), spare_count),
-        |is_omitted| is_omitted.iter().filter(|&&is_omitted| is_omitted).count(),
-    );
-    let inputs: SubmissionSet =
-        eligible.into_iter().zip(is_omitted).filter(|&(_, is_omitted)| !is_omitted).map(|(id, _)| id).collect();
-    classes.retain(|(held, _)| inputs.difference(held).is_empty());
-    let dealers = classes.into_iter().flat_map(|(_, servers)| servers).collect();
-    (!inputs.is_empty()).then_some((inputs, dealers))
+    counts
 }
 
-/// Servers with equal holdings.
-struct Class {
-    server_count: usize,
-    /// The indices of the inputs that they lack.
-    missing: Vec<usize>,
-}
-
-/// Returns, for each input, whether one of the `quorum` servers that lack the fewest inputs lacks it.
-fn omit_by_count(classes: &[Class], input_count: usize, quorum: usize) -> Vec<bool> {
-    let mut classes = Vec::from_iter(classes);
-    classes.sort_by_key(|class| class.missing.len());
-    let (mut is_omitted, mut dealer_count) = (vec![false; input_count], 0);
-    for class in classes {
-        if dealer_count < quorum {
-            class.missing.iter().for_each(|&index| is_omitted[index] = true);
-            dealer_count += class.server_count;
-        }
-    }
-    is_omitted
-}
-
-/// Returns, for each input, whether it is omitted so that at most `spare_count` servers lack one of the others.
+/// Selects inputs and at least `quorum` dealers. Returns `None` if there are too few of either.
 ///
-/// Each missing input is charged in equal parts to the remaining servers that lack it, and the class with the
-/// highest charge per server is removed first. [`omit_by_count`] lets a few clients, whose shares many honest
-/// servers lack, make dealers of cheaters that each claim to lack other clients' inputs.
-fn omit_by_charge(mut classes: Vec<Class>, input_count: usize, mut spare_count: usize) -> Vec<bool> {
-    let (mut lacking_counts, mut is_omitted) = (vec![0; input_count], vec![false; input_count]);
-    for class in &classes {
-        class.missing.iter().for_each(|&index| lacking_counts[index] += class.server_count);
+/// Servers excuse the omission of an input that more than `threshold` holders lack. Cheaters can report differently
+/// to each server, so the leader must select one that up to `2 threshold` lack, unless it is among a few that would
+/// only cost a correction. An input for which `is_overdue` holds is selected in any case, which settles it.
+pub fn select_inputs(
+    holdings: &[(ServerId, &Holdings)],
+    quorum: usize,
+    threshold: usize,
+    is_overdue: impl Fn(SubmissionId) -> bool,
+) -> Option<Selection> {
+    let mut holdings = Vec::from_iter(holdings.iter().copied().filter(|(_, held)| !held.inputs.is_empty()));
+    let candidates = find_majority_inputs(&holdings);
+    holdings.retain(|(_, held)| held.is_informative(&candidates));
+    let spare_count = holdings.len().checked_sub(quorum)?;
+    let lacking_counts = count_lacking(holdings.iter().map(|&(_, held)| held), &candidates);
+    let list_omitted = |max_lacking_count: usize| -> SubmissionSet {
+        let get_limit = |id| if is_overdue(id) { 2 * threshold } else { max_lacking_count };
+        lacking_counts.iter().filter(|&(&id, &count)| count > get_limit(id)).map(|(&id, _)| id).collect()
+    };
+    let mut omitted = list_omitted(spare_count.min(threshold));
+    // With fewer spare holders, inputs that do not decode could abort the attempt.
+    if spare_count >= threshold && omitted.len() > MIN_TOLERATED_OMISSIONS.max(candidates.len() / 20) {
+        omitted = list_omitted(2 * threshold);
     }
-    loop {
-        let compute_charge = |class: &Class| {
-            let missing = class.missing.iter().filter(|&&index| !is_omitted[index]);
-            missing.map(|&index| u64::from(u32::MAX / lacking_counts[index] as u32)).sum::<u64>()
-        };
-        let Some((1.., class_index)) = classes.iter().map(compute_charge).zip(0..).max() else { return is_omitted };
-        let Class { server_count, missing } = classes.remove(class_index);
-        if server_count <= spare_count {
-            spare_count -= server_count;
-            missing.into_iter().for_each(|index| lacking_counts[index] -= server_count);
-        } else {
-            missing.into_iter().for_each(|index| is_omitted[index] = true);
-        }
-    }
+    let inputs = candidates.difference(&omitted);
+    let incomplete = inputs.intersection(&lacking_counts.into_keys().collect());
+
+    let holders: ServerSet = holdings.iter().map(|&(id, _)| id).collect();
+    let complete = holdings.iter().filter(|(_, held)| incomplete.difference(&held.inputs).is_empty());
+    let complete: ServerSet = complete.map(|&(id, _)| id).collect();
+    // The complete holders need no correction, but must survive the loss of `threshold` like all holders.
+    let dealers = if complete.len() >= quorum + threshold { complete } else { holders.clone() };
+    (!inputs.is_empty()).then_some(Selection { inputs, incomplete, holders, dealers })
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use qpost_protocol::ClientId;
 
     use super::*;
 
-    fn build_set(clients: &[u32]) -> SubmissionSet {
-        clients.iter().map(|&client| SubmissionId { round: 7, client: ClientId(client) }).collect()
+    pub fn create_set(clients: impl IntoIterator<Item = u32>) -> SubmissionSet {
+        clients.into_iter().map(|client| SubmissionId { round: 7, client: ClientId(client) }).collect()
     }
 
-    fn select_from(held_clients: &[&[u32]], quorum: usize) -> Option<(SubmissionSet, Vec<u16>)> {
-        let sets: Vec<_> = held_clients.iter().map(|clients| build_set(clients)).collect();
-        let holdings: Vec<_> = (0..).map(ServerId).zip(&sets).collect();
-        select_inputs(&holdings, quorum).map(|(inputs, dealers)| (inputs, dealers.iter().map(|id| id.0).collect()))
+    fn create_servers(indices: impl IntoIterator<Item = u16>) -> ServerSet {
+        indices.into_iter().map(ServerId).collect()
     }
 
-    #[test]
-    fn server_that_lacks_an_eligible_input_is_no_dealer() {
-        let selection = select_from(&[&[1, 2], &[1], &[1, 2], &[1, 2]], 3);
-        assert_eq!(selection, Some((build_set(&[1, 2]), vec![0, 2, 3])));
+    /// Returns the holdings of `server_count` servers that have 100 inputs, except where `is_missing(server, client)`.
+    pub fn create_holdings(server_count: u32, is_missing: impl Fn(u32, u32) -> bool) -> Vec<Holdings> {
+        let create_inputs = |server| create_set((0..100).filter(|&client| !is_missing(server, client)));
+        (0..server_count).map(|server| Holdings { inputs: create_inputs(server), is_supplied: true }).collect()
     }
 
-    #[test]
-    fn input_with_too_few_holders_is_left_out() {
-        let selection = select_from(&[&[1, 2], &[1], &[1, 2], &[1]], 3);
-        assert_eq!(selection, Some((build_set(&[1]), vec![0, 1, 2, 3])));
+    /// Selects with the quorum and threshold of 20 servers.
+    pub fn select_from(holdings: &[Holdings], is_overdue: bool) -> Option<Selection> {
+        select_inputs(&Vec::from_iter((0..).map(ServerId).zip(holdings)), 14, 4, |_| is_overdue)
     }
 
     #[test]
-    fn inputs_shrink_until_a_quorum_holds_them_all() {
-        let selection = select_from(&[&[1, 2, 3], &[1, 2, 3], &[1, 2], &[1, 3]], 3);
-        assert_eq!(selection, Some((build_set(&[1, 2]), vec![0, 1, 2])));
+    fn few_incomplete_holders_deal_only_in_a_correction() {
+        let selection = select_from(&create_holdings(20, |server, client| server < 2 && client == 5), false);
+        let (inputs, incomplete) = (create_set(0..100), create_set([5]));
+        let (holders, dealers) = (create_servers(0..20), create_servers(2..20));
+        assert_eq!(selection, Some(Selection { inputs, incomplete, holders, dealers }));
     }
 
     #[test]
-    fn nothing_is_selected_below_the_quorum() {
-        assert_eq!(select_from(&[&[1], &[1], &[]], 3), None);
-    }
-
-    #[test]
-    fn invented_inputs_of_one_report_are_no_candidates() {
-        let (honest, invented) = (build_set(&[1, 2]), build_set(&Vec::from_iter(0..100_000)));
-        let holdings: Vec<_> = (0..).map(ServerId).zip([&invented, &honest, &honest, &honest]).collect();
-        assert_eq!(collect_candidates(&holdings, 3), honest);
-        assert_eq!(select_inputs(&holdings, 3), Some((honest.clone(), (0..4).map(ServerId).collect())));
-    }
-
-    #[test]
-    fn colluding_clients_and_servers_cannot_exclude_other_clients() {
-        // 30 honest servers lack the inputs of clients 0 to 5. Each of 20 cheaters claims to lack 5 others.
-        let list_held = |server: u32| match server {
-            0..30 => Vec::from_iter(6..500),
-            30..50 => (0..500).filter(|client| client / 5 != server).collect(),
-            _ => Vec::from_iter(0..500),
-        };
-        let held: Vec<Vec<u32>> = (0..100).map(list_held).collect();
-        let selection = select_from(&held.iter().map(Vec::as_slice).collect::<Vec<_>>(), 70);
-        assert_eq!(selection, Some((build_set(&held[0]), (0..30).chain(50..100).collect())));
-    }
-
-    #[test]
-    fn one_server_cannot_make_dealers_of_many_that_lack_half_of_the_inputs() {
-        let list_held = |server: u32| match server {
-            0..30 => Vec::from_iter(0..50),
-            30 => Vec::from_iter(3..100),
-            _ => Vec::from_iter(0..100),
-        };
-        let held: Vec<Vec<u32>> = (0..100).map(list_held).collect();
-        let selection = select_from(&held.iter().map(Vec::as_slice).collect::<Vec<_>>(), 70);
-        assert_eq!(selection, Some((build_set(&held[30]), (30..100).collect())));
-    }
-
-    proptest::proptest! {
-        #![proptest_config(proptest::test_runner::Config {
-            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
-            failure_persistence: None,
-            ..Default::default()
-        })]
-
-        #[test]
-        fn a_quorum_of_dealers_holds_every_input(masks in proptest::collection::vec(0..32u32, 0..12), quorum in 1..10usize) {
-            let held: Vec<Vec<u32>> = masks.iter().map(|mask| (0..5).filter(|bit| mask >> bit & 1 == 1).collect()).collect();
-            if let Some((inputs, dealers)) = select_from(&held.iter().map(Vec::as_slice).collect::<Vec<_>>(), quorum) {
-                assert!(dealers.len() >= quorum);
-                assert!(dealers.iter().all(|&id| inputs.difference(&build_set(&held[usize::from(id)])).is_empty()));
-            }
+    fn clients_with_wrong_macs_cost_no_dealer_and_no_other_input() {
+        for lacking_count in 1..=20 {
+            let is_missing = |server, client| client < 90 && (server + client) % 20 < lacking_count;
+            let selection = select_from(&create_holdings(20, is_missing), false).unwrap();
+            assert_eq!(selection.inputs, create_set(if lacking_count <= 8 { 0..100 } else { 90..100 }));
+            assert_eq!((selection.holders.len(), selection.dealers.len()), (20, 20));
         }
+    }
+
+    #[test]
+    fn single_input_that_would_need_a_correction_waits_until_it_is_overdue() {
+        let holdings = create_holdings(20, |server, client| server < 5 && client == 0);
+        assert_eq!(select_from(&holdings, false).unwrap().inputs, create_set(1..100));
+        assert_eq!(select_from(&holdings, true).unwrap().inputs, create_set(0..100));
+    }
+
+    #[test]
+    fn with_few_spare_holders_every_input_has_a_quorum() {
+        let holdings = create_holdings(16, |server, client| server < client % 4);
+        let expected = create_set((0..100).filter(|client| client % 4 < 3));
+        assert_eq!(select_from(&holdings, false).unwrap().inputs, expected);
+        assert_eq!(select_from(&holdings[..13], false), None);
+    }
+
+    #[test]
+    fn restarted_server_is_no_holder() {
+        let mut holdings = create_holdings(20, |server, client| server == 0 || (server == 1 && client > 40));
+        holdings[1].is_supplied = false;
+        let selection = select_from(&holdings, false).unwrap();
+        assert_eq!((selection.holders, selection.incomplete), (create_servers(2..20), create_set([])));
+    }
+
+    #[test]
+    fn invented_inputs_are_not_selected() {
+        let mut holdings = create_holdings(20, |_, _| false);
+        holdings[..4].iter_mut().for_each(|held| held.inputs = create_set(0..100_000));
+        assert_eq!(select_from(&holdings, true).unwrap().inputs, create_set(0..100));
     }
 }

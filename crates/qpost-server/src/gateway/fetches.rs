@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use qpost_mpc::poll::FetchHeader;
 use qpost_protocol::keys::LinkKey;
-use qpost_protocol::poll::{FetchPart, FetchShare};
+use qpost_protocol::poll::{DigitLayout, FetchPart, FetchShare};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 
 use crate::attempt::encode_batch;
@@ -16,10 +17,16 @@ type ForwardedPart = (ClientId, u64, FetchPart);
 
 /// This server's share of a client's fetch.
 pub struct OpenedFetch {
-    pub epoch: u64,
+    pub layout: DigitLayout,
     pub gateway: ServerId,
     pub link_key: LinkKey,
     pub share: FetchShare,
+}
+
+impl OpenedFetch {
+    pub fn get_header(&self) -> FetchHeader {
+        FetchHeader { layout: self.layout, targets: self.share.targets }
+    }
 }
 
 /// The fetches of one round that this server holds.
@@ -68,7 +75,7 @@ pub fn open_fetches(node: &Node, view: &LedgerView, round: Round) -> OpenedFetch
                 let link_key = epoch_key.get_link_key(state, client)?;
                 let share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
                 node.observer.observe_fetch_share(SubmissionId { round, client }, &share);
-                Some((client, OpenedFetch { epoch: number, gateway, link_key, share }))
+                Some((client, OpenedFetch { layout: DigitLayout::from_epoch(epoch), gateway, link_key, share }))
             };
             if !fetches.contains_key(&client) {
                 fetches.extend(open_part());

@@ -1,6 +1,7 @@
 //! Steps 9 and 10: clients read their mailboxes and poll the dropbox, through a gateway.
 
 mod fetches;
+mod headers;
 mod mailbox;
 mod poll_manifest;
 mod polls;

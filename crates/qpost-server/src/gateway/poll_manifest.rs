@@ -4,100 +4,132 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::parameters::WINDOW_ROWS;
 use qpost_protocol::poll::Window;
-use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
+use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::{OpenedFetch, OpenedFetches};
-use crate::attempt::{Attempt, Manifest, select_inputs};
-
-type Fingerprint = [u8; 8];
+use crate::attempt::{Attempt, AttemptId, Holdings, HoldingsReport, InputComparison, Manifest, select_inputs};
 
 #[derive(Serialize, Deserialize)]
 pub struct PollReport {
-    fetches: SubmissionSet,
-    /// One per fetch, and only after a failed attempt. A malicious client can show servers different
-    /// targets, which fails an attempt; the fingerprints then let the leader leave it out.
-    fingerprints: Vec<Fingerprint>,
+    fetches: Holdings,
+    /// The hash of the fetches and their headers.
+    digest: Digest,
     /// The polled windows of which the server holds every row.
     windows: BTreeSet<Window>,
 }
 
+impl HoldingsReport for PollReport {
+    fn find_holdings(&self, _: u64) -> Option<&Holdings> {
+        Some(&self.fetches)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct PollInputs {
-    /// Every participant holds each of them.
     pub fetches: SubmissionSet,
+    /// The participants that deal digits first.
+    pub dealers: ServerSet,
+    /// The participant that broadcasts the headers, unless all have reported the same.
+    pub source: Option<ServerId>,
     pub rows: Range<u64>,
     pub window_holders: BTreeMap<Window, ServerSet>,
 }
 
-pub fn build_report(attempt: &Attempt<'_>, opened: &OpenedFetches) -> PollReport {
+pub fn build_report(attempt: &Attempt<'_>, opened: &OpenedFetches, quorum: usize) -> PollReport {
     let rows = &attempt.state.rows;
-    let compute_fingerprint = |fetch: &OpenedFetch| {
-        let digest = hash_value("fetch", &(attempt.id, fetch.epoch, fetch.share.targets));
-        std::array::from_fn(|index| digest[index])
-    };
     let mut windows: BTreeSet<_> =
         opened.fetches.values().flat_map(|fetch| fetch.share.targets.map(|target| target.window)).collect();
     windows.retain(|window| {
         let window_rows = window.get_rows(rows.start, rows.end);
         !window_rows.is_empty() && attempt.node.dropbox.count_missing_rows(window_rows) == 0
     });
-    PollReport {
-        fetches: opened.fetches.keys().map(|&client| SubmissionId { round: opened.round, client }).collect(),
-        fingerprints: opened.fetches.values().filter(|_| attempt.id.index > 0).map(compute_fingerprint).collect(),
-        windows,
-    }
+    let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
+    let inputs = opened.fetches.keys().map(|&client| SubmissionId { round: opened.round, client }).collect();
+    let is_supplied = attempt.node.forwarded_fetches.count_senders(opened.round) >= quorum;
+    PollReport { fetches: Holdings { inputs, is_supplied }, digest: hash_value("fetches", &headers), windows }
 }
 
-/// Returns each server's fetches, without those whose fingerprint fewer than `quorum` servers report.
-fn find_consistent_fetches(reports: &BTreeMap<ServerId, PollReport>, quorum: usize) -> Vec<(ServerId, SubmissionSet)> {
-    let mut counts: BTreeMap<(SubmissionId, &Fingerprint), usize> = BTreeMap::new();
-    for report in reports.values() {
-        report.fetches.iter().zip(&report.fingerprints).for_each(|version| *counts.entry(version).or_default() += 1);
-    }
-    let filter_fetches = |report: &PollReport| {
-        let versions = report.fetches.iter().zip(&report.fingerprints);
-        report.fetches.difference(&versions.filter(|version| counts[version] < quorum).map(|(id, _)| id).collect())
-    };
-    reports.iter().map(|(&id, report)| (id, filter_fetches(report))).collect()
+/// Returns `None` if all `reports` are equal. Otherwise `attempt` selects one of the half that holds the most of
+/// `fetches`, so a cheater gains little by claiming all.
+fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetches: &SubmissionSet) -> Option<ServerId> {
+    reports.iter().find(|(_, report)| report.digest != reports[0].1.digest)?;
+    let count_held = |report: &PollReport| report.fetches.inputs.intersection(fetches).len();
+    let mut counts = Vec::from_iter(reports.iter().map(|&(_, report)| count_held(report)));
+    let median = *counts.select_nth_unstable(reports.len() / 2).1;
+    let candidates = reports.iter().filter(|(_, report)| count_held(report) >= median).map(|&(id, _)| id);
+    candidates.min_by_key(|id| hash_value("header source", &(attempt, id)))
 }
 
 /// `rows` is the leader's latest view of the dropbox.
 pub fn build_manifest(
+    attempt: AttemptId,
     reports: &BTreeMap<ServerId, PollReport>,
     quorum: usize,
+    threshold: usize,
     rows: Range<u64>,
 ) -> Manifest<PollInputs> {
-    let consistent = find_consistent_fetches(reports, quorum);
-    let holdings: Vec<_> = consistent.iter().map(|(id, fetches)| (*id, fetches)).collect();
-    // A fetch that few servers hold would cost all other replies their lanes.
-    let holder_count = holdings.iter().filter(|(_, fetches)| !fetches.is_empty()).count();
-    let (fetches, participants) = select_inputs(&holdings, quorum.max(holder_count * 4 / 5))
-        .or_else(|| select_inputs(&holdings, quorum))
-        .unwrap_or_else(|| (SubmissionSet::default(), reports.keys().copied().collect()));
+    let holdings: Vec<_> = reports.iter().map(|(&id, report)| (id, &report.fetches)).collect();
+    let selection = select_inputs(&holdings, quorum, threshold, |_| false).unwrap_or_default();
+    let participants = if selection.inputs.is_empty() { reports.keys().copied().collect() } else { selection.holders };
+    let reports = Vec::from_iter(participants.iter().map(|id| (id, &reports[&id])));
     let mut window_holders: BTreeMap<Window, ServerSet> = BTreeMap::new();
-    for (&id, report) in reports.iter().filter(|&(&id, _)| participants.contains(id)) {
+    for &(id, report) in &reports {
         for &window in report.windows.iter().filter(|window| !window.get_rows(rows.start, rows.end).is_empty()) {
             window_holders.entry(window).or_default().insert(id);
         }
     }
-    Manifest { participants, inputs: PollInputs { fetches, rows, window_holders } }
+    let source = select_source(attempt, &reports, &selection.inputs);
+    let inputs = PollInputs { fetches: selection.inputs, dealers: selection.dealers, source, rows, window_holders };
+    Manifest { participants, inputs }
 }
 
-/// Returns the fetches of `inputs`. It refuses a range of rows that hides stored ones, since the
-/// polls that then fail would show who wants the newest or the oldest.
+/// Refuses a range of rows that hides stored ones, since the polls that then fail would show who wants the newest
+/// or the oldest. `earliest` and `latest` are the rows at the start of the attempt and now.
+fn check_windows(inputs: &PollInputs, earliest: &Range<u64>, latest: &Range<u64>) -> Result<(), &'static str> {
+    if inputs.rows.end < earliest.end || inputs.rows.start > latest.start {
+        return Err("it leaves out stored rows");
+    }
+    // The leader's view of the ledger can differ from this server's, but not by a window.
+    let max_rows = earliest.start.saturating_sub(WINDOW_ROWS)..latest.end.saturating_add(WINDOW_ROWS);
+    let is_empty = |window: &Window| window.get_rows(inputs.rows.start, inputs.rows.end).is_empty();
+    if inputs.rows.start < max_rows.start
+        || inputs.rows.end > max_rows.end
+        || inputs.window_holders.keys().any(is_empty)
+    {
+        return Err("it names rows or windows that are not stored");
+    }
+    Ok(())
+}
+
+/// Returns this server's version of each fetch of `inputs`.
 pub fn check_manifest<'a>(
     attempt: &Attempt<'_>,
     inputs: &PollInputs,
     opened: &'a OpenedFetches,
-) -> Result<Vec<&'a OpenedFetch>, &'static str> {
-    let latest_start = attempt.node.get_view().state.rows.start;
-    if inputs.rows.end < attempt.state.rows.end || inputs.rows.start > latest_start {
-        return Err("it leaves out stored rows");
-    }
-    let find_fetch = |id: SubmissionId| opened.fetches.get(&id.client).filter(|_| id.round == opened.round);
-    inputs.fetches.iter().map(find_fetch).collect::<Option<_>>().ok_or("it names a fetch that this server lacks")
+) -> Result<Vec<Option<&'a OpenedFetch>>, &'static str> {
+    let latest = attempt.node.get_view();
+    check_windows(inputs, &attempt.state.rows, &latest.state.rows)?;
+    let find_fetch = |id: SubmissionId| {
+        let fetch = opened.fetches.get(&id.client);
+        if id.round != opened.round || id.client.0 as usize >= latest.state.get_parameters().client_capacity {
+            Err("it names a fetch of another round or of no client")
+        } else if fetch.is_none() && inputs.source.is_none() {
+            Err("it names a fetch that this server lacks, and no source of headers")
+        } else {
+            Ok(fetch)
+        }
+    };
+    inputs.fetches.iter().map(find_fetch).collect()
+}
+
+/// Compares the fetches of `inputs` with those in this server's `report`.
+pub fn compare_fetches(inputs: &PollInputs, report: &PollReport, quorum: usize) -> InputComparison {
+    let (held, selected) = (&report.fetches.inputs, inputs.fetches.clone());
+    let (expected, deferrable, missing) = (held.clone(), held.clone(), selected.difference(held));
+    InputComparison { expected, deferrable, quorum, selected, missing, ..InputComparison::default() }
 }
 
 #[cfg(test)]
@@ -106,18 +138,51 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn fetch_with_differing_targets_is_left_out() {
-        let fetches: SubmissionSet = (0..2).map(|client| SubmissionId { round: 3, client: ClientId(client) }).collect();
-        let build_report = |server: u16| PollReport {
-            fetches: fetches.clone(),
-            fingerprints: vec![[7; 8], [(server % 2) as u8; 8]],
-            windows: BTreeSet::from([Window::Recent]),
+    /// Returns the manifest of 10 servers, given each one's clients and digest.
+    fn create_manifest(describe_report: impl Fn(u16) -> (Range<u32>, u8)) -> Manifest<PollInputs> {
+        let create_report = |(clients, digest): (Range<u32>, u8)| PollReport {
+            fetches: Holdings {
+                inputs: clients.map(|client| SubmissionId { round: 3, client: ClientId(client) }).collect(),
+                is_supplied: true,
+            },
+            digest: [digest; 32],
+            windows: BTreeSet::from([Window::Recent, Window::Archive(9)]),
         };
-        let reports = (0..4).map(|server| (ServerId(server), build_report(server))).collect();
-        let manifest = build_manifest(&reports, 3, 0..5);
-        assert_eq!(manifest.participants.len(), 4);
-        assert_eq!(manifest.inputs.fetches.iter().map(|id| id.client).collect::<Vec<_>>(), [ClientId(0)]);
-        assert_eq!(manifest.inputs.window_holders[&Window::Recent].len(), 4);
+        let reports = (0..10).map(|server| (ServerId(server), create_report(describe_report(server)))).collect();
+        build_manifest(AttemptId::from_round(0, 3), &reports, 5, 2, 0..5)
+    }
+
+    #[test]
+    fn headers_have_a_source_only_if_the_reports_differ() {
+        assert_eq!(create_manifest(|_| (0..4, 0)).inputs.source, None);
+        let manifest = create_manifest(|server| (0..4, server as u8 % 2));
+        assert!(manifest.inputs.source.is_some());
+        assert_eq!((manifest.participants.len(), manifest.inputs.fetches.len()), (10, 4));
+    }
+
+    #[test]
+    fn servers_that_lack_a_fetch_take_part_but_are_no_source() {
+        let manifest = create_manifest(|server| if server < 2 { (1..4, 1) } else { (0..4, 0) });
+        assert_eq!((manifest.participants.len(), manifest.inputs.fetches.len()), (10, 4));
+        assert_eq!(manifest.inputs.dealers, (2..10).map(ServerId).collect());
+        assert!(manifest.inputs.source.is_some_and(|source| source.0 >= 2));
+    }
+
+    #[test]
+    fn rows_and_windows_are_bounded_by_the_stored_rows() {
+        let stored = 10 * WINDOW_ROWS..11 * WINDOW_ROWS;
+        let is_accepted = |rows: Range<u64>, index: u64| {
+            let window_holders = BTreeMap::from([(Window::Archive(index), ServerSet::default())]);
+            check_windows(
+                &PollInputs { rows, window_holders, ..create_manifest(|_| (0..1, 0)).inputs },
+                &stored,
+                &stored,
+            )
+            .is_ok()
+        };
+        assert!(is_accepted(stored.clone(), 10) && is_accepted(stored.start - 1..stored.end + 1, 11));
+        assert!(!is_accepted(stored.clone(), 11));
+        assert!(!is_accepted(stored.start..u64::MAX, 10) && !is_accepted(0..stored.end, 10));
+        assert!(!is_accepted(stored.start + 1..stored.end, 10) && !is_accepted(stored.start..stored.end - 1, 10));
     }
 }

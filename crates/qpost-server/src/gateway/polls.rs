@@ -1,20 +1,22 @@
 //! Step 10, poll: the servers answer each round's polls on shares, beside the shuffle.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use qpost_mpc::poll::{DigitInputs, FetchHeader, PollPlan, reshare_replies, scan_windows, share_digits};
-use qpost_protocol::ServerId;
-use qpost_protocol::codec::hash_value;
+use qpost_field::Fp;
+use qpost_mpc::poll::{DigitInputs, PollPlan, reshare_replies, scan_windows, share_digits};
 use qpost_protocol::parameters::get_reply_degree;
-use qpost_protocol::poll::DigitLayout;
+use qpost_protocol::reply::ReplyFormat;
+use qpost_protocol::{Digest, ServerId};
 use tokio::sync::watch;
 
-use super::fetches::{OpenedFetches, forward_fetches, open_fetches};
-use super::poll_manifest::{build_manifest, build_report, check_manifest};
+use super::fetches::{OpenedFetch, OpenedFetches, forward_fetches, open_fetches};
+use super::headers::HeaderCode;
+use super::poll_manifest::{PollInputs, PollReport, build_manifest, build_report, check_manifest, compare_fetches};
 use super::replies::send_reply_shares;
-use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded};
+use crate::attempt::{
+    Attempt, AttemptError, AttemptId, Manifest, wait_for_accusations, wait_for_due_attempt, wait_if_excluded,
+};
 use crate::ledger::LedgerState;
 use crate::node::Node;
 use crate::routing::Topic;
@@ -25,32 +27,24 @@ fn get_poll_quorum(state: &LedgerState) -> usize {
     get_reply_degree(state.threshold, state.get_parameters().code_lanes) + 1
 }
 
-async fn answer_polls(attempt: &Attempt<'_>, opened: &OpenedFetches, leader: ServerId) -> Result<(), AttemptError> {
-    let (node, state) = (attempt.node, attempt.state);
-    let build_manifest =
-        |reports: &_| Ok(build_manifest(reports, get_poll_quorum(state), node.get_view().state.rows.clone()));
-    let manifest = attempt.agree_on_manifest(leader, &build_report(attempt, opened), build_manifest).await?;
-    let inputs = &manifest.inputs;
-    let fetches =
-        check_manifest(attempt, inputs, opened).map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
-    if fetches.is_empty() {
-        return Ok(());
-    }
-
-    node.report_phase(opened.round, Phase::Poll);
-    let layouts: BTreeMap<_, _> =
-        state.iter_open_epochs().map(|epoch| (epoch.number, DigitLayout::from_epoch(epoch))).collect();
-    let headers: Vec<_> = fetches
-        .iter()
-        .map(|fetch| FetchHeader { layout: layouts[&fetch.epoch], targets: fetch.share.targets })
-        .collect();
-    let targets: Vec<_> = headers.iter().map(|header| (header.layout, header.targets)).collect();
-    let mut session = attempt.start_session(leader, &manifest, hash_value("poll targets", &targets));
+/// Computes this server's shares of the replies to `fetches`, which has its version of each fetch of `manifest`.
+async fn compute_replies(
+    attempt: &Attempt<'_>,
+    leader: ServerId,
+    manifest: &Manifest<PollInputs>,
+    mut fetches: Vec<Option<&OpenedFetch>>,
+) -> Result<(ReplyFormat, Vec<Vec<Fp>>), AttemptError> {
+    let (node, state, inputs) = (attempt.node, attempt.state, &manifest.inputs);
+    node.report_phase(attempt.id.round, Phase::Poll);
+    let mut session = attempt.start_session(leader, manifest, Digest::default());
+    let headers = match inputs.source {
+        Some(source) => HeaderCode::new(state, inputs).broadcast_headers(&mut session, source, &mut fetches).await?,
+        None => fetches.iter().flatten().map(|fetch| fetch.get_header()).collect(),
+    };
     let plan =
         PollPlan::new(state.get_parameters(), state.threshold, &headers, inputs.rows.clone(), &inputs.window_holders);
-    let shares = Some(fetches.iter().map(|fetch| Some(fetch.share.digit_shares.clone())).collect());
-    let digits =
-        share_digits(&mut session, &plan, DigitInputs { dealers: manifest.participants.clone(), shares }).await?;
+    let shares = Some(fetches.iter().map(|fetch| fetch.map(|fetch| fetch.share.digit_shares.clone())).collect());
+    let digits = share_digits(&mut session, &plan, DigitInputs { dealers: inputs.dealers.clone(), shares }).await?;
 
     let dropbox = node.dropbox.clone();
     let scan = move || {
@@ -58,7 +52,27 @@ async fn answer_polls(attempt: &Attempt<'_>, opened: &OpenedFetches, leader: Ser
         (scanned.inspect_err(|error| tracing::warn!(%error, "cannot scan the dropbox")).ok(), plan, digits)
     };
     let (scanned, plan, digits) = node.environment.run_blocking(scan).await;
-    let (format, replies) = reshare_replies(&mut session, &plan, &digits, scanned).await?;
+    Ok(reshare_replies(&mut session, &plan, &digits, scanned).await?)
+}
+
+async fn answer_polls(attempt: &Attempt<'_>, opened: &OpenedFetches, leader: ServerId) -> Result<(), AttemptError> {
+    let (node, state, quorum) = (attempt.node, attempt.state, get_poll_quorum(attempt.state));
+    let report = build_report(attempt, opened, quorum);
+    let build_manifest = |reports: &_| {
+        Ok(build_manifest(attempt.id, reports, quorum, state.threshold, node.get_view().state.rows.clone()))
+    };
+    let manifest = attempt.agree_on_manifest(leader, &report, build_manifest).await?;
+    let inputs = &manifest.inputs;
+    let fetches =
+        check_manifest(attempt, inputs, opened).map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
+    let replies = async {
+        if fetches.is_empty() { Ok(None) } else { compute_replies(attempt, leader, &manifest, fetches).await.map(Some) }
+    };
+    let comparisons = vec![compare_fetches(inputs, &report, quorum)];
+    let Some((format, replies)) = attempt.run_with_comparison::<PollReport, _>(leader, comparisons, replies).await?
+    else {
+        return Ok(());
+    };
     send_reply_shares(node, opened, format, inputs.fetches.iter().map(|id| id.client).zip(replies));
     Ok(())
 }

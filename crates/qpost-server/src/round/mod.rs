@@ -1,7 +1,7 @@
 //! The round: attempts to shuffle until the ledger seals one, then attempts to publish until it
 //! commits one.
 
-mod omissions;
+mod manifest;
 mod publish;
 mod results;
 mod settle;

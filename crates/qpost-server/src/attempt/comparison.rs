@@ -1,0 +1,221 @@
+//! Compares a manifest's inputs with a server's own, so that a leader can neither omit nor invent many.
+//!
+//! The reports of `threshold` cheaters can differ for each server. So an omission is excused if more than `threshold`
+//! holders lack the input, the leader selects an input that `2 threshold` lack, and a selected input counts as
+//! invented if more than `3 threshold` lack it. No client can then make a server refuse an honest leader's manifest.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+
+use qpost_protocol::{ServerId, SubmissionId, SubmissionSet};
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use super::selection::{Holdings, MIN_TOLERATED_OMISSIONS, count_lacking};
+use super::{Attempt, AttemptError};
+
+/// A report that has holdings, in groups such as epochs.
+pub trait HoldingsReport: DeserializeOwned {
+    fn find_holdings(&self, group: u64) -> Option<&Holdings>;
+}
+
+/// One group's inputs, in this server's holdings and in the manifest.
+#[derive(Default)]
+pub struct InputComparison {
+    pub group: u64,
+    /// The inputs that this server holds and expects in the manifest.
+    pub expected: SubmissionSet,
+    /// The expected inputs whose omission is also excused if fewer than `quorum` servers hold them.
+    pub deferrable: SubmissionSet,
+    pub quorum: usize,
+    /// The expected inputs of which none may be omitted without an excuse.
+    pub overdue: SubmissionSet,
+    pub selected: SubmissionSet,
+    /// The selected inputs that this server lacks although it is a holder.
+    pub missing: SubmissionSet,
+}
+
+impl InputComparison {
+    fn list_omitted(&self) -> SubmissionSet {
+        self.expected.difference(&self.selected)
+    }
+
+    /// Removes the omitted and the missing inputs that the `holdings` of all servers explain.
+    fn apply_holdings(&mut self, holdings: &[&Holdings], threshold: usize) {
+        let informative = Vec::from_iter(holdings.iter().copied().filter(|held| held.is_informative(&self.expected)));
+        let is_excused = |id: SubmissionId, lacking_count: usize| {
+            lacking_count > threshold
+                || (self.deferrable.contains(id) && informative.len() < self.quorum + lacking_count)
+        };
+        let omitted = self.list_omitted();
+        let lacking_counts = count_lacking(informative.iter().copied(), &omitted);
+        let excused = omitted.iter().filter(|&id| is_excused(id, lacking_counts.get(&id).copied().unwrap_or(0)));
+        self.expected = self.expected.difference(&excused.collect());
+
+        // The manifest can name far more inputs than exist, so this keeps no count for each.
+        let is_invented = |&id: &SubmissionId| {
+            informative.is_empty()
+                || informative.iter().filter(|held| !held.inputs.contains(id)).count() > 3 * threshold
+        };
+        self.missing = self.missing.iter().filter(is_invented).collect();
+    }
+}
+
+/// Returns the reason to refuse a manifest, unless the other servers' holdings explain it.
+fn find_objection(comparisons: &[InputComparison]) -> Option<&'static str> {
+    let sum = |count: fn(&InputComparison) -> usize| comparisons.iter().map(count).sum::<usize>();
+    let tolerated_count = MIN_TOLERATED_OMISSIONS.max(sum(|each| each.expected.len()) / 10);
+    if sum(|each| each.list_omitted().len()) > tolerated_count {
+        Some("it leaves out more than 10% of the inputs")
+    } else if sum(|each| each.list_omitted().intersection(&each.overdue).len()) > 0 {
+        Some("it leaves out a submission that two seals have passed over")
+    } else if sum(|each| each.missing.len()) > tolerated_count {
+        Some("more than 10% of its inputs have too few holders")
+    } else {
+        None
+    }
+}
+
+impl Attempt<'_> {
+    async fn compare_inputs<Report: HoldingsReport>(
+        &self,
+        mut comparisons: Vec<InputComparison>,
+    ) -> Option<&'static str> {
+        find_objection(&comparisons)?;
+        let reports: BTreeMap<ServerId, Report> = self.query_reports().await;
+        for comparison in &mut comparisons {
+            let holdings = Vec::from_iter(reports.values().filter_map(|report| report.find_holdings(comparison.group)));
+            comparison.apply_holdings(&holdings, self.state.threshold);
+        }
+        find_objection(&comparisons)
+    }
+
+    /// Runs `work`, unless the manifest of `leader` omits or invents inputs. If it seems to, this server asks the others
+    /// for their reports, concurrently with `work`, which therefore must reveal nothing.
+    pub async fn run_with_comparison<Report: HoldingsReport, T>(
+        &self,
+        leader: ServerId,
+        comparisons: Vec<InputComparison>,
+        work: impl Future<Output = Result<T, AttemptError>>,
+    ) -> Result<T, AttemptError> {
+        // Invented inputs would make `work` allocate memory for each.
+        let is_inflated = |each: &InputComparison| 2 * each.missing.len() > each.selected.len();
+        let is_sequential = comparisons.iter().any(is_inflated);
+        let comparison = async {
+            let objection = self.compare_inputs::<Report>(comparisons).await;
+            objection.map_or(Ok(()), |reason| Err(AttemptError::ManifestRefused { leader, reason }))
+        };
+        if is_sequential {
+            comparison.await?;
+            return work.await;
+        }
+        let (mut comparison, mut work) = (pin!(comparison), pin!(work));
+        let result = tokio::select! {
+            biased;
+            verdict = &mut comparison => {
+                verdict?;
+                return work.await;
+            }
+            result = &mut work => result,
+        };
+        if result.is_ok() {
+            return comparison.await.and(result);
+        }
+        // A refusal is the more useful error.
+        timeout(self.node.timeouts.grace, comparison).await.unwrap_or(Ok(())).and(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::super::selection::tests::{create_holdings, create_set, select_from};
+    use super::*;
+
+    /// Returns the comparison of a server that holds 100 inputs.
+    fn compare_with(selected: Range<u32>) -> InputComparison {
+        let (expected, selected) = (create_set(0..100), create_set(selected));
+        InputComparison {
+            missing: selected.difference(&expected),
+            expected,
+            selected,
+            quorum: 14,
+            ..Default::default()
+        }
+    }
+
+    fn is_refused(mut comparison: InputComparison, holdings: &[Holdings]) -> bool {
+        comparison.apply_holdings(&Vec::from_iter(holdings), 4);
+        find_objection(&[comparison]).is_some()
+    }
+
+    #[test]
+    fn leader_may_omit_or_invent_a_tenth() {
+        let holdings = create_holdings(20, |_, _| false);
+        for (selected, expected) in [(0..90, false), (0..89, true), (0..110, false), (0..111, true)] {
+            assert_eq!(is_refused(compare_with(selected), &holdings), expected);
+        }
+    }
+
+    #[test]
+    fn overdue_submission_is_omitted_only_with_an_excuse() {
+        for (lacking_count, expected) in [(4, true), (5, false)] {
+            let holdings = create_holdings(20, |server, client| server < lacking_count && client == 99);
+            assert_eq!(
+                is_refused(InputComparison { overdue: create_set([99]), ..compare_with(0..99) }, &holdings),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn cheaters_and_restarted_servers_excuse_no_omission() {
+        let mut holdings = create_holdings(20, |server, client| (server < 6 && client >= 40) || server == 6);
+        holdings[4..6].iter_mut().for_each(|held| held.is_supplied = false);
+        assert!(is_refused(compare_with(0..40), &holdings));
+        holdings[4].is_supplied = true;
+        assert!(!is_refused(compare_with(0..40), &holdings));
+    }
+
+    #[test]
+    fn only_deferrable_inputs_are_excused_by_a_missing_quorum() {
+        let holdings = create_holdings(15, |server, client| server < 2 && client >= 50);
+        assert!(is_refused(compare_with(0..50), &holdings));
+        assert!(!is_refused(InputComparison { deferrable: create_set(0..100), ..compare_with(0..50) }, &holdings));
+    }
+
+    #[test]
+    fn clients_and_equivocating_servers_cannot_get_an_honest_manifest_refused() {
+        // Servers 0 to 3 cheat. Each of the bad clients has a wrong MAC for `lacking_count` honest servers.
+        let cases = [1, 3, 33, 90].into_iter().flat_map(|bad_count| (0..=16).map(move |count| (bad_count, count)));
+        for ((bad_count, lacking_count), is_overdue) in cases.flat_map(|case| [(case, false), (case, true)]) {
+            let create_view = |denied: &Range<u32>| {
+                create_holdings(20, |server, client| match server {
+                    0..4 => denied.contains(&client),
+                    _ => client < bad_count && (server + client) % 16 < lacking_count,
+                })
+            };
+            let denials = [0..0, 0..bad_count, bad_count..99];
+            for (leader_view, verifier_view) in
+                denials.iter().flat_map(|left| denials.iter().map(move |right| (left, right)))
+            {
+                let selected = select_from(&create_view(leader_view), is_overdue).unwrap().inputs;
+                assert!(create_set(bad_count..100).difference(&selected).is_empty());
+                let holdings = create_view(verifier_view);
+                for own in &holdings[4..] {
+                    let (expected, missing) = (own.inputs.clone(), selected.difference(&own.inputs));
+                    let overdue = if is_overdue { expected.clone() } else { SubmissionSet::default() };
+                    let comparison = InputComparison {
+                        expected,
+                        overdue,
+                        selected: selected.clone(),
+                        missing,
+                        ..Default::default()
+                    };
+                    assert!(!is_refused(comparison, &holdings), "{bad_count} clients, {lacking_count} lack each");
+                }
+            }
+        }
+    }
+}

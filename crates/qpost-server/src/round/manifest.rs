@@ -1,0 +1,139 @@
+//! The submissions of a shuffle attempt: each server's report, the leader's choice, and its checks.
+
+use std::collections::BTreeMap;
+
+use qpost_mpc::InputGroup;
+use qpost_protocol::parameters::MAX_PENDING_SUBMISSIONS;
+use qpost_protocol::{ClientId, ServerId, SubmissionId, SubmissionSet};
+
+use crate::attempt::{Attempt, Holdings, HoldingsReport, InputComparison, Manifest, Selection, select_inputs};
+use crate::entry::HeldShares;
+use crate::ledger::LedgerState;
+
+/// A client can keep submissions pending by giving most servers wrong MACs. A report lists its newest ones only.
+const MAX_REPORTED_SUBMISSIONS: usize = 2 * MAX_PENDING_SUBMISSIONS;
+
+/// The submissions that a server holds, by epoch.
+pub type Report = BTreeMap<u64, Holdings>;
+/// The submissions of a manifest, by epoch.
+pub type Inputs = BTreeMap<u64, Selection>;
+
+impl HoldingsReport for Report {
+    fn find_holdings(&self, epoch: u64) -> Option<&Holdings> {
+        self.get(&epoch)
+    }
+}
+
+/// Returns whether a seal of a later round has passed over the pending submission `id`.
+fn is_overdue(state: &LedgerState, id: SubmissionId) -> bool {
+    state.get_last_sealed_round().is_some_and(|round| round > id.round)
+}
+
+pub fn build_report(attempt: &Attempt<'_>, held: &HeldShares) -> Report {
+    let is_supplied = attempt.node.forwarded_pieces.count_senders(attempt.id.round) >= attempt.state.get_round_quorum();
+    let list_inputs = |shares: &BTreeMap<SubmissionId, _>| {
+        let mut counts: BTreeMap<ClientId, usize> = BTreeMap::new();
+        let is_reported = |id: &SubmissionId| {
+            *counts.entry(id.client).and_modify(|count| *count += 1).or_insert(1) <= MAX_REPORTED_SUBMISSIONS
+        };
+        shares.keys().rev().copied().filter(is_reported).collect()
+    };
+    held.iter().map(|(&epoch, shares)| (epoch, Holdings { inputs: list_inputs(shares), is_supplied })).collect()
+}
+
+pub fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, Report>) -> Manifest<Inputs> {
+    let inputs = state.iter_open_epochs().filter_map(|epoch| {
+        let holders = reports.iter().filter(|(id, _)| epoch.find_holder_index(**id).is_some());
+        let holdings: Vec<_> = holders.filter_map(|(&id, report)| Some((id, report.get(&epoch.number)?))).collect();
+        let quorum = state.get_input_quorum(epoch);
+        Some((epoch.number, select_inputs(&holdings, quorum, state.threshold, |id| is_overdue(state, id))?))
+    });
+    Manifest { participants: reports.keys().copied().collect(), inputs: inputs.collect() }
+}
+
+/// Refuses a manifest that replays a submission, or whose dealers cannot reshare its submissions.
+pub fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, report: &Report) -> Result<(), &'static str> {
+    let state = attempt.state;
+    for (&number, Selection { inputs, holders, dealers, .. }) in &manifest.inputs {
+        let epoch = state.find_open_epoch(number).ok_or("it names an epoch that is not open")?;
+        let are_key_holders = holders.iter().all(|id| epoch.find_holder_index(id).is_some());
+        if !are_key_holders || !holders.is_subset(&manifest.participants) || !dealers.is_subset(holders) {
+            return Err("it names a dealer that is not a participating key holder");
+        }
+        if dealers.len() < state.get_input_quorum(epoch) {
+            return Err("it names too few dealers");
+        }
+        let is_pending = |id: SubmissionId| {
+            id.round <= attempt.id.round
+                && state.is_submission_pending(number, id)
+                && state.directory.find_client(id.client).is_some()
+        };
+        if !inputs.iter().all(is_pending) {
+            return Err("it names a submission that is not pending");
+        }
+        // With this server's missing shares, cheaters could make any submission fail to decode.
+        if holders.contains(attempt.node.id) && !report.get(&number).is_some_and(|held| held.is_informative(inputs)) {
+            return Err("it names this server as holder of submissions that were not forwarded to it");
+        }
+    }
+    Ok(())
+}
+
+/// Compares each epoch's submissions in `manifest` with those in this server's `report`.
+pub fn compare_submissions(
+    attempt: &Attempt<'_>,
+    manifest: &Manifest<Inputs>,
+    report: &Report,
+) -> Vec<InputComparison> {
+    let state = attempt.state;
+    let comparisons = state.iter_open_epochs().filter_map(|epoch| {
+        let (held, selection) = (&report.get(&epoch.number)?.inputs, manifest.inputs.get(&epoch.number));
+        let quorum = state.get_input_quorum(epoch);
+        let holder_count = epoch.holders.iter().filter(|holder| manifest.participants.contains(holder.id)).count();
+        // A superseded epoch can lack a quorum for good, and must not stop the rounds that close it.
+        let expects_older = selection.is_some() || epoch.number == state.epoch.number;
+        let is_older = |id: &SubmissionId| id.round < attempt.id.round;
+        let expected: SubmissionSet =
+            held.iter().filter(|id| holder_count >= quorum && (expects_older || !is_older(id))).collect();
+        let selected = selection.map(|selection| selection.inputs.clone()).unwrap_or_default();
+        let is_holder = selection.is_some_and(|selection| selection.holders.contains(attempt.node.id));
+        let (deferrable, overdue) =
+            (expected.iter().filter(is_older).collect(), expected.iter().filter(|&id| is_overdue(state, id)).collect());
+        let missing = if is_holder { selected.difference(held) } else { SubmissionSet::default() };
+        Some(InputComparison { group: epoch.number, expected, deferrable, quorum, overdue, selected, missing })
+    });
+    comparisons.collect()
+}
+
+/// `inputs` must have passed [`check_manifest`].
+pub fn build_input_groups(attempt: &Attempt<'_>, inputs: &Inputs, mut held: HeldShares) -> Vec<InputGroup> {
+    let build_group = |(&number, Selection { inputs, holders, dealers, .. }): (&u64, &Selection)| {
+        let epoch = attempt.state.find_open_epoch(number)?;
+        let held = held.get_mut(&number).filter(|_| holders.contains(attempt.node.id));
+        Some(InputGroup {
+            dealers: dealers.clone(),
+            holders: holders.clone(),
+            lanes: epoch.input_lanes,
+            threshold: epoch.threshold,
+            submission_count: inputs.len(),
+            shares: held.map(|held| inputs.iter().map(|id| held.remove(&id)).collect()),
+        })
+    };
+    inputs.iter().filter_map(build_group).collect()
+}
+
+/// Returns the accepted and the rejected submissions, from the ascending indices of the invalid ones.
+///
+/// An invalid submission that some holders lack stays pending until it is overdue, since they may yet receive it.
+pub fn classify_submissions(state: &LedgerState, inputs: &Inputs, invalid: &[usize]) -> (SubmissionSet, SubmissionSet) {
+    let (mut accepted, mut rejected) = (SubmissionSet::default(), SubmissionSet::default());
+    let submissions = inputs.values().flat_map(|selection| selection.inputs.iter().map(move |id| (id, selection)));
+    for (index, (id, selection)) in submissions.enumerate() {
+        if invalid.binary_search(&index).is_err() {
+            accepted.insert(id);
+        } else if !selection.incomplete.contains(id) || is_overdue(state, id) {
+            rejected.insert(id);
+        }
+    }
+    (accepted, rejected)
+}
