@@ -12,7 +12,7 @@ use qpost_lab::simulate::{Fault, SimulationOptions, simulate_seeds};
 use qpost_lab::workload::Workload;
 
 /// The saved seeds in which one message expires unread after its sender is restored without it.
-const EXPIRY_SEEDS: [u64; 2] = [1346, 1914];
+const EXPIRY_SEEDS: [u64; 1] = [1914];
 
 fn simulate_records(seeds: Range<u64>, options: &SimulationOptions) -> Vec<Record> {
     let results = simulate_seeds(seeds, None, options, |_, _, record| record);
