@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use malachite_consensus::full_proposal::MAX_PROPOSALS_PER_ROUND;
 use qpost_protocol::certificate::VoteKind;
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -123,6 +124,11 @@ impl Voter {
         let keys: Vec<_> = pool.iter_proposal_keys(round).filter(|key| !self.fed_proposals.contains(key)).collect();
         keys.into_iter().find_map(|(proposal_round, value_id)| {
             let proposal = pool.get_proposal(proposal_round, value_id)?.clone();
+            // Malachite drops a proposal beyond its cap, unless it already holds the polka.
+            let fed_count = self.fed_proposals.iter().filter(|&&(fed_round, _)| fed_round == proposal_round).count();
+            if fed_count >= MAX_PROPOSALS_PER_ROUND && !self.machine.has_polka(proposal_round, value_id) {
+                return None;
+            }
             let is_prevote_candidate = proposal_round == round && !has_prevoted && proposal.polka_round.is_none();
             if is_prevote_candidate && !pool.check_endorsement(value_id, application) {
                 return None;

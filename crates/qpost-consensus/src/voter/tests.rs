@@ -150,3 +150,15 @@ async fn fetched_polka_overrides_an_equivocator_and_unlocks_a_repeated_proposal(
     validator.pool.insert_quorum(Prevote, &create_certificate(Prevote, 1, value_id, &[1, 2, 3]));
     assert_eq!(validator.advance_voter(), [(1, Prevote, Some(value_id))]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn third_proposal_of_an_equivocator_draws_a_precommit_with_its_polka() {
+    let mut validator = Validator::new();
+    validator.add_proposal(0, 100);
+    validator.add_proposal(0, 101);
+    let (proposal, value_id) = create_proposal(&validator.pool.validators, 0, 102);
+    validator.receive_votes(&[1, 2], (0, Prevote, Some(value_id)));
+    assert!(validator.pool.add_proposal(&proposal, true, &mut validator.chain).unwrap());
+    assert_eq!(validator.advance_voter(), []);
+    assert_eq!(validator.receive_votes(&[3], (0, Prevote, Some(value_id))), [(0, Precommit, Some(value_id))]);
+}
