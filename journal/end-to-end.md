@@ -87,8 +87,12 @@ cell of a run waits for the planned polls of its own and earlier rows. Making it
 junk cell delay the first message after each start. Keeping the used keys would have read the two out of order.
 
 **Randomness.** The library draws ratchet keys from the operating system, which would make a seeded simulation
-unrepeatable. The client takes that one step itself (X25519 and HKDF, as Olm defines it), and puts the result into the
-library's serialized session. The library's receiving side checks the result in every test.
+unrepeatable. The client therefore passes the root key from one Diffie-Hellman step to the next itself, and creates one
+library session per step. The first version patched the step into the library's serialized session, whose layout is
+private. A session that is kept for its receiving chain must not keep the root key, which would yield the next sending
+chain. The only public way to erase it is to let the library take a step of its own, whose output is discarded. Those
+random keys reach the disk but not the wire, and have a fixed length. A test converses with an unmodified session of the
+library, and another checks that the root key is gone.
 
 **What failed.** The first version started a session from the static key whenever encryption failed. It also misread one
 field of the serialized session, so every reply silently took that path. Every delivery test passed. Only the test that
