@@ -80,3 +80,5 @@ Open finding 2 is bounded: a client now corrects its clock by at most an hour
 (`servers_cannot_move_the_clock_by_more_than_an_hour`). With a retention of under an hour, the finding still applies.
 
 Open finding 3 is fixed: an epoch now [closes on evidence](closing-epochs.md).
+Open finding 7 is bounded by [frame limits per topic and shared pools](memory-limits.md). Open finding 8 is fixed: the
+pickle is opaque, and [all freed memory is wiped](library-review.md).

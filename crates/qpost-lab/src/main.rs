@@ -1,5 +1,6 @@
 //! The `qpost-lab` command: argument parsing and output.
 
+use std::alloc::System;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,11 @@ use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
 use qpost_lab::workload::{GeneratorOptions, Scenario, Workload, generate_scenario, generate_workload};
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
+use zeroizing_alloc::ZeroAlloc;
+
+/// As in `qpost`, so that measurements include its cost.
+#[global_allocator]
+static ALLOCATOR: ZeroAlloc<System> = ZeroAlloc(System);
 
 /// Workloads, fault injection and promise checks for qpost
 #[derive(Parser)]

@@ -6,13 +6,26 @@ use std::num::NonZeroUsize;
 use qpost_lab::check::{MAX_DELIVERY_ROUNDS, Promise, Verdict, check_history};
 use qpost_lab::history::{self, Entry};
 use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
-use qpost_lab::workload::{Action, Corruption, CorruptionMode, Workload};
+use qpost_lab::workload::{Action, Corruption, CorruptionMode, DiskState, Workload};
 use qpost_mpc::Step;
+use qpost_server::GUEST_STEPS;
 use rayon::prelude::*;
 use serde_json::json;
 
 /// The steps that are not part of a multi-party computation.
-const SERVER_STEPS: [&str; 6] = ["ready", "manifest", "relay", "forward", "poll forward", "ledger"];
+const SERVER_STEPS: [&str; 11] = [
+    "ready",
+    "manifest",
+    "relay",
+    "forward",
+    "piece request",
+    "poll forward",
+    "poll return",
+    "mailbox return",
+    "ledger",
+    "consensus",
+    "repair",
+];
 
 /// The servers whose messages a cheater corrupts.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +48,8 @@ struct Scenario {
     steps: Vec<&'static str>,
     receivers: Receivers,
     mode: CorruptionMode,
+    /// Whether server 0 restarts with an empty disk in the second round, and so needs a snapshot and repair.
+    has_wiped_server: bool,
     seed: u64,
 }
 
@@ -60,6 +75,7 @@ impl Scenario {
             round_count: 4,
             receivers: Receivers::All,
             mode,
+            has_wiped_server: false,
             seed: 1,
         }
     }
@@ -80,9 +96,12 @@ impl Scenario {
         let send_messages = |round| {
             (0..client_count).map(move |from| (round, Action::Send { from, to: (from + 1) % client_count, bytes: 100 }))
         };
-        let events = (0..self.cheater_count).map(corrupt_server).chain((0..self.round_count).flat_map(send_messages));
+        let mut events = Vec::from_iter((0..self.cheater_count).map(corrupt_server));
+        events.extend((0..self.round_count).flat_map(send_messages));
+        events.extend(self.has_wiped_server.then_some((1, Action::ServerRestart { server: 0, disk: DiskState::Wipe })));
+        events.sort_by_key(|&(round, _)| round);
         let header = json!({"type": "header", "servers": self.server_count, "clients": client_count, "rounds": self.round_count});
-        let lines = events.map(|(round, action)| {
+        let lines = events.into_iter().map(|(round, action)| {
             let mut event = json!(action);
             event["round"] = round.into();
             event.to_string()
@@ -125,7 +144,7 @@ impl Scenario {
 
 /// Returns a scenario for each step in turn.
 fn list_step_scenarios(server_count: usize, cheater_count: usize, mode: CorruptionMode) -> Vec<Scenario> {
-    let steps = Step::ALL.iter().map(|step| step.get_name()).chain(SERVER_STEPS);
+    let steps = Step::ALL.iter().map(|step| step.get_name()).chain(SERVER_STEPS).chain(GUEST_STEPS);
     steps.map(|step| Scenario::new(server_count, cheater_count, &[step], mode)).collect()
 }
 
@@ -195,6 +214,30 @@ fn gateways_that_alter_or_withhold_shares_and_parts_delay_no_message() {
             let scenario = Scenario { round_count: 10, ..Scenario::new(10, cheater_count, &[step], mode) };
             assert_eq!(assert_delivery(&scenario).max_latency, Some(2), "{scenario:?}");
         }
+    }
+}
+
+#[test]
+fn wiped_server_rejoins_although_a_fifth_corrupt_consensus_repair_and_snapshots() {
+    for mode in [CorruptionMode::LastElement, CorruptionMode::Omit] {
+        let scenario = Scenario::new(10, 2, &["consensus", "repair", "snapshot"], mode);
+        let outcome = assert_delivery(&Scenario { has_wiped_server: true, round_count: 8, ..scenario });
+        assert_eq!(outcome.participant_count, 10);
+    }
+}
+
+#[test]
+fn gateways_and_committee_members_that_lie_to_clients_only_delay_mail() {
+    for mode in [CorruptionMode::SecondHalf, CorruptionMode::LastElement, CorruptionMode::Omit] {
+        assert_delivery(&Scenario { client_count: 12, ..Scenario::new(10, 1, &GUEST_STEPS, mode) });
+    }
+}
+
+#[test]
+fn replies_that_every_gateway_alters_are_never_read() {
+    for step in ["mailbox reply", "poll reply"] {
+        let outcome = assert_integrity(&Scenario::new(10, 10, &[step], CorruptionMode::SecondHalf));
+        assert_eq!(outcome.verdict.messages_read, 0, "{step}");
     }
 }
 

@@ -8,7 +8,7 @@ use qpost_protocol::keys::ExchangeKey;
 use qpost_runtime::Environment;
 use snow::StatelessTransportState;
 
-use crate::frame::{FrameDecoder, FrameEncoder, Priority};
+use crate::frame::{FrameDecoder, FrameEncoder, Priority, limit_length};
 use crate::handshake::{Hello, Initiator, limit_duration};
 use crate::record::{RecordReader, RecordWriter, TAG_BYTES};
 use crate::traffic::Meter;
@@ -117,14 +117,18 @@ pub struct FrameReceiver {
 impl FrameReceiver {
     /// Returns the next frame. Cancel-safe. A frame above `max_bytes` is refused before it is allocated.
     pub async fn receive_frame(&mut self, max_bytes: usize) -> Result<Bytes, NetError> {
-        Ok(self.receive_topic_frame(max_bytes).await?.1)
+        Ok(self.receive_topic_frame(limit_length(max_bytes)).await?.1)
     }
 
-    pub(crate) async fn receive_topic_frame(&mut self, max_bytes: usize) -> Result<(Topic, Bytes), NetError> {
+    /// See [`FrameDecoder::pop_frame`] for `check_header`.
+    pub(crate) async fn receive_topic_frame(
+        &mut self,
+        mut check_header: impl FnMut(Topic, usize) -> Result<bool, NetError>,
+    ) -> Result<(Topic, Bytes), NetError> {
         loop {
             // One read can hold thousands of frames, which must not starve other tasks.
             tokio::task::consume_budget().await;
-            if let Some(frame) = self.decoder.pop_frame(max_bytes)? {
+            if let Some(frame) = self.decoder.pop_frame(&mut check_header)? {
                 return Ok(frame);
             }
             let decrypt = |record: &[u8]| {

@@ -48,6 +48,9 @@ pub enum NetError {
     /// The peer reads more slowly than frames are queued for it.
     #[error("the send queue exceeded its limit")]
     QueueOverflow,
+    /// Newer large frames of other peers have displaced the peer's.
+    #[error("the peer did not complete a large frame in time")]
+    LargeFrameEvicted,
     /// The caller broke a precondition.
     #[error("API misuse: {0}")]
     Misuse(&'static str),

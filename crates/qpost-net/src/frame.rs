@@ -90,8 +90,14 @@ impl FrameEncoder {
 
 struct PartialFrame {
     topic: Topic,
-    length: usize,
-    payload: Vec<u8>,
+    missing_bytes: usize,
+    /// `None` if the frame is being discarded.
+    payload: Option<Vec<u8>>,
+}
+
+/// Returns the check of [`FrameDecoder::pop_frame`] that fails on a frame above `max_bytes`.
+pub(crate) fn limit_length(max_bytes: usize) -> impl Fn(Topic, usize) -> Result<bool, NetError> {
+    move |_, length| if length > max_bytes { Err(NetError::FrameTooLarge { length, max_bytes }) } else { Ok(true) }
 }
 
 /// Reassembles frames from plaintexts.
@@ -111,39 +117,44 @@ impl FrameDecoder {
     }
 
     /// Returns the next complete frame. An error consumes nothing, so it repeats.
-    pub(crate) fn pop_frame(&mut self, max_bytes: usize) -> Result<Option<(Topic, Bytes)>, NetError> {
+    ///
+    /// `check_header` gets each frame's topic and length before anything is allocated, and returns whether to keep it.
+    pub(crate) fn pop_frame(
+        &mut self,
+        mut check_header: impl FnMut(Topic, usize) -> Result<bool, NetError>,
+    ) -> Result<Option<(Topic, Bytes)>, NetError> {
         let partial_frame = self
             .partial_frames
             .get_mut(self.priority_index)
             .ok_or(NetError::PeerMisbehaved("a record with an unknown priority"))?;
-        if self.input.is_empty() {
-            self.input = Bytes::new();
-            return Ok(None);
-        }
-        let frame = match partial_frame {
-            Some(frame) => frame,
-            None => {
-                let ((length, topic), rest) = postcard::take_from_bytes::<(u32, Topic)>(&self.input)
-                    .map_err(|_| NetError::PeerMisbehaved("a malformed frame header"))?;
-                let length = length as usize;
-                if length > max_bytes {
-                    return Err(NetError::FrameTooLarge { length, max_bytes });
+        let mut complete_frame = None;
+        while complete_frame.is_none() && !self.input.is_empty() {
+            let frame = match partial_frame {
+                Some(frame) => frame,
+                None => {
+                    let ((length, topic), rest) = postcard::take_from_bytes::<(u32, Topic)>(&self.input)
+                        .map_err(|_| NetError::PeerMisbehaved("a malformed frame header"))?;
+                    let payload = check_header(topic, length as usize)?.then(Vec::new);
+                    self.input.advance(self.input.len() - rest.len());
+                    partial_frame.insert(PartialFrame { topic, missing_bytes: length as usize, payload })
                 }
-                self.input.advance(self.input.len() - rest.len());
-                partial_frame.insert(PartialFrame { topic, length, payload: Vec::new() })
+            };
+            // The payload is copied, so that a small frame never keeps a large record alive.
+            let chunk = self.input.split_to(self.input.len().min(frame.missing_bytes));
+            if let Some(payload) = &mut frame.payload {
+                if payload.capacity() - payload.len() < chunk.len() {
+                    payload.reserve_exact(chunk.len().max(payload.len()).min(frame.missing_bytes));
+                }
+                payload.extend_from_slice(&chunk);
             }
-        };
-        // The payload is copied, so that a small frame never keeps a large record alive.
-        let chunk = self.input.split_to(self.input.len().min(frame.length - frame.payload.len()));
-        if frame.payload.capacity() - frame.payload.len() < chunk.len() {
-            frame.payload.reserve_exact(chunk.len().max(frame.payload.len()).min(frame.length - frame.payload.len()));
+            frame.missing_bytes -= chunk.len();
+            let finished = partial_frame.take_if(|frame| frame.missing_bytes == 0);
+            complete_frame = finished.and_then(|frame| Some((frame.topic, frame.payload?.into())));
         }
-        frame.payload.extend_from_slice(&chunk);
         if self.input.is_empty() {
             self.input = Bytes::new();
         }
-        let complete_frame = partial_frame.take_if(|frame| frame.payload.len() == frame.length);
-        Ok(complete_frame.map(|frame| (frame.topic, frame.payload.into())))
+        Ok(complete_frame)
     }
 }
 
@@ -159,7 +170,7 @@ mod tests {
         let plaintext = encoder.pop_plaintext()?;
         assert!(plaintext.len() <= MAX_PLAINTEXT_BYTES);
         decoder.push_plaintext(plaintext);
-        Some(std::iter::from_fn(|| decoder.pop_frame(MAX_FRAME_BYTES).unwrap()).collect())
+        Some(std::iter::from_fn(|| decoder.pop_frame(limit_length(MAX_FRAME_BYTES)).unwrap()).collect())
     }
 
     #[test]
@@ -178,9 +189,9 @@ mod tests {
     fn announced_length_allocates_nothing() {
         let mut decoder = FrameDecoder::default();
         decoder.push_plaintext(postcard::to_stdvec(&(0u8, MAX_FRAME_BYTES as u32, 0u8, [7u8; 10])).unwrap());
-        assert!(matches!(decoder.pop_frame(100), Err(NetError::FrameTooLarge { max_bytes: 100, .. })));
-        assert_eq!(decoder.pop_frame(MAX_FRAME_BYTES).unwrap(), None);
-        assert_eq!(decoder.partial_frames[0].as_ref().unwrap().payload.capacity(), 10);
+        assert!(matches!(decoder.pop_frame(limit_length(100)), Err(NetError::FrameTooLarge { max_bytes: 100, .. })));
+        assert_eq!(decoder.pop_frame(limit_length(MAX_FRAME_BYTES)).unwrap(), None);
+        assert_eq!(decoder.partial_frames[0].as_ref().unwrap().payload.as_ref().unwrap().capacity(), 10);
     }
 
     proptest! {
@@ -212,7 +223,7 @@ mod tests {
             let mut decoder = FrameDecoder::default();
             for plaintext in plaintexts {
                 decoder.push_plaintext(plaintext);
-                while let Ok(Some((_, payload))) = decoder.pop_frame(50) {
+                while let Ok(Some((_, payload))) = decoder.pop_frame(limit_length(50)) {
                     prop_assert!(payload.len() <= 50);
                 }
             }

@@ -166,12 +166,14 @@ impl Initiator {
     }
 }
 
-/// Runs the responder's side, and returns the initiator's authenticated key and hello.
+/// Runs the responder's side, and returns the initiator's authenticated key and hello. No key is computed before
+/// `wait_for_turn` completes.
 pub(crate) async fn accept_handshake(
     entropy: &Entropy,
     credentials: &Credentials,
     stream: Stream,
     traffic: &Traffic,
+    wait_for_turn: impl Future<Output = ()>,
 ) -> Result<(ExchangeKey, Hello, Connection), NetError> {
     let (mut writer, mut reader) = split_stream(stream, traffic);
     let message = read_first_record(&mut reader).await;
@@ -179,6 +181,7 @@ pub(crate) async fn accept_handshake(
         write_first_record(&mut writer, None).await?;
     }
     let message = message?;
+    wait_for_turn.await;
     let mut state = create_state(entropy, credentials, None)?;
     decrypt_message(&mut state, &message)?;
     write_first_record(&mut writer, Some(&mut state)).await?;

@@ -12,5 +12,5 @@ pub use connection::{Connection, FrameReceiver, FrameSender, Guest, connect};
 pub use error::NetError;
 pub use frame::{MAX_FRAME_BYTES, Topic};
 pub use handshake::{Credentials, MAX_HELLO_BYTES};
-pub use mesh::{Handler, Mesh, Pacing};
+pub use mesh::{Handler, Interceptor, Limits, MAX_LARGE_FRAMES, Mesh, Pacing};
 pub use traffic::{Traffic, TrafficTotals};

@@ -76,15 +76,19 @@ pub fn read_admission(environment: &Environment) -> Result<ServerAdmission, Serv
 
 /// Verifies and stores the genesis, from which a founding server starts.
 pub fn install_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), ServerError> {
-    let network = Identity::read_identity(environment)?.network;
-    if !genesis.is_signed_by(network, &network) {
-        return Err(ServerError::ForeignGenesis);
-    }
+    verify_genesis(environment, genesis)?;
     write_record(&*environment.disk, GENESIS_FILE, genesis)
 }
 
 pub fn read_genesis(environment: &Environment) -> Result<Option<Genesis>, ServerError> {
-    Ok(read_record::<Signed<Genesis>>(&*environment.disk, GENESIS_FILE)?.map(|genesis| genesis.value))
+    let Some(genesis) = read_record(&*environment.disk, GENESIS_FILE)? else { return Ok(None) };
+    verify_genesis(environment, &genesis)?;
+    Ok(Some(genesis.value))
+}
+
+fn verify_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), ServerError> {
+    let network = Identity::read_identity(environment)?.network;
+    genesis.is_signed_by(network, &network).then_some(()).ok_or(ServerError::ForeignGenesis)
 }
 
 /// Stores this server's code shares of the rows that the genesis declares, starting at row 0.

@@ -7,6 +7,7 @@ mod gateway;
 mod guest;
 mod identity;
 mod ledger;
+mod limits;
 mod membership;
 mod monitoring;
 mod node;
@@ -19,6 +20,7 @@ mod status;
 mod storage;
 
 pub use error::ServerError;
+pub use guest::GUEST_STEPS;
 pub use identity::{GENESIS_FILE, IDENTITY_FILE, init_server, install_genesis, prefill_dropbox, read_admission};
 pub use monitoring::{ContactSummary, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ServerEvent, ServerStatus};

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use qpost_field::Fp;
 use qpost_protocol::poll::FetchShare;
 use qpost_protocol::wire::{Request, Response};
@@ -151,4 +152,15 @@ pub trait Observer: Send + Sync {
     /// Sees each payload for another server before it is sent, with the name of its protocol step.
     /// Fault injection overwrites it.
     fn intercept_payload(&self, _to: ServerId, _step: &str, _payload: &mut Vec<u8>) {}
+
+    /// Like [`Self::intercept_payload`], for the steps `consensus` and `repair`, whose frames several receivers share.
+    fn intercept_frame(&self, _to: ServerId, _step: &str, frame: Bytes) -> Bytes {
+        frame
+    }
+
+    /// Like [`Self::intercept_payload`], for each encoded response to a guest. `step` is one of [`GUEST_STEPS`](crate::GUEST_STEPS).
+    fn intercept_response(&self, _step: &str, _payload: &mut Vec<u8>) {}
 }
+
+/// Ignores all reports.
+impl Observer for () {}

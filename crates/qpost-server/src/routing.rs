@@ -1,8 +1,12 @@
 //! Passes each message from the mesh to the part of the server that handles its topic.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use qpost_net::Interceptor;
 use qpost_protocol::ServerId;
 
+use crate::Observer;
 use crate::entry::{answer_piece_request, deliver_relayed_share};
 use crate::node::Node;
 
@@ -34,7 +38,7 @@ pub enum Topic {
 }
 
 impl Topic {
-    const ALL: [Self; 12] = [
+    pub const ALL: [Self; 12] = [
         Self::Consensus,
         Self::Transaction,
         Self::Forward,
@@ -66,4 +70,13 @@ pub fn route_message(node: &Node, from: ServerId, topic: u8, message: Bytes) {
         Some(Topic::Pieces) => node.requested_pieces.deliver_batch(from, message),
         None => {}
     }
+}
+
+/// Shows `observer` the frames that do not pass through [`Node::send_payload`].
+pub fn create_interceptor(observer: Arc<dyn Observer>) -> Interceptor {
+    Arc::new(move |to, topic, frame| match topic {
+        _ if topic == Topic::Consensus as u8 => observer.intercept_frame(to, "consensus", frame),
+        _ if topic == Topic::Repair as u8 => observer.intercept_frame(to, "repair", frame),
+        _ => frame,
+    })
 }

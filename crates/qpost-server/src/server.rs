@@ -25,7 +25,7 @@ use crate::membership::{
 use crate::node::Node;
 use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
 use crate::round::{ResultStore, build_repair_view, run_rounds, run_settlement};
-use crate::routing::{Topic, route_message};
+use crate::routing::{Topic, create_interceptor, route_message};
 use crate::{Observer, ServerError, gateway, guest, status};
 
 /// The most database transactions for saved submissions per round. Acknowledgements that arrive in
@@ -115,6 +115,7 @@ impl Process {
         let credentials = identity.get_credentials();
         let (mesh, guests) =
             Mesh::start(&environment, credentials, id, &listen_address, handler, traffic.clone()).await?;
+        mesh.set_interceptor(create_interceptor(options.observer.clone()));
         let (guests, observer, presence) = (Arc::new(GuestQueue::new(guests)), options.observer, Arc::default());
         Ok(Self {
             environment,

@@ -5,7 +5,7 @@ use std::cell::Cell;
 
 use qpost_runtime::Rng;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 /// The bytes at each end of an input that get most mutations, because lengths and identifiers are there.
 const HEADER_BYTES: usize = 48;
@@ -62,12 +62,35 @@ pub fn find_mutation(rng: &mut Rng, bytes: &[u8], is_accepted: impl Fn(&[u8]) ->
     })
 }
 
-thread_local! {
-    static MAX_ALLOCATION_BYTES: Cell<usize> = const { Cell::new(0) };
+/// Returns a mutation of a stored `record` with a valid checksum, so that it reaches the decoder.
+pub fn mutate_record(rng: &mut Rng, record: &[u8]) -> Vec<u8> {
+    const CHECKSUM_BYTES: usize = 8;
+    let mut content = record[..record.len() - CHECKSUM_BYTES].to_vec();
+    mutate_bytes(rng, &mut content);
+    [&content, &blake3::hash(&content).as_bytes()[..CHECKSUM_BYTES]].concat()
 }
 
-/// The system allocator, which also records each thread's largest request. A test binary installs it
-/// with `#[global_allocator]`.
+/// Returns a mutation of a JSON `text`: a number replaced by a boundary value, and in half of the calls [`mutate_bytes`].
+pub fn mutate_json(rng: &mut Rng, text: &[u8]) -> Vec<u8> {
+    let mut tokens = Vec::from_iter(text.chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()).map(<[u8]>::to_vec));
+    let numbers = tokens.iter_mut().filter(|token| token[0].is_ascii_digit());
+    if let Some(number) = numbers.choose(rng) {
+        *number = BOUNDARY_VALUES.choose(rng).copied().unwrap_or_default().to_string().into();
+    }
+    let mut mutated = tokens.concat();
+    if rng.random_bool(0.5) {
+        mutate_bytes(rng, &mut mutated);
+    }
+    mutated
+}
+
+thread_local! {
+    static MAX_ALLOCATION_BYTES: Cell<usize> = const { Cell::new(0) };
+    static LIVE_BYTES: Cell<isize> = const { Cell::new(0) };
+}
+
+/// The system allocator, which also records each thread's largest request and live bytes. A test binary
+/// installs it with `#[global_allocator]`.
 pub struct TrackingAllocator;
 
 impl TrackingAllocator {
@@ -76,12 +99,22 @@ impl TrackingAllocator {
         MAX_ALLOCATION_BYTES.take()
     }
 
+    /// Returns the bytes that the current thread has allocated, less those that it has freed.
+    pub fn get_live_bytes(&self) -> isize {
+        LIVE_BYTES.get()
+    }
+
+    fn record_release(byte_count: usize) {
+        LIVE_BYTES.set(LIVE_BYTES.get().wrapping_sub_unsigned(byte_count));
+    }
+
     fn record_allocation(byte_count: usize) {
+        LIVE_BYTES.set(LIVE_BYTES.get().wrapping_add_unsigned(byte_count));
         MAX_ALLOCATION_BYTES.set(MAX_ALLOCATION_BYTES.get().max(byte_count));
     }
 }
 
-// SAFETY: Each method passes its arguments to `System`. The thread-local has no destructor and never allocates.
+// SAFETY: Each method passes its arguments to `System`. The thread-locals have no destructor and never allocate.
 #[allow(unsafe_code)]
 unsafe impl GlobalAlloc for TrackingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -95,11 +128,13 @@ unsafe impl GlobalAlloc for TrackingAllocator {
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        Self::record_release(layout.size());
         Self::record_allocation(new_size);
         unsafe { System.realloc(pointer, layout, new_size) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        Self::record_release(layout.size());
         unsafe { System.dealloc(pointer, layout) }
     }
 }

@@ -8,5 +8,5 @@ mod parallel;
 mod simulation;
 mod sockets;
 
-pub use fuzzing::{TrackingAllocator, find_mutation, mutate_bytes};
+pub use fuzzing::{TrackingAllocator, find_mutation, mutate_bytes, mutate_json, mutate_record};
 pub use simulation::{HostId, Options, Simulation, SimulationError};

@@ -6,11 +6,17 @@ mod logging;
 mod output;
 mod text_input;
 
+use std::alloc::System;
 use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
 use clap::error::ErrorKind;
+use zeroizing_alloc::ZeroAlloc;
+
+/// Wipes all freed heap memory. That covers shares, and the copies of keys that libraries make and do not wipe.
+#[global_allocator]
+static ALLOCATOR: ZeroAlloc<System> = ZeroAlloc(System);
 
 const USAGE_EXIT_CODE: u8 = 2;
 

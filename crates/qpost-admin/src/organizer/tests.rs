@@ -124,3 +124,27 @@ fn orders_are_signed_and_omit_revoked_servers() {
     assert!(matches!(file.confirmers, Confirmers::Membership(credential) if credential.bootstrap.len() == 9));
     assert_error(organizer.revoke_server(ServerId(10)), "no server with id 10");
 }
+
+#[test]
+fn mutated_files_cause_no_panic() {
+    let mut original = create_founded_organizer();
+    original.invite_clients(&split_names("ana"), LIFETIME).unwrap();
+    let (mut rng, mut opened_count) = (<qpost_runtime::Rng as rand::SeedableRng>::seed_from_u64(1), 0);
+    let names = [ORGANIZER_KEY_FILE, REGISTRY_FILE, GENESIS_FILE];
+    for mutated_name in [REGISTRY_FILE; 5].into_iter().chain(names).cycle().take(1600) {
+        let environment = create_memory_environment();
+        for name in names {
+            let record = original.environment.disk.read_file(name).unwrap().unwrap();
+            let record = if name == mutated_name { qpost_simulation::mutate_record(&mut rng, &record) } else { record };
+            environment.disk.replace_file(name, &record).unwrap();
+        }
+        let Ok(mut organizer) = Organizer::open(&environment) else { continue };
+        opened_count += 1;
+        _ = (organizer.read_genesis(), organizer.request_survey(), organizer.registry.check_operator_limits());
+        _ = organizer.invite_clients(&split_names("ben"), LIFETIME);
+        _ = organizer.invite_servers(&split_names("f"), LIFETIME);
+        _ = organizer.set_parameters(&ParameterChanges::default());
+        _ = organizer.revoke_server(ServerId(1));
+    }
+    assert!((400..1400).contains(&opened_count), "opened_count is {opened_count}");
+}

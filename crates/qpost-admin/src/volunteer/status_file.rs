@@ -73,6 +73,8 @@ pub(super) async fn write_updates(
 mod tests {
     use super::*;
     use crate::test_support::create_healthy_status;
+    use crate::volunteer::findings::list_status_findings;
+    use crate::volunteer::traffic_log::TRAFFIC_FILE;
 
     #[tokio::test]
     async fn latest_status_is_readable_and_damage_is_ignored() {
@@ -86,5 +88,30 @@ mod tests {
 
         fs::write(directory.path().join(STATUS_FILE), "{\"version\":").unwrap();
         assert_eq!(StatusFile::read_file(directory.path()), None);
+    }
+
+    #[test]
+    fn mutated_status_and_traffic_files_cause_no_panic() {
+        let (directory, status) = (tempfile::tempdir().unwrap(), create_healthy_status());
+        let (directory, mut rng) = (directory.path(), <qpost_runtime::Rng as rand::SeedableRng>::seed_from_u64(1));
+        let mut log = TrafficLog::read_file(directory);
+        log.record_status(&status);
+        let file = StatusFile { version: FORMAT_VERSION, pid: 1, start_unix_millis: 1, status: status.clone() };
+        let files =
+            [(STATUS_FILE, serde_json::to_vec(&file).unwrap()), (TRAFFIC_FILE, serde_json::to_vec(&log).unwrap())];
+        let mut parsed_count = 0;
+        for _ in 0..1000 {
+            for (name, text) in &files {
+                fs::write(directory.join(name), qpost_simulation::mutate_json(&mut rng, text)).unwrap();
+            }
+            let mut log = TrafficLog::read_file(directory);
+            log.record_status(&status);
+            assert!(log.sum_recent_bytes(status.unix_millis).sent >= status.socket_bytes.sent);
+            if let Some(file) = StatusFile::read_file(directory) {
+                parsed_count += 1;
+                list_status_findings(&file.status, status.unix_millis, "host:1");
+            }
+        }
+        assert!((300..900).contains(&parsed_count), "parsed_count is {parsed_count}");
     }
 }

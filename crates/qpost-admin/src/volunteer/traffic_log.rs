@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::status_file::replace_json_file;
 
-const TRAFFIC_FILE: &str = "traffic.json";
+pub(super) const TRAFFIC_FILE: &str = "traffic.json";
 const FORMAT_VERSION: u8 = 1;
 const DAY_MILLIS: u64 = 24 * 3600 * 1000;
 const KEPT_DAYS: u64 = 30;

@@ -221,3 +221,30 @@ impl LocalClient {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qpost_runtime::Rng;
+    use qpost_simulation::mutate_json;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn mutated_api_file_and_responses_cause_no_panic() {
+        let (directory, mut rng) = (tempfile::tempdir().unwrap(), Rng::seed_from_u64(1));
+        let (client, path) = (LocalClient::new(directory.path()), directory.path().join(API_FILE));
+        let file = File::create(&path).unwrap();
+        file.lock().unwrap();
+        let endpoint = ApiEndpoint { address: ([127, 0, 0, 1], 7).into(), token: "token".into() };
+        let (endpoint, response) = (serde_json::to_vec(&endpoint).unwrap(), br#"{"id":7,"error":"cause"}"#);
+        let mut parsed_counts = [0; 3];
+        for _ in 0..500 {
+            std::fs::write(&path, mutate_json(&mut rng, &endpoint)).unwrap();
+            parsed_counts[0] += usize::from(matches!(client.find_endpoint(), Ok(Some(_))));
+            parsed_counts[1] += usize::from(parse_json::<SendResponse>(mutate_json(&mut rng, response)).is_ok());
+            parsed_counts[2] += usize::from(parse_json::<ErrorResponse>(mutate_json(&mut rng, response)).is_ok());
+        }
+        assert!(parsed_counts.iter().all(|count| (50..450).contains(count)), "{parsed_counts:?}");
+    }
+}

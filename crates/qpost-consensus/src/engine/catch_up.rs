@@ -59,6 +59,7 @@ impl<A: Application> Engine<A> {
         let candidates = candidates.intersection(&self.get_connected_peers()).difference(&self.instance.faulty_peers);
         if let Some(peer) = self.fetcher.select_peer(&candidates, &mut self.rng) {
             let summaries = self.instance.pool.summarize_rounds();
+            self.mesh.permit_large_frame(peer, self.config.topic);
             self.send_message(peer, &Message::Request { height: self.get_height(), summaries });
         }
     }

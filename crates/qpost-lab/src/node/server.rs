@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_protocol::wire::Response;
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Sink;
 use super::corruption::corrupt_payload;
 use crate::record::{Commit, Observation, Timeline, Usage};
-use crate::workload::Corruption;
+use crate::workload::{Corruption, CorruptionMode};
 
 /// The faults that a server process injects into itself. Times are Unix milliseconds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +47,15 @@ impl LabObserver {
         plan: Arc<Mutex<FaultPlan>>,
     ) -> Self {
         Self { server, genesis_timeline, clock, sink, plan, next_sample_round: Mutex::default() }
+    }
+
+    /// Returns the planned change to a payload of `step` for the server `to`, or for a guest if that is `None`.
+    fn find_corruption_mode(&self, to: Option<ServerId>, step: &str) -> Option<CorruptionMode> {
+        let plan = self.plan.lock();
+        let (start, Corruption { steps, receivers, mode }) = plan.corruption.as_ref()?;
+        let is_selected = (steps.is_empty() || steps.iter().any(|name| name == step))
+            && (receivers.is_empty() || to.is_some_and(|to| receivers.contains(&usize::from(to.0))));
+        (is_selected && *start <= self.clock.get_unix_millis()).then_some(*mode)
     }
 }
 
@@ -109,11 +119,21 @@ impl Observer for LabObserver {
     }
 
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
-        let Some((start, Corruption { steps, receivers, mode })) = &self.plan.lock().corruption else { return };
-        let is_selected = (steps.is_empty() || steps.iter().any(|name| name == step))
-            && (receivers.is_empty() || receivers.contains(&usize::from(to.0)));
-        if is_selected && *start <= self.clock.get_unix_millis() {
-            corrupt_payload(payload, *mode);
+        if let Some(mode) = self.find_corruption_mode(Some(to), step) {
+            corrupt_payload(payload, mode);
+        }
+    }
+
+    fn intercept_frame(&self, to: ServerId, step: &str, frame: Bytes) -> Bytes {
+        let Some(mode) = self.find_corruption_mode(Some(to), step) else { return frame };
+        let mut payload = frame.into();
+        corrupt_payload(&mut payload, mode);
+        payload.into()
+    }
+
+    fn intercept_response(&self, step: &str, payload: &mut Vec<u8>) {
+        if let Some(mode) = self.find_corruption_mode(None, step) {
+            corrupt_payload(payload, mode);
         }
     }
 }

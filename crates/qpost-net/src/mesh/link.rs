@@ -5,7 +5,7 @@ use qpost_protocol::ServerId;
 use super::Shared;
 use super::queue::SendQueue;
 use crate::traffic::Meter;
-use crate::{Connection, FrameReceiver, FrameSender, MAX_FRAME_BYTES, NetError};
+use crate::{Connection, FrameReceiver, FrameSender, NetError, Topic};
 
 /// The number of progress checks per idle timeout. An idle connection sends a keep-alive at every second check.
 const CHECKS_PER_TIMEOUT: u32 = 6;
@@ -34,9 +34,31 @@ async fn write_frames(shared: &Shared, peer: ServerId, queue: &SendQueue, mut se
 }
 
 async fn read_frames(shared: &Shared, peer: ServerId, mut receiver: FrameReceiver) -> NetError {
+    // The topic and length of the peer's incomplete large frame.
+    let (mut large_header, mut has_warned) = (None, false);
     loop {
-        match receiver.receive_topic_frame(MAX_FRAME_BYTES).await {
+        let check_header = |topic: Topic, length| {
+            let (max_bytes, large_frame_bytes) = {
+                let limits = shared.limits.read();
+                (limits.frame_bytes.get(&topic).copied(), limits.large_frame_bytes)
+            };
+            if max_bytes.is_some_and(|max_bytes| length <= max_bytes) {
+                return Ok(true);
+            }
+            if length <= large_frame_bytes && shared.start_large_frame(peer, topic) {
+                large_header = Some((topic, length));
+                return Ok(true);
+            }
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(%peer, topic, length, ?max_bytes, "discarded a frame above its topic's limit");
+            }
+            Ok(false)
+        };
+        match receiver.receive_topic_frame(check_header).await {
             Ok((topic, payload)) => {
+                if large_header.take_if(|header| *header == (topic, payload.len())).is_some() {
+                    shared.large_frames.lock().finish_frame(peer);
+                }
                 shared.traffic.get_topic_counters(topic).add_received(payload.len());
                 (shared.handler)(peer, topic, payload);
             }

@@ -5,10 +5,12 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use qpost_protocol::ServerId;
 use qpost_runtime::{Listener, Stream};
 use tokio::sync::mpsc;
 
 use super::peer::InboundDial;
+use super::throttle::Throttle;
 use super::{AbortOnDrop, Shared};
 use crate::handshake::{Hello, accept_handshake, limit_duration};
 use crate::{Guest, NetError};
@@ -16,30 +18,46 @@ use crate::{Guest, NetError};
 const MAX_PENDING_HANDSHAKES: usize = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// The handshakes of one class of source address. The addresses from which a peer's key has connected are one class
+/// and all others the second, so strangers use neither the table nor the rate of peers.
+struct SourceClass {
+    pending: PendingHandshakes<AbortOnDrop>,
+    throttle: Arc<Throttle>,
+}
+
 pub(super) async fn run_listener(shared: Arc<Shared>, mut listener: Box<dyn Listener>, guests: mpsc::Sender<Guest>) {
-    let mut pending = PendingHandshakes::new(MAX_PENDING_HANDSHAKES);
-    let (finished_sender, mut finished) = mpsc::unbounded_channel();
+    let mut classes = [(); 2].map(|()| SourceClass {
+        pending: PendingHandshakes::new(MAX_PENDING_HANDSHAKES),
+        throttle: Arc::new(Throttle::new()),
+    });
+    let mut peer_sources = BTreeMap::<ServerId, IpAddr>::new();
+    let (finished_sender, mut finished) = mpsc::unbounded_channel::<(usize, EntryKey, Option<ServerId>)>();
     let mut has_warned = false;
     loop {
         let accepted = tokio::select! {
             biased;
-            Some(key) = finished.recv() => {
-                pending.remove_entry(key);
+            Some((class_index, key, peer)) = finished.recv() => {
+                classes[class_index].pending.remove_entry(key);
+                peer_sources.extend(peer.map(|peer| (peer, key.0)));
                 continue;
             }
             accepted = listener.accept_stream() => accepted,
         };
         match accepted {
-            Ok((stream, source)) => {
+            Ok((stream, address)) => {
                 has_warned = false;
-                pending.insert_entry(source.ip(), |key| {
+                let source = get_source(address.ip());
+                let class_index = usize::from(peer_sources.values().any(|&known| known == source));
+                let SourceClass { pending, throttle } = &mut classes[class_index];
+                pending.insert_entry(source, |key| {
                     let (shared, guests, finished) = (shared.clone(), guests.clone(), finished_sender.clone());
+                    let throttle = throttle.clone();
                     let task = tokio::spawn(async move {
-                        if let Err(error) = limit_duration(route_stream(&shared, stream, &guests)).await {
-                            tracing::debug!(%error, "inbound handshake failed");
-                        }
+                        let handshake = route_stream(&shared, stream, throttle.wait_for_turn(source), &guests);
+                        let result = limit_duration(handshake).await;
+                        let peer = result.inspect_err(|error| tracing::debug!(%error, "inbound handshake failed"));
                         // Fails only if the listener has ended.
-                        let _ = finished.send(key);
+                        let _ = finished.send((class_index, key, peer.ok().flatten()));
                     });
                     AbortOnDrop(task.abort_handle())
                 });
@@ -50,7 +68,9 @@ pub(super) async fn run_listener(shared: Arc<Shared>, mut listener: Box<dyn List
                     tracing::warn!(%error, "cannot accept connections");
                 }
                 // File descriptors or memory are exhausted. Stalled handshakes must not keep them.
-                pending.evict_entries(pending.count.div_ceil(4));
+                for SourceClass { pending, .. } in &mut classes {
+                    pending.evict_entries(pending.count.div_ceil(4));
+                }
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
@@ -63,20 +83,39 @@ fn is_connection_error(error: &std::io::Error) -> bool {
     matches!(error.kind(), ConnectionAborted | ConnectionReset | InvalidInput)
 }
 
-async fn route_stream(shared: &Shared, stream: Stream, guests: &mpsc::Sender<Guest>) -> Result<(), NetError> {
+/// Returns the part of `address` that identifies a subscriber, who controls a whole /64 of IPv6.
+fn get_source(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+/// Completes the handshake, passes the connection on, and returns the peer that has the initiator's key.
+async fn route_stream(
+    shared: &Shared,
+    stream: Stream,
+    wait_for_turn: impl Future<Output = ()>,
+    guests: &mpsc::Sender<Guest>,
+) -> Result<Option<ServerId>, NetError> {
+    let Shared { environment, credentials, traffic, .. } = shared;
     let (remote_key, hello, connection) =
-        accept_handshake(&shared.environment.entropy, &shared.credentials, stream, &shared.traffic).await?;
+        accept_handshake(&environment.entropy, credentials, stream, traffic, wait_for_turn).await?;
+    let peer =
+        shared.peers.read().iter().find_map(|(&id, peer)| {
+            (peer.endpoint.transport_key == remote_key).then(|| (id, peer.inbound_dials.clone()))
+        });
     // A failed send closes the connection, and the initiator retries.
-    match hello {
-        Hello::Guest(hello) => drop(guests.send(Guest { remote_key, hello, connection }).await),
-        Hello::Peer { dial_id } => {
-            let peers = shared.peers.read();
-            let peer = peers.values().find(|peer| peer.endpoint.transport_key == remote_key);
-            let peer = peer.ok_or(NetError::PeerMisbehaved("a mesh hello, but its key is not in the peer list"))?;
-            drop(peer.inbound_dials.try_send(Box::new(InboundDial { dial_id, connection })));
+    match (hello, &peer) {
+        (Hello::Guest(hello), _) => drop(guests.send(Guest { remote_key, hello, connection }).await),
+        (Hello::Peer { dial_id }, Some((_, dials))) => {
+            drop(dials.try_send(Box::new(InboundDial { dial_id, connection })))
+        }
+        (Hello::Peer { .. }, None) => {
+            return Err(NetError::PeerMisbehaved("a mesh hello, but its key is not in the peer list"));
         }
     }
-    Ok(())
+    Ok(peer.map(|(id, _)| id))
 }
 
 /// A source and an arrival number.
@@ -96,13 +135,8 @@ impl<T> PendingHandshakes<T> {
         Self { sources: BTreeMap::new(), count: 0, capacity, arrival_count: 0 }
     }
 
-    fn insert_entry(&mut self, address: IpAddr, create: impl FnOnce(EntryKey) -> T) {
+    fn insert_entry(&mut self, source: IpAddr, create: impl FnOnce(EntryKey) -> T) {
         self.evict_entries((self.count + 1).saturating_sub(self.capacity));
-        let source = match address.to_canonical() {
-            // One subscriber controls a whole /64.
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
         self.arrival_count += 1;
         self.count += 1;
         self.sources.entry(source).or_default().insert(self.arrival_count, create((source, self.arrival_count)));
@@ -137,7 +171,7 @@ mod tests {
         let mut pending = PendingHandshakes::new(3);
         pending.insert_entry("192.0.2.1".parse().unwrap(), |_| 0);
         for index in 1..=100 {
-            pending.insert_entry(format!("2001:db8::{index}").parse().unwrap(), |_| index);
+            pending.insert_entry(get_source(format!("2001:db8::{index}").parse().unwrap()), |_| index);
         }
         let entries: Vec<i32> = pending.sources.values().flat_map(|entries| entries.values().copied()).collect();
         assert_eq!((entries, pending.count), (vec![0, 99, 100], 3));

@@ -1,15 +1,17 @@
 //! One connection to every other server.
 
+mod limits;
 mod link;
 mod listener;
 mod pacer;
 mod peer;
 mod queue;
+mod throttle;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,15 +23,16 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
 
+use self::limits::LargeFrames;
+pub use self::limits::{Limits, MAX_LARGE_FRAMES};
 use self::pacer::Pacer;
 pub use self::pacer::Pacing;
 use self::peer::Peer;
 use crate::frame::Priority;
-use crate::{Credentials, Guest, MAX_FRAME_BYTES, Topic, Traffic};
+use crate::{Credentials, Guest, NetError, Topic, Traffic};
 
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
-const DEFAULT_QUEUE_LIMIT: usize = MAX_FRAME_BYTES + (64 << 20);
 const MAX_CONCURRENT_DIALS: usize = 64;
 const GUEST_QUEUE_LENGTH: usize = 256;
 
@@ -37,10 +40,13 @@ const GUEST_QUEUE_LENGTH: usize = 256;
 /// mesh, but a [`Mesh`] that it owns is never dropped.
 pub type Handler = Arc<dyn Fn(ServerId, Topic, Bytes) + Send + Sync>;
 
+/// Receives each frame for a peer with its receiver and topic, and returns the payload to send.
+pub type Interceptor = Arc<dyn Fn(ServerId, Topic, Bytes) -> Bytes + Send + Sync>;
+
 /// Keeps one connection to every peer. Dropping the last clone ends all tasks and connections.
 ///
-/// Within one connection, frames of one priority arrive in order and without gaps. Frames are lost only together with
-/// their connection.
+/// Within one connection, frames of one priority arrive in order and without gaps. Frames within the receiver's
+/// [`Limits`] are lost only together with their connection.
 #[derive(Clone)]
 pub struct Mesh(Arc<MeshOwner>);
 
@@ -65,20 +71,24 @@ impl Drop for AbortOnDrop {
     }
 }
 
-/// The state that the tasks of a mesh share. The lock order is `connected`, `peers`, then a peer's queue.
+type PeerTable = BTreeMap<ServerId, Peer>;
+
+/// The state that the tasks of a mesh share. The lock order is `connected`, `peers`, `limits`, then a peer's queue.
 struct Shared {
     environment: Environment,
     credentials: Credentials,
     own_id: ServerId,
     handler: Handler,
+    interceptor: RwLock<Option<Interceptor>>,
     traffic: Traffic,
     runtime: Handle,
     connected: watch::Sender<ServerSet>,
-    peers: RwLock<BTreeMap<ServerId, Peer>>,
+    peers: RwLock<PeerTable>,
     pacer: Arc<Pacer>,
     dial_permits: Semaphore,
     next_connection_id: AtomicU64,
-    queue_limit: AtomicUsize,
+    limits: RwLock<Limits>,
+    large_frames: Mutex<LargeFrames>,
     idle_timeout: Mutex<Duration>,
     idle_timeout_changed: Notify,
 }
@@ -96,18 +106,52 @@ impl Shared {
         *self.idle_timeout.lock()
     }
 
-    fn enqueue_frame(&self, peer: &Peer, priority: Priority, topic: Topic, payload: Bytes) {
-        let payload_bytes = payload.len();
-        if peer.queue.push_frame(priority, topic, payload, self.queue_limit.load(Ordering::Relaxed)) {
-            self.traffic.get_topic_counters(topic).add_sent(payload_bytes);
+    /// Returns whether `peer` may send a large frame, and disconnects the sender of the frame that it displaces.
+    fn start_large_frame(&self, peer: ServerId, topic: Topic) -> bool {
+        let (is_permitted, evicted) = {
+            let mut large_frames = self.large_frames.lock();
+            (large_frames.start_frame(peer, topic), large_frames.evict_sender())
+        };
+        if let Some(evicted) = evicted
+            && let Some(evicted) = self.peers.read().get(&evicted)
+        {
+            evicted.queue.fail_connection(NetError::LargeFrameEvicted);
+        }
+        is_permitted
+    }
+
+    fn enqueue_frame(&self, peers: &PeerTable, to: ServerId, priority: Priority, topic: Topic, mut payload: Bytes) {
+        let Some(peer) = peers.get(&to) else { return };
+        if let Some(intercept_frame) = &*self.interceptor.read() {
+            payload = intercept_frame(to, topic, payload);
+        }
+        let (payload_bytes, limits) = (payload.len(), self.limits.read());
+        let Some(queued_bytes) = peer.queue.push_frame(priority, topic, payload, limits.queue_bytes) else { return };
+        self.traffic.get_topic_counters(topic).add_sent(payload_bytes);
+        if queued_bytes > limits.queue_bytes {
+            limit_queue_pool(peers, &limits);
         }
     }
 
     fn send_frame(&self, to: ServerId, priority: Priority, topic: Topic, payload: Bytes) {
         if to == self.own_id {
             (self.handler)(to, topic, payload);
-        } else if let Some(peer) = self.peers.read().get(&to) {
-            self.enqueue_frame(peer, priority, topic, payload);
+        } else {
+            self.enqueue_frame(&self.peers.read(), to, priority, topic, payload);
+        }
+    }
+}
+
+/// Disconnects the peers whose queues have exceeded their allowance for longest, until the others fit the pool.
+fn limit_queue_pool(peers: &PeerTable, limits: &Limits) {
+    let mut excesses =
+        Vec::from_iter(peers.values().filter_map(|peer| Some((peer.queue.find_excess(limits.queue_bytes)?, peer))));
+    excesses.sort_by_key(|&((start, _), _)| start);
+    let mut pooled_bytes: usize = excesses.iter().map(|&((_, excess_bytes), _)| excess_bytes).sum();
+    for ((_, excess_bytes), peer) in excesses {
+        if pooled_bytes > limits.queue_pool_bytes {
+            peer.queue.fail_connection(NetError::QueueOverflow);
+            pooled_bytes -= excess_bytes;
         }
     }
 }
@@ -129,6 +173,7 @@ impl Mesh {
             credentials,
             own_id,
             handler,
+            interceptor: RwLock::default(),
             traffic,
             runtime: Handle::current(),
             connected: watch::Sender::new([own_id].into_iter().collect()),
@@ -136,7 +181,8 @@ impl Mesh {
             pacer: Arc::default(),
             dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
             next_connection_id: AtomicU64::new(0),
-            queue_limit: AtomicUsize::new(DEFAULT_QUEUE_LIMIT),
+            limits: RwLock::default(),
+            large_frames: Mutex::default(),
             idle_timeout: Mutex::new(DEFAULT_IDLE_TIMEOUT),
             idle_timeout_changed: Notify::new(),
         });
@@ -188,13 +234,24 @@ impl Mesh {
         self.0.shared.pacer.set_pacing(pacing);
     }
 
-    /// Sets the queued bytes per peer above which its connection is closed: 320 MiB by default.
-    pub fn set_queue_limit(&self, max_bytes: usize) {
-        self.0.shared.queue_limit.store(max_bytes, Ordering::Relaxed);
+    /// Replaces the memory limits.
+    pub fn set_limits(&self, limits: Limits) {
+        *self.0.shared.limits.write() = limits;
+    }
+
+    /// Lets `peer` answer a request with one frame of `topic` of up to [`Limits::large_frame_bytes`]. Only the latest
+    /// eight permits are valid.
+    pub fn permit_large_frame(&self, peer: ServerId, topic: Topic) {
+        self.0.shared.large_frames.lock().add_permit(peer, topic);
+    }
+
+    /// Passes every later frame for a peer through `interceptor`, which must not call the mesh.
+    pub fn set_interceptor(&self, interceptor: Interceptor) {
+        *self.0.shared.interceptor.write() = Some(interceptor);
     }
 
     /// Queues a frame, or drops it if `to` is not connected. Never blocks. A frame to this server calls the handler
-    /// directly. A payload above [`MAX_FRAME_BYTES`] closes the connection.
+    /// directly. A payload above [`MAX_FRAME_BYTES`](crate::MAX_FRAME_BYTES) closes the connection.
     pub fn send(&self, to: ServerId, topic: Topic, payload: Bytes) {
         self.0.shared.send_frame(to, Priority::Normal, topic, payload);
     }
@@ -207,9 +264,11 @@ impl Mesh {
     /// Sends a frame to all connected peers and to this server.
     pub fn broadcast(&self, topic: Topic, payload: Bytes) {
         let shared = &self.0.shared;
-        for peer in shared.peers.read().values() {
-            shared.enqueue_frame(peer, Priority::Normal, topic, payload.clone());
+        let peers = shared.peers.read();
+        for &to in peers.keys() {
+            shared.enqueue_frame(&peers, to, Priority::Normal, topic, payload.clone());
         }
+        drop(peers);
         (shared.handler)(shared.own_id, topic, payload);
     }
 

@@ -126,6 +126,7 @@ impl PeerTask {
                 },
             }
             queue.reset_connection(None);
+            self.shared.large_frames.lock().finish_frame(self.id);
             self.shared.publish_connected();
             if start.elapsed() >= STABLE_DURATION {
                 self.backoff = MIN_BACKOFF;

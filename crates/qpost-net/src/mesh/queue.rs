@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::frame::{FrameEncoder, Priority};
 use crate::{NetError, Topic};
@@ -19,6 +20,8 @@ struct QueueState {
     /// `None` while the peer is disconnected.
     connection_id: Option<u64>,
     encoder: FrameEncoder,
+    /// When the queue last rose above its allowance.
+    excess_start: Option<Instant>,
     needs_keep_alive: bool,
     failure: Option<NetError>,
 }
@@ -37,23 +40,39 @@ impl SendQueue {
         self.state.lock().encoder.get_queued_bytes()
     }
 
-    /// Returns whether the frame was queued. A frame that does not fit fails the connection, so that no gap arises.
-    pub(super) fn push_frame(&self, priority: Priority, topic: Topic, payload: Bytes, max_bytes: usize) -> bool {
+    /// Returns since when, and by how many bytes, the queue exceeds `allowance_bytes`.
+    pub(super) fn find_excess(&self, allowance_bytes: usize) -> Option<(Instant, usize)> {
+        let state = &mut *self.state.lock();
+        let excess_bytes = state.encoder.get_queued_bytes().saturating_sub(allowance_bytes);
+        (excess_bytes > 0).then(|| (*state.excess_start.get_or_insert_with(Instant::now), excess_bytes))
+    }
+
+    /// Returns the queued bytes, or `None` if the frame was dropped. An oversized frame fails the connection.
+    pub(super) fn push_frame(
+        &self,
+        priority: Priority,
+        topic: Topic,
+        payload: Bytes,
+        allowance_bytes: usize,
+    ) -> Option<usize> {
         let mut state = self.state.lock();
-        if state.connection_id.is_none() {
-            return false;
+        state.connection_id?;
+        if state.encoder.get_queued_bytes() <= allowance_bytes {
+            state.excess_start = None;
         }
-        let error = match state.encoder.push_frame(priority, topic, payload) {
-            Ok(()) if state.encoder.get_queued_bytes() <= max_bytes => {
-                self.has_work.notify_one();
-                return true;
-            }
-            Ok(()) => NetError::QueueOverflow,
-            Err(error) => error,
-        };
-        *state = QueueState { failure: Some(error), ..QueueState::default() };
+        if let Err(error) = state.encoder.push_frame(priority, topic, payload) {
+            drop(state);
+            self.fail_connection(error);
+            return None;
+        }
+        self.has_work.notify_one();
+        Some(state.encoder.get_queued_bytes())
+    }
+
+    /// Discards all frames and ends the connection, so that no gap arises.
+    pub(super) fn fail_connection(&self, error: NetError) {
+        *self.state.lock() = QueueState { failure: Some(error), ..QueueState::default() };
         self.has_failed.notify_one();
-        false
     }
 
     pub(super) fn request_keep_alive(&self) {

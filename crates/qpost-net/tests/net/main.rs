@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cluster;
+mod flooding;
 mod guests;
 mod listener;
 mod mesh;

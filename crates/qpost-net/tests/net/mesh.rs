@@ -122,7 +122,7 @@ fn removed_peer_is_refused_until_it_is_added_again() {
 fn queue_overflow_closes_only_that_connection() {
     let mut cluster = Cluster::start_connected(4, 3);
     let (mesh, payload) = (cluster.get_mesh(0), Bytes::from(vec![7; 100_000]));
-    mesh.set_queue_limit(1 << 20);
+    mesh.set_limits(qpost_net::Limits { queue_bytes: 1 << 20, queue_pool_bytes: 0, ..Default::default() });
     cluster.simulation.pause_host(HostId(2));
     for _ in 0..20 {
         mesh.broadcast(0, payload.clone());

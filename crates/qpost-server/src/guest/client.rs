@@ -200,7 +200,7 @@ pub async fn serve_client(
     let write_responses = async {
         while let Some(response) = queued_responses.recv().await {
             node.observer.observe_response(admission.get_id(), &response);
-            send_response(&mut sender, &response).await?;
+            send_response(&*node.observer, &mut sender, &response).await?;
         }
         Ok(())
     };

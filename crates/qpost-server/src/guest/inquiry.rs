@@ -6,10 +6,9 @@ use qpost_protocol::codec::encode;
 use qpost_protocol::inquiry::{AttestedEpoch, EpochRank, Inquiry, MonitorAnswer, MonitorPermit, ProbeAnswer};
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::wire::Refusal;
-use tokio::time::timeout;
 
 use super::quota::{Quotas, Resource};
-use super::{GuestError, SEND_TIMEOUT};
+use super::{GuestError, send_payload};
 use crate::monitoring::build_health_report;
 use crate::node::Node;
 
@@ -67,5 +66,5 @@ pub async fn serve_inquiry(
         }
         _ => return Err(GuestError::Stranger),
     };
-    Ok(timeout(SEND_TIMEOUT, connection.split().0.send_frame(&answer)).await??)
+    send_payload(&*node.observer, &mut connection.split().0, "answer", answer).await
 }

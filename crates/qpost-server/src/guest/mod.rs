@@ -20,8 +20,8 @@ use tokio::time::timeout;
 
 use self::quota::Quotas;
 pub use self::standby::serve_guests_in_standby;
-use crate::ServerError;
 use crate::node::Node;
+use crate::{Observer, ServerError};
 
 /// The time in which a guest must read a response.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
@@ -48,8 +48,36 @@ enum GuestError {
     Leaving,
 }
 
-async fn send_response(sender: &mut FrameSender, response: &Response) -> Result<(), GuestError> {
-    Ok(timeout(SEND_TIMEOUT, sender.send_frame(&encode(response))).await??)
+/// The names under which [`Observer::intercept_response`] sees the responses to guests.
+pub const GUEST_STEPS: [&str; 7] =
+    ["acknowledgement", "mailbox reply", "poll reply", "epoch", "directory", "snapshot", "answer"];
+
+async fn send_response(
+    observer: &dyn Observer,
+    sender: &mut FrameSender,
+    response: &Response,
+) -> Result<(), GuestError> {
+    let [acknowledgement, mailbox, polls, epoch, directory, snapshot, answer] = GUEST_STEPS;
+    let step = match response {
+        Response::Acknowledgement { .. } => acknowledgement,
+        Response::Mailbox { .. } => mailbox,
+        Response::Polls { .. } => polls,
+        Response::Epoch { .. } => epoch,
+        Response::Directory { .. } => directory,
+        Response::Snapshot(_) => snapshot,
+        _ => answer,
+    };
+    send_payload(observer, sender, step, encode(response)).await
+}
+
+async fn send_payload(
+    observer: &dyn Observer,
+    sender: &mut FrameSender,
+    step: &str,
+    mut payload: Vec<u8>,
+) -> Result<(), GuestError> {
+    observer.intercept_response(step, &mut payload);
+    Ok(timeout(SEND_TIMEOUT, sender.send_frame(&payload)).await??)
 }
 
 async fn receive_request(node: &Node, receiver: &mut FrameReceiver) -> Result<Request, GuestError> {

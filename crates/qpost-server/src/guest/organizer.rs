@@ -47,7 +47,7 @@ async fn apply_order(node: &Node, order: Signed<Order>) -> Result<Response, Refu
 /// Proposes an authentic `order`, and answers once it is in effect.
 pub async fn serve_order(node: &Node, order: Signed<Order>, connection: Connection) -> Result<(), GuestError> {
     let result = timeout(SEND_TIMEOUT, apply_order(node, order)).await.unwrap_or(Err(Refusal::Unavailable));
-    send_response(&mut connection.split().0, &result.unwrap_or_else(Response::Refused)).await
+    send_response(&*node.observer, &mut connection.split().0, &result.unwrap_or_else(Response::Refused)).await
 }
 
 async fn build_report(node: &Node) -> ServerReport {
@@ -79,5 +79,5 @@ pub async fn serve_survey(
     } else {
         Response::Report(Box::new(build_report(node).await))
     };
-    send_response(&mut connection.split().0, &response).await
+    send_response(&*node.observer, &mut connection.split().0, &response).await
 }

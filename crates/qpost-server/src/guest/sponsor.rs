@@ -52,7 +52,7 @@ pub async fn serve_joining_server(
     while quotas.use_resource(node.get_round(), Resource::ServerRequest(admission.get_id()), 1, MAX_REQUESTS) {
         let request = receive_request(node, &mut receiver).await?;
         let response = handle_request(node, quotas, &admission, request).unwrap_or_else(Response::Refused);
-        send_response(&mut sender, &response).await?;
+        send_response(&*node.observer, &mut sender, &response).await?;
     }
     Err(GuestError::OverQuota)
 }

@@ -44,7 +44,7 @@ impl Standby {
         }
         let (mut sender, mut receiver) = connection.split();
         let request = decode(&timeout(SEND_TIMEOUT, receiver.receive_frame(MAX_REQUEST_BYTES)).await??)?;
-        send_response(&mut sender, &build_disk_refusal(&self.clock, state, &request)).await
+        send_response(&(), &mut sender, &build_disk_refusal(&self.clock, state, &request)).await
     }
 }
 

@@ -21,6 +21,7 @@ pub use self::leave::leave_network;
 pub use self::presence::{Presence, run_introductions};
 use crate::ServerError;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState, Transaction, propose_transaction};
+use crate::limits::derive_limits;
 use crate::node::Node;
 
 /// The known servers that one attempt to join tries.
@@ -60,6 +61,7 @@ struct Membership<'a> {
 impl Membership<'_> {
     fn update_peers(&mut self, state: &LedgerState) {
         if state.height >= self.peers_height {
+            self.node.mesh.set_limits(derive_limits(state.get_parameters(), state.members.len(), state.threshold));
             let peers = list_peers(self.node, state);
             if peers != self.peers {
                 self.node.mesh.set_peers(peers.clone());

@@ -11,8 +11,8 @@ use qpost_admin::{
 };
 use qpost_client::{Client, ClientError, Event};
 use qpost_protocol::wire::Request;
-use qpost_protocol::{ClientId, ClientSet, Round};
-use qpost_runtime::Disk;
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId};
+use qpost_runtime::{Disk, Environment};
 use qpost_server::{IDENTITY_FILE, Observer, Phase, ServerEvent, ServerOptions, ServerStatus, run_server};
 use qpost_simulation::{HostId, Options, Simulation};
 use tokio::sync::watch;
@@ -31,7 +31,10 @@ pub struct ServerLog {
     pub submitters: ClientSet,
 }
 
-struct LogObserver(Arc<Mutex<ServerLog>>);
+/// An observer whose `intercept_payload` a running server calls.
+type InterceptorSlot = Arc<Mutex<Option<Box<dyn Observer>>>>;
+
+struct LogObserver(Arc<Mutex<ServerLog>>, InterceptorSlot);
 
 impl Observer for LogObserver {
     fn observe_event(&self, event: &ServerEvent) {
@@ -55,11 +58,16 @@ impl Observer for LogObserver {
     fn observe_status(&self, status: &ServerStatus) {
         self.0.lock().status = Some(status.clone());
     }
+
+    fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        self.1.lock().iter().for_each(|interceptor| interceptor.intercept_payload(to, step, payload));
+    }
 }
 
 pub struct Server {
     pub host: HostId,
     pub log: Arc<Mutex<ServerLog>>,
+    pub interceptor: InterceptorSlot,
     shutdown: watch::Sender<bool>,
 }
 
@@ -70,6 +78,12 @@ pub struct ClientLog {
     pub saved_count: usize,
     pub resend_count: usize,
     pub read_texts: Vec<String>,
+}
+
+pub struct FleetOptions {
+    pub client_count: usize,
+    /// Whether the latency of packets is random.
+    pub has_jitter: bool,
 }
 
 pub struct Fleet {
@@ -90,6 +104,16 @@ fn add_server_host(simulation: &mut Simulation, index: usize) -> (HostId, Server
 impl Fleet {
     /// Starts `server_count` servers and two clients, and waits for the first commits.
     pub fn start_network(seed: u64, server_count: usize, changes: ParameterChanges) -> Self {
+        Self::start_with_options(seed, server_count, changes, FleetOptions { client_count: 2, has_jitter: true })
+    }
+
+    pub fn start_with_options(
+        seed: u64,
+        server_count: usize,
+        changes: ParameterChanges,
+        options: FleetOptions,
+    ) -> Self {
+        let FleetOptions { client_count, has_jitter } = options;
         let filter = tracing_subscriber::EnvFilter::builder().with_default_directive("off".parse().unwrap());
         _ = tracing_subscriber::fmt()
             .with_env_filter(filter.from_env_lossy())
@@ -97,11 +121,13 @@ impl Fleet {
             .with_test_writer()
             .try_init();
         let latency = Duration::from_millis(25);
-        let options = Options { min_latency: latency, max_latency: 2 * latency, ..Options::default() };
+        let max_latency = if has_jitter { 2 * latency } else { latency };
+        let options = Options { min_latency: latency, max_latency, ..Options::default() };
         let mut simulation = Simulation::with_options(seed, options);
         let organizer_host = simulation.add_host("organizer");
         let (hosts, servers): (Vec<_>, Vec<_>) = (0..server_count).map(|i| add_server_host(&mut simulation, i)).unzip();
-        let client_hosts = [0, 1].map(|index| simulation.add_host(&format_client_name(index)));
+        let client_hosts =
+            Vec::from_iter((0..client_count).map(|index| simulation.add_host(&format_client_name(index))));
         let options = ProvisionOptions {
             start: StartTime::At(simulation.get_unix_millis()),
             client_capacity: Some(client_hosts.len()),
@@ -110,7 +136,7 @@ impl Fleet {
             thread_count: 1,
             ..ProvisionOptions::new(ROUND)
         };
-        let clients = client_hosts.map(|host| simulation.get_environment(host));
+        let clients = Vec::from_iter(client_hosts.iter().map(|&host| simulation.get_environment(host)));
         let network =
             provision_network(&simulation.get_environment(organizer_host), &servers, &clients, &options).unwrap();
         let sent_texts = vec![Vec::new(); client_hosts.len()];
@@ -124,10 +150,16 @@ impl Fleet {
 
     fn install_server(&mut self, host: HostId) {
         let (log, shutdown) = (Arc::<Mutex<ServerLog>>::default(), watch::Sender::new(false));
-        self.servers.push(Server { host, log: log.clone(), shutdown: shutdown.clone() });
+        let interceptor = InterceptorSlot::default();
+        self.servers.push(Server {
+            host,
+            log: log.clone(),
+            interceptor: interceptor.clone(),
+            shutdown: shutdown.clone(),
+        });
         self.simulation.start_program(host, move |environment| {
             let (log, mut shutdown) = (log.clone(), shutdown.subscribe());
-            let observer = Arc::new(LogObserver(log.clone()));
+            let observer = Arc::new(LogObserver(log.clone(), interceptor.clone()));
             let options =
                 ServerOptions { listen_address: None, upload_mbit_per_second: None, bootstrap: Vec::new(), observer };
             async move {
@@ -138,11 +170,26 @@ impl Fleet {
     }
 
     pub fn install_client(&mut self, host: HostId) {
-        let log = Arc::<Mutex<ClientLog>>::default();
-        self.clients.push((host, log.clone()));
+        self.clients.push((host, Arc::default()));
         self.sent_texts.resize(self.sent_texts.len().max(self.clients.len()), Vec::new());
+        self.start_client_program(self.clients.len() - 1, |environment| environment);
+    }
+
+    /// Restarts a client with the environment that `wrap_environment` returns.
+    pub fn restart_client_with(
+        &mut self,
+        client: usize,
+        wrap_environment: impl Fn(Environment) -> Environment + 'static,
+    ) {
+        self.simulation.remove_programs(self.clients[client].0);
+        self.start_client_program(client, wrap_environment);
+        self.simulation.run_for(ROUND / 10).unwrap();
+    }
+
+    fn start_client_program(&mut self, client: usize, wrap_environment: impl Fn(Environment) -> Environment + 'static) {
+        let (host, log) = self.clients[client].clone();
         self.simulation.start_program(host, move |environment| {
-            let (log, observer_log) = (log.clone(), log.clone());
+            let (environment, log, observer_log) = (wrap_environment(environment), log.clone(), log.clone());
             let record_event = move |event| match event {
                 Event::Saved { .. } => observer_log.lock().saved_count += 1,
                 Event::Resend { .. } => observer_log.lock().resend_count += 1,
@@ -227,7 +274,10 @@ impl Fleet {
 
     /// Queues a new text from client `from` to client `to`.
     pub fn send_text(&mut self, from: usize, to: usize) {
-        let text = format!("text {}", self.sent_texts[to].len());
+        self.queue_text(from, to, format!("text {}", self.sent_texts[to].len()));
+    }
+
+    pub fn queue_text(&mut self, from: usize, to: usize, text: String) {
         self.sent_texts[to].push(text.clone());
         let (host, client) = (self.clients[from].0, self.clients[from].1.lock().handle.clone().unwrap());
         let queue = |_| async move { client.queue_message(&format_client_name(to), &text).await };

@@ -2,9 +2,11 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod answers;
 mod closing;
 mod disk;
 mod fleet;
 mod malformed;
 mod membership;
 mod restart;
+mod traffic;

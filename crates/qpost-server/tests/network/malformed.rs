@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
-use qpost_net::{Credentials, Mesh, Traffic, connect};
+use qpost_net::{Credentials, Handler, MAX_FRAME_BYTES, Mesh, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, ServerAdmission};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::inquiry::Inquiry;
@@ -86,6 +88,16 @@ struct PayloadMutator {
 
 impl Observer for PayloadMutator {
     fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        self.intercept_response(step, payload);
+    }
+
+    fn intercept_frame(&self, _: ServerId, step: &str, frame: Bytes) -> Bytes {
+        let mut payload = frame.into();
+        self.intercept_response(step, &mut payload);
+        payload.into()
+    }
+
+    fn intercept_response(&self, step: &str, payload: &mut Vec<u8>) {
         let mut mutation_counts = self.mutation_counts.lock();
         let mutation_count = mutation_counts.entry(step.to_owned()).or_default();
         if *mutation_count < SERVER_COUNT - 1 {
@@ -107,9 +119,51 @@ fn mutated_payloads_of_each_step_cause_no_panic() {
         assert_unharmed(&mut fleet);
         if *mutator.mutation_counts.lock() == old_counts {
             println!("mutation_counts is {old_counts:?}");
+            assert!(["consensus", "acknowledgement", "answer"].iter().all(|&step| old_counts.contains_key(step)));
             return assert!(old_counts.len() >= 20, "mutation_counts is {old_counts:?}");
         }
     }
+}
+
+/// Joins the mesh as server `index`, whose host `environment` belongs to.
+async fn join_mesh(environment: &Environment, admissions: &[ServerAdmission], index: usize, handler: Handler) -> Mesh {
+    let (credentials, id) = (read_server_credentials(environment), admissions[index].get_id());
+    let (mesh, _) = Mesh::start(environment, credentials, id, "0.0.0.0:7400", handler, Traffic::new()).await.unwrap();
+    mesh.set_peers(admissions.iter().map(|peer| (peer.get_id(), peer.keys.value.endpoint.clone())).collect());
+    mesh
+}
+
+/// Sends frames of many lengths on every topic, and then the largest frames that the transport can carry.
+async fn flood_peers(environment: Environment, admissions: Vec<ServerAdmission>, index: usize, zeros: Bytes) {
+    let mesh = join_mesh(&environment, &admissions, index, Arc::new(|_, _, _| {})).await;
+    tokio::time::sleep(ROUND / 10).await;
+    for peer in admissions[..3].iter().map(ServerAdmission::get_id) {
+        for (topic, length) in (0..TOPIC_COUNT).flat_map(|topic| [10, 16, 19, 20].map(|bits| (topic, 1 << bits))) {
+            mesh.send(peer, topic, zeros.slice(..length));
+        }
+        mesh.send_bulk(peer, (index + usize::from(peer.0)) as u8 % TOPIC_COUNT, zeros.clone());
+    }
+    std::future::pending().await
+}
+
+#[test]
+fn flooding_members_neither_occupy_memory_nor_stop_delivery() {
+    let (mut fleet, zeros) = (start_fleet(), Bytes::from(vec![0; MAX_FRAME_BYTES]));
+    let initial_bytes = ALLOCATOR.get_live_bytes();
+    ALLOCATOR.take_max_allocation_bytes();
+    for index in [FAULTY_SERVER - 1, FAULTY_SERVER] {
+        let (admissions, zeros) = (list_admissions(&fleet), zeros.clone());
+        fleet.simulation.remove_programs(fleet.servers[index].host);
+        fleet.simulation.start_program(fleet.servers[index].host, move |environment| {
+            flood_peers(environment, admissions.clone(), index, zeros.clone()).map(Ok::<_, Infallible>)
+        });
+    }
+    let received_bytes = fleet.get_status(0).socket_bytes.received;
+    assert_unharmed(&mut fleet);
+    let (received_bytes, added_bytes) =
+        (fleet.get_status(0).socket_bytes.received - received_bytes, ALLOCATOR.get_live_bytes() - initial_bytes);
+    println!("one of 3 flooded servers received {received_bytes} bytes, and all hosts hold {added_bytes} more");
+    assert!(received_bytes > 64 << 20 && added_bytes < 32 << 20);
 }
 
 /// Joins the mesh as the host's server, and answers each frame with mutations of it, also under other topics.
@@ -120,12 +174,10 @@ async fn reflect_frames(
 ) -> Result<Infallible, std::io::Error> {
     let (sender, mut frames) = mpsc::unbounded_channel();
     let handler = Arc::new(move |from, topic, payload| _ = sender.send((from, topic, payload)));
-    let (credentials, id) = (read_server_credentials(&environment), admissions[FAULTY_SERVER].get_id());
-    let (mesh, _guests) = Mesh::start(&environment, credentials, id, "0.0.0.0:7400", handler, Traffic::new()).await?;
-    mesh.set_peers(admissions.iter().map(|peer| (peer.get_id(), peer.keys.value.endpoint.clone())).collect());
+    let mesh = join_mesh(&environment, &admissions, FAULTY_SERVER, handler).await;
     let (mut rng, mut frame_counts) = (environment.entropy.create_rng(), BTreeMap::new());
     loop {
-        let (from, topic, payload): (ServerId, u8, bytes::Bytes) = frames.recv().await.unwrap();
+        let (from, topic, payload): (ServerId, u8, Bytes) = frames.recv().await.unwrap();
         topics.lock().insert(topic);
         // Reflected requests cause responses, so the frames per topic and second need a limit.
         let frame_count = frame_counts.entry((topic, environment.clock.get_unix_millis() / 1000)).or_insert(0);
@@ -240,11 +292,16 @@ fn mutated_requests_of_a_client_cause_no_panic() {
 }
 
 #[test]
-fn mutated_hellos_and_requests_of_a_joining_server_cause_no_panic() {
+fn mutated_hellos_of_every_kind_and_requests_of_a_joining_server_cause_no_panic() {
     let mut fleet = start_fleet();
     let admissions = list_admissions(&fleet);
     let admission = Box::new(admissions[FAULTY_SERVER].clone());
+    let organizer = &mut fleet.network.organizer;
+    let monitor = organizer.authorize_monitor(1000 * ROUND);
     let hellos = [
+        Hello::Order(Box::new(organizer.set_parameters(&ParameterChanges::default()).unwrap().order)),
+        Hello::Survey(organizer.request_survey().unwrap().permit),
+        Hello::Inquiry(Inquiry::Monitor { permit: monitor.permit, known_rank: None }),
         Hello::Client(ClientId(0)),
         Hello::JoiningClient(Box::new(fleet.network.genesis.value.clients[0].clone())),
         Hello::JoiningServer(admission.clone()),
@@ -254,19 +311,23 @@ fn mutated_hellos_and_requests_of_a_joining_server_cause_no_panic() {
     let send_hellos = |environment: Environment| async move {
         let (credentials, mut rng) = (read_server_credentials(&environment), environment.entropy.create_rng());
         let (requests, mut response_count) = ([Request::GetSnapshot, Request::GetDirectory { start_index: 0 }], 0);
-        for index in 0..300 {
-            let mut hello = encode(hellos.choose(&mut rng).unwrap());
+        let monitor_credentials = Credentials { network: monitor.network, secret: monitor.secret };
+        for index in 0..480 {
+            let hello = hellos.choose(&mut rng).unwrap();
+            let is_monitor = matches!(hello, Hello::Inquiry(Inquiry::Monitor { .. }));
+            let (credentials, mut hello) =
+                (if is_monitor { &monitor_credentials } else { &credentials }, encode(hello));
             if index % 4 != 0 {
                 mutate_bytes(&mut rng, &mut hello);
             }
             let endpoint = &admissions[index % FAULTY_SERVER].keys.value.endpoint;
             let frames = mutate_requests(&mut rng, &requests);
-            response_count += exchange_frames(&environment, &credentials, endpoint, &hello, &frames).await;
+            response_count += exchange_frames(&environment, credentials, endpoint, &hello, &frames).await;
         }
         response_count
     };
     let host = fleet.servers[FAULTY_SERVER].host;
-    let response_count = fleet.simulation.run_task(host, 30 * ROUND, send_hellos).unwrap();
+    let response_count = fleet.simulation.run_task(host, 48 * ROUND, send_hellos).unwrap();
     assert!(response_count > 10, "response_count is {response_count}");
     assert_unharmed(&mut fleet);
 }

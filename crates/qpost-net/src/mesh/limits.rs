@@ -1,0 +1,75 @@
+//! Bounds on the memory that peers can make this server hold.
+//!
+//! Each peer has an allowance that no other peer can reduce. What exceeds it comes from a pool for all peers, and when
+//! a pool is exhausted, the peer that has used it for longest is disconnected.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use qpost_protocol::ServerId;
+
+use crate::{MAX_FRAME_BYTES, Topic};
+
+/// The unused permits for large frames that stay valid.
+const MAX_PERMITS: usize = 8;
+/// The large frames that may be incomplete at the same time.
+pub const MAX_LARGE_FRAMES: usize = 4;
+
+/// The memory limits of a [`Mesh`](super::Mesh).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// The largest payload of each topic. Larger frames, and those of other topics, are discarded as they arrive.
+    pub frame_bytes: BTreeMap<Topic, usize>,
+    /// The largest payload of a frame that [`Mesh::permit_large_frame`](super::Mesh::permit_large_frame) has permitted.
+    pub large_frame_bytes: usize,
+    /// The bytes that may always be queued for one peer.
+    pub queue_bytes: usize,
+    /// The bytes beyond `queue_bytes` that may be queued for all peers together.
+    pub queue_pool_bytes: usize,
+}
+
+impl Default for Limits {
+    /// Accepts frames of up to [`MAX_FRAME_BYTES`] on every topic.
+    fn default() -> Self {
+        Self {
+            frame_bytes: (0..=Topic::MAX).map(|topic| (topic, MAX_FRAME_BYTES)).collect(),
+            large_frame_bytes: MAX_FRAME_BYTES,
+            queue_bytes: MAX_FRAME_BYTES,
+            queue_pool_bytes: 64 << 20,
+        }
+    }
+}
+
+/// The frames above their topic's limit that this server has requested.
+#[derive(Default)]
+pub(super) struct LargeFrames {
+    /// Oldest first.
+    permits: VecDeque<(ServerId, Topic)>,
+    /// The senders of the incomplete large frames, oldest first.
+    incomplete: VecDeque<ServerId>,
+}
+
+impl LargeFrames {
+    pub(super) fn add_permit(&mut self, peer: ServerId, topic: Topic) {
+        self.permits.retain(|&permit| permit != (peer, topic));
+        self.permits.drain(..self.permits.len().saturating_sub(MAX_PERMITS - 1));
+        self.permits.push_back((peer, topic));
+    }
+
+    /// Consumes the permit of `peer`, and returns whether it had one and no other incomplete large frame.
+    pub(super) fn start_frame(&mut self, peer: ServerId, topic: Topic) -> bool {
+        let is_busy = self.incomplete.contains(&peer);
+        let index = self.permits.iter().position(|&permit| permit == (peer, topic) && !is_busy);
+        self.incomplete.extend(index.and_then(|index| self.permits.remove(index)).map(|(sender, _)| sender));
+        index.is_some()
+    }
+
+    /// Returns the sender of the oldest incomplete frame if there are too many. The caller disconnects it.
+    pub(super) fn evict_sender(&mut self) -> Option<ServerId> {
+        (self.incomplete.len() > MAX_LARGE_FRAMES).then(|| self.incomplete.pop_front())?
+    }
+
+    /// Records that the large frame of `peer` is complete, or that its connection has ended.
+    pub(super) fn finish_frame(&mut self, peer: ServerId) {
+        self.incomplete.retain(|&sender| sender != peer);
+    }
+}

@@ -1,0 +1,107 @@
+//! The size limits of frames between servers, derived from the network's parameters. See journal/memory-limits.md.
+
+use qpost_consensus::MAX_BLOCK_BYTES;
+use qpost_net::{Limits, MAX_FRAME_BYTES};
+use qpost_protocol::parameters::{FETCH_CELLS, MAX_PENDING_SUBMISSIONS, Parameters, STORED_CELL_ELEMENTS};
+use qpost_protocol::wire::{MAX_REQUEST_BYTES, MAX_SNAPSHOT_BYTES};
+
+use crate::routing::Topic;
+
+const ELEMENT_BYTES: usize = 4;
+/// Added to every limit. It covers headers, masks, sets of servers, and the rounding of tensors to whole sharings.
+const MARGIN_BYTES: usize = 512 << 10;
+/// The bytes of one round's batches from all servers together.
+const BATCH_BUDGET_BYTES: usize = 512 << 20;
+/// Holds a few snapshots, or the shares that several servers repair.
+const QUEUE_POOL_BYTES: usize = 256 << 20;
+
+/// Returns the limits for a network of `member_count` servers with the privacy threshold `threshold`.
+pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: usize) -> Limits {
+    let Parameters { client_capacity, column_count, code_lanes, .. } = *parameters;
+    let member_count = member_count.max(1);
+    // The fewest lanes of an attempt that meets the round quorum.
+    let lanes = (3 * threshold / 16).max(1);
+    let cell_bytes = parameters.get_cell_layout().get_element_count() * ELEMENT_BYTES;
+    let backlog_bytes = (MAX_PENDING_SUBMISSIONS * client_capacity + column_count) * cell_bytes;
+    let stored_cell_bytes = STORED_CELL_ELEMENTS * ELEMENT_BYTES;
+    let polled_bytes = client_capacity * FETCH_CELLS * stored_cell_bytes;
+    let get_limit = |topic| {
+        let payload_bytes = match topic {
+            Topic::Consensus | Topic::Transaction => MAX_BLOCK_BYTES,
+            Topic::Held => 0,
+            Topic::Relay => MAX_REQUEST_BYTES,
+            Topic::PieceRequest => MAX_PENDING_SUBMISSIONS * client_capacity,
+            Topic::Forward | Topic::Pieces | Topic::Fetch => backlog_bytes.min(BATCH_BUDGET_BYTES / member_count),
+            // A resharing packs twice. An attempt that locates cheaters has two thirds of the lanes.
+            Topic::Round => 3 * backlog_bytes / (lanes * lanes),
+            // The busiest lane of the dropbox code may get eight times its part. A reply has at least t / 2 lanes.
+            Topic::Poll => 2 * polled_bytes / (code_lanes.div_ceil(4) * (threshold / 2).max(1)),
+            // A gateway may serve 16 times its part of the clients.
+            Topic::Reply => 16 * polled_bytes / (member_count * lanes),
+            Topic::Repair => 4 * parameters.get_group_count() * stored_cell_bytes,
+        };
+        (payload_bytes + MARGIN_BYTES).min(MAX_FRAME_BYTES)
+    };
+    Limits {
+        frame_bytes: Topic::ALL.into_iter().map(|topic| (topic as u8, get_limit(topic))).collect(),
+        // A snapshot has under 1 KiB per client. The constant also covers a server whose parameters are outdated.
+        large_frame_bytes: ((32 << 20) + (1 << 10) * client_capacity).min(MAX_SNAPSHOT_BYTES),
+        queue_bytes: get_limit(Topic::Round) + get_limit(Topic::Poll),
+        queue_pool_bytes: QUEUE_POOL_BYTES,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use qpost_mpc::Step;
+    use qpost_mpc::cost::predict_traffic;
+    use qpost_protocol::parameters::{get_round_quorum, get_threshold};
+
+    use super::*;
+
+    const SIZES: [(usize, usize); 9] = [
+        (10, 2),
+        (10, 5000),
+        (13, 2000),
+        (25, 5000),
+        (60, 300),
+        (100, 5000),
+        (500, 5000),
+        (1000, 2000),
+        (1000, 50_000),
+    ];
+
+    #[test]
+    fn saturated_round_with_the_fewest_servers_and_a_full_backlog_fits() {
+        for (server_count, client_count) in SIZES {
+            let parameters = Parameters::derive_defaults(server_count, client_count, Duration::from_secs(60), 0);
+            let threshold = get_threshold(server_count);
+            let limits = derive_limits(&parameters, server_count, threshold);
+            let quorum = get_round_quorum(server_count, threshold, parameters.code_lanes);
+            for live_count in [quorum, server_count] {
+                for (step, sent_bytes) in
+                    predict_traffic(&parameters, server_count, live_count, client_count).share_bytes
+                {
+                    let is_poll = matches!(step, Step::PollDigits | Step::PollReplies);
+                    let (topic, round_count) =
+                        if is_poll { (Topic::Poll, 1) } else { (Topic::Round, MAX_PENDING_SUBMISSIONS) };
+                    let frame_bytes = round_count * sent_bytes / (live_count - threshold - 1);
+                    let max_bytes = limits.frame_bytes[&(topic as u8)];
+                    assert!(
+                        frame_bytes <= max_bytes,
+                        "{step:?} with {live_count} of {server_count} servers: {frame_bytes} > {max_bytes}"
+                    );
+                }
+            }
+            println!("{server_count} servers, {client_count} clients: {limits:?}");
+        }
+    }
+
+    #[test]
+    fn frames_of_the_reference_network_have_at_most_2_mib() {
+        let limits = derive_limits(&Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0), 500, 100);
+        assert!(limits.frame_bytes.values().all(|&max_bytes| max_bytes <= 2 << 20), "{limits:?}");
+    }
+}

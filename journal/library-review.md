@@ -1,0 +1,56 @@
+# The code against its libraries
+
+A language model that wrote none of the consensus, dropbox or handshake code compared it with the source of its libraries.
+It is not an audit. [An earlier review](invariant-review.md#checked-without-a-finding) covers `redb`.
+
+## Mismatches, all fixed
+
+| library | mismatch | fix | test |
+|---|---|---|---|
+| Malachite 0.8.2 | It drops a round's third proposal unless it already holds that value's polka. The voter fed a fetched third proposal first, and never again. After a proposer's equivocation, a server then precommitted nil despite a polka, which cost a consensus round. | The voter withholds such a proposal until the machine has the polka. | `third_proposal_of_an_equivocator_draws_a_precommit_with_its_polka` |
+| `vodozemac` 0.11.1 | The client edited the private layout of a pickle. | It uses the public low-level interface only. See [end-to-end.md](end-to-end.md). | `converses_with_a_session_of_the_library_and_keeps_five_chains` |
+| `snow` 0.10.3, `serde` | `snow` wipes no key, and `serde` buffers the keys of a tagged enum in growing vectors. No caller can reach either copy. | The binaries wipe every freed heap block, with `zeroizing-alloc`. That covers shares too. Copies on the stack remain. | None: reading freed memory is undefined behavior. |
+
+## Malachite
+
+Read: the handlers of votes, proposals, certificates, timeouts and decisions, `process!`, and the driver's multiplexer. Not
+read: the round state machine and the vote keeper.
+
+| the library | qpost |
+|---|---|
+| `process!` logs a failed effect and continues. | No effect can fail. The log is written outside the machine. |
+| It queues inputs before round 0, and qpost gives that queue no capacity. | `Start` precedes every other input. |
+| It drops votes and proposals over 10 rounds ahead. | Later votes enter as a round certificate, and proposals only up to the current round. |
+| It drops a proposal whose polka round is not below its round. | The pool refuses it first. |
+| `ProposalOnly` treats every value as valid. | The pool evaluates each block first. |
+| A precommit prunes the polkas of earlier rounds. | The voter asks the machine for a polka, and feeds it again before a proposal that names it. |
+| `decide` panics on a failed verification of its own certificate. | That effect always succeeds, and the engine takes decisions from the pool. |
+| It reads the system clock only with a target time. | There is none. |
+| Thresholds are strictly above 2/3 and 1/3. | The same. |
+
+## snow
+
+| the library | qpost |
+|---|---|
+| A message has at most 65,535 bytes with its tag, and a shorter one than the tag is an error. | The record's length has 16 bits, and plaintexts have at most 65,519 bytes. |
+| The stateless transport leaves nonces to the caller, and refuses 2^64 - 1. | One counter per direction, which advances before a write and after an authenticated read. A cancelled write ends the connection. |
+| It never rekeys by itself. | Neither does qpost. A mesh connection's keys last as long as it does, so a later compromise of a running server reveals that connection's recorded traffic. |
+| X25519 accepts keys of small order. | Only the owner of a static key can choose one, and thereby lets others impersonate itself. |
+
+## The dropbox
+
+The erasure code uses no library: it is packed Shamir sharing from `qpost-field`, because polls compute on it. Durability
+rests on the file system calls of `DirectoryDisk`.
+
+| requirement | qpost |
+|---|---|
+| `fdatasync` covers a file's data and length, but not its name. | Creating a file or a directory syncs its parent. |
+| `tempfile`'s `persist` syncs neither the file nor the directory. | `replace_file` syncs the file before the rename, and the directory after it. |
+| After a failed sync, the page cache may show data that is not on the disk. | The index lists a row only after a successful sync. Each slot has a checksum. |
+| A torn write can damage a whole page. | Slots share no page. |
+| `rangemap` panics on an empty range. | Stored ranges are filtered, and empty queries return early. |
+
+## Dependencies
+
+Each crate's dependencies were searched for in its source. `qpost-protocol` did not use `proptest`, and `qpost-lab` listed
+two twice.
