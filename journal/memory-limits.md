@@ -46,10 +46,10 @@ Computed from the limits, for 100 flooding members of 500, with 5,000 clients. N
 | Send queues | 0.51 GB |
 | Batches of submissions, pieces and fetches | 0.32 GB |
 | Reports and manifests of both pipelines | 0.49 GB |
-| The computation's buffers of both pipelines | 1.7 GB |
+| The computation's buffers of both pipelines | 0.71 GB |
 | Queues of unread messages: both pipelines, and consensus | 1.0 GB |
 
-That is 4.5 GB, so a small server can still be exhausted by a coalition of the full size. One flooder holds at most 41 MB,
+That is 3.5 GB, so a small server can still be exhausted by a coalition of the full size. One flooder holds at most 31 MB,
 and can fill the shared pools of 0.42 GB. The next gain is to give the last three rows one budget per peer.
 
 In `flooding_members_neither_occupy_memory_nor_stop_delivery`, 2 of 10 members send 431 MB to each of three servers. The

@@ -14,6 +14,8 @@ pub(crate) const HEADER_BYTES: usize = 3 + TAG_BYTES;
 const MAX_LOOKAHEAD: u16 = 64;
 /// The budget for messages of later exchanges, which is divided evenly among the participants.
 const MAX_BUFFERED_BYTES: usize = 1 << 30;
+/// The length up to which a report, a decision or digests of the current exchange may exceed that budget.
+const MAX_CONTROL_BYTES: usize = 64 << 10;
 
 /// The role of a message within one exchange.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,7 +101,9 @@ impl Inbox {
         let budget = MAX_BUFFERED_BYTES / self.buffered_bytes.len().max(1);
         let Some(buffered_bytes) = self.buffered_bytes.get_mut(&sender) else { return false };
         let lookahead = sequence.wrapping_sub(self.sequence);
-        if lookahead > MAX_LOOKAHEAD || (lookahead > 0 && *buffered_bytes + message.body.len() > budget) {
+        // The transport limits the length of shares.
+        let is_exempt = lookahead == 0 && (kind == Kind::Shares || message.body.len() <= MAX_CONTROL_BYTES);
+        if lookahead > MAX_LOOKAHEAD || (!is_exempt && *buffered_bytes + message.body.len() > budget) {
             return false;
         }
         let slot = self.slots.entry((sequence, kind)).or_default();
@@ -160,6 +164,16 @@ mod tests {
         assert!(!inbox.insert_payload(ServerId(2), &create_payload(0, 1)), "stale");
         assert_eq!(inbox.take_message(Kind::Shares).unwrap().1.body.len(), budget);
         assert!(inbox.insert_payload(sender, &create_payload(2, 1)));
+    }
+
+    #[test]
+    fn only_shares_and_short_messages_of_the_current_exchange_exceed_the_budget() {
+        let mut inbox = Inbox::new(&(0..1024).map(ServerId).collect());
+        assert!(inbox.insert_payload(ServerId(1), &create_payload(0, MAX_BUFFERED_BYTES / 1024 + 1)));
+        for (length, is_stored) in [(MAX_CONTROL_BYTES + 1, false), (MAX_CONTROL_BYTES, true)] {
+            let payload = encode_message(Kind::Report, 0, [0; TAG_BYTES], &vec![7; length]).into();
+            assert_eq!(inbox.insert_payload(ServerId(1), &payload), is_stored);
+        }
     }
 
     proptest! {
