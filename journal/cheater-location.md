@@ -86,10 +86,25 @@ one. With 2 cheaters every message is read within 5 rounds, and with 4 none is r
 
 When cheaters with one victim each stop the rounds, no message is read wrongly, and mail waits.
 
+## More disputes than pairs fit
+
+The "no commit" rows have one cause: the last cheater and its victim do not fit beside a round quorum. Excluding one party
+of each dispute costs half as many servers, but gives up the rule that cheaters lose as many servers as they frame. So it
+applies only after rounds have stalled. Servers with few disputes return first, and then accusers, so a released cheater
+that corrupts another server is excluded in turn.
+
+The cheaters now also alter consensus, repair and the responses to clients. One seed each, as above. The cheating starts
+in the last warm-up round, so part of the stall precedes the first message.
+
+| servers | cheaters | all receivers | one receiver each | all messages omitted |
+|---|---|---|---|---|
+| 20 | 4 (20%) | 2 rounds, 16 | 2 rounds, 16 | 2 rounds, 16 |
+| 40 | 8 (20%) | 4 rounds, 32 | 3 rounds, 32 | 4 rounds, 32 |
+
 ## Not done
 
-- Cheaters beyond (members - round quorum) / 2 that each corrupt one receiver stay in, and that many false accusers leave
-  only a round quorum. Signed dealings on attempts after a dispute would convict them alone.
+- More than (members - round quorum) / 2 false accusers can stay in, and stop the rounds by silence. Accusations would
+  need proofs, and so signed dealings on attempts after a dispute.
 - Colluding clients can still use up the surplus of input dealers. A dealer set per cell needs two more reshares of all
   cells, and one interpolation per distinct set.
 - If cheating servers collude with more than 10% of the clients, they can still make servers refuse a manifest: they

@@ -179,6 +179,12 @@ fn dealer_with_one_victim_is_excluded_together_with_it() {
 }
 
 #[test]
+fn delivery_resumes_although_a_fifth_of_the_servers_each_corrupt_one_receiver() {
+    let scenario = Scenario::new(10, 2, &[], CorruptionMode::LastElement);
+    assert_eq!(assert_delivery(&Scenario { receivers: Receivers::One, ..scenario }).participant_count, 8);
+}
+
+#[test]
 fn cheater_is_excluded_again_after_its_exclusion_expires() {
     let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
     let outcome = assert_delivery(&Scenario { round_count: 20, ..scenario });

@@ -3,6 +3,8 @@
 //! An honest server accuses only cheaters, so each accusation is a dispute with at least one cheater in it.
 //! A server in more than t disputes is convicted. The other disputes exclude disjoint pairs, so cheaters
 //! lose at least as many servers as they frame. Every exclusion expires.
+//!
+//! If the pairs do not all fit beside a round quorum and rounds stop, one party of each dispute is excluded instead.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +17,9 @@ const FIRST_EXCLUSION_ROUNDS: Round = 16;
 const MAX_DOUBLINGS: u32 = 6;
 /// The rounds after the end of a server's last exclusion at which its back-off is reset.
 const BACKOFF_RESET_ROUNDS: Round = 4096;
+
+/// The rounds after the last committed one at which the next has had a whole round to commit.
+const STALL_ROUNDS: Round = 3;
 
 /// A server's statement that it has seen others cheat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,13 +56,20 @@ pub struct Exclusions {
     /// The round at which each conviction ends.
     convictions: BTreeMap<ServerId, Round>,
     backoffs: BTreeMap<ServerId, Backoff>,
+    /// Whether some disjoint pair does not fit beside a round quorum.
+    has_surplus_pair: bool,
+    /// Whether rounds have stalled since `has_surplus_pair` became true.
+    has_stalled: bool,
+    /// The parties of matched disputes that are not excluded, because all their opponents are.
+    released: ServerSet,
 }
 
 impl Exclusions {
     /// Returns the members that take no part in attempts, propose no blocks and hold no keys of new epochs.
     pub fn get_excluded(&self) -> ServerSet {
         let matched = self.disputes.iter().filter(|dispute| dispute.is_matched);
-        matched.flat_map(|dispute| dispute.parties).chain(self.convictions.keys().copied()).collect()
+        let parties = matched.flat_map(|dispute| dispute.parties).filter(|&party| !self.released.contains(party));
+        parties.chain(self.convictions.keys().copied()).collect()
     }
 
     fn get_opponents(&self, server: ServerId) -> ServerSet {
@@ -79,6 +91,15 @@ impl Exclusions {
     pub fn has_expired_entry(&self, round: Round) -> bool {
         let dispute_ends = self.disputes.iter().map(|dispute| &dispute.end_round);
         dispute_ends.chain(self.convictions.values()).any(|&end_round| end_round <= round)
+    }
+
+    /// Returns whether a block of `round` would record a stall. `committed_round` is that of the latest commit.
+    pub fn is_stall_due(&self, round: Round, committed_round: Round) -> bool {
+        self.has_surplus_pair && !self.has_stalled && round >= committed_round.saturating_add(STALL_ROUNDS)
+    }
+
+    pub(super) fn record_stall(&mut self, round: Round, committed_round: Round) {
+        self.has_stalled |= self.is_stall_due(round, committed_round);
     }
 
     fn compute_end_round(&self, server: ServerId, round: Round) -> Round {
@@ -120,9 +141,22 @@ impl Exclusions {
         self.backoffs.retain(|_, backoff| backoff.reset_round > round);
     }
 
-    /// Excludes disjoint pairs of `members`, oldest dispute first, as long as `quorum` members remain.
+    /// Recomputes the excluded servers, so that at least `quorum` of `members` remain.
     pub(super) fn match_disputes(&mut self, members: &ServerSet, quorum: usize) {
-        let mut remaining = members.difference(&self.convictions.keys().copied().collect());
+        let unconvicted = members.difference(&self.convictions.keys().copied().collect());
+        let unmatched = self.match_pairs(&unconvicted, 0);
+        self.has_surplus_pair = unmatched.len() < quorum && unmatched != unconvicted;
+        self.has_stalled &= self.has_surplus_pair;
+        self.released = if self.has_stalled { self.select_released(&unmatched) } else { ServerSet::default() };
+        if unmatched.len() + self.released.len() < quorum {
+            self.released = ServerSet::default();
+            self.match_pairs(&unconvicted, quorum);
+        }
+    }
+
+    /// Matches disjoint pairs of `candidates`, oldest dispute first, as long as `quorum` remain. Returns those.
+    fn match_pairs(&mut self, candidates: &ServerSet, quorum: usize) -> ServerSet {
+        let mut remaining = candidates.clone();
         for dispute in &mut self.disputes {
             dispute.is_matched =
                 remaining.len() >= quorum + 2 && dispute.parties.iter().all(|&party| remaining.contains(party));
@@ -130,6 +164,23 @@ impl Exclusions {
                 dispute.parties.into_iter().for_each(|party| remaining.remove(party));
             }
         }
+        remaining
+    }
+
+    /// Returns matched servers that have no dispute with each other or with `unmatched`. It prefers those with few
+    /// disputes, and then accusers, so a released cheater that finds another victim is excluded in turn.
+    fn select_released(&self, unmatched: &ServerSet) -> ServerSet {
+        let matched = self.disputes.iter().filter(|dispute| dispute.is_matched);
+        let parties = matched.flat_map(|dispute| dispute.parties.into_iter().enumerate());
+        let mut candidates = Vec::from_iter(parties.map(|(role, party)| (self.get_opponents(party), role, party)));
+        candidates.sort_by_key(|(opponents, role, _)| (opponents.len(), *role));
+        let mut included = unmatched.clone();
+        for (opponents, _, party) in candidates {
+            if opponents.intersection(&included).is_empty() {
+                included.insert(party);
+            }
+        }
+        included.difference(unmatched)
     }
 }
 
@@ -195,5 +246,21 @@ mod tests {
             assert!(excluded.difference(&cheaters).len() <= excluded.intersection(&cheaters).len());
             assert!(excluded.len() <= 6 && exclusions.convictions.keys().all(|&id| cheaters.contains(id)));
         }
+    }
+
+    #[test]
+    fn stall_with_too_many_pairs_excludes_one_party_of_each_until_they_fit() {
+        let mut exclusions = Exclusions::default();
+        apply_block(&mut exclusions, 0, &[(10, &[0])]);
+        apply_block(&mut exclusions, 1, &[(11, &[1]), (12, &[2])]);
+        assert!(!exclusions.is_stall_due(100, 0));
+        let excluded = apply_block(&mut exclusions, 1, &[(3, &[13])]);
+        assert_eq!(excluded, create_set([0, 1, 2, 10, 11, 12]));
+        assert!(!exclusions.is_stall_due(2, 0));
+        exclusions.record_stall(3, 0);
+        assert_eq!(apply_block(&mut exclusions, 3, &[]), create_set([0, 1, 2, 13]));
+        assert!(!exclusions.is_stall_due(100, 0));
+        assert_eq!(apply_block(&mut exclusions, 4, &[(14, &[3])]), create_set([0, 1, 2, 3]));
+        assert_eq!(apply_block(&mut exclusions, 16, &[]), create_set([1, 2, 3, 11, 12, 13]));
     }
 }

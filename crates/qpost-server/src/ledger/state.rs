@@ -167,6 +167,11 @@ impl LedgerState {
         members.filter(|(_, member)| member.is_active()).map(|(&id, _)| id).collect()
     }
 
+    /// Returns the latest committed round, or 0 if there is none.
+    pub fn get_committed_round(&self) -> Round {
+        self.committed.as_ref().map_or(0, |committed| committed.round)
+    }
+
     /// Returns the servers that must fsync shares with `lanes` lanes before the ledger records them.
     pub fn get_holder_quorum(&self, lanes: usize) -> usize {
         get_holder_quorum(self.members.len(), self.threshold, lanes)

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
 
-const SNAPSHOT_VERSION: u8 = 2;
+const SNAPSHOT_VERSION: u8 = 3;
 
 type Precommits = Vec<(ServerId, Signature)>;
 
