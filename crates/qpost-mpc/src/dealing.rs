@@ -26,7 +26,6 @@ pub(crate) struct Part {
     pub lanes: usize,
     /// The shares of each sharing that come from seeds: `threshold` or 0. The degree is `lanes + seeded_count - 1`.
     pub seeded_count: usize,
-    /// Includes the first sharing, which is random and masks the dealer's digest.
     pub sharing_count: usize,
     /// The servers that may deal.
     pub holders: ServerSet,
@@ -56,7 +55,7 @@ fn create_share_stream(seed: &[u8], part_index: usize) -> Prf {
 }
 
 /// Deals `secrets`, a `lanes` by `sharing_count` matrix for each part, and agrees on dealers that also meet `quorum`.
-/// Returns each part's dealers, and this server's shares of their masks and of their other sharings.
+/// Returns each part's dealers, and this server's shares, with one row per dealer.
 ///
 /// A server that is a holder of a part but has no secrets for it abstains from the whole batch.
 pub(crate) async fn exchange_dealings<C: Channel>(
@@ -65,7 +64,7 @@ pub(crate) async fn exchange_dealings<C: Channel>(
     parts: &[Part],
     secrets: Vec<Option<Matrix>>,
     mut quorum: Quorum,
-) -> Result<Vec<(ServerSet, Vec<Fp>, Matrix)>, MpcError> {
+) -> Result<Vec<(ServerSet, Matrix)>, MpcError> {
     let (own_id, threshold) = (session.config.own_id, session.config.threshold);
     let ring = Ring(session.config.participants.iter().collect());
     if parts.iter().zip(&secrets).all(|(part, secrets)| secrets.is_some() || !part.holders.contains(own_id)) {
@@ -89,14 +88,14 @@ pub(crate) async fn exchange_dealings<C: Channel>(
 
     let assemble_part = |(part_index, part): (usize, &Part)| {
         let part_dealers = dealers.intersection(&part.holders);
-        let (mut masks, mut shares) = (Vec::new(), Vec::with_capacity(part_dealers.len() * part.sharing_count));
-        for (_, dealing) in received.iter_mut().filter(|(dealer, _)| part_dealers.contains(**dealer)) {
-            let mut dealing = std::mem::take(&mut dealing[part_index]).into_iter();
-            masks.extend(dealing.next());
-            shares.extend(dealing);
+        let mut shares = Vec::with_capacity(part_dealers.len() * part.sharing_count);
+        for dealer in part_dealers.iter() {
+            shares.extend(
+                received.get_mut(&dealer).map_or_else(Vec::new, |dealing| std::mem::take(&mut dealing[part_index])),
+            );
         }
-        let shares = Matrix::from_vec(part_dealers.len(), part.sharing_count - 1, shares);
-        (part_dealers, masks, shares)
+        let shares = Matrix::from_vec(part_dealers.len(), part.sharing_count, shares);
+        (part_dealers, shares)
     };
     Ok(parts.iter().enumerate().map(assemble_part).collect())
 }

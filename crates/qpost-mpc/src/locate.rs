@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use qpost_field::{
-    Fp, Matrix, compute_parity_matrix, decode_elements, dot_product, encode_elements, locate_errors_from_syndromes,
+    Fp, Matrix, Prf, compute_parity_matrix, decode_elements, dot_product, encode_elements, locate_errors_from_syndromes,
 };
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{ServerId, ServerSet};
 
 use crate::agreement::agree_on_dealers;
+use crate::coin::Coin;
 use crate::inbox::Kind;
 use crate::open::open_all;
 use crate::quorum::Quorum;
@@ -35,23 +36,46 @@ pub(crate) fn select_servers(servers: &ServerSet, indices: &[usize]) -> ServerSe
     servers.iter().enumerate().filter(|(index, _)| indices.binary_search(index).is_ok()).map(|(_, id)| id).collect()
 }
 
+/// This server's shares of the random sharing that each dealer of one exchange has dealt. Only digests use it.
+pub(crate) struct DigestMask {
+    /// At least the degree of every dealing of the exchange.
+    pub degree: usize,
+    pub dealers: ServerSet,
+    pub shares: Vec<Fp>,
+    pub coin: Coin,
+}
+
+/// Iterates over the mask and the dealings of each exchange of `unverified`.
+fn iter_exchanges(unverified: &[Arc<Dealings>]) -> impl Iterator<Item = (&DigestMask, &[Arc<Dealings>])> {
+    let get_address = |dealings: &Dealings| dealings.mask.as_ref().map(Arc::as_ptr);
+    let exchanges = unverified.chunk_by(move |left, right| get_address(left) == get_address(right));
+    exchanges.filter_map(|dealings| Some((dealings[0].mask.as_deref()?, dealings)))
+}
+
 fn get_digest_degree(unverified: &[Arc<Dealings>]) -> usize {
-    unverified.iter().map(|dealings| dealings.layout.degree).max().unwrap_or(0)
+    iter_exchanges(unverified).map(|(mask, _)| mask.degree).max().unwrap_or(0)
 }
 
 /// Returns one digest for each participant: this server's share of a masked random combination of the
 /// participant's unverified dealings. The digests of an honest dealer lie on one polynomial.
 fn compute_digests<C: Channel>(session: &Session<C>) -> Vec<Fp> {
     let (degree, point) = (get_digest_degree(&session.unverified), session.get_own_point());
+    // The shifted term tests a polynomial of a lower degree against its own degree.
+    let draw_factor =
+        |stream: &mut Prf, shift: usize| stream.next_element() + stream.next_element() * point.pow(shift as u64);
     let mut digests: BTreeMap<ServerId, Fp> = session.config.participants.iter().map(|id| (id, Fp::ZERO)).collect();
-    for dealings in &session.unverified {
-        let mut stream = dealings.coin.create_stream("digests");
-        let weights = stream.take_elements(dealings.shares.column_count());
-        // The shifted term tests a dealing of a lower degree against its own degree.
-        let factor =
-            stream.next_element() + stream.next_element() * point.pow((degree - dealings.layout.degree) as u64);
-        for ((dealer, shares), &mask) in dealings.dealers.iter().zip(dealings.iter_shares()).zip(&dealings.masks) {
-            digests.entry(dealer).and_modify(|digest| *digest += factor * (mask + dot_product(&weights, shares)));
+    let mut add_term = |dealer, term: Fp| _ = digests.entry(dealer).and_modify(|digest| *digest += term);
+    for (mask, all_dealings) in iter_exchanges(&session.unverified) {
+        // This factor multiplies the mask plus a combination of at most the mask's degree, which is a random polynomial.
+        let exchange_factor = draw_factor(&mut mask.coin.create_stream("digests"), degree - mask.degree);
+        mask.dealers.iter().zip(&mask.shares).for_each(|(dealer, &share)| add_term(dealer, exchange_factor * share));
+        for dealings in all_dealings {
+            let mut stream = dealings.coin.create_stream("digests");
+            let weights = stream.take_elements(dealings.shares.column_count());
+            let factor = exchange_factor * draw_factor(&mut stream, mask.degree - dealings.layout.degree);
+            for (dealer, shares) in dealings.dealers.iter().zip(dealings.iter_shares()) {
+                add_term(dealer, factor * dot_product(&weights, shares));
+            }
         }
     }
     digests.into_values().collect()

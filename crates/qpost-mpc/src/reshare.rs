@@ -10,6 +10,7 @@ use qpost_protocol::{ServerId, ServerSet};
 
 use crate::coin::Coin;
 use crate::dealing::{Part, exchange_dealings};
+use crate::locate::DigestMask;
 use crate::merge::Merge;
 use crate::quorum::Quorum;
 use crate::slices::{Reshared, deal_in_slices};
@@ -181,7 +182,7 @@ impl Task {
             first_lane: self.layout.first_lane,
             lanes: self.layout.lanes,
             seeded_count: self.layout.degree + 1 - self.layout.lanes,
-            sharing_count: self.sharing_count + 1,
+            sharing_count: self.sharing_count,
             holders: self.holders.clone(),
             min_dealer_count: self.min_dealer_count,
         }
@@ -235,8 +236,8 @@ pub(crate) struct Dealings {
     pub dealers: ServerSet,
     /// One row per dealer, and one column per sharing.
     pub shares: Matrix,
-    /// One share per dealer, of a sharing that only its digest uses.
-    pub masks: Vec<Fp>,
+    /// The mask of the exchange, unless these dealings are derived from others and enter no digest.
+    pub mask: Option<Arc<DigestMask>>,
     /// The challenges of location. A cheating leader can predict them, so no verification uses them.
     pub coin: Coin,
 }
@@ -297,20 +298,30 @@ pub(crate) async fn deal_tasks<C: Channel>(
     quorum: Quorum,
 ) -> Result<Vec<Arc<Dealings>>, MpcError> {
     session.require_running()?;
-    let parts: Vec<Part> = tasks.iter().map(Task::describe_part).collect();
-    let prepend_mask = |task: &mut Task| {
-        let secrets = task.secrets.take()?;
-        let mask = (0..task.layout.lanes).map(|_| Fp::random(&mut session.rng));
-        Some(Matrix::from_vec(task.sharing_count + 1, task.layout.lanes, mask.chain(secrets).collect()).transpose())
+    // The mask is one random sharing with at least the degree of every task.
+    let threshold = session.config.threshold;
+    let degree = tasks.iter().map(|task| task.layout.degree).fold(threshold, usize::max);
+    let holders = tasks.iter().fold(ServerSet::default(), |holders, task| holders.union(&task.holders));
+    let lanes = degree + 1 - threshold;
+    let mask_part =
+        Part { first_lane: 0, lanes, seeded_count: threshold, sharing_count: 1, holders, min_dealer_count: 0 };
+    let parts: Vec<Part> = [mask_part].into_iter().chain(tasks.iter().map(Task::describe_part)).collect();
+    let arrange_secrets = |task: &mut Task| {
+        Some(Matrix::from_vec(task.sharing_count, task.layout.lanes, task.secrets.take()?).transpose())
     };
-    let secrets = tasks.iter_mut().map(prepend_mask).collect();
+    let mask_secrets = Some(Matrix::from_fn(lanes, 1, |_, _| Fp::random(&mut session.rng)));
+    let secrets = [mask_secrets].into_iter().chain(tasks.iter_mut().map(arrange_secrets)).collect();
     let received = exchange_dealings(session, step, &parts, secrets, quorum).await;
-    let received = session.abort_on_error(received)?;
+    let mut received = session.abort_on_error(received)?.into_iter();
 
-    let wrap_dealings = |(index, (task, (dealers, masks, shares))): (usize, (Task, _))| {
+    let mask = received.next().map(|(dealers, shares)| {
+        let coin = Coin(hash_value("mask location", &session.get_transcript()));
+        Arc::new(DigestMask { degree, dealers, shares: shares.into_vec(), coin })
+    });
+    let wrap_dealings = |(index, (task, (dealers, shares))): (usize, (Task, _))| {
         let coin = Coin(hash_value("location", &(session.get_transcript(), index)));
         let Task { operation, checks, layout, .. } = task;
-        Arc::new(Dealings { operation, checks, layout, dealers, shares, masks, coin })
+        Arc::new(Dealings { operation, checks, layout, dealers, shares, mask: mask.clone(), coin })
     };
     let dealings: Vec<_> = tasks.into_iter().zip(received).enumerate().map(wrap_dealings).collect();
     session.unverified.extend(dealings.iter().cloned());

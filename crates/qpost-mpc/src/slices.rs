@@ -28,7 +28,7 @@ const SELECTIVE_EXCHANGE_COUNT: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Slicing {
     pub slice_count: usize,
-    /// The most sharings that one server deals in the request's step, masks included.
+    /// The most sharings that one server deals in the request's step.
     pub dealt_count: usize,
     /// The sharings that this server then deals as a witness.
     pub witness_count: usize,
@@ -43,7 +43,7 @@ impl Slicing {
     pub fn choose(task: &Task, candidate_count: usize) -> Self {
         // Every holder is a witness of the components of each slice.
         let component_count = task.merge.map_or(0, |merge| merge.component_count - 1) * get_challenge_count(task);
-        let whole = Self { slice_count: 1, dealt_count: task.sharing_count + 1, witness_count: component_count };
+        let whole = Self { slice_count: 1, dealt_count: task.sharing_count, witness_count: component_count };
         let Some(source) = task.get_source_layout() else { return whole };
         let dealer_count = source.degree + 1 + get_spare_count(candidate_count);
         if dealer_count >= candidate_count {
@@ -53,8 +53,8 @@ impl Slicing {
             let dealt_slice_count = (dealer_count * slice_count).div_ceil(candidate_count);
             Self {
                 slice_count,
-                dealt_count: dealt_slice_count * (task.sharing_count.div_ceil(slice_count) + 1),
-                witness_count: (slice_count - dealt_slice_count) * (get_challenge_count(task) + 1)
+                dealt_count: dealt_slice_count * task.sharing_count.div_ceil(slice_count),
+                witness_count: (slice_count - dealt_slice_count) * get_challenge_count(task)
                     + slice_count * component_count,
             }
         };
@@ -254,7 +254,7 @@ mod tests {
             for (index, slice) in sliced.slices.iter().enumerate() {
                 let dealers = sliced.select_dealers(index, &servers, true).unwrap();
                 assert!(dealers.len() > degree + 1);
-                dealers.iter().for_each(|id| dealt_counts[usize::from(id.0)] += slice.sharings.len() + 1);
+                dealers.iter().for_each(|id| dealt_counts[usize::from(id.0)] += slice.sharings.len());
             }
             assert!(dealt_counts.iter().all(|&count| count <= slicing.dealt_count), "{server_count} servers");
         }

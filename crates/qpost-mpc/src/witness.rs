@@ -93,7 +93,7 @@ pub(crate) async fn exchange_witnesses<C: Channel>(
             let shares = Matrix::from_vec(dealers.len(), sharing_count, combinations.into_values().flatten().collect());
             let coin = Coin(hash_value("witness location", &(transcript, checked.len())));
             let Task { checks, layout, .. } = sliced.task;
-            checked.push(Arc::new(Dealings { operation, checks, layout, dealers, shares, masks: Vec::new(), coin }));
+            checked.push(Arc::new(Dealings { operation, checks, layout, dealers, shares, mask: None, coin }));
         }
     }
     Ok(checked)

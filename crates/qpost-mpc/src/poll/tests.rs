@@ -335,8 +335,8 @@ async fn server_with_an_inconsistent_digit_share_leaves_the_session() {
     scenario.add_random_fetches(3);
     scenario.network.set_interceptor(|envelope| {
         if (envelope.sender.0, envelope.receiver.0, envelope.step) == (1, 10, Step::PollDigits) {
-            // The last two elements of a dealing belong to masks, and the one before them to the digits.
-            let index = envelope.payload.len() - 12;
+            // The last element of a dealing belongs to a mask, and the one before it to the digits.
+            let index = envelope.payload.len() - 8;
             envelope.payload[index] ^= 1;
         }
         Action::Deliver
