@@ -72,14 +72,19 @@ define_steps! {
     KeepBits = "keep_bits",
     /// Reshares the rows of the second permutations that select the kept cells.
     Selection = "selection",
-    /// Reshares the kept cells: bodies into the dropbox code, and addresses.
-    KeptCells = "kept_cells",
+    /// Reshares the addresses of the kept cells.
+    KeptAddresses = "kept_addresses",
     /// Reshares the address digits and the previous mailboxes into the layout of their product.
     Addresses = "addresses",
+<<<<<<< HEAD
     /// Reshares the updated mailboxes.
     Mailboxes = "mailboxes",
     /// Deals and opens a public vector of one server: the headers of fetches.
     Broadcast = "broadcast",
+=======
+    /// Reshares the kept bodies into the dropbox code, and the updated mailboxes.
+    Results = "results",
+>>>>>>> fa74b2e (Widen the mailboxes' lanes, and let a first attempt save a tile)
     /// Reshares the row digits of polls.
     PollDigits = "poll_digits",
     /// Reshares the replies to polls.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use qpost_protocol::parameters::{
     BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, STORED_CELL_ELEMENTS, get_degree, get_input_lanes,
-    get_lanes, get_reply_degree,
+    get_max_lanes, get_publish_lanes, get_reply_degree,
 };
 use qpost_protocol::poll::{DIGIT_ELEMENTS, DigitLayout};
 use qpost_protocol::position::get_lane_set_count;
@@ -25,9 +25,9 @@ use crate::{Layout, Request, Step, balance_lanes};
 /// The verifications of a round: after the input, the first stage, the second stage and the mailboxes.
 const VERIFICATION_COUNT: usize = 4;
 /// The masks that a verification deals, and those of the step that it shares an exchange with.
-const MASKS_PER_VERIFICATION: usize = 10;
-/// The exchanges other than those of the powers: 13 before the seal, 12 after it, and 5 for the polls.
-const FIXED_EXCHANGE_COUNT: usize = 30;
+const MASKS_PER_VERIFICATION: usize = 7;
+/// The exchanges other than those of the powers: 13 before the seal, 11 after it, and 5 for the polls.
+const FIXED_EXCHANGE_COUNT: usize = 29;
 
 /// What one server other than the leader sends in the joint computations of a round.
 #[derive(Clone, Debug)]
@@ -112,10 +112,10 @@ impl Tally {
 
         let bodies = self.get_layout([kept_count / code_lanes, code_lanes, BODY_ELEMENTS], body_lanes, 1);
         let request = Request::transpose_from(self.servers.clone(), bodies, None, code_lanes).without_privacy();
-        self.add_request(Step::KeptCells, &request);
+        self.add_request(Step::Results, &request);
         let cell_lanes = balance_lanes(kept_count, max_lanes);
         let addresses = self.get_layout([1, kept_count, address_length], address_lanes, 1);
-        self.add_transposition(Step::KeptCells, addresses, cell_lanes);
+        self.add_transposition(Step::KeptAddresses, addresses, cell_lanes);
 
         let delivery = Delivery::choose(cell_layout, parameters.client_capacity, kept_count, max_lanes);
         let ((high_count, low_count), lanes) = (delivery.get_rectangle_counts(), delivery.get_lanes());
@@ -124,7 +124,7 @@ impl Tally {
         let previous = self.get_layout([high_count * low_count, lanes, MAILBOX_ELEMENTS], delivery.mailbox_lanes, 1);
         self.add_transposition(Step::Addresses, previous, lanes);
         let updated = self.get_layout([high_count * low_count, MAILBOX_ELEMENTS, lanes], lanes, 2);
-        self.add_transposition(Step::Mailboxes, updated, delivery.mailbox_lanes);
+        self.add_transposition(Step::Results, updated, delivery.mailbox_lanes);
         delivery.mailbox_lanes
     }
 
@@ -168,8 +168,8 @@ pub fn predict_traffic(parameters: &Parameters, server_count: usize, live_count:
     let (threshold, column_count) = (parameters.min_threshold, parameters.column_count);
     let servers = (0..live_count).map(|index| ServerId(index as u16)).collect();
     let mut tally = Tally { servers, threshold, share_bytes: BTreeMap::new() };
-    let max_lanes = get_lanes(live_count, threshold);
-    let grid = Grid::choose(parameters.client_capacity, column_count, max_lanes);
+    let grid = Grid::choose(parameters.client_capacity, column_count, get_max_lanes(live_count, threshold));
+    let max_lanes = get_publish_lanes(live_count, threshold, grid.lanes);
     tally.add_shuffle(grid, parameters.get_cell_layout().get_element_count(), get_input_lanes(server_count, threshold));
     let lanes = tally.add_publication(parameters, grid, (real_count / column_count + 1) * column_count, max_lanes);
     let reply_format = tally.add_polls(parameters);
@@ -178,6 +178,8 @@ pub fn predict_traffic(parameters: &Parameters, server_count: usize, live_count:
     tally.add_opening(Step::SyndromeCheck, VERIFICATION_COUNT * CHALLENGE_COUNT);
 
     let exchange_count = FIXED_EXCHANGE_COUNT + list_power_counts(grid.block_count).len();
+    // About two thirds of the exchanges deal, and each of those has one digest mask.
+    tally.add_shares(Step::Digests, 2 * exchange_count / 3, live_count - threshold);
     let kind = ReplyKind::Mailbox { version: 0, first_row: 0 };
     Traffic {
         share_bytes: tally.share_bytes,

@@ -29,7 +29,7 @@ pub use channel::{Channel, Event, Step};
 pub use error::MpcError;
 pub use locate::Evidence;
 pub use open::{OpenedTensor, open};
-pub use publish::{MailboxLayout, MailboxShares, PublishInput, Published, publish_cells};
+pub use publish::{MailboxLayout, MailboxShares, PublishInput, Published, get_mailbox_lanes, publish_cells};
 pub use reshare::{Request, reshare, reshare_all};
 pub use session::{Session, SessionConfig};
 pub use shuffle::{InputGroup, Shuffled, ShuffledLayout, ShuffledShares, shuffle_cells};

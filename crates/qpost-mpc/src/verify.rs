@@ -6,6 +6,8 @@
 //!    and a server continues only if its own share lies on it.
 //! 3. A random combination of all syndromes is multiplied by a secret random factor, masked and opened.
 //!    It must be zero, and the servers that open it must include a dealer quorum of every reshare.
+//!
+//! If every source is computed from verified shares, step 3 needs neither factor nor mask, and joins step 2.
 
 use std::sync::Arc;
 
@@ -13,6 +15,7 @@ use qpost_field::{Fp, Matrix, Prf, compute_parity_matrix, dot_product};
 use qpost_protocol::parameters::{get_dealer_quorum, get_degree, get_product_quorum};
 
 use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges, draw_coin};
+use crate::error::require_argument;
 use crate::locate::accuse_wrong_dealers;
 use crate::open::{OpenedTensor, open_all};
 use crate::quorum::Quorum;
@@ -34,6 +37,77 @@ pub async fn reshare_and_verify<C: Channel, const N: usize>(
     let (mut results, syndrome_check) = reshare_and_verify_degrees(session, step, requests.into()).await?;
     syndrome_check.finish(session, &[]).await?;
     Ok(take_array(&mut results))
+}
+
+/// Like [`reshare_and_verify`], for sources that each server has computed locally from verified shares, directly after
+/// a verification. It takes one exchange less, and needs only a dealer quorum of the results, so they can have more lanes.
+///
+/// Every honest dealer deals its true shares, so the lanes of the syndromes depend only on the cheaters' errors. The
+/// rest of each polynomial follows from the shares of `threshold` servers. That holds for any coin.
+pub(crate) async fn reshare_verified_sources<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    mut requests: Vec<Request>,
+) -> Result<Vec<Tensor>, MpcError> {
+    let is_verified = session.unverified.is_empty() && session.unwitnessed.is_empty();
+    session.abort_on_error(require_argument(is_verified, "every earlier dealing must be verified"))?;
+    let lanes = requests.iter().filter_map(Request::get_verified_lanes).max().unwrap_or(1);
+    requests.extend(request_degree_masks(session.config.participants.len(), lanes));
+    let mut results = reshare_all(session, step, requests).await?;
+    let [_, degree_mask] = take_array(&mut results);
+
+    let layout = degree_mask.get_layout();
+    let mut quorum =
+        Quorum::from_count(&session.config.participants, get_dealer_quorum(session.config.threshold, layout.degree));
+    let dealings = collect_checked_dealings(session, &mut quorum).await?;
+    let coin = draw_coin(session, &quorum).await;
+    let coin = session.abort_on_error(coin)?;
+    let sums = CheckSums::from_dealings(&dealings, layout, session.get_own_point(), coin);
+    let syndromes = Tensor::from_fn(layout, |_, _, index| sums.syndromes[index]);
+    let [syndromes] = take_array(&mut verify_degrees(session, &sums, &degree_mask, &[&syndromes]).await?);
+    require_zero_syndromes(session, &syndromes, dealings).await?;
+    Ok(results)
+}
+
+/// Fails the session unless `syndromes` are zero, after locating the wrong dealers of `dealings`.
+async fn require_zero_syndromes<C: Channel>(
+    session: &mut Session<C>,
+    syndromes: &OpenedTensor,
+    dealings: Vec<Arc<Dealings>>,
+) -> Result<(), MpcError> {
+    if syndromes.is_zero() {
+        return Ok(());
+    }
+    let location = accuse_wrong_dealers(session, dealings).await;
+    session.abort_on_error(location.and(Err(MpcError::NonzeroSyndrome)))
+}
+
+/// Has the witnesses of the sliced requests dealt. Returns all dealings that the verification covers, and adds their
+/// dealer quorums to `quorum`.
+async fn collect_checked_dealings<C: Channel>(
+    session: &mut Session<C>,
+    quorum: &mut Quorum,
+) -> Result<Vec<Arc<Dealings>>, MpcError> {
+    let sliced = std::mem::take(&mut session.unwitnessed);
+    let mut unverified = Vec::new();
+    if !sliced.is_empty() {
+        let coin = draw_coin(session, quorum).await;
+        let coin = session.abort_on_error(coin)?;
+        unverified = exchange_witnesses(session, &sliced, coin).await?;
+    }
+    unverified.extend(session.unverified.iter().filter(|dealings| dealings.checks != Checks::None).cloned());
+    for dealings in unverified.iter().filter(|dealings| dealings.checks == Checks::DegreeAndSyndromes) {
+        let source_degree = dealings.get_source_layout().map_or(0, |source| source.degree);
+        quorum.require_count(&dealings.dealers, get_dealer_quorum(session.config.threshold, source_degree));
+    }
+    Ok(unverified)
+}
+
+/// Requests the coin mask and the degree mask. The latter is fixed before the coin, so a wrong one cannot cancel
+/// another error.
+fn request_degree_masks(participant_count: usize, lanes: usize) -> [Request; 2] {
+    let degree_mask = Request::randomize([1, CHALLENGE_COUNT, lanes], lanes).without_checks();
+    [request_coin_mask(participant_count, lanes), degree_mask]
 }
 
 /// The last step of a verification whose degree check has passed.
@@ -58,11 +132,8 @@ impl SyndromeCheck {
         let tensors = [extra_tensors, &[&self.masked_syndromes]].concat();
         let mut opened = open_all(session, Step::SyndromeCheck, &tensors, self.quorum).await?;
         let [syndromes] = take_array(&mut opened);
-        if syndromes.is_zero() {
-            return Ok(opened);
-        }
-        let location = accuse_wrong_dealers(session, self.dealings).await;
-        session.abort_on_error(location.and(Err(MpcError::NonzeroSyndrome)))
+        require_zero_syndromes(session, &syndromes, self.dealings).await?;
+        Ok(opened)
     }
 }
 
@@ -77,10 +148,8 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     let earlier_lanes = session.unverified.iter().filter(is_checked).map(|dealings| dealings.layout.lanes);
     let lanes = earlier_lanes.chain(requests.iter().filter_map(Request::get_verified_lanes)).max().unwrap_or(1);
     let layout = Layout::new([1, CHALLENGE_COUNT, lanes], lanes, get_degree(threshold, lanes));
+    requests.extend(request_degree_masks(session.config.participants.len(), lanes));
     requests.extend([
-        request_coin_mask(session.config.participants.len(), lanes),
-        // The degree mask is fixed before the coin, so a wrong one cannot cancel another error.
-        Request::randomize([1, CHALLENGE_COUNT, lanes], lanes).without_checks(),
         Request::randomize([1, CHALLENGE_COUNT, lanes], lanes),
         request_zero_mask([1, CHALLENGE_COUNT, lanes], lanes, threshold),
     ]);
@@ -90,19 +159,7 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     let mut quorum = Quorum::from_count(&session.config.participants, get_product_quorum(threshold, lanes));
     // No two transcripts may pass, since later masks would hide the openings of one coin only.
     quorum.require_count(&session.config.participants, (session.config.participants.len() + threshold) / 2 + 1);
-    let sliced = std::mem::take(&mut session.unwitnessed);
-    let mut unverified = Vec::new();
-    if !sliced.is_empty() {
-        let coin = draw_coin(session, &quorum).await;
-        let coin = session.abort_on_error(coin)?;
-        unverified = exchange_witnesses(session, &sliced, coin).await?;
-    }
-    drop(sliced);
-    unverified.extend(session.unverified.iter().filter(is_checked).cloned());
-    for dealings in unverified.iter().filter(|dealings| dealings.checks == Checks::DegreeAndSyndromes) {
-        let source_degree = dealings.get_source_layout().map_or(0, |source| source.degree);
-        quorum.require_count(&dealings.dealers, get_dealer_quorum(threshold, source_degree));
-    }
+    let unverified = collect_checked_dealings(session, &mut quorum).await?;
     let coin = draw_coin(session, &quorum).await;
     let coin = session.abort_on_error(coin)?;
 

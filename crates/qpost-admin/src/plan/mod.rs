@@ -4,6 +4,7 @@ mod cost_model;
 
 use std::time::Duration;
 
+use qpost_mpc::get_mailbox_lanes;
 use qpost_protocol::parameters::{
     CELL_TEXT_BYTES, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, MAX_TEXT_BYTES, SEND_CELLS, WINDOW_ROWS,
     get_dealer_quorum, get_degree, get_holder_quorum, get_input_lanes, get_lanes, get_product_quorum, get_reply_degree,
@@ -110,7 +111,7 @@ impl Quorums {
             input: get_reshare_quorum(get_input_lanes(server_count, threshold)),
             product: get_product_quorum(threshold, lanes),
             holders: get_holder_quorum(server_count, threshold, lanes),
-            mailboxes: get_reshare_quorum(get_lanes(server_count, threshold)),
+            mailboxes: get_reshare_quorum(get_mailbox_lanes(get_lanes(server_count, threshold))),
             poll: get_reply_degree(threshold, code_lanes) + 1,
             round: get_round_quorum(server_count, threshold, code_lanes),
         }

@@ -14,6 +14,14 @@ use crate::{Layout, Request, Tensor, balance_lanes};
 /// The kept cells whose position powers are in memory at one time.
 const CELLS_PER_BATCH: usize = 256;
 
+/// Returns the lanes of the mailboxes that an attempt with `max_lanes` stores.
+///
+/// They are never multiplied, so they can have about twice the lanes. Their holder quorum is then still at most the
+/// product quorum of `max_lanes`, which the attempt needs anyway.
+pub fn get_mailbox_lanes(max_lanes: usize) -> usize {
+    balance_lanes(MAILBOX_ELEMENTS, (2 * max_lanes).saturating_sub(1))
+}
+
 /// The arrangement of the mailboxes in rectangles, `[rectangle, e; lane]`.
 #[derive(Clone, Copy)]
 pub(crate) struct Delivery {
@@ -28,7 +36,7 @@ pub(crate) struct Delivery {
 impl Delivery {
     /// Returns the arrangement for which the fewest sharings are dealt. `max_lanes` must be positive.
     pub fn choose(cell_layout: CellLayout, client_count: usize, kept_count: usize, max_lanes: usize) -> Self {
-        let mailbox_lanes = balance_lanes(MAILBOX_ELEMENTS, max_lanes);
+        let mailbox_lanes = get_mailbox_lanes(max_lanes);
         let high_base = client_count.div_ceil(cell_layout.low_digit_base);
         let create_candidate = |high_limit: usize| {
             let high_lanes = balance_lanes(high_base, high_limit);
@@ -37,7 +45,7 @@ impl Delivery {
         };
         let count_sharings = |candidate: &Self| {
             let (high_count, low_count) = candidate.get_rectangle_counts();
-            2 * high_count * low_count * MAILBOX_ELEMENTS.div_ceil(max_lanes)
+            high_count * low_count * 2 * MAILBOX_ELEMENTS.div_ceil(mailbox_lanes)
                 + (high_count + low_count) * kept_count.div_ceil(max_lanes)
         };
         (1..=max_lanes).map(create_candidate).min_by_key(count_sharings).unwrap_or(create_candidate(1))

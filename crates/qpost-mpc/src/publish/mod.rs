@@ -11,6 +11,7 @@ use qpost_protocol::position::Position;
 use qpost_protocol::{Digest, ServerSet};
 
 pub(crate) use self::deliver::Delivery;
+pub use self::deliver::get_mailbox_lanes;
 pub use self::mailbox::{MailboxLayout, MailboxShares};
 use self::rows::{build_rows, request_codewords};
 pub(crate) use self::select::get_plane_count;
@@ -20,9 +21,9 @@ use crate::error::require_argument;
 use crate::open::{OpenedTensor, open_from};
 use crate::quorum::Quorum;
 use crate::reshare::take_array;
+use crate::verify::{reshare_and_verify_degrees, reshare_verified_sources};
 use crate::{
     Channel, Layout, MpcError, Request, Session, ShuffledLayout, ShuffledShares, Step, Tensor, balance_lanes, reshare,
-    reshare_all, reshare_and_verify,
 };
 
 /// The most bits whose binary number stays below the modulus.
@@ -65,7 +66,7 @@ pub struct Published {
 /// `lanes` lanes. Call it only once the ledger has sealed the round.
 ///
 /// Repeating it gives the same rows and mailbox contents, whatever the participants and `lanes`. It needs
-/// the product quorum of `lanes` or `code_lanes`, whichever is larger.
+/// the product quorum of `lanes`, and a dealer quorum of `code_lanes`.
 pub async fn publish_cells<C: Channel>(
     session: &mut Session<C>,
     parameters: &Parameters,
@@ -125,20 +126,23 @@ async fn run_publish<C: Channel>(
     let gather_kept = |source: Tensor, row_count: usize| {
         source.gather_rows(kept.len() / row_count, row_count, |plane, row| Some(slots[plane * row_count + row]))
     };
-    let requests = [
-        request_codewords(gather_kept(bodies, code_lanes), parameters.get_group_count()),
-        Request::transpose(gather_kept(addresses, kept.len()), balance_lanes(kept.len(), max_lanes)),
-    ];
-    let [codewords, addresses] = reshare(session, Step::KeptCells, requests).await?;
+    let request = Request::transpose(gather_kept(addresses, kept.len()), balance_lanes(kept.len(), max_lanes));
+    let [addresses] = reshare(session, Step::KeptAddresses, [request]).await?;
 
     let delivery = Delivery::choose(shuffled_layout.get_cell_layout(), client_capacity, kept.len(), max_lanes);
     let previous = mailbox_layout.map(|layout| delivery.request_previous(mailbox_holders, layout, input.mailboxes));
     let requests = previous.into_iter().chain([delivery.request_digits(&addresses)]).collect();
-    let mut results = reshare_all(session, Step::Addresses, requests).await?;
+    // The next step reveals the bodies, and an error in a selector would add a chosen cell to one of them.
+    let (mut results, check) = reshare_and_verify_degrees(session, Step::Addresses, requests).await?;
+    check.finish(session, &[]).await?;
+
     let [digits] = take_array(&mut results);
     let elements: Vec<Fp> = positions.iter().map(|position| position.to_element(column_count)).collect();
-    let request = delivery.request_updated(&digits, &elements, results.pop());
-    let [mailboxes] = reshare_and_verify(session, Step::Mailboxes, [request]).await?;
+    let requests = vec![
+        request_codewords(gather_kept(bodies, code_lanes), parameters.get_group_count()),
+        delivery.request_updated(&digits, &elements, results.pop()),
+    ];
+    let [codewords, mailboxes] = take_array(&mut reshare_verified_sources(session, Step::Results, requests).await?);
 
     Ok(Published {
         rows: build_rows(&codewords, &positions, parameters.get_group_count(), session.get_own_point(), input.stamp),

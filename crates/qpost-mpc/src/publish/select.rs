@@ -9,7 +9,6 @@ use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, get_dealer_quorum, g
 
 use crate::{
     Channel, Layout, MpcError, Request, Session, SessionConfig, ShuffledLayout, Step, Tensor, balance_lanes, reshare,
-    reshare_and_verify,
 };
 
 /// The input of the second stage. The tensors are this server's shares, if it has any.
@@ -40,7 +39,7 @@ pub(crate) fn get_plane_count(kept_count: usize, block_count: usize, block_size:
     ((kept_count + 4 * (kept_count * block_count).isqrt()) / block_count + 2).min(block_size)
 }
 
-/// Returns the verified bodies and addresses, both `[r, j; w]`, and the plane and row that each of `kept`
+/// Returns the unverified bodies and addresses, both `[r, j; w]`, and the plane and row that each of `kept`
 /// has in them. `kept` lists the outputs (m, j).
 pub(super) async fn select_kept_cells<C: Channel>(
     session: &mut Session<C>,
@@ -85,6 +84,5 @@ pub(super) async fn select_kept_cells<C: Channel>(
         let source = product.as_ref().map(|product| product.slice_rows(elements));
         Request::transpose_from(holders.clone(), layout, source, balance_lanes(layout.row_count, max_lanes))
     });
-    // The next step reveals the bodies, and an error in a selector would add a chosen cell to one of them.
-    Ok((reshare_and_verify(session, Step::SecondStage, requests).await?, slots))
+    Ok((reshare(session, Step::SecondStage, requests).await?, slots))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qpost_field::Fp;
+use qpost_field::{Fp, decode_elements, get_party_point};
 use qpost_mpc::memory::{Action, MemoryNetwork, share_tensor};
 use qpost_mpc::{Layout, MpcError, Request, Step, Tensor, open, reshare, reshare_and_verify};
 use qpost_protocol::parameters::CellLayout;
@@ -106,6 +106,33 @@ async fn detects_a_well_formed_dealing_of_a_wrong_product() {
     }
 }
 
+/// The syndromes of the last reshare are opened without a factor, together with its degree check.
+#[tokio::test(start_paused = true)]
+async fn wrong_value_in_the_last_reshare_fails_the_publication_and_is_located() {
+    let (mut world, cheater) = (World::new(20, 4, 4), get_server(3));
+    let sealed = unwrap_results(world.run_shuffle(&[]).await);
+    // Adding a polynomial that is zero at the seeded receivers keeps the dealing well-formed, and changes its secrets.
+    let seeded_points: Vec<Fp> = create_servers(4..8).iter().map(|id| get_party_point(id.0)).collect();
+    world.network.set_interceptor(move |envelope| {
+        if (envelope.step, envelope.sender) == (Step::Results, cheater) && envelope.payload.len() > 100 {
+            // The polynomial is also zero at the cheater, whose message to itself bypasses the network.
+            let point = get_party_point(envelope.receiver.0);
+            let error =
+                seeded_points.iter().fold(point - get_party_point(cheater.0), |all, &root| all * (point - root));
+            // The last three shares are those of the masks, and the one before them is of a mailbox.
+            let index = envelope.payload.len() - 16;
+            if error != Fp::ZERO {
+                let share = decode_elements(&envelope.payload[index..][..4]).unwrap()[0] + error;
+                envelope.payload[index..][..4].copy_from_slice(&share.value().to_le_bytes());
+            }
+        }
+        Action::Deliver
+    });
+    let results = world.run_publish(&sealed, &ServerSet::default()).await;
+    assert!(results.values().all(|result| result.as_ref().err() == Some(&MpcError::NonzeroSyndrome)));
+    assert_eq!(world.take_accused(&ServerSet::default()), ServerSet::from_iter([cheater]));
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_opening_corrects_wrong_shares() {
     let (servers, layout) = (create_servers(0..15), Layout::new([2, 3, 5], 2, 4));
@@ -130,7 +157,7 @@ async fn an_opening_corrects_wrong_shares() {
 async fn a_server_with_a_wrong_share_does_not_return_it() {
     let mut world = World::new(20, 4, 3);
     world.network.set_interceptor(|envelope| {
-        if (envelope.step, envelope.sender, envelope.receiver) == (Step::KeptCells, get_server(1), get_server(12)) {
+        if (envelope.step, envelope.sender, envelope.receiver) == (Step::Results, get_server(1), get_server(12)) {
             // The first share after the header and the mask is of a body, which nothing but the degree check covers.
             let first_share_index = 19;
             envelope.payload[first_share_index] ^= 1;

@@ -11,17 +11,18 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::world::*;
 
-/// Each step that deals, and the first opening that must not follow its corruption. The last steps precede none.
-const DEALING_STEPS: [(Step, Option<Step>); 9] = [
+/// Each step that deals, and the first step that must not follow its corruption, since it reveals something.
+const DEALING_STEPS: [(Step, Option<Step>); 10] = [
     (Step::Input, Some(Step::Validation)),
     (Step::Count, Some(Step::Validation)),
     (Step::Powers, Some(Step::KeepBits)),
     (Step::Permutations, Some(Step::KeepBits)),
     (Step::FirstStage, Some(Step::KeepBits)),
     (Step::SecondStage, Some(Step::KeepBits)),
-    (Step::KeptCells, None),
-    (Step::Addresses, None),
-    (Step::Mailboxes, None),
+    (Step::Selection, Some(Step::Results)),
+    (Step::KeptAddresses, Some(Step::Results)),
+    (Step::Addresses, Some(Step::Results)),
+    (Step::Results, None),
 ];
 
 /// Runs a round in which `cheaters` corrupt their dealings of `step` for `victims`. Returns the world, and

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use qpost_mpc::{MpcError, Session, SessionConfig};
 use qpost_protocol::codec::{decode, encode, hash_value};
-use qpost_protocol::parameters::get_lanes;
+use qpost_protocol::parameters::{get_lanes, get_max_lanes};
 use qpost_protocol::{Digest, ServerId, ServerSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -299,13 +299,17 @@ impl<'a> Attempt<'a> {
         if remaining.len() >= min_count { remaining } else { ready }
     }
 
-    /// Returns the lanes of this attempt's sharings among `participant_count` servers.
+    /// Returns the most lanes of this attempt's sharings among `participant_count` servers.
     ///
-    /// After repeated failures it gives up a third of the lanes. With all members, the attempt then
+    /// The first attempt survives the loss of 5%, and the second that of 10%. After repeated failures it gives up a third of the lanes. With all members, the attempt then
     /// survives t servers that stop midway, and locates t cheaters.
     pub fn get_lanes(&self, participant_count: usize) -> usize {
         let lanes = get_lanes(participant_count, self.state.threshold);
-        if self.id.index < FULL_LANE_ATTEMPTS { lanes } else { (2 * lanes / 3).max(1) }
+        match self.id.index {
+            0 => get_max_lanes(participant_count, self.state.threshold),
+            index if index < FULL_LANE_ATTEMPTS => lanes,
+            _ => (2 * lanes / 3).max(1),
+        }
     }
 
     /// Starts the computation. Only servers with equal `manifest` and `public_inputs` can take part in

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use qpost_field::Fp;
 use qpost_mpc::{PublishInput, publish_cells};
 use qpost_protocol::index::encode_stamp;
-use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::parameters::{get_dealer_quorum, get_publish_lanes};
 use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +87,9 @@ pub async fn run_publish(
         first_row,
         stamp: compute_stamp(seal),
     };
-    let lanes = attempt.get_lanes(manifest.participants.len());
+    let participant_count = manifest.participants.len();
+    let lanes = get_publish_lanes(participant_count, state.threshold, seal.layout.get_lanes());
+    let lanes = lanes.min(attempt.get_lanes(participant_count));
     let mut session = attempt.start_session(leader, &manifest, sealed.digest);
     let published = publish_cells(&mut session, state.get_parameters(), lanes, input).await?;
 
