@@ -18,7 +18,7 @@ use crate::inbox::HEADER_BYTES;
 use crate::merge::Merge;
 use crate::poll::{select_component_count, select_format};
 use crate::publish::{Delivery, get_plane_count, get_word_layout};
-use crate::shuffle::{Grid, list_power_counts};
+use crate::shuffle::{Components, Grid, get_component_count, list_power_counts};
 use crate::slices::Slicing;
 use crate::{Layout, Request, Step, balance_lanes};
 
@@ -78,8 +78,17 @@ impl Tally {
 
     fn add_shuffle(&mut self, grid: Grid, element_count: usize, input_lanes: usize) {
         let Grid { lanes, block_size, block_count, .. } = grid;
-        let input = self.get_layout([grid.input_plane_count, block_count, element_count], input_lanes, 1);
-        self.add_transposition(Step::Input, input, lanes);
+        let components = Components::new(get_component_count(lanes, self.threshold), element_count, input_lanes);
+        for elements in &components.elements {
+            let input = self.get_layout([grid.input_plane_count, block_count, elements.len()], input_lanes, 1);
+            self.add_transposition(Step::Input, input, lanes);
+        }
+        for _ in 1..components.elements.len() {
+            let copy = self.get_layout([block_size, block_count, block_size], lanes, 1);
+            self.add_transposition(Step::Permutations, copy, lanes);
+            // The lanes of each component have their own syndromes in two verifications, and those of the input.
+            self.add_opening(Step::SyndromeCheck, 3 * CHALLENGE_COUNT);
+        }
         let fillers = Request::randomize([grid.filler_plane_count, BODY_ELEMENTS, block_count], lanes);
         self.add_request(Step::Input, &fillers);
         for (size, count) in [(block_size, block_count), (block_count, block_size)] {
@@ -89,8 +98,8 @@ impl Tally {
             self.add_opening(Step::PowerSums, count * size.div_ceil(lanes));
             self.add_transposition(Step::Permutations, self.get_layout([size, count, size], lanes, 1), lanes);
         }
-        let cells = self.get_layout([element_count, block_size, block_count], lanes, 2);
-        self.add_transposition(Step::FirstStage, cells, lanes);
+        let merge = components.describe_products(grid, self.threshold);
+        self.add_request(Step::FirstStage, &Request::transpose_merged(self.servers.clone(), merge, Vec::new(), lanes));
     }
 
     /// Returns the lanes of the mailboxes.
@@ -144,7 +153,7 @@ impl Tally {
         let first = Layout::new([plane_count, STORED_CELL_ELEMENTS, code_lanes], code_lanes, degree);
         let component_count = select_component_count(first, lane_set_count, self.servers.len());
         let merge = Merge { first, component_count };
-        let request = Request::transpose_merged(self.servers.clone(), merge, Vec::new(), format.lanes);
+        let request = Request::transpose_merged(self.servers.clone(), merge, Vec::new(), format.lanes).without_checks();
         (0..lane_set_count / component_count).for_each(|_| self.add_request(Step::PollReplies, &request));
         format
     }

@@ -63,10 +63,12 @@ impl Request {
         Self { holders: Some(holders), ..Self::from_operation(Operation::Transpose(layout), source, lanes) }
     }
 
-    /// Like [`Request::transpose_from`] without checks, for the concatenated columns of the components of `merge`.
-    /// The degree of one component bounds the dealers, so [`Reshared::is_complete`] may be false of the result.
+    /// Like [`Request::transpose_from`], for the merged source of `components`, which is empty if this server has none.
+    ///
+    /// It needs the dealers of one component. Unless those exceed the merged degree, the caller must test the result with
+    /// [`Reshared::is_complete`] and [`Reshared::is_determined_by`].
     pub(crate) fn transpose_merged(holders: ServerSet, merge: Merge, components: Vec<Tensor>, lanes: usize) -> Self {
-        let request = Self::transpose_from(holders, merge.get_layout(), None, lanes).without_checks();
+        let request = Self::transpose_from(holders, merge.get_layout(), None, lanes);
         Self { sources: components, merge: Some(merge).filter(|merge| merge.component_count > 1), ..request }
     }
 
@@ -91,9 +93,9 @@ impl Request {
         Self { checks, ..self }
     }
 
-    /// Sets the result's [`Layout::first_lane`]. A verification covers no such lanes, so this also exempts the request.
+    /// Sets the result's [`Layout::first_lane`].
     pub(crate) fn with_first_lane(self, first_lane: usize) -> Self {
-        Self { first_lane, ..self.without_checks() }
+        Self { first_lane, ..self }
     }
 
     /// Deals without random points, which gives degree `lanes - 1` and reveals the source.
@@ -101,9 +103,9 @@ impl Request {
         Self { is_public: true, ..self }
     }
 
-    /// Returns the lanes of the result, unless it is exempt from verification.
-    pub(crate) fn get_verified_lanes(&self) -> Option<usize> {
-        (self.checks != Checks::None).then_some(self.lanes)
+    /// Returns the indices of the result's lane points, unless it is exempt from verification.
+    pub(crate) fn get_verified_lanes(&self) -> Option<Range<usize>> {
+        (self.checks != Checks::None).then_some(self.first_lane..self.first_lane + self.lanes)
     }
 
     fn get_output_layout(&self, threshold: usize) -> Layout {
@@ -234,6 +236,8 @@ pub(crate) struct Dealings {
     /// The layout of the result.
     pub layout: Layout,
     pub dealers: ServerSet,
+    /// The dealers that the request needs.
+    pub min_dealer_count: usize,
     /// One row per dealer, and one column per sharing.
     pub shares: Matrix,
     /// The mask of the exchange, unless these dealings are derived from others and enter no digest.
@@ -320,8 +324,8 @@ pub(crate) async fn deal_tasks<C: Channel>(
     });
     let wrap_dealings = |(index, (task, (dealers, shares))): (usize, (Task, _))| {
         let coin = Coin(hash_value("location", &(session.get_transcript(), index)));
-        let Task { operation, checks, layout, .. } = task;
-        Arc::new(Dealings { operation, checks, layout, dealers, shares, mask: mask.clone(), coin })
+        let Task { operation, checks, layout, min_dealer_count, .. } = task;
+        Arc::new(Dealings { operation, checks, layout, dealers, min_dealer_count, shares, mask: mask.clone(), coin })
     };
     let dealings: Vec<_> = tasks.into_iter().zip(received).enumerate().map(wrap_dealings).collect();
     session.unverified.extend(dealings.iter().cloned());

@@ -22,7 +22,7 @@ pub struct Layout {
     pub lanes: usize,
     /// The degree of each sharing.
     pub degree: usize,
-    /// The index of the first lane's point. It is nonzero only in polls, whose sharings have the dropbox code's points.
+    /// The index of the first lane's point. It is nonzero only in sharings whose products are merged with others.
     pub first_lane: usize,
 }
 
@@ -34,7 +34,12 @@ impl Layout {
 
     /// Returns the points at which each sharing has its secrets.
     pub fn list_lane_points(&self) -> Vec<Fp> {
-        (self.first_lane..self.first_lane + self.lanes).map(get_lane_point).collect()
+        self.get_lane_range().map(get_lane_point).collect()
+    }
+
+    /// Returns the indices of the lane points.
+    pub(crate) fn get_lane_range(&self) -> Range<usize> {
+        self.first_lane..self.first_lane + self.lanes
     }
 
     /// Returns the indices of the points of the lanes that hold a column.
@@ -98,6 +103,11 @@ impl Tensor {
     /// Returns all shares, ordered by tile, plane and row.
     pub fn get_shares(&self) -> &[Fp] {
         &self.shares
+    }
+
+    /// Returns the same shares with another [`Layout::first_lane`], which the caller knows to be their true one.
+    pub(crate) fn with_first_lane(self, first_lane: usize) -> Self {
+        Self { layout: Layout { first_lane, ..self.layout }, ..self }
     }
 
     pub(crate) fn get_shares_mut(&mut self) -> &mut [Fp] {

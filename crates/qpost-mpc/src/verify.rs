@@ -9,6 +9,8 @@
 //!
 //! If every source is computed from verified shares, step 3 needs neither factor nor mask, and joins step 2.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_field::{Fp, Matrix, Prf, compute_parity_matrix, dot_product};
@@ -51,7 +53,7 @@ pub(crate) async fn reshare_verified_sources<C: Channel>(
 ) -> Result<Vec<Tensor>, MpcError> {
     let is_verified = session.unverified.is_empty() && session.unwitnessed.is_empty();
     session.abort_on_error(require_argument(is_verified, "every earlier dealing must be verified"))?;
-    let lanes = requests.iter().filter_map(Request::get_verified_lanes).max().unwrap_or(1);
+    let (lanes, first_lanes) = summarize_lanes(requests.iter().filter_map(Request::get_verified_lanes));
     requests.extend(request_degree_masks(session.config.participants.len(), lanes));
     let mut results = reshare_all(session, step, requests).await?;
     let [_, degree_mask] = take_array(&mut results);
@@ -63,19 +65,37 @@ pub(crate) async fn reshare_verified_sources<C: Channel>(
     let coin = draw_coin(session, &quorum).await;
     let coin = session.abort_on_error(coin)?;
     let sums = CheckSums::from_dealings(&dealings, layout, session.get_own_point(), coin);
-    let syndromes = Tensor::from_fn(layout, |_, _, index| sums.syndromes[index]);
-    let [syndromes] = take_array(&mut verify_degrees(session, &sums, &degree_mask, &[&syndromes]).await?);
+    let syndromes = list_syndromes(&sums.syndromes, layout, &first_lanes);
+    let syndromes = verify_degrees(session, &sums, &degree_mask, &Vec::from_iter(&syndromes)).await?;
     require_zero_syndromes(session, &syndromes, dealings).await?;
     Ok(results)
+}
+
+/// Returns the most lanes that any of `lane_ranges` has, and the first lane of each. Each first lane has its own
+/// combination of syndromes, since a syndrome is zero only in the lanes of its dealings.
+fn summarize_lanes(lane_ranges: impl Iterator<Item = Range<usize>>) -> (usize, BTreeSet<usize>) {
+    lane_ranges.fold((1, BTreeSet::from([0])), |(lanes, mut first_lanes), range| {
+        first_lanes.insert(range.start);
+        (lanes.max(range.len()), first_lanes)
+    })
+}
+
+/// Returns the entry of `sums` for each of `first_lanes`, with `layout` at that first lane.
+fn list_syndromes(sums: &SyndromeSums, layout: Layout, first_lanes: &BTreeSet<usize>) -> Vec<Tensor> {
+    let create_tensor = |&first_lane: &usize| {
+        let shares = sums.get(&first_lane).copied().unwrap_or_default();
+        Tensor::from_fn(Layout { first_lane, ..layout }, |_, _, index| shares[index])
+    };
+    first_lanes.iter().map(create_tensor).collect()
 }
 
 /// Fails the session unless `syndromes` are zero, after locating the wrong dealers of `dealings`.
 async fn require_zero_syndromes<C: Channel>(
     session: &mut Session<C>,
-    syndromes: &OpenedTensor,
+    syndromes: &[OpenedTensor],
     dealings: Vec<Arc<Dealings>>,
 ) -> Result<(), MpcError> {
-    if syndromes.is_zero() {
+    if syndromes.iter().all(OpenedTensor::is_zero) {
         return Ok(());
     }
     let location = accuse_wrong_dealers(session, dealings).await;
@@ -97,8 +117,7 @@ async fn collect_checked_dealings<C: Channel>(
     }
     unverified.extend(session.unverified.iter().filter(|dealings| dealings.checks != Checks::None).cloned());
     for dealings in unverified.iter().filter(|dealings| dealings.checks == Checks::DegreeAndSyndromes) {
-        let source_degree = dealings.get_source_layout().map_or(0, |source| source.degree);
-        quorum.require_count(&dealings.dealers, get_dealer_quorum(session.config.threshold, source_degree));
+        quorum.require_count(&dealings.dealers, dealings.min_dealer_count);
     }
     Ok(unverified)
 }
@@ -114,9 +133,9 @@ fn request_degree_masks(participant_count: usize, lanes: usize) -> [Request; 2] 
 #[must_use]
 pub(crate) struct SyndromeCheck {
     pub coin: Coin,
-    /// A random combination of the syndromes of the clients' sharings. It depends only on errors.
-    pub input_syndromes: Tensor,
-    masked_syndromes: Tensor,
+    /// Random combinations of the syndromes of the clients' sharings. They depend only on errors.
+    pub input_syndromes: Vec<Tensor>,
+    masked_syndromes: Vec<Tensor>,
     quorum: Quorum,
     dealings: Vec<Arc<Dealings>>,
 }
@@ -129,9 +148,9 @@ impl SyndromeCheck {
         session: &mut Session<C>,
         extra_tensors: &[&Tensor],
     ) -> Result<Vec<OpenedTensor>, MpcError> {
-        let tensors = [extra_tensors, &[&self.masked_syndromes]].concat();
+        let tensors = [extra_tensors, &Vec::from_iter(&self.masked_syndromes)].concat();
         let mut opened = open_all(session, Step::SyndromeCheck, &tensors, self.quorum).await?;
-        let [syndromes] = take_array(&mut opened);
+        let syndromes = opened.split_off(extra_tensors.len());
         require_zero_syndromes(session, &syndromes, self.dealings).await?;
         Ok(opened)
     }
@@ -145,13 +164,14 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
 ) -> Result<(Vec<Tensor>, SyndromeCheck), MpcError> {
     let (threshold, point) = (session.config.threshold, session.get_own_point());
     let is_checked = |dealings: &&Arc<Dealings>| dealings.checks != Checks::None;
-    let earlier_lanes = session.unverified.iter().filter(is_checked).map(|dealings| dealings.layout.lanes);
-    let lanes = earlier_lanes.chain(requests.iter().filter_map(Request::get_verified_lanes)).max().unwrap_or(1);
+    let earlier_lanes = session.unverified.iter().filter(is_checked).map(|dealings| dealings.layout.get_lane_range());
+    let (lanes, first_lanes) =
+        summarize_lanes(earlier_lanes.chain(requests.iter().filter_map(Request::get_verified_lanes)));
     let layout = Layout::new([1, CHALLENGE_COUNT, lanes], lanes, get_degree(threshold, lanes));
     requests.extend(request_degree_masks(session.config.participants.len(), lanes));
     requests.extend([
-        Request::randomize([1, CHALLENGE_COUNT, lanes], lanes),
-        request_zero_mask([1, CHALLENGE_COUNT, lanes], lanes, threshold),
+        Request::randomize([first_lanes.len(), CHALLENGE_COUNT, lanes], lanes),
+        request_zero_mask([first_lanes.len(), CHALLENGE_COUNT, lanes], lanes, threshold),
     ]);
     let mut results = reshare_all(session, step, requests).await?;
     let [_, degree_mask, factors, zero_mask] = take_array(&mut results);
@@ -166,9 +186,19 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     let sums = CheckSums::from_dealings(&unverified, layout, point, coin);
     verify_degrees(session, &sums, &degree_mask, &[]).await?;
 
-    let mut masked_syndromes = Tensor::from_fn(layout, |_, _, index| sums.syndromes[index]).multiply_elements(&factors);
-    masked_syndromes.add_tensor(&build_zero_mask(&zero_mask, threshold, point));
-    let input_syndromes = Tensor::from_fn(layout, |_, _, index| sums.input_syndromes[index]);
+    let mask_syndromes = |(index, syndromes): (usize, Tensor)| {
+        // A random sharing is a uniformly random polynomial, so it is one at any lanes.
+        let select_plane = |randomness: &Tensor| {
+            let plane = randomness.gather_rows(1, randomness.get_layout().row_count, |_, row| Some((index, row)));
+            plane.with_first_lane(syndromes.get_layout().first_lane)
+        };
+        let mut masked = syndromes.multiply_elements(&select_plane(&factors));
+        masked.add_tensor(&build_zero_mask(&select_plane(&zero_mask), threshold, point));
+        masked
+    };
+    let syndromes = list_syndromes(&sums.syndromes, layout, &first_lanes);
+    let masked_syndromes = syndromes.into_iter().enumerate().map(mask_syndromes).collect();
+    let input_syndromes = list_syndromes(&sums.input_syndromes, layout, &first_lanes);
     Ok((results, SyndromeCheck { coin, input_syndromes, masked_syndromes, quorum, dealings: unverified }))
 }
 
@@ -214,12 +244,15 @@ pub(crate) async fn verify_degrees<C: Channel>(
     Ok(opened)
 }
 
+/// The combinations of syndromes, by first lane.
+type SyndromeSums = BTreeMap<usize, [Fp; CHALLENGE_COUNT]>;
+
 /// This server's shares of the random combinations, one for each challenge.
 #[derive(Default)]
 pub(crate) struct CheckSums {
     dealings: [Fp; CHALLENGE_COUNT],
-    syndromes: [Fp; CHALLENGE_COUNT],
-    input_syndromes: [Fp; CHALLENGE_COUNT],
+    syndromes: SyndromeSums,
+    input_syndromes: SyndromeSums,
 }
 
 impl CheckSums {
@@ -251,8 +284,9 @@ impl CheckSums {
             let parity = compute_parity_matrix(&get_server_points(&dealings.dealers), source.degree);
             let weights = draw_challenges(stream, parity.row_count()).multiply(&parity);
             // The factor makes the lanes that only the target has zero as well.
-            let factor = evaluate_vanishing_polynomial(dealings.layout.lanes..target.lanes, point);
-            add_combination(sums, &weights, factor);
+            let lanes = dealings.layout.get_lane_range();
+            let factor = evaluate_vanishing_polynomial(lanes.end..lanes.start + target.lanes, point);
+            add_combination(sums.entry(lanes.start).or_default(), &weights, factor);
         }
     }
 }
@@ -281,7 +315,7 @@ pub(crate) fn request_zero_mask([planes, rows, columns]: [usize; 3], lanes: usiz
 /// so no dealer can add an error to a masked value.
 pub(crate) fn build_zero_mask(randomness: &Tensor, threshold: usize, point: Fp) -> Tensor {
     let layout = randomness.get_layout();
-    let vanishing = evaluate_vanishing_polynomial(0..layout.lanes, point);
+    let vanishing = evaluate_vanishing_polynomial(layout.get_lane_range(), point);
     let weights: Vec<Fp> =
         get_mask_shifts(layout.lanes, threshold).into_iter().map(|shift| vanishing * point.pow(shift)).collect();
     let layout = Layout { row_count: layout.row_count / weights.len().max(1), degree: 2 * layout.degree, ..layout };

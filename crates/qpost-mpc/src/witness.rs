@@ -92,8 +92,17 @@ pub(crate) async fn exchange_witnesses<C: Channel>(
             let sharing_count = combinations.values().next().map_or(0, Vec::len);
             let shares = Matrix::from_vec(dealers.len(), sharing_count, combinations.into_values().flatten().collect());
             let coin = Coin(hash_value("witness location", &(transcript, checked.len())));
-            let Task { checks, layout, .. } = sliced.task;
-            checked.push(Arc::new(Dealings { operation, checks, layout, dealers, shares, mask: None, coin }));
+            let Task { checks, layout, min_dealer_count, .. } = sliced.task;
+            checked.push(Arc::new(Dealings {
+                operation,
+                checks,
+                layout,
+                dealers,
+                min_dealer_count,
+                shares,
+                mask: None,
+                coin,
+            }));
         }
     }
     Ok(checked)

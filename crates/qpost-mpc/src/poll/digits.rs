@@ -119,6 +119,7 @@ fn request_digits(plan: &PollPlan, key @ (layout, lane_set): RequestKey, sharing
         })
     });
     Request::transpose_from(sharings.get_dealers(layout), source_layout, source, plan.code_lanes)
+        .without_checks()
         .with_first_lane(lane_set * plan.code_lanes)
 }
 

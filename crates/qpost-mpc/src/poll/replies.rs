@@ -63,7 +63,7 @@ fn create_requests(
             let merge = Merge { first: get_source_layout(plan, window, first_set), component_count };
             let components: Option<Vec<Tensor>> = (first_set..first_set + component_count).map(get_component).collect();
             let (holders, components) = (window.holders.clone(), components.unwrap_or_default());
-            requests.push(Request::transpose_merged(holders, merge, components, format.lanes));
+            requests.push(Request::transpose_merged(holders, merge, components, format.lanes).without_checks());
         }
     }
     requests

@@ -4,12 +4,14 @@
 //! of a dealer. It depends only on their errors and never on a cell, so it is safe to open.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use qpost_field::Fp;
+use qpost_field::{Fp, add_assign};
 use qpost_protocol::ServerSet;
 use qpost_protocol::parameters::{CellLayout, get_degree};
 
 use super::InputGroup;
+use super::first_stage::{Components, get_component_count};
 use super::grid::{Grid, Slot};
 use crate::coin::CHALLENGE_COUNT;
 use crate::correction::{ClientSharings, Decoding, correct_sharings, fill_missing_shares};
@@ -29,18 +31,29 @@ struct Group {
 }
 
 impl Group {
-    /// Requests that `dealers` turn `[i, b; w]` into `[i, w; b]`. The slots of other groups are zero.
-    fn create_request(&self, dealers: &ServerSet, lanes: usize) -> Request {
-        let source = self.sharings.shares.as_ref().map(|shares| {
-            let mut source = Tensor::zeros(self.layout);
-            for (share, slot) in shares.iter().zip(&self.slots) {
-                for (tile, &value) in share.iter().enumerate() {
-                    source.get_plane_mut(tile, slot.plane)[slot.block] = value;
+    /// Returns the rows of a client's sharing that hold `elements`.
+    fn get_rows(&self, elements: &Range<usize>) -> Range<usize> {
+        elements.start / self.layout.lanes..elements.end.div_ceil(self.layout.lanes)
+    }
+
+    /// Requests that `dealers` turn `[i, b; w]` into `[i, w; b]`, once for the rows that hold each of `components`. The
+    /// slots of other groups are zero.
+    fn create_requests(&self, dealers: &ServerSet, components: &Components, lanes: usize) -> Vec<Request> {
+        let create_request = |(component, elements): (usize, &Range<usize>)| {
+            let rows = self.get_rows(elements);
+            let layout = Layout { column_count: rows.len() * self.layout.lanes, ..self.layout };
+            let source = self.sharings.shares.as_ref().map(|shares| {
+                let mut source = Tensor::zeros(layout);
+                for (share, slot) in shares.iter().zip(&self.slots) {
+                    for (tile, &value) in share[rows.clone()].iter().enumerate() {
+                        source.get_plane_mut(tile, slot.plane)[slot.block] = value;
+                    }
                 }
-            }
-            source
-        });
-        Request::transpose_from(dealers.clone(), self.layout, source, lanes)
+                source
+            });
+            Request::transpose_from(dealers.clone(), layout, source, lanes).with_first_lane(component * lanes)
+        };
+        components.elements.iter().enumerate().map(create_request).collect()
     }
 }
 
@@ -48,6 +61,7 @@ impl Group {
 pub(super) struct Inputs {
     pub grid: Grid,
     pub cell_layout: CellLayout,
+    pub components: Components,
     threshold: usize,
     groups: Vec<Group>,
 }
@@ -76,22 +90,40 @@ impl Inputs {
             Ok(Group { dealers, layout, slots: slots.by_ref().take(input_count).collect(), sharings })
         };
         let groups = groups.into_iter().filter(|group| group.submission_count > 0).map(create_group);
-        let groups = groups.collect::<Result<_, MpcError>>()?;
-        Ok(Self { grid, cell_layout, threshold: session.config.threshold, groups })
+        let groups: Vec<Group> = groups.collect::<Result<_, MpcError>>()?;
+        // A row of another group may hold elements of two components, and is then dealt for both.
+        let input_lanes = groups.iter().max_by_key(|group| group.slots.len()).map_or(1, |group| group.layout.lanes);
+        let threshold = session.config.threshold;
+        let component_count = get_component_count(grid.lanes, threshold);
+        let components = Components::new(component_count, cell_layout.get_element_count(), input_lanes);
+        Ok(Self { grid, cell_layout, components, threshold, groups })
     }
 
-    /// Returns one request for each group. A nonzero syndrome of theirs does not fail the next verification.
+    /// Returns one request for each group and component. A nonzero syndrome of theirs does not fail the next verification.
     pub fn create_requests(&self) -> Vec<Request> {
-        let requests = self.groups.iter().map(|group| group.create_request(&group.dealers, self.grid.lanes));
+        let requests = self
+            .groups
+            .iter()
+            .flat_map(|group| group.create_requests(&group.dealers, &self.components, self.grid.lanes));
         requests.map(|request| request.with_checks(Checks::DegreeAndInputSyndromes)).collect()
     }
 
-    /// Adds the `results` of all groups to the input planes, `[i, w; b]`.
+    /// Adds the `results` of all groups to the input planes, `[i, w; b]`. Each row w has its component's lanes.
     pub fn combine_cells(&self, results: Vec<Tensor>) -> Tensor {
         let layout =
             self.grid.get_layout(self.grid.input_plane_count, self.cell_layout.get_element_count(), self.threshold);
         let mut cells = Tensor::zeros(layout);
-        results.iter().for_each(|result| cells.add_tensor(result));
+        for (group, results) in self.groups.iter().zip(results.chunks(self.components.elements.len())) {
+            for (result, elements) in results.iter().zip(&self.components.elements) {
+                let first_row = elements.start - group.get_rows(elements).start * group.layout.lanes;
+                for (tile, plane) in (0..layout.get_tile_count())
+                    .flat_map(|tile| (0..layout.plane_count).map(move |plane| (tile, plane)))
+                {
+                    let shares = &result.get_plane(tile, plane)[first_row..][..elements.len()];
+                    add_assign(&mut cells.get_plane_mut(tile, plane)[elements.clone()], shares);
+                }
+            }
+        }
         cells
     }
 
@@ -113,8 +145,12 @@ impl Inputs {
         if rejected_count > limit {
             return Err(MpcError::TooManyRejections { rejected_count, limit });
         }
-        let requests = self.groups.iter().map(|group| group.create_request(&group.sharings.holders, self.grid.lanes));
-        let results = reshare_all(session, Step::Input, requests.collect()).await?;
+        let requests = self
+            .groups
+            .iter()
+            .flat_map(|group| group.create_requests(&group.sharings.holders, &self.components, self.grid.lanes))
+            .collect();
+        let results = reshare_all(session, Step::Input, requests).await?;
         Ok((self.combine_cells(results), invalid_slots))
     }
 

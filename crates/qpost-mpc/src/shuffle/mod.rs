@@ -1,5 +1,6 @@
 //! The steps of a round before the seal: validate, pad, shuffle and verify.
 
+mod first_stage;
 mod grid;
 mod input;
 mod pad;
@@ -11,6 +12,8 @@ use qpost_field::Fp;
 use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, Parameters};
 use qpost_protocol::{Digest, ServerSet};
 
+pub(crate) use self::first_stage::{Components, get_component_count};
+use self::first_stage::{request_copies, run_first_stage};
 pub(crate) use self::grid::Grid;
 use self::input::Inputs;
 use self::pad::PaddingMask;
@@ -21,7 +24,7 @@ use self::validate::validate_cells;
 use crate::error::require_argument;
 use crate::reshare::{run_pipelines, take_array};
 use crate::verify::reshare_and_verify_degrees;
-use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare, reshare_all, reshare_and_verify};
+use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare_all, reshare_and_verify};
 
 /// The submissions of one epoch. Everything but `shares` is public, and the same on all participants.
 pub struct InputGroup {
@@ -100,6 +103,7 @@ async fn run_shuffle<C: Channel>(
     let [first_keys, second_keys, filler_bodies, seeds, masks] = take_array(&mut results);
 
     let cells = inputs.combine_cells(results);
+    let components = inputs.components.clone();
     let seed_squares = PaddingMask::request_squares(&seeds, grid.lanes);
     let (valid, seed_squares) = validate_cells(session, inputs, cells, &masks, seed_squares).await?;
 
@@ -120,22 +124,21 @@ async fn run_shuffle<C: Channel>(
             return Err(error);
         }
     };
-    let requests = [
-        Request::transpose(first_permutations, grid.lanes),
+    let mut requests = request_copies(&first_permutations, threshold);
+    requests.extend([
         Request::transpose(sealed_permutations.clone(), grid.lanes),
         padding.request_keep_bits(&masked_count, grid),
-    ];
-    let [first_permutations, second_permutations, filler_bits] = reshare(session, Step::Permutations, requests).await?;
+    ]);
+    let mut first_permutations = reshare_all(session, Step::Permutations, requests).await?;
+    let [second_permutations, filler_bits] = take_array(&mut first_permutations);
 
     // `[i, w; b]`: element w of the cell at position i of block b.
     let mut cells = Tensor::zeros(grid.get_layout(grid.block_size, cell_layout.get_element_count(), threshold));
     cells.write_block(0, 0, &valid.cells);
     cells.write_block(grid.input_plane_count, 0, &filler_bodies);
     cells.write_block(grid.input_plane_count, CellLayout::KEEP_INDEX, &filler_bits);
-    // `[j, w; b]` becomes `[w, b; j]`: the cells at position j of all blocks form block j of the second stage.
-    let request = Request::transpose(first_permutations.multiply_columns(&cells).swap_planes_and_rows(), grid.lanes);
-    drop((cells, valid.cells, first_permutations));
-    let [cells] = reshare(session, Step::FirstStage, [request]).await?;
+    drop(valid.cells);
+    let cells = run_first_stage(session, grid, &components, first_permutations, cells).await?;
 
     // Only the keep bits pass the second stage here. The kept cells follow after the seal.
     let keep_bits = cells.gather_rows(grid.block_count, 1, |position, _| Some((CellLayout::KEEP_INDEX, position)));

@@ -44,10 +44,10 @@ pub(super) async fn validate_cells<C: Channel>(
     let [mut block_counts, side_result] = take_array(&mut results);
     let mut coin = check.coin;
     let syndromes = check.input_syndromes.clone();
-    let [syndromes] = take_array(&mut check.finish(session, &[&syndromes]).await?);
+    let syndromes = check.finish(session, &Vec::from_iter(&syndromes)).await?;
 
     let mut rejected_slots = BTreeSet::new();
-    if !syndromes.is_zero() {
+    if !syndromes.iter().all(OpenedTensor::is_zero) {
         // The constraints of a cell that a dealer has altered would reveal its address.
         (cells, rejected_slots) = inputs.correct_cells(session).await?;
         (block_counts, coin) = count_and_verify(session, &cells).await?;
