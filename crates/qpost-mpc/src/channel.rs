@@ -76,15 +76,10 @@ define_steps! {
     KeptAddresses = "kept_addresses",
     /// Reshares the address digits and the previous mailboxes into the layout of their product.
     Addresses = "addresses",
-<<<<<<< HEAD
-    /// Reshares the updated mailboxes.
-    Mailboxes = "mailboxes",
-    /// Deals and opens a public vector of one server: the headers of fetches.
-    Broadcast = "broadcast",
-=======
     /// Reshares the kept bodies into the dropbox code, and the updated mailboxes.
     Results = "results",
->>>>>>> fa74b2e (Widen the mailboxes' lanes, and let a first attempt save a tile)
+    /// Deals and opens a public vector of one server: the headers of fetches.
+    Broadcast = "broadcast",
     /// Reshares the row digits of polls.
     PollDigits = "poll_digits",
     /// Reshares the replies to polls.
