@@ -98,8 +98,9 @@ in the last warm-up round, so part of the stall precedes the first message.
 
 | servers | cheaters | all receivers | one receiver each | all messages omitted |
 |---|---|---|---|---|
-| 20 | 4 (20%) | 2 rounds, 16 | 2 rounds, 16 | 2 rounds, 16 |
+| 20 | 4 (20%) | 2 or 4 rounds in two builds, 16 | 2 rounds, 16 | 2 rounds, 16 |
 | 40 | 8 (20%) | 4 rounds, 32 | 3 rounds, 32 | 4 rounds, 32 |
+| 60 | 12 (20%) | 2 rounds, 48 | 2 rounds, 48 | 2 rounds, 48 |
 
 ## Not done
 

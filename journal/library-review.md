@@ -11,6 +11,9 @@ It is not an audit. [An earlier review](invariant-review.md#checked-without-a-fi
 | `vodozemac` 0.11.1 | The client edited the private layout of a pickle. | It uses the public low-level interface only. See [end-to-end.md](end-to-end.md). | `converses_with_a_session_of_the_library_and_keeps_five_chains` |
 | `snow` 0.10.3, `serde` | `snow` wipes no key, and `serde` buffers the keys of a tagged enum in growing vectors. No caller can reach either copy. | The binaries wipe every freed heap block, with `zeroizing-alloc`. That covers shares too. Copies on the stack remain. | None: reading freed memory is undefined behavior. |
 
+Wiping took 14.8, 16.3 and 12.5 CPU seconds against 13.1, 13.8 and 13.6 without, for one simulated seed of 20 servers, run
+alternately in a development build on an overloaded machine. The mean is 8% higher, which is inside the spread.
+
 ## Malachite
 
 Read: the handlers of votes, proposals, certificates, timeouts and decisions, `process!`, and the driver's multiplexer. Not

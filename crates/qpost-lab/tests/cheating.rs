@@ -180,8 +180,8 @@ fn dealer_with_one_victim_is_excluded_together_with_it() {
 
 #[test]
 fn delivery_resumes_although_a_fifth_of_the_servers_each_corrupt_one_receiver() {
-    let scenario = Scenario::new(10, 2, &[], CorruptionMode::LastElement);
-    assert_eq!(assert_delivery(&Scenario { receivers: Receivers::One, ..scenario }).participant_count, 8);
+    let scenario = Scenario::new(20, 4, &[], CorruptionMode::LastElement);
+    assert_eq!(assert_delivery(&Scenario { receivers: Receivers::One, ..scenario }).participant_count, 16);
 }
 
 #[test]
