@@ -192,6 +192,25 @@ impl<C: Channel> Session<C> {
         collection: &mut Collection,
         quorum: &Quorum,
         awaited: &ServerSet,
+        accept: impl FnMut(ServerId, Bytes) -> bool,
+    ) -> Result<(), MpcError> {
+        let start = Instant::now();
+        let result = self.wait_for_messages(collection, quorum, awaited, accept).await;
+        tracing::trace!(
+            step = collection.step.get_name(),
+            millis = start.elapsed().as_millis(),
+            accepted_count = collection.accepted.len(),
+            missing_count = awaited.difference(&collection.accepted).len(),
+            "collection ended"
+        );
+        result
+    }
+
+    async fn wait_for_messages(
+        &mut self,
+        collection: &mut Collection,
+        quorum: &Quorum,
+        awaited: &ServerSet,
         mut accept: impl FnMut(ServerId, Bytes) -> bool,
     ) -> Result<(), MpcError> {
         let (step, leader) = (collection.step, self.config.leader);

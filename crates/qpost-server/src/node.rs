@@ -71,6 +71,11 @@ impl Node {
         self.parameters.get_round_at(self.environment.clock.get_unix_millis())
     }
 
+    /// Returns the time since the deadline of `round`, which is negative before it.
+    pub fn get_millis_after_deadline(&self, round: Round) -> i64 {
+        self.environment.clock.get_unix_millis().wrapping_sub(self.parameters.get_round_time(round, 1.0)).cast_signed()
+    }
+
     pub async fn sleep_until_round_time(&self, round: Round, fraction: f64) {
         self.environment.clock.sleep_until(self.parameters.get_round_time(round, fraction)).await;
     }
@@ -100,7 +105,7 @@ impl Node {
     }
 
     pub fn report_phase(&self, round: Round, phase: Phase) {
-        tracing::debug!(round, ?phase, "phase started");
+        tracing::debug!(round, ?phase, millis_after_deadline = self.get_millis_after_deadline(round), "phase started");
         self.observer.observe_event(&ServerEvent::PhaseStarted { round, phase });
     }
 

@@ -2,6 +2,7 @@
 
 mod fuzzing;
 mod host;
+mod link;
 mod network;
 mod panics;
 mod parallel;

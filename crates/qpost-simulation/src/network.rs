@@ -12,6 +12,7 @@ use rand::RngExt;
 use tokio::io::ReadBuf;
 
 use crate::HostId;
+use crate::link::LinkQueue;
 
 /// The bytes that a socket may have sent and its peer not yet read.
 const WINDOW_BYTES: usize = 256 << 10;
@@ -32,6 +33,12 @@ struct Packet {
     source: HostId,
     socket: SocketId,
     segment: Segment,
+}
+
+impl Packet {
+    fn get_payload_bytes(&self) -> usize {
+        if let Segment::Data(data) = &self.segment { data.len() } else { 0 }
+    }
 }
 
 /// The arrival time and a sequence number.
@@ -63,13 +70,30 @@ struct ListenerState {
 pub(crate) struct HostState {
     pub(crate) name: String,
     pub(crate) extra_delay: u64,
+    pub(crate) uplink: LinkQueue,
+    pub(crate) downlink: LinkQueue,
     pub(crate) is_powered_off: bool,
     /// Invalidates the socket handles of earlier runs of the host.
     pub(crate) crash_count: u64,
     listeners: BTreeMap<u16, ListenerState>,
     in_flight: BTreeMap<PacketKey, Packet>,
+    /// The packets in the queue of `downlink`, with the times at which they leave it.
+    downlink_packets: VecDeque<(PacketKey, Packet)>,
     /// Packets that a partition or a power loss stopped, with their sequence numbers.
     held: Vec<(u64, Packet)>,
+}
+
+impl HostState {
+    /// Removes the next packet that has passed the downlink before time `end`.
+    fn pop_packet(&mut self, end: u64) -> Option<(PacketKey, Packet)> {
+        while self.downlink_packets.front().is_none_or(|&((arrival, _), _)| arrival >= end) {
+            let ((arrival, sequence), packet) =
+                self.in_flight.first_entry().filter(|entry| entry.key().0 < end)?.remove_entry();
+            let arrival = self.downlink.transmit_packet(arrival, packet.get_payload_bytes());
+            self.downlink_packets.push_back(((arrival, sequence), packet));
+        }
+        self.downlink_packets.pop_front()
+    }
 }
 
 pub(crate) struct Network {
@@ -119,7 +143,8 @@ impl Network {
 
     fn send_packet(&mut self, now: u64, destination: HostId, packet: Packet) {
         let latency = self.rng.random_range(self.latency.clone()) + self.hosts[packet.source.0].extra_delay;
-        let mut arrival = now.max(self.now) + latency;
+        let uplink = &mut self.hosts[packet.source.0].uplink;
+        let mut arrival = uplink.transmit_packet(now.max(self.now), packet.get_payload_bytes()) + latency;
         if let Some(socket) = self.sockets.get_mut(&packet.socket) {
             arrival = arrival.max(socket.last_arrival);
             socket.last_arrival = arrival;
@@ -140,13 +165,14 @@ impl Network {
     }
 
     pub(crate) fn get_next_arrival(&self, host: HostId) -> Option<u64> {
-        self.hosts[host.0].in_flight.first_key_value().map(|(&(arrival, _), _)| arrival)
+        let HostState { in_flight, downlink_packets, .. } = &self.hosts[host.0];
+        let keys = in_flight.keys().next().into_iter().chain(downlink_packets.front().map(|(key, _)| key));
+        keys.map(|&(arrival, _)| arrival).min()
     }
 
     /// Delivers the packets that reach `host` before time `end`.
     pub(crate) fn deliver_packets(&mut self, host: HostId, end: u64) {
-        while let Some(entry) = self.hosts[host.0].in_flight.first_entry().filter(|entry| entry.key().0 < end) {
-            let ((arrival, sequence), packet) = entry.remove_entry();
+        while let Some(((arrival, sequence), packet)) = self.hosts[host.0].pop_packet(end) {
             if self.hosts[host.0].is_powered_off || self.blocked_paths.contains(&(packet.source, host)) {
                 self.hosts[host.0].held.push((sequence, packet));
             } else {
@@ -158,7 +184,9 @@ impl Network {
     /// Retransmits the held packets. They arrive before all later packets, or are held again.
     pub(crate) fn release_packets(&mut self) {
         for host in &mut self.hosts {
-            host.in_flight.extend(host.held.drain(..).map(|(sequence, packet)| ((self.now, sequence), packet)));
+            for (sequence, packet) in host.held.drain(..).rev() {
+                host.downlink_packets.push_front(((self.now, sequence), packet));
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! it, so the order of the hosts does not affect arrival times.
 
 use std::fmt::Display;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -336,6 +337,13 @@ impl Simulation {
         let mut network = self.network.lock();
         network.blocked_paths.clear();
         network.release_packets();
+    }
+
+    /// Limits the host's link to `bits_per_second` in each direction, TCP and IP headers included. Excess packets
+    /// queue, and are never dropped. `None`, the default, is unlimited.
+    pub fn set_host_bandwidth(&mut self, host: HostId, bits_per_second: Option<NonZeroU64>) {
+        let state = &mut self.network.lock().hosts[host.0];
+        (state.uplink.bits_per_second, state.downlink.bits_per_second) = (bits_per_second, bits_per_second);
     }
 
     /// Adds `delay` to the latency of each packet that the host sends from now on.

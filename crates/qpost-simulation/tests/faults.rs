@@ -173,3 +173,16 @@ fn watch_wakes_waiters_in_a_seeded_order() {
     };
     assert_eq!(record_order(), record_order());
 }
+
+#[test]
+fn bandwidth_limits_each_direction_and_keeps_the_order() {
+    let mut simulation = start_echo_server(1);
+    simulation.set_host_bandwidth(SERVER, std::num::NonZeroU64::new(800_000));
+    let data = Vec::from_iter((0..100_000).map(|index| (index % 251) as u8));
+    let echo = start_transfer(&mut simulation, data.clone());
+    // The data is one packet, which takes 1.05 s in the downlink before its echo enters the uplink.
+    simulation.run_for(2 * SECOND).unwrap();
+    assert!((1..data.len()).contains(&echo.lock().0.len()));
+    simulation.run_for(SECOND / 2).unwrap();
+    assert!(echo.lock().0 == data);
+}

@@ -16,6 +16,7 @@ use rand::RngExt;
 use tokio::sync::Notify;
 
 use super::logging::set_log_time;
+use super::{LinkOptions, SimulationOptions};
 use crate::disk;
 use crate::driver::{BOOTSTRAP_SERVER_COUNT, Fleet};
 use crate::node::Sink;
@@ -44,6 +45,7 @@ pub(super) struct SimulatedFleet {
     simulation: Simulation,
     rng: Rng,
     has_clock_skew: bool,
+    links: LinkOptions,
     network: Network,
     /// All admitted servers, newest first.
     endpoints: Arc<Mutex<Vec<Endpoint>>>,
@@ -66,8 +68,9 @@ fn add_server_host(simulation: &mut Simulation, server: usize) -> (HostId, Serve
 
 impl SimulatedFleet {
     /// Provisions the network, and starts the founding servers and the clients.
-    pub fn start_nodes(header: &Header, round_millis: u64, has_clock_skew: bool, seed: u64) -> Result<Self> {
-        let mut simulation = Simulation::new(seed);
+    pub fn start_nodes(header: &Header, options: &SimulationOptions, has_clock_skew: bool, seed: u64) -> Result<Self> {
+        let (round_millis, links) = (options.round_seconds * 1000, options.links);
+        let mut simulation = Simulation::with_options(seed, links.build_simulation_options());
         let organizer = simulation.add_host("organizer");
         let (server_hosts, servers): (Vec<_>, Vec<_>) =
             (0..header.servers).map(|server| add_server_host(&mut simulation, server)).unzip();
@@ -92,6 +95,7 @@ impl SimulatedFleet {
             rng: simulation.create_rng(),
             simulation,
             has_clock_skew,
+            links,
             endpoints: Arc::new(Mutex::new(endpoints.collect())),
             network,
             servers: Vec::new(),
@@ -127,14 +131,15 @@ impl SimulatedFleet {
         let offset_millis =
             self.skew_clock(host, (genesis_timeline.round_millis as f64 * MAX_SERVER_SKEW_ROUNDS) as i64);
         let (sink, endpoints, plan) = (self.create_sink(), self.endpoints.clone(), Arc::<Mutex<FaultPlan>>::default());
-        let shutdown = Arc::new(Notify::new());
+        let (shutdown, upload_mbit_per_second) = (Arc::new(Notify::new()), self.links.get_mbit_per_second(server));
+        self.simulation.set_host_bandwidth(host, self.links.get_bits_per_second(server));
         self.servers.push(Server { host, plan: plan.clone(), shutdown: shutdown.clone(), next_disk: None });
         self.simulation.start_program(host, move |environment| {
             let clock = environment.clock.with_offset(-offset_millis);
             let observer = Arc::new(LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone()));
             let options = ServerOptions {
                 listen_address: None,
-                upload_mbit_per_second: None,
+                upload_mbit_per_second,
                 bootstrap: endpoints.lock().clone(),
                 observer,
             };

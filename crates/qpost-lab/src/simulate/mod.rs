@@ -2,6 +2,7 @@
 
 mod faults;
 mod fleet;
+mod links;
 mod logging;
 
 use std::num::NonZeroUsize;
@@ -15,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::faults::Fault;
 use self::fleet::SimulatedFleet;
+pub use self::links::LinkOptions;
 pub use self::logging::init_logging;
 use crate::driver::{DriverOptions, replay_workload};
 use crate::record::{Record, Shard};
@@ -46,6 +48,9 @@ pub struct SimulationOptions {
     /// The most rounds after the workload's last
     #[arg(long, default_value_t = Self::default().max_drain_rounds)]
     pub max_drain_rounds: u64,
+    /// The latency and bandwidth of the network
+    #[command(flatten)]
+    pub links: LinkOptions,
     /// The seeds that run concurrently [default: the number of cores]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -60,6 +65,7 @@ impl Default for SimulationOptions {
             round_seconds: 20,
             faults: None,
             max_drain_rounds: 40,
+            links: LinkOptions::default(),
             threads: None,
         }
     }
@@ -95,7 +101,7 @@ fn simulate_workload(
     has_clock_skew: bool,
     seed: u64,
 ) -> Result<Record> {
-    let mut fleet = SimulatedFleet::start_nodes(&workload.header, options.round_seconds * 1000, has_clock_skew, seed)?;
+    let mut fleet = SimulatedFleet::start_nodes(&workload.header, options, has_clock_skew, seed)?;
     let driver_options = DriverOptions {
         genesis_timeline: fleet.genesis_timeline,
         shard: Shard::WHOLE,

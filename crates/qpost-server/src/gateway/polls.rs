@@ -74,6 +74,8 @@ async fn answer_polls(attempt: &Attempt<'_>, opened: &OpenedFetches, leader: Ser
         return Ok(());
     };
     send_reply_shares(node, opened, format, inputs.fetches.iter().map(|id| id.client).zip(replies));
+    let millis_after_deadline = node.get_millis_after_deadline(opened.round);
+    tracing::debug!(round = opened.round, millis_after_deadline, "polls answered");
     Ok(())
 }
 

@@ -31,7 +31,8 @@ pub fn build_repair_view(state: &LedgerState) -> RepairView {
 fn report_commit(node: &Node, state: &LedgerState) {
     let Some(committed) = &state.committed else { return };
     let (round, attempt_count, live_count) = (committed.round, committed.attempt_count, committed.participants.len());
-    tracing::info!(round, attempt_count, live_count, row_count = state.rows.end, "round committed");
+    let (row_count, millis_after_deadline) = (state.rows.end, node.get_millis_after_deadline(round));
+    tracing::info!(round, attempt_count, live_count, row_count, millis_after_deadline, "round committed");
     node.observer.observe_event(&ServerEvent::RoundCommitted {
         round,
         unix_millis: node.environment.clock.get_unix_millis(),
