@@ -44,9 +44,9 @@ macro_rules! define_steps {
 }
 
 define_steps! {
-    /// Reshares the clients' cells into the grid, and deals the attempt's joint randomness.
+    /// Reshares the clients' cells into the grid, and deals the fillers' bodies and the validation's masks.
     Input = "input",
-    /// Reshares the sum of the keep bits and the squares of the padding mask's seeds.
+    /// Reshares the sum of the keep bits.
     Count = "count",
     /// Deals every holder's shares of the clients' sharings, after a nonzero syndrome.
     InputShares = "input_shares",
@@ -58,11 +58,13 @@ define_steps! {
     Validation = "validation",
     /// Zeroes the keep bits and addresses of rejected cells.
     Discard = "discard",
-    /// Reshares powers of the permutation keys, and the one-hot padding mask.
+    /// Computes the padding mask, opens the masked count, and reshares the fillers' keep bits.
+    Padding = "padding",
+    /// Deals the permutation keys, and reshares their powers and the one-hot padding mask.
     Powers = "powers",
-    /// Opens the power sums of the permutation keys, and the masked count.
+    /// Opens the power sums of the permutation keys.
     PowerSums = "power_sums",
-    /// Reshares the permutation matrices and the fillers' keep bits.
+    /// Reshares the permutation matrices.
     Permutations = "permutations",
     /// Reshares the cells after the first permutation.
     FirstStage = "first_stage",

@@ -32,6 +32,6 @@ pub use open::{OpenedTensor, open};
 pub use publish::{MailboxLayout, MailboxShares, PublishInput, Published, get_mailbox_lanes, publish_cells};
 pub use reshare::{Request, reshare, reshare_all};
 pub use session::{Session, SessionConfig};
-pub use shuffle::{InputGroup, Shuffled, ShuffledLayout, ShuffledShares, shuffle_cells};
+pub use shuffle::{InputGroup, Preparation, Shuffled, ShuffledLayout, ShuffledShares, prepare_shuffle, shuffle_cells};
 pub use tensor::{Layout, Tensor, balance_lanes};
 pub use verify::reshare_and_verify;

@@ -220,6 +220,7 @@ impl MemoryNetwork {
             label,
             grace: GRACE,
             step_timeout: STEP_TIMEOUT,
+            min_bytes_per_second: u64::MAX,
         };
         let notify = self.state.lock().endpoints.entry(own_id).or_default().notify.clone();
         let channel = MemoryChannel { own_id, state: self.state.clone(), notify };

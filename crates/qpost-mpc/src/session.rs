@@ -41,6 +41,8 @@ pub struct SessionConfig {
     pub grace: Duration,
     /// How long a step waits for its quorum.
     pub step_timeout: Duration,
+    /// The rate of the slowest link that a step waits for. `grace` starts once that link has had time for the step.
+    pub min_bytes_per_second: u64,
 }
 
 /// One server's state in one attempt. After an error, every further operation fails.
@@ -49,6 +51,8 @@ pub struct Session<C> {
     inbox: Inbox,
     transcript: Digest,
     failure: Option<MpcError>,
+    /// The time by which the slowest awaited link has carried the latest all-to-all exchange.
+    transfer_end: Instant,
     pub(crate) config: SessionConfig,
     pub(crate) rng: ChaCha20Rng,
     /// The servers that the next exchange waits for.
@@ -96,6 +100,7 @@ impl<C: Channel> Session<C> {
             inbox: Inbox::new(participants),
             transcript: hash_value("mpc session", &(label, participants, leader, threshold)),
             failure: require_argument(is_valid, message).err(),
+            transfer_end: Instant::now(),
             rng,
             expected: participants.clone(),
             unverified: Vec::new(),
@@ -186,7 +191,7 @@ impl<C: Channel> Session<C> {
 
     /// Passes message bodies to `accept` until the accepted senders meet `quorum`, and every server
     /// of `awaited` has answered or departed, or the grace period has ended. The grace period starts
-    /// when at most `threshold` awaited servers are outstanding.
+    /// when at most `threshold` awaited servers are outstanding, and not before `transfer_end`.
     pub(crate) async fn collect_messages(
         &mut self,
         collection: &mut Collection,
@@ -214,12 +219,17 @@ impl<C: Channel> Session<C> {
         mut accept: impl FnMut(ServerId, Bytes) -> bool,
     ) -> Result<(), MpcError> {
         let (step, leader) = (collection.step, self.config.leader);
-        let mut timer = pin!(sleep_until(Instant::now() + self.config.step_timeout));
+        let start = Instant::now();
+        let mut timer = pin!(sleep_until(start + self.config.step_timeout));
         loop {
             while let Some((sender, message)) = self.inbox.take_message(collection.kind) {
+                let body_bytes = message.body.len();
                 let is_valid =
                     message.tag == self.compute_tag(&message.tag[..SALT_BYTES]) && accept(sender, message.body);
                 (if is_valid { &mut collection.accepted } else { &mut collection.refused }).insert(sender);
+                if is_valid && collection.kind == Kind::Shares {
+                    self.transfer_end = self.transfer_end.max(start + self.estimate_transfer_time(body_bytes));
+                }
             }
             let departed = self.inbox.get_departed();
             if collection.follows_leader && self.inbox.has_message(Kind::Decision, leader) {
@@ -238,7 +248,7 @@ impl<C: Channel> Session<C> {
                 if outstanding_count == 0 {
                     return Ok(());
                 }
-                let grace_deadline = Instant::now() + self.config.grace;
+                let grace_deadline = Instant::now().max(self.transfer_end) + self.config.grace;
                 if outstanding_count <= self.config.threshold && grace_deadline < timer.deadline() {
                     timer.as_mut().reset(grace_deadline);
                 }
@@ -256,6 +266,14 @@ impl<C: Channel> Session<C> {
                 };
             }
         }
+    }
+
+    /// Returns the time in which the slowest awaited link carries `body_bytes` for every participant. It is at most
+    /// half of `step_timeout`, so that the leader decides before the others time out.
+    fn estimate_transfer_time(&self, body_bytes: usize) -> Duration {
+        let total_bytes = body_bytes as f64 * self.config.participants.len() as f64;
+        let seconds = total_bytes / self.config.min_bytes_per_second.max(1) as f64;
+        Duration::from_secs_f64(seconds).min(self.config.step_timeout / 2)
     }
 
     /// Returns whether `event` changed the inbox.

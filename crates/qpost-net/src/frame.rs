@@ -19,6 +19,10 @@ pub const MAX_FRAME_BYTES: usize = 256 << 20;
 /// Bounds the time that a normal frame waits behind a bulk frame.
 const MAX_BULK_PLAINTEXT_BYTES: usize = 16 << 10;
 
+/// A larger frame starts a new record. The pacer would otherwise hold a leader's decision back as long as the dealing
+/// that follows it, and delay that receiver's own dealings.
+const MAX_APPENDED_FRAME_BYTES: usize = 512;
+
 const MAX_HEADER_BYTES: usize = 6;
 
 /// The memory that a queued frame is charged in addition to its payload.
@@ -69,6 +73,9 @@ impl FrameEncoder {
         let mut plaintext = Vec::with_capacity(self.queued_bytes.min(max_bytes));
         plaintext.push(priority as u8);
         while let Some(frame) = queue.front_mut().filter(|_| plaintext.len() + MAX_HEADER_BYTES <= max_bytes) {
+            if plaintext.len() > 1 && frame.remaining.len() > MAX_APPENDED_FRAME_BYTES {
+                break;
+            }
             if let Some(header) = frame.header.take() {
                 plaintext = postcard::to_extend(&header, plaintext).expect("integers always serialize");
             }
@@ -183,6 +190,17 @@ mod tests {
             encoder.push_frame(Priority::Normal, topic, payload).unwrap();
         }
         assert_eq!(transfer_record(&mut encoder, &mut decoder).unwrap(), frames);
+    }
+
+    #[test]
+    fn large_frame_does_not_share_the_record_of_an_earlier_one() {
+        let (mut encoder, mut decoder) = (FrameEncoder::default(), FrameDecoder::default());
+        let frames = [1, MAX_APPENDED_FRAME_BYTES + 1, 1].map(|length| (0, Bytes::from(vec![7; length])));
+        for (topic, payload) in frames.clone() {
+            encoder.push_frame(Priority::Normal, topic, payload).unwrap();
+        }
+        assert_eq!(transfer_record(&mut encoder, &mut decoder).unwrap(), frames[..1]);
+        assert_eq!(transfer_record(&mut encoder, &mut decoder).unwrap(), frames[1..]);
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
             Topic::PieceRequest => MAX_PENDING_SUBMISSIONS * client_capacity,
             Topic::Forward | Topic::Pieces | Topic::Fetch => backlog_bytes.min(BATCH_BUDGET_BYTES / member_count),
             // A resharing packs twice. An attempt that locates cheaters has two thirds of the lanes.
-            Topic::Round => 3 * backlog_bytes / (lanes * lanes),
+            Topic::Round | Topic::Preparation => 3 * backlog_bytes / (lanes * lanes),
             // The busiest lane of the dropbox code may get eight times its part. A reply has at least t / 2 lanes.
             Topic::Poll => 2 * polled_bytes / (code_lanes.div_ceil(4) * (threshold / 2).max(1)),
             // A gateway may serve 16 times its part of the clients.

@@ -10,7 +10,7 @@ use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{Round, ServerId};
 use qpost_runtime::Environment;
 
-use crate::attempt::{AttemptError, AttemptInbox, BatchInbox, EvidenceStore, Timeouts};
+use crate::attempt::{AttemptError, AttemptInbox, BatchInbox, EvidenceStore, Timeouts, UnresponsiveServers};
 use crate::entry::{EntryStore, PieceRequestQuota, RelayStore};
 use crate::gateway::Gateway;
 use crate::identity::Identity;
@@ -38,6 +38,8 @@ pub struct Node {
     /// The parameters at start-up. Use it only for those that never change.
     pub parameters: Parameters,
     pub timeouts: Timeouts,
+    /// The rate at which this server writes to the others.
+    pub link_bytes_per_second: u64,
     pub observer: Arc<dyn Observer>,
     pub mesh: Mesh,
     pub traffic: Traffic,
@@ -56,7 +58,9 @@ pub struct Node {
     pub forwarded_fetches: BatchInbox,
     pub round_inbox: AttemptInbox,
     pub poll_inbox: AttemptInbox,
+    pub preparation_inbox: AttemptInbox,
     pub evidence: EvidenceStore,
+    pub unresponsive: UnresponsiveServers,
     pub progress: Mutex<Progress>,
 }
 
@@ -87,7 +91,11 @@ impl Node {
     }
 
     pub fn get_attempt_inbox(&self, topic: Topic) -> &AttemptInbox {
-        if topic == Topic::Poll { &self.poll_inbox } else { &self.round_inbox }
+        match topic {
+            Topic::Poll => &self.poll_inbox,
+            Topic::Preparation => &self.preparation_inbox,
+            _ => &self.round_inbox,
+        }
     }
 
     /// Sends `payload`, and counts its bytes under `step`.

@@ -35,10 +35,12 @@ pub enum Topic {
     PieceRequest = 10,
     /// The answers to those requests.
     Pieces = 11,
+    /// Attempts to prepare a shuffle.
+    Preparation = 12,
 }
 
 impl Topic {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Consensus,
         Self::Transaction,
         Self::Forward,
@@ -51,18 +53,22 @@ impl Topic {
         Self::Relay,
         Self::PieceRequest,
         Self::Pieces,
+        Self::Preparation,
     ];
 }
 
 /// Handles one message without blocking. Malformed messages are dropped.
 pub fn route_message(node: &Node, from: ServerId, topic: u8, message: Bytes) {
+    node.unresponsive.remove_server(from);
     match Topic::ALL.into_iter().find(|&known| known as u8 == topic) {
         Some(Topic::Consensus) => node.ledger.consensus.deliver_message(from, message),
         Some(Topic::Transaction) => node.ledger.deliver_transaction(from, &message, node.get_round()),
         Some(Topic::Held) => node.ledger.deliver_held_digest(from, &message),
         Some(Topic::Forward) => node.forwarded_pieces.deliver_batch(from, message),
         Some(Topic::Fetch) => node.forwarded_fetches.deliver_batch(from, message),
-        Some(topic @ (Topic::Round | Topic::Poll)) => node.get_attempt_inbox(topic).deliver_message(from, &message),
+        Some(topic @ (Topic::Round | Topic::Poll | Topic::Preparation)) => {
+            node.get_attempt_inbox(topic).deliver_message(from, &message)
+        }
         Some(Topic::Reply) => node.gateway.deliver_reply_shares(from, &message),
         Some(Topic::Repair) => node.repair.deliver_message(from, message),
         Some(Topic::Relay) => deliver_relayed_share(node, from, &message),

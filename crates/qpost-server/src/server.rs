@@ -205,12 +205,14 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
     let round_duration = parameters.get_round_duration();
     let timeouts = Timeouts::from_round_duration(round_duration);
     mesh.set_idle_timeout(4 * timeouts.step);
-    mesh.set_pacing(select_pacing(process.upload_mbit_per_second, round_duration, timeouts));
+    let pacing = select_pacing(process.upload_mbit_per_second, round_duration, timeouts);
+    mesh.set_pacing(pacing);
 
     let node = Arc::new(Node {
         id,
         identity,
         timeouts,
+        link_bytes_per_second: pacing.bytes_per_second,
         observer: process.observer.clone(),
         mesh: mesh.clone(),
         traffic,
@@ -229,7 +231,9 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
         forwarded_fetches: Default::default(),
         round_inbox: Default::default(),
         poll_inbox: Default::default(),
+        preparation_inbox: Default::default(),
         evidence: Default::default(),
+        unresponsive: Default::default(),
         progress: Mutex::default(),
         parameters,
         environment: environment.clone(),
@@ -259,7 +263,7 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
 
     let (repair_view_sender, repair_view) = watch::channel(build_repair_view(&node.get_view().state));
     let repair_config = RepairConfig { own_id: id, topic: Topic::Repair as u8, round_duration };
-    let repair = run_repair(environment, repair_config, node.dropbox.clone(), mesh, repair_inbox, repair_view);
+    let repair = run_repair(environment, repair_config, node.dropbox.clone(), mesh, repair_inbox, repair_view.clone());
     tasks.spawn(async move { Ok(repair.await?) });
 
     let (mailbox_sender, mailboxes) = watch::channel(None);
@@ -276,7 +280,7 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
     spawn_task!(|node| run_settlement(&node, mailbox_sender, repair_view_sender));
     spawn_task!(|node| run_rounds(&node));
     spawn_task!(|node| run_accusations(&node));
-    spawn_task!(|node| gateway::run_polls(&node, fetch_sender));
+    spawn_task!(|node| gateway::run_polls(&node, fetch_sender, repair_view));
     spawn_task!(|node| gateway::run_mailbox_reads(&node, mailboxes, fetches));
     spawn_task!(|node| guest::serve_guests(node, guests));
     spawn_task!(|node| status::run_status_reports(&node));

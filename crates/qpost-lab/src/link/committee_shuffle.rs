@@ -149,7 +149,7 @@ impl CommitteeNetwork {
                 submission_count: cells.len(),
                 shares,
             };
-            shuffle_cells(session, &self.parameters, get_lanes(members.len(), threshold), vec![group]).await
+            shuffle_cells(session, &self.parameters, get_lanes(members.len(), threshold), vec![group], None).await
         });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
         for result in runtime.block_on(attempt).into_values() {

@@ -11,7 +11,7 @@ use qpost_admin::{Network, ProvisionOptions, ServerHost, StartTime, format_clien
 use qpost_protocol::admission::Endpoint;
 use qpost_runtime::{Environment, MemoryDisk, Rng};
 use qpost_server::{ServerOptions, run_server};
-use qpost_simulation::{HostId, Options, Simulation};
+use qpost_simulation::{HostId, Simulation};
 use rand::RngExt;
 use tokio::sync::Notify;
 
@@ -185,10 +185,10 @@ impl Fleet for SimulatedFleet {
     }
 
     fn run_until(&mut self, unix_millis: u64) -> Result<Vec<TimedObservation>> {
-        let mut observations = Vec::new();
+        let (mut observations, step_duration) = (Vec::new(), self.links.build_simulation_options().min_latency);
         while let remaining_millis @ 1.. = unix_millis.saturating_sub(self.get_unix_millis()) {
             set_log_time(self.genesis_timeline.to_workload_time(self.get_unix_millis()));
-            self.simulation.run_for(Options::default().min_latency.min(Duration::from_millis(remaining_millis)))?;
+            self.simulation.run_for(step_duration.min(Duration::from_millis(remaining_millis)))?;
             *self.unix_millis.lock() = self.get_unix_millis();
             let step_observations = std::mem::take(&mut *self.observations.lock());
             for (_, observation) in &step_observations {

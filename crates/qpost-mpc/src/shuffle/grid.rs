@@ -47,6 +47,17 @@ impl Grid {
             .expect("the grid grows without bound")
     }
 
+    /// Returns this grid with the input planes of `submission_count`, or `None` if it has too few planes.
+    pub fn fit_submissions(self, submission_count: usize) -> Option<Self> {
+        let input_plane_count = submission_count.div_ceil(self.block_count);
+        (input_plane_count + self.filler_plane_count <= self.block_size).then_some(Self { input_plane_count, ..self })
+    }
+
+    /// Returns the number of `lanes` by `lanes` tiles.
+    pub fn get_tile_count(&self) -> usize {
+        self.block_size / self.lanes * (self.block_count / self.lanes)
+    }
+
     /// Returns the layout of a freshly reshared `[plane, row; block]`.
     pub fn get_layout(&self, plane_count: usize, row_count: usize, threshold: usize) -> Layout {
         Layout::new([plane_count, row_count, self.block_count], self.lanes, get_degree(threshold, self.lanes))

@@ -5,6 +5,7 @@ mod grid;
 mod input;
 mod pad;
 mod permutation;
+mod prepare;
 mod shares;
 mod validate;
 
@@ -12,19 +13,19 @@ use qpost_field::Fp;
 use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, Parameters};
 use qpost_protocol::{Digest, ServerSet};
 
+use self::first_stage::run_first_stage;
 pub(crate) use self::first_stage::{Components, get_component_count};
-use self::first_stage::{request_copies, run_first_stage};
 pub(crate) use self::grid::Grid;
 use self::input::Inputs;
-use self::pad::PaddingMask;
-use self::permutation::PowerTable;
 pub(crate) use self::permutation::list_power_counts;
+pub use self::prepare::{Preparation, prepare_shuffle};
+use self::prepare::{Verification, run_preparation};
 pub use self::shares::{ShuffledLayout, ShuffledShares};
 use self::validate::validate_cells;
 use crate::error::require_argument;
-use crate::reshare::{run_pipelines, take_array};
+use crate::reshare::take_array;
 use crate::verify::reshare_and_verify_degrees;
-use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare_all, reshare_and_verify};
+use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare, reshare_all};
 
 /// The submissions of one epoch. Everything but `shares` is public, and the same on all participants.
 pub struct InputGroup {
@@ -60,14 +61,16 @@ pub struct Shuffled {
 /// Validates, pads and shuffles the submissions of `groups`, with at most `lanes` lanes.
 ///
 /// Nothing about a valid cell is opened, nor the number of real cells. The attempt needs the product
-/// quorum of `lanes` throughout, and a dealer quorum of each group.
+/// quorum of `lanes` throughout, and a dealer quorum of each group. Either all participants pass their
+/// shares of the same `preparation`, or none does and the attempt first computes one.
 pub async fn shuffle_cells<C: Channel>(
     session: &mut Session<C>,
     parameters: &Parameters,
     lanes: usize,
     groups: Vec<InputGroup>,
+    preparation: Option<Preparation>,
 ) -> Result<Shuffled, MpcError> {
-    let result = run_shuffle(session, parameters, lanes, groups).await;
+    let result = run_shuffle(session, parameters, lanes, groups, preparation).await;
     session.abort_on_error(result)
 }
 
@@ -76,61 +79,42 @@ async fn run_shuffle<C: Channel>(
     parameters: &Parameters,
     max_lanes: usize,
     groups: Vec<InputGroup>,
+    preparation: Option<Preparation>,
 ) -> Result<Shuffled, MpcError> {
     let (threshold, cell_layout) = (session.config.threshold, parameters.get_cell_layout());
-    let filler_count = parameters.column_count;
-    require_argument(max_lanes > 0, "lanes must be positive")?;
-    require_argument(
-        filler_count >= 4 && filler_count.is_power_of_two(),
-        "column_count must be a power of two above 2",
-    )?;
+    let submission_count = groups.iter().map(|group| group.submission_count).sum();
+    let preparation = match preparation {
+        Some(preparation) => {
+            let is_usable = preparation.is_usable(parameters, threshold, max_lanes, submission_count);
+            require_argument(is_usable, "preparation must be usable for these lanes and submissions")?;
+            preparation
+        }
+        None => {
+            run_preparation(session, parameters, max_lanes, submission_count..=submission_count, Verification::Deferred)
+                .await?
+        }
+    };
+    let Preparation { grid, digest, first_permutations, second_permutations, sealed_permutations, padding, .. } =
+        preparation;
     let descriptions: Vec<_> =
         groups.iter().map(|group| (&group.dealers, group.lanes, group.submission_count)).collect();
-    session.extend_transcript(&("shuffle", cell_layout, filler_count, max_lanes, descriptions));
+    session.extend_transcript(&("shuffle", cell_layout, digest, descriptions));
 
-    let submission_count = groups.iter().map(|group| group.submission_count).sum();
-    let grid = Grid::choose(submission_count, filler_count, max_lanes);
+    let grid = grid.fit_submissions(submission_count).unwrap_or(grid);
     let inputs = Inputs::new(session, grid, cell_layout, groups)?;
     let mut requests = inputs.create_requests();
     requests.extend([
-        PowerTable::request_keys(grid.block_size, grid.block_count, grid.lanes),
-        PowerTable::request_keys(grid.block_count, grid.block_size, grid.lanes),
         Request::randomize([grid.filler_plane_count, BODY_ELEMENTS, grid.block_count], grid.lanes),
-        PaddingMask::request_seeds(),
         validate::request_masks(grid, threshold),
     ]);
     let mut results = reshare_all(session, Step::Input, requests).await?;
-    let [first_keys, second_keys, filler_bodies, seeds, masks] = take_array(&mut results);
+    let [filler_bodies, masks] = take_array(&mut results);
 
     let cells = inputs.combine_cells(results);
     let components = inputs.components.clone();
-    let seed_squares = PaddingMask::request_squares(&seeds, grid.lanes);
-    let (valid, seed_squares) = validate_cells(session, inputs, cells, &masks, seed_squares).await?;
-
-    let mut padding = PaddingMask::new(&seeds, &seed_squares, filler_count)?;
-    let mut first_powers = PowerTable::new(first_keys, grid.block_size);
-    let mut second_powers = PowerTable::new(second_keys, grid.block_count);
-    run_pipelines(session, Step::Powers, &mut [&mut first_powers, &mut second_powers, &mut padding]).await?;
-    let tensors =
-        [first_powers.get_power_sums(), second_powers.get_power_sums(), &padding.mask_count(valid.kept_count)];
-    let [first_sums, second_sums, masked_count] = open(session, Step::PowerSums, tensors).await?;
-    let permutations =
-        (first_powers.compute_permutations(&first_sums), second_powers.compute_permutations(&second_sums));
-    let (first_permutations, sealed_permutations) = match permutations {
-        (Ok(first), Ok(second)) => (first, second),
-        (Err(error), _) | (_, Err(error)) => {
-            // Power sums without roots usually come from a wrong dealing, which the verification locates.
-            reshare_and_verify(session, Step::Permutations, []).await?;
-            return Err(error);
-        }
-    };
-    let mut requests = request_copies(&first_permutations, threshold);
-    requests.extend([
-        Request::transpose(sealed_permutations.clone(), grid.lanes),
-        padding.request_keep_bits(&masked_count, grid),
-    ]);
-    let mut first_permutations = reshare_all(session, Step::Permutations, requests).await?;
-    let [second_permutations, filler_bits] = take_array(&mut first_permutations);
+    let valid = validate_cells(session, inputs, cells, &masks).await?;
+    let [masked_count] = open(session, Step::Padding, [&padding.mask_count(valid.kept_count)]).await?;
+    let [filler_bits] = reshare(session, Step::Padding, [padding.request_keep_bits(&masked_count, grid)]).await?;
 
     // `[i, w; b]`: element w of the cell at position i of block b.
     let mut cells = Tensor::zeros(grid.get_layout(grid.block_size, cell_layout.get_element_count(), threshold));

@@ -44,7 +44,7 @@ impl PaddingMask {
             Some((sign + Fp::ONE) * Fp::new(ONE_HALF))
         };
         let bits: Option<Vec<Fp>> = seeds.get_shares().iter().zip(squares.get_row(0, 0)).map(compute_bit).collect();
-        let bits = bits.ok_or(MpcError::DegenerateRandomness(Step::Validation))?;
+        let bits = bits.ok_or(MpcError::DegenerateRandomness(Step::Padding))?;
         let layout = Layout { row_count: 1, ..seeds.get_layout() };
         let value = bits.iter().rev().fold(Fp::ZERO, |value, &bit| value + value + bit);
         let encode_bit =

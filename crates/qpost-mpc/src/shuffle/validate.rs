@@ -30,18 +30,16 @@ pub(super) fn request_masks(grid: Grid, threshold: usize) -> Request {
     request_zero_mask([CHALLENGE_COUNT, grid.input_plane_count + 1, grid.block_count], grid.lanes, threshold)
 }
 
-/// Verifies all dealings so far and validates `cells`, the result of `inputs`. `side_request` shares these exchanges: its result
-/// is verified and opened.
+/// Verifies all dealings so far and validates `cells`, the result of `inputs`.
 pub(super) async fn validate_cells<C: Channel>(
     session: &mut Session<C>,
     mut inputs: Inputs,
     mut cells: Tensor,
     masks: &Tensor,
-    side_request: Request,
-) -> Result<(ValidCells, OpenedTensor), MpcError> {
-    let requests = vec![request_block_counts(&cells), side_request];
+) -> Result<ValidCells, MpcError> {
+    let requests = vec![request_block_counts(&cells)];
     let (mut results, check) = reshare_and_verify_degrees(session, Step::Count, requests).await?;
-    let [mut block_counts, side_result] = take_array(&mut results);
+    let [mut block_counts] = take_array(&mut results);
     let mut coin = check.coin;
     let syndromes = check.input_syndromes.clone();
     let syndromes = check.finish(session, &Vec::from_iter(&syndromes)).await?;
@@ -58,7 +56,7 @@ pub(super) async fn validate_cells<C: Channel>(
     let mut constraints = compute_constraints(&cells, inputs.cell_layout, coin);
     let mut combined = combine_rows(&constraints, coin, "constraint planes");
     combined.add_tensor(&masks.slice_rows(plane_count..plane_count + 1));
-    let [combined, side_result] = open(session, Step::Validation, [&combined, &side_result]).await?;
+    let [combined] = open(session, Step::Validation, [&combined]).await?;
     if !combined.is_zero() {
         constraints.add_tensor(&masks.slice_rows(0..plane_count));
         let [constraints] = open(session, Step::Validation, [&constraints]).await?;
@@ -66,7 +64,7 @@ pub(super) async fn validate_cells<C: Channel>(
         (block_counts, _) = discard_cells(session, &mut cells, &rejected_slots).await?;
     }
     let rejected = inputs.list_submissions(&rejected_slots);
-    Ok((ValidCells { cells, kept_count: block_counts.sum_rows(), rejected }, side_result))
+    Ok(ValidCells { cells, kept_count: block_counts.sum_rows(), rejected })
 }
 
 /// Requests the number of kept cells of each block, `[1, b; 1]`.

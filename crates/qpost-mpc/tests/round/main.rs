@@ -4,6 +4,7 @@ mod cheating;
 mod delivery;
 mod failures;
 mod location;
+mod preparation;
 mod privacy;
 mod scale;
 mod slices;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use qpost_field::{Fp, compute_interpolation_matrix, dot_product, get_lane_points};
 use qpost_mpc::memory::{Envelope, MemoryNetwork, reconstruct_elements, share_tensor};
 use qpost_mpc::{InputGroup, Layout, MailboxShares, MpcError, PublishInput, Published, Shuffled};
-use qpost_mpc::{publish_cells, shuffle_cells};
+use qpost_mpc::{Preparation, prepare_shuffle, publish_cells, shuffle_cells};
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::index::STAMP_INDEX;
 use qpost_protocol::parameters::*;
@@ -134,7 +134,25 @@ impl World {
         self.share_with_all(&self.build_cells(messages))
     }
 
+    pub async fn run_preparation(&mut self, submission_count: usize) -> Results<Preparation> {
+        let (leader, parameters, lanes) = (self.get_leader(), &self.parameters, self.lanes);
+        (self.network)
+            .run_attempt(&self.servers, leader, self.threshold, async |session| {
+                require_send(prepare_shuffle(session, parameters, lanes, submission_count..=submission_count)).await
+            })
+            .await
+    }
+
     pub async fn run_shuffle(&mut self, groups: &[SharedGroup]) -> Results<Shuffled> {
+        self.run_prepared_shuffle(groups, BTreeMap::new()).await
+    }
+
+    pub async fn run_prepared_shuffle(
+        &mut self,
+        groups: &[SharedGroup],
+        preparations: BTreeMap<ServerId, Preparation>,
+    ) -> Results<Shuffled> {
+        let preparations = parking_lot::Mutex::new(preparations);
         let (leader, parameters, lanes, threshold) = (self.get_leader(), &self.parameters, self.lanes, self.threshold);
         let create_input = |group: &SharedGroup, own_id| InputGroup {
             dealers: group.shares.keys().copied().collect(),
@@ -148,7 +166,8 @@ impl World {
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {
                 let groups = groups.iter().map(|group| create_input(group, session.get_config().own_id)).collect();
-                require_send(shuffle_cells(session, parameters, lanes, groups)).await
+                let preparation = preparations.lock().remove(&session.get_config().own_id);
+                require_send(shuffle_cells(session, parameters, lanes, groups, preparation)).await
             })
             .await
     }

@@ -250,6 +250,12 @@ impl Mesh {
         *self.0.shared.interceptor.write() = Some(interceptor);
     }
 
+    /// Replaces the bytes per second at which each peer receives. A paced mesh spreads its part of an all-to-all step
+    /// over the time that a slower peer needs for the whole step.
+    pub fn set_peer_rates(&self, rates: BTreeMap<ServerId, u64>) {
+        self.0.shared.pacer.set_peer_rates(rates);
+    }
+
     /// Queues a frame, or drops it if `to` is not connected. Never blocks. A frame to this server calls the handler
     /// directly. A payload above [`MAX_FRAME_BYTES`](crate::MAX_FRAME_BYTES) closes the connection.
     pub fn send(&self, to: ServerId, topic: Topic, payload: Bytes) {

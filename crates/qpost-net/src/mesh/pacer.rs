@@ -3,6 +3,9 @@
 //! An all-to-all step writes to hundreds of connections at once. Each is within its congestion window, so TCP sends them
 //! all, the uplink's queue overflows, and the step waits for retransmission timeouts. The pacer releases the records at
 //! the uplink's rate instead. Each server starts with its own successor, so that receivers get an even inflow too.
+//!
+//! That inflow has the senders' rate, which would overflow the queue of a slower downlink. A record that waited behind b
+//! bytes has about b bytes from other senders ahead of it at its receiver, so it also waits for b bytes at that rate.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +20,8 @@ use tokio::time::{Instant, sleep_until};
 const RECORD_OVERHEAD_BYTES: usize = 130;
 /// How far the writes may run ahead of the rate.
 const BURST_DURATION: Duration = Duration::from_millis(10);
+/// How far the writes to a peer may run ahead of that peer's rate.
+const PEER_BURST_DURATION: Duration = Duration::from_millis(200);
 
 /// The rate at which a mesh writes.
 #[derive(Clone, Copy, Debug)]
@@ -31,25 +36,37 @@ struct Waiter {
     record_bytes: usize,
     /// Includes `record_bytes`.
     queued_bytes: usize,
-    release: oneshot::Sender<()>,
+    /// Receives `PacerState::released_bytes` from before this record.
+    release: oneshot::Sender<u64>,
 }
 
 #[derive(Default)]
 struct PacerState {
     pacing: Option<Pacing>,
+    peer_rates: BTreeMap<ServerId, u64>,
+    /// The bytes of all released records.
+    released_bytes: u64,
     waiters: BTreeMap<ServerId, Waiter>,
     /// The sum over `waiters`.
     queued_bytes: usize,
 }
 
 impl PacerState {
-    /// Removes the first waiter after `cursor`, in cyclic order.
-    fn pop_waiter(&mut self, cursor: ServerId) -> Option<(ServerId, Waiter)> {
+    /// Releases the first waiter after `cursor`, in cyclic order. Returns its peer and its record's bytes.
+    fn release_waiter(&mut self, cursor: ServerId) -> Option<(ServerId, usize)> {
         let mut later_peers = self.waiters.range(cursor..).filter(|&(&peer, _)| peer != cursor);
         let peer = *later_peers.next().or(self.waiters.first_key_value())?.0;
         let waiter = self.waiters.remove(&peer)?;
         self.queued_bytes -= waiter.queued_bytes;
-        Some((peer, waiter))
+        _ = waiter.release.send(self.released_bytes);
+        self.released_bytes += waiter.record_bytes as u64;
+        Some((peer, waiter.record_bytes))
+    }
+
+    /// Returns the least delay of a record to `peer` that has waited behind `preceding_bytes`.
+    fn find_peer_delay(&self, peer: ServerId, preceding_bytes: u64) -> Option<Duration> {
+        let seconds = preceding_bytes as f64 / (*self.peer_rates.get(&peer)?).max(1) as f64;
+        Duration::from_secs_f64(seconds).min(self.pacing?.max_delay).checked_sub(PEER_BURST_DURATION)
     }
 }
 
@@ -64,10 +81,15 @@ impl Pacer {
         self.state.lock().pacing = Some(pacing);
     }
 
+    pub(super) fn set_peer_rates(&self, rates: BTreeMap<ServerId, u64>) {
+        self.state.lock().peer_rates = rates;
+    }
+
     /// Waits until a record of `record_bytes` may be written to `peer`, behind which `later_bytes` are queued.
     pub(super) async fn wait_for_turn(&self, peer: ServerId, record_bytes: usize, later_bytes: usize) {
         let (release, released) = oneshot::channel();
-        {
+        let start = Instant::now();
+        let start_bytes = {
             let mut state = self.state.lock();
             if state.pacing.is_none() {
                 return;
@@ -77,9 +99,14 @@ impl Pacer {
             // The waiter of a closed connection may still be there.
             let replaced = state.waiters.insert(peer, Waiter { record_bytes, queued_bytes, release });
             state.queued_bytes = state.queued_bytes + queued_bytes - replaced.map_or(0, |waiter| waiter.queued_bytes);
-        }
+            state.released_bytes
+        };
         self.has_waiter.notify_one();
-        _ = released.await;
+        let Ok(end_bytes) = released.await else { return };
+        let peer_delay = self.state.lock().find_peer_delay(peer, end_bytes - start_bytes);
+        if let Some(delay) = peer_delay.filter(|&delay| delay > start.elapsed()) {
+            sleep_until(start + delay).await;
+        }
     }
 
     /// Releases the waiters. It never returns.
@@ -91,9 +118,9 @@ impl Pacer {
                 if let Some(Pacing { bytes_per_second, max_delay }) = state.pacing {
                     rate = rate.max(bytes_per_second as f64).max(state.queued_bytes as f64 / max_delay.as_secs_f64());
                 }
-                state.pop_waiter(cursor)
+                state.release_waiter(cursor)
             };
-            let Some((peer, waiter)) = next else {
+            let Some((peer, record_bytes)) = next else {
                 self.has_waiter.notified().await;
                 if link_free_time <= Instant::now() {
                     (cursor, rate) = (own_id, 0.0);
@@ -101,9 +128,8 @@ impl Pacer {
                 continue;
             };
             cursor = peer;
-            _ = waiter.release.send(());
             let now = Instant::now();
-            link_free_time = link_free_time.max(now) + Duration::from_secs_f64(waiter.record_bytes as f64 / rate);
+            link_free_time = link_free_time.max(now) + Duration::from_secs_f64(record_bytes as f64 / rate);
             if link_free_time > now + BURST_DURATION {
                 sleep_until(link_free_time - BURST_DURATION / 2).await;
             }
@@ -116,9 +142,10 @@ mod tests {
     use super::*;
 
     /// Returns each of 10 peers with the virtual milliseconds at which its record of 1,000 bytes is released.
-    async fn record_releases(pacing: Pacing) -> Vec<(u16, u128)> {
+    async fn record_releases(pacing: Pacing, peer_rates: &[(ServerId, u64)]) -> Vec<(u16, u128)> {
         let (pacer, start) = (Arc::new(Pacer::default()), Instant::now());
         pacer.set_pacing(pacing);
+        pacer.set_peer_rates(peer_rates.iter().copied().collect());
         tokio::spawn(pacer.clone().release_waiters(ServerId(6)));
         let releases = Mutex::new(Vec::new());
         let wait_for_release = async |peer| {
@@ -131,14 +158,23 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn records_leave_at_the_rate_starting_with_the_successor() {
-        let releases = record_releases(Pacing { bytes_per_second: 10_000, max_delay: Duration::from_secs(60) }).await;
+        let releases =
+            record_releases(Pacing { bytes_per_second: 10_000, max_delay: Duration::from_secs(60) }, &[]).await;
         assert_eq!(releases.iter().map(|&(peer, _)| peer).collect::<Vec<_>>(), [7, 8, 9, 10, 0, 1, 2, 3, 4, 5]);
         assert!((890..=900).contains(&releases[9].1), "{releases:?}");
     }
 
     #[tokio::test(start_paused = true)]
+    async fn record_to_a_slower_peer_waits_for_that_rate_and_delays_no_other() {
+        let pacing = Pacing { bytes_per_second: 10_000, max_delay: Duration::from_secs(3) };
+        let releases = record_releases(pacing, &[(ServerId(1), 2_500), (ServerId(2), 0), (ServerId(3), 20_000)]).await;
+        assert!(releases[7].0 == 5 && releases[7].1 <= 900, "{releases:?}");
+        assert_eq!(releases[8..], [(1, 1800), (2, 2800)]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn rate_rises_for_a_backlog_beyond_max_delay() {
-        let releases = record_releases(Pacing { bytes_per_second: 10, max_delay: Duration::from_secs(2) }).await;
+        let releases = record_releases(Pacing { bytes_per_second: 10, max_delay: Duration::from_secs(2) }, &[]).await;
         assert!((1790..=1800).contains(&releases[9].1), "{releases:?}");
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qpost_protocol::codec::encode;
+use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -29,7 +29,7 @@ pub struct AttemptId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MessageKind {
-    /// To all: the sender has entered the attempt.
+    /// To all: the sender has entered the attempt. The payload is the rate of its link.
     Ready,
     /// To the leader: what the sender holds.
     Report,
@@ -50,6 +50,7 @@ pub fn encode_message(attempt: AttemptId, kind: MessageKind, payload: &[u8]) -> 
 /// The messages of a sender's latest attempt.
 pub struct PeerMessages {
     pub attempt: AttemptId,
+    pub link_bytes_per_second: Option<u64>,
     pub report: Option<Bytes>,
     pub manifest: Option<Bytes>,
     pub has_queried: bool,
@@ -107,11 +108,15 @@ impl AttemptInbox {
         let state = &mut *self.state.lock();
         let is_new_attempt = state.peers.get(&from).is_none_or(|peer| peer.attempt != attempt);
         if is_new_attempt {
-            state.peers.insert(from, PeerMessages { attempt, report: None, manifest: None, has_queried: false });
+            state.peers.insert(
+                from,
+                PeerMessages { attempt, link_bytes_per_second: None, report: None, manifest: None, has_queried: false },
+            );
             state.attempt_change_count += 1;
         }
         match (kind, state.peers.get_mut(&from)) {
             (MessageKind::Report | MessageKind::Manifest, _) if payload.len() > MAX_REPORT_BYTES => {}
+            (MessageKind::Ready, Some(peer)) => peer.link_bytes_per_second = decode(&payload).ok(),
             (MessageKind::Report, Some(peer)) => peer.report = Some(payload),
             (MessageKind::Manifest, Some(peer)) => peer.manifest = Some(payload),
             (MessageKind::Query, Some(peer)) => peer.has_queried = true,

@@ -6,6 +6,7 @@ mod channel;
 mod comparison;
 mod evidence;
 mod inbox;
+mod links;
 mod schedule;
 mod selection;
 
@@ -29,6 +30,8 @@ use self::evidence::AttemptSession;
 pub use self::evidence::{EvidenceStore, run_accusations, wait_for_accusations, wait_if_excluded};
 pub use self::inbox::{AttemptId, AttemptInbox};
 use self::inbox::{InboxState, MessageKind, encode_message};
+use self::links::LinkRates;
+pub use self::links::UnresponsiveServers;
 pub use self::schedule::wait_for_due_attempt;
 pub use self::selection::{Holdings, Selection, select_inputs};
 use crate::ServerError;
@@ -148,6 +151,12 @@ impl<'a> Attempt<'a> {
         state.find_peers(|peer| peer.attempt == self.id).intersection(&self.get_candidates())
     }
 
+    /// Returns the announced rates of `servers`.
+    fn collect_link_rates(&self, servers: &ServerSet) -> LinkRates {
+        let state = self.inbox.state.lock();
+        LinkRates(servers.iter().filter_map(|id| Some((id, state.peers.get(&id)?.link_bytes_per_second?))).collect())
+    }
+
     /// Waits until `find` returns a value. It is evaluated after each change of a peer, a connection or the ledger.
     async fn wait_for_value<T>(&self, mut find: impl FnMut(&InboxState) -> Option<T>) -> T {
         let mut connected = self.node.mesh.watch_connected();
@@ -179,13 +188,13 @@ impl<'a> Attempt<'a> {
     async fn synchronize_servers(&self) -> Result<ServerId, AttemptError> {
         let mut connected = self.node.mesh.watch_connected();
         let announce_attempt = async {
-            let mut informed = ServerSet::default();
+            let (mut informed, link_rate) = (ServerSet::default(), encode(&self.node.link_bytes_per_second));
             loop {
                 let current = connected.borrow_and_update().clone();
                 current
                     .difference(&informed)
                     .iter()
-                    .for_each(|to| self.send_message(to, "ready", MessageKind::Ready, &[]));
+                    .for_each(|to| self.send_message(to, "ready", MessageKind::Ready, &link_rate));
                 informed = current;
                 if connected.changed().await.is_err() {
                     return;
@@ -203,10 +212,21 @@ impl<'a> Attempt<'a> {
             let live_count = count_ready(&self.inbox.state.lock());
             return Err(AttemptError::BelowQuorum { live_count, quorum: self.quorum });
         }
-        self.wait_for_stragglers(|state| (count_ready(state), self.get_candidates().len())).await;
+        self.wait_for_stragglers(|state| {
+            let awaited = self.get_candidates().difference(&self.node.unresponsive.get_servers());
+            let ready = self.find_ready_servers(state);
+            (ready.len(), awaited.union(&ready).len())
+        })
+        .await;
         // Servers whose ready sets differ slightly still pick the same leader, and never a dead one.
         let ready = self.find_ready_servers(&self.inbox.state.lock());
-        self.select_leader(&ready).ok_or(AttemptError::BelowQuorum { live_count: 0, quorum: self.quorum })
+        self.node.unresponsive.set_servers(self.get_candidates().difference(&ready));
+        let link_rates = self.collect_link_rates(&ready);
+        // Retries disregard the rates, since a cheater can announce different ones to different servers.
+        let slow_servers = if self.id.index == 0 { link_rates.find_slow_servers() } else { ServerSet::default() };
+        self.node.mesh.set_peer_rates(link_rates.0);
+        self.select_leader(&ready.difference(&slow_servers))
+            .ok_or(AttemptError::BelowQuorum { live_count: 0, quorum: self.quorum })
     }
 
     /// Sends `report` to `leader`, which derives the manifest from all reports with `build_manifest`.
@@ -336,6 +356,7 @@ impl<'a> Attempt<'a> {
             label: hash_value("attempt", &label),
             grace: self.node.timeouts.grace,
             step_timeout: self.node.timeouts.step,
+            min_bytes_per_second: self.collect_link_rates(&manifest.participants).get_min_awaited_rate(),
         };
         let channel = AttemptChannel::new(self, manifest.participants.clone());
         AttemptSession {

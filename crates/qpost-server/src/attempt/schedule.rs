@@ -1,6 +1,6 @@
 //! Keeps the servers of a pipeline in the same attempt without a coordinator.
 //!
-//! A server enters an attempt at a round's deadline, after its previous attempt failed, or when more
+//! A server enters an attempt at its pipeline's start time, after its previous attempt failed, or when more
 //! than t servers have entered it, since one of those is honest. No timeout runs until a quorum has
 //! entered, so a server that fails alone does not run ahead of the others.
 
@@ -40,12 +40,18 @@ pub async fn wait_for_peer_attempt(node: &Node, inbox: &AttemptInbox, earliest: 
         .await
 }
 
-/// Waits until `earliest` or a later attempt is due, and returns the latest that is.
-pub async fn wait_for_due_attempt(node: &Node, inbox: &AttemptInbox, earliest: AttemptId) -> AttemptId {
+/// Waits until `earliest` or a later attempt is due, and returns the latest that is. `earliest` is due once
+/// `start` completes.
+pub async fn wait_for_due_attempt(
+    node: &Node,
+    inbox: &AttemptInbox,
+    earliest: AttemptId,
+    start: impl Future<Output = ()>,
+) -> AttemptId {
     let attempt = tokio::select! {
         biased;
         attempt = wait_for_peer_attempt(node, inbox, earliest) => attempt,
-        () = node.sleep_until_round_time(earliest.round, 1.0) => earliest,
+        () = start => earliest,
     };
     attempt.max(AttemptId::from_round(earliest.stage, node.get_round().saturating_sub(1)))
 }

@@ -1,13 +1,14 @@
-//! Step 10, poll: the servers answer each round's polls on shares, beside the shuffle.
+//! Step 10, poll: the servers answer each round's polls on shares, after that round's commit.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use qpost_dropbox::RepairView;
 use qpost_field::Fp;
 use qpost_mpc::poll::{DigitInputs, PollPlan, reshare_replies, scan_windows, share_digits};
 use qpost_protocol::parameters::get_reply_degree;
 use qpost_protocol::reply::ReplyFormat;
-use qpost_protocol::{Digest, ServerId};
+use qpost_protocol::{Digest, Round, ServerId};
 use tokio::sync::watch;
 
 use super::fetches::{OpenedFetch, OpenedFetches, forward_fetches, open_fetches};
@@ -21,6 +22,25 @@ use crate::ledger::LedgerState;
 use crate::node::Node;
 use crate::routing::Topic;
 use crate::{Phase, ServerError};
+
+/// The fraction of the next round at which polls start if their round has not committed.
+const LATEST_START_FRACTION: f64 = 0.5;
+
+/// Waits until the polls of `round` may start. They have about as many bytes as the shuffle and the publication, so
+/// they would delay the commit by as much on a slow link. See journal/round-latency.md.
+async fn wait_for_poll_start(node: &Node, round: Round, stored: &mut watch::Receiver<RepairView>) {
+    let is_committed = |state: &LedgerState| state.committed.as_ref().is_some_and(|commit| commit.round >= round);
+    let wait_for_rows = async {
+        let row_count = node.ledger.wait_for_state(is_committed).await.state.rows.end;
+        // The report names only the windows whose rows are all in the dropbox.
+        _ = stored.wait_for(|view| view.rows.end >= row_count).await;
+    };
+    tokio::select! {
+        biased;
+        () = wait_for_rows => {}
+        () = node.sleep_until_round_time(round + 1, LATEST_START_FRACTION) => {}
+    }
+}
 
 /// Returns the fewest servers that can answer a poll.
 fn get_poll_quorum(state: &LedgerState) -> usize {
@@ -80,16 +100,23 @@ async fn answer_polls(attempt: &Attempt<'_>, opened: &OpenedFetches, leader: Ser
 }
 
 /// Answers each round's polls at most once, since a second reply would reuse the pads. It publishes
-/// the round's fetches to `opened_fetches`, for the mailbox reads.
+/// the round's fetches to `opened_fetches`, for the mailbox reads. `stored` changes after each commit is stored.
 pub async fn run_polls(
     node: &Node,
     opened_fetches: watch::Sender<Option<Arc<OpenedFetches>>>,
+    mut stored: watch::Receiver<RepairView>,
 ) -> Result<Infallible, ServerError> {
     // An earlier process may have answered the polls of the rounds before this one.
     let (mut earliest, mut forwarded_round) = (AttemptId::from_round(0, node.get_round()), None);
     loop {
         node.wait_for_membership().await;
-        let id = wait_for_due_attempt(node, &node.poll_inbox, earliest).await;
+        let deadline = node.sleep_until_round_time(earliest.round, 1.0);
+        let id = wait_for_due_attempt(node, &node.poll_inbox, earliest, deadline).await;
+        if forwarded_round != Some(id.round) {
+            // The next commit's mailboxes answer this round's fetches, and need not answer the previous round's too.
+            opened_fetches.send_replace(None);
+        }
+        wait_for_poll_start(node, id.round, &mut stored).await;
         let view = node.get_view();
         if forwarded_round.replace(id.round) != Some(id.round) {
             forward_fetches(node, &view.state, id.round);

@@ -41,7 +41,7 @@ pub fn build_report(attempt: &Attempt<'_>, held: &HeldShares) -> Report {
     held.iter().map(|(&epoch, shares)| (epoch, Holdings { inputs: list_inputs(shares), is_supplied })).collect()
 }
 
-pub fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, Report>) -> Manifest<Inputs> {
+pub fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, &Report>) -> Manifest<Inputs> {
     let inputs = state.iter_open_epochs().filter_map(|epoch| {
         let holders = reports.iter().filter(|(id, _)| epoch.find_holder_index(**id).is_some());
         let holdings: Vec<_> = holders.filter_map(|(&id, report)| Some((id, report.get(&epoch.number)?))).collect();

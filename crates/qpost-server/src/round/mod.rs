@@ -2,6 +2,7 @@
 //! commits one.
 
 mod manifest;
+mod prepare;
 mod publish;
 mod results;
 mod settle;
@@ -9,6 +10,7 @@ mod shuffle;
 
 use std::convert::Infallible;
 
+use qpost_mpc::Preparation;
 use qpost_protocol::{Digest, ServerSet};
 use tokio::time::sleep;
 
@@ -43,13 +45,18 @@ async fn wait_for_next_stage(node: &Node, stage: u64) {
 }
 
 /// Takes part in one attempt. `Ok` means that the ledger has moved to the next stage.
-async fn run_attempt(node: &Node, view: &LedgerView, id: AttemptId) -> Result<(), AttemptError> {
+async fn run_attempt(
+    node: &Node,
+    view: &LedgerView,
+    id: AttemptId,
+    preparation: Option<Preparation>,
+) -> Result<(), AttemptError> {
     let state = &view.state;
     let attempt = &Attempt::new(node, state, Topic::Round, id, state.get_round_quorum());
     let work = attempt.run_work(|leader| async move {
         let action = match &state.sealed {
             Some(sealed) => publish::run_publish(attempt, sealed, leader).await?,
-            None => shuffle::run_shuffle(attempt, view, leader).await?,
+            None => shuffle::run_shuffle(attempt, view, leader, preparation).await?,
         };
         announce_action(node, action);
         let wait_for_ledger = async {
@@ -81,10 +88,18 @@ async fn run_attempt(node: &Node, view: &LedgerView, id: AttemptId) -> Result<()
 async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerError> {
     let (mut earliest, mut forwarded_round) = (first_attempt, None);
     loop {
+        // Only the next attempt can use it. It is cancelled if more than t servers enter that attempt first.
+        let mut preparation = None;
+        let start = async {
+            if earliest.index == 0 && node.get_view().state.sealed.is_none() {
+                preparation = prepare::run_preparation(node, earliest).await;
+            }
+            node.sleep_until_round_time(earliest.round, 1.0).await;
+        };
         let id = tokio::select! {
             biased;
             () = wait_for_next_stage(node, earliest.stage) => return Ok(()),
-            id = wait_for_due_attempt(node, &node.round_inbox, earliest) => id,
+            id = wait_for_due_attempt(node, &node.round_inbox, earliest, start) => id,
         };
         let view = node.get_view();
         if view.state.stage != id.stage {
@@ -98,7 +113,7 @@ async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerEr
         if wait_if_excluded(node, id.round).await {
             continue;
         }
-        match run_attempt(node, &view, id).await {
+        match run_attempt(node, &view, id, preparation).await {
             Ok(()) => return Ok(()),
             Err(AttemptError::Local(error)) => return Err(error),
             Err(error) => {

@@ -1,32 +1,43 @@
 //! An attempt at steps 3 to 6: validate, pad and shuffle the forwarded cells, up to the seal.
 
-use qpost_mpc::shuffle_cells;
+use qpost_mpc::{Preparation, shuffle_cells};
 use qpost_protocol::{Digest, ServerId};
 
-use super::manifest::{
-    Report, build_input_groups, build_manifest, build_report, check_manifest, classify_submissions, compare_submissions,
-};
+use super::manifest::{build_input_groups, build_report, check_manifest, classify_submissions, compare_submissions};
+use super::prepare::{PreparedReport, build_prepared_manifest, check_preparation};
 use crate::Phase;
-use crate::attempt::{Attempt, AttemptError};
+use crate::attempt::{Attempt, AttemptError, Manifest};
 use crate::entry::join_forwarded_pieces;
 use crate::ledger::{Action, ActionKind, LedgerView, Seal};
 
 /// Runs the attempt, and returns its action once this server's shuffled shares are fsynced.
-pub async fn run_shuffle(attempt: &Attempt<'_>, view: &LedgerView, leader: ServerId) -> Result<Action, AttemptError> {
+pub async fn run_shuffle(
+    attempt: &Attempt<'_>,
+    view: &LedgerView,
+    leader: ServerId,
+    preparation: Option<Preparation>,
+) -> Result<Action, AttemptError> {
     let (node, state, round) = (attempt.node, attempt.state, attempt.id.round);
     let held = join_forwarded_pieces(node, view, round).await;
     held.values().flatten().for_each(|(&id, share)| node.observer.observe_cell_share(id, share));
     let report = build_report(attempt, &held);
-    let manifest = attempt.agree_on_manifest(leader, &report, |reports| Ok(build_manifest(state, reports))).await?;
-    check_manifest(attempt, &manifest, &report).map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
+    let prepared_report = (report, preparation.as_ref().map(Preparation::get_digest));
+    let build_manifest = |reports: &_| Ok(build_prepared_manifest(attempt, reports, preparation.as_ref()));
+    let Manifest { participants, inputs: (inputs, preparation_digest) } =
+        attempt.agree_on_manifest(leader, &prepared_report, build_manifest).await?;
+    let (manifest, (report, _)) = (Manifest { participants, inputs }, prepared_report);
+    let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
+    check_manifest(attempt, &manifest, &report).map_err(refuse)?;
+    let preparation = check_preparation(attempt, &manifest, preparation_digest, preparation).map_err(refuse)?;
     let groups = build_input_groups(attempt, &manifest.inputs, held);
 
+    tracing::debug!(round, is_prepared = preparation.is_some(), "manifest accepted");
     node.report_phase(round, Phase::Shuffle);
     let lanes = attempt.get_lanes(manifest.participants.len());
     let mut session = attempt.start_session(leader, &manifest, Digest::default());
-    let shuffle = async { Ok(shuffle_cells(&mut session, state.get_parameters(), lanes, groups).await?) };
+    let shuffle = async { Ok(shuffle_cells(&mut session, state.get_parameters(), lanes, groups, preparation).await?) };
     let comparisons = compare_submissions(attempt, &manifest, &report);
-    let shuffled = attempt.run_with_comparison::<Report, _>(leader, comparisons, shuffle).await?;
+    let shuffled = attempt.run_with_comparison::<PreparedReport, _>(leader, comparisons, shuffle).await?;
 
     node.report_phase(round, Phase::Seal);
     let (accepted, rejected) = classify_submissions(state, &manifest.inputs, &shuffled.rejected);
