@@ -119,12 +119,14 @@ sender is restored in that round from a backup of round 0, so it cannot resend. 
 | Its other messages of round 2 | 1 of 10 read in round 3; 9 only after their senders resent | All 4 read only after their senders resent |
 | Same workload with a retention of 10, 11, 12 | read, read, read | lost, read, read |
 
-The last row shows that the cell was decryptable, and that expiry caused the loss. It remains a real limit: the restored
-sender reuses the sequence number, so the loss may be silent. `docs/promises.md` states that exception.
+The last row shows that the cell was decryptable, and that expiry caused the loss. It remains a real limit, which the
+recipient now reports. `docs/promises.md` states that exception.
 
-In seed 1914 the recipient also read nothing in rounds 11 to 15, although all servers were up and later rows were still
-within retention. Those messages were read after resends. The client retries failed polls first and then polls the oldest
-rows, which were expiring. That may explain the delay, but it was not isolated.
+In seed 1914 the recipient also read nothing in rounds 11 to 15, although all servers were up. The client repeated a failed
+fetch and continued a plan whose cells had expired, and the cells that it fetched next waited for expired predecessors. Plans
+and retries of expired rows are now dropped. In one run after that change and others, it read from round 13 on, and lost no
+message. The same code turned polls into dummies when their rows had moved to the archive during an absence, which left up
+to 256 cells waiting for a dummy's column. Those polls now follow their rows.
 
 ### Options
 
@@ -142,7 +144,32 @@ The exemption needs all of these conditions, and a unit test removes each:
 - Those rounds include no 3 consecutive healthy ones in which the recipient was online and reachable. A client needs 3 to
   receive its mailbox, poll and receive the reply. Seed 1346 has 2, and seed 1914 has none.
 
-Both seeds are saved with their original workloads. The test expects a count of 1 for them, and 0 for the other saved seeds.
+Both seeds are saved with their original workloads. Whether their message expires depends on the coins, so the test allows a
+count of 1 for them, and none for the other saved seeds. An explicit schedule requires exactly 1.
 
 The rule errs in two ways. It reports a row that expires behind a backlog despite 3 such rounds, which the tolerance
 allows. It exempts an undecryptable message that also meets all four conditions, since the history does not show polled rows.
+
+## Review of the exemptions for restored clients
+
+A model that wrote none of them reviewed them, and then changed them. Nobody has reviewed those changes.
+
+| exemption | verdict |
+|---|---|
+| Unsaved, and rolled back | Necessary: no other copy ever existed. |
+| Read and confirmed before the recipient's restore | Necessary: the user has seen it, and forward secrecy has erased its key. |
+| Restores at both ends | **Too wide.** It covered a saved message that was never delivered, and any rolled-back message to a client that had been restored at any time. It now needs a read before the restore, or a delivery and the recipient's report of a loss. |
+| Expired, and rolled back | The loss is unavoidable, but **its silence was not**. It now needs the recipient's report, after the expiry. |
+
+A restored sender cannot skip sequence numbers, since a copied directory does not know that it is one. The recipient does
+know: its mailbox names every cell, also an expired one. A report names no message, so an unrelated one can satisfy the checker.
+
+Seed 149, under other coins, read a rolled-back message after later ones. The presumed cause has a unit test: a message behind
+a gap waited for its timeout while the restored sender's new branch was read. Identifiers now increase along a chain, so an
+earlier one with a higher sequence number proves a fork, and is read first.
+
+## Stalled polls
+
+`read_latency` requires a read within 4 rounds of the delivery: one round, a lost reply, and one for a reconnection or the
+archive. Seed 25 took 5, amid four server failures in four rounds, each of which can cost the reply of a gateway. The second and
+third failure therefore add 2 rounds each.

@@ -50,9 +50,9 @@ impl Context {
     }
 
     fn queue_message(&self, contact: Contact, text: String) -> Result<u64> {
-        let message_id = self.environment.entropy.create_rng().random();
+        let nonce = self.environment.entropy.create_rng().random();
         let unix_millis = self.environment.clock.get_unix_millis();
-        self.store.update(|records| records.queue_message(contact, text, message_id, unix_millis))
+        self.store.update(|records| records.queue_message(contact, text, nonce, unix_millis))
     }
 
     fn get_status(&self) -> Result<ClientStatus> {
@@ -65,6 +65,8 @@ impl Context {
             outbox_count: counters.outbox_count,
             unsent_message_count: counters.unsent_count,
             pending_poll_count: mailbox.get_pending_count(),
+            expired_cell_count: mailbox.count_expired_cells(),
+            undecryptable_cell_count: counters.undecryptable_count,
             mailbox: mailbox.get_health(),
             directory_length: self.open_directory()?.get_length(),
             network: self.network_status.lock().clone(),

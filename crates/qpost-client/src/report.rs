@@ -152,12 +152,29 @@ pub struct ClientStatus {
     pub unsent_message_count: u64,
     /// The cells that the mailbox named and that are not fetched yet.
     pub pending_poll_count: usize,
+    /// The cells that left retention before they were fetched. Their senders resend them, unless they were restored.
+    pub expired_cell_count: u64,
+    /// The authentic cells whose key this client lacked, after a restore at either end. The same applies to them.
+    pub undecryptable_cell_count: u64,
     /// The result of the latest mailbox read.
     pub mailbox: MailboxHealth,
     /// The number of admitted clients that this client knows.
     pub directory_length: usize,
     /// `None` unless the round loop is running.
     pub network: Option<NetworkStatus>,
+}
+
+impl ClientStatus {
+    /// Returns a warning if a cell has expired or was undecryptable.
+    pub fn describe_missed_cells(&self) -> Option<String> {
+        let Self { expired_cell_count, undecryptable_cell_count, .. } = self;
+        (*expired_cell_count > 0 || *undecryptable_cell_count > 0).then(|| {
+            format!(
+                "{expired_cell_count} cells expired unread, and {undecryptable_cell_count} were undecryptable; \
+                 their senders resend them, unless they have restored a backup"
+            )
+        })
+    }
 }
 
 /// Something that the client observed. `id` is the identifier of an [`OutboxMessage`].
@@ -177,6 +194,8 @@ pub enum Event {
     Expired { id: u64 },
     /// A message is in the inbox.
     Read { from: ClientId, text: String, missing_count: u64 },
+    /// The status has counted further expired or undecryptable cells.
+    CellsMissed,
     /// `round` has ended, and the client ran since its first half. Bytes are counted at the sockets.
     Traffic { round: Round, cells_sent: usize, polls_sent: usize, bytes_sent: u64, bytes_received: u64 },
 }

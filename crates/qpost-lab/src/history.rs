@@ -50,6 +50,8 @@ pub enum Entry {
     Delivered { round: u64, id: u64 },
     /// The sender has the recipient's receipt. Only the history of a run with a client restore has these.
     Confirmed { round: u64, id: u64 },
+    /// The client has told its user of expired or undecryptable cells. Only a run with a client restore has these.
+    Missed { round: u64, client: usize },
     /// The recipient's client returned a text with the hash `sha256`.
     Read { round: u64, from: usize, to: usize, sha256: String },
     /// What a client that was online throughout the round sent, with the bytes at its sockets.
@@ -72,6 +74,7 @@ impl Entry {
             | Self::Saved { round, .. }
             | Self::Delivered { round, .. }
             | Self::Confirmed { round, .. }
+            | Self::Missed { round, .. }
             | Self::Read { round, .. }
             | Self::Traffic { round, .. }
             | Self::Round { round, .. }

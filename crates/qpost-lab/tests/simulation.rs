@@ -1,18 +1,28 @@
 //! Runs the real servers and clients on virtual time under random faults.
 
+use std::borrow::Borrow;
 use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use qpost_lab::check::check_history;
+use qpost_lab::history::Entry;
 use qpost_lab::json_lines::read_file;
 use qpost_lab::record::Record;
 use qpost_lab::simulate::{Fault, SimulationOptions, simulate_seeds};
 use qpost_lab::workload::Workload;
 
-/// The saved seeds in which one message expires unread after its sender is restored without it.
-const EXPIRY_SEEDS: [u64; 1] = [1914];
+/// The saved seeds whose faults can let one message expire unread after its sender is restored without it.
+const EXPIRY_SEEDS: [u64; 2] = [1346, 1914];
+
+fn simulate_lines(lines: &[impl Borrow<str>]) -> Record {
+    let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).expect("the workload is valid");
+    simulate_seeds(0..1, Some(&workload), &SimulationOptions::default(), |_, _, record| record)
+        .remove(0)
+        .1
+        .expect("the simulation runs")
+}
 
 fn simulate_records(seeds: Range<u64>, options: &SimulationOptions) -> Vec<Record> {
     let results = simulate_seeds(seeds, None, options, |_, _, record| record);
@@ -44,10 +54,42 @@ fn seeds_that_once_failed_keep_every_promise() {
         };
         let (_, result) = simulate_seeds(seed..seed + 1, Some(&workload), &options, evaluate).remove(0);
         let expired_count = result.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-        assert_eq!(expired_count, usize::from(EXPIRY_SEEDS.contains(&seed)), "seed {seed}: expired message count");
+        assert!(expired_count <= usize::from(EXPIRY_SEEDS.contains(&seed)), "seed {seed}: {expired_count} expired");
     };
     let entries = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/seeds")).unwrap();
     std::thread::scope(|scope| entries.for_each(|entry| _ = scope.spawn(|| replay_file(entry.unwrap().path()))));
+}
+
+/// Nobody can resend the message. The checker exempts it only if its recipient reports the loss.
+#[test]
+fn recipient_reports_a_message_that_expired_after_its_sender_was_restored_without_it() {
+    let lines = [
+        r#"{"type":"header","servers":10,"clients":2,"rounds":16,"retention_rounds":8}"#,
+        r#"{"type":"client_offline","client":1,"round":0}"#,
+        r#"{"type":"client_backup","client":0,"round":0}"#,
+        r#"{"type":"send","from":0,"to":1,"bytes":10,"round":1}"#,
+        r#"{"type":"client_restore","client":0,"round":3,"offset":0.5}"#,
+        r#"{"type":"client_online","client":0,"round":4}"#,
+        r#"{"type":"client_online","client":1,"round":13}"#,
+        r#"{"type":"send","from":0,"to":1,"bytes":20,"round":14}"#,
+    ];
+    let verdict = check_history(&simulate_lines(&lines).assemble_history());
+    verdict.require_success().unwrap();
+    assert_eq!((verdict.messages_expired_sender_restored, verdict.messages_read), (1, 1));
+}
+
+/// Many seeds once failed because polls named rows that expired before the reply, and their retries starved real polls.
+#[test]
+fn polls_do_not_stall_while_rows_expire() {
+    let header = r#"{"type":"header","servers":10,"clients":4,"rounds":24,"retention_rounds":8}"#.to_owned();
+    let send = |round| format!(r#"{{"type":"send","from":{},"to":0,"bytes":10,"round":{round}}}"#, 1 + round % 3);
+    let lines = Vec::from_iter([header].into_iter().chain((8..24).map(send)));
+    let history = simulate_lines(&lines).assemble_history();
+    check_history(&history).require_success().unwrap();
+    let reads = history.entries.iter().filter(|entry| matches!(entry, Entry::Read { .. }));
+    let read_rounds = Vec::from_iter(reads.map(Entry::get_round));
+    assert_eq!(read_rounds.len(), 16);
+    assert!(read_rounds.iter().zip(8..).all(|(&read, queued)| read <= queued + 2), "{read_rounds:?}");
 }
 
 /// A server holds no fetches until an epoch has its key, so the manifest of a poll attempt that it leads omits it.
@@ -59,11 +101,8 @@ fn joined_server_without_an_epoch_key_aborts_no_attempt_that_it_leads() {
         r#"{"type":"server_join","server":12,"round":0}"#,
         r#"{"type":"send","from":0,"to":1,"bytes":10,"round":23}"#,
     ];
-    let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).unwrap();
-    let (_, record) =
-        simulate_seeds(0..1, Some(&workload), &SimulationOptions::default(), |_, _, record| record).remove(0);
     // The raw record has the reason of each abort.
-    assert!(!format!("{:?}", record.unwrap()).contains("participants must include"));
+    assert!(!format!("{:?}", simulate_lines(&lines)).contains("participants must include"));
 }
 
 #[test]

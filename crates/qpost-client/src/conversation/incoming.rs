@@ -141,19 +141,31 @@ impl Incoming {
             };
             readable.extend(first_sequence.map(|first_sequence| (submission_round, header, first_sequence)));
         }
-        if let Some((_, header, first_sequence)) = readable.into_iter().min_by_key(|&(round, ..)| round) {
-            return Ok(Some(self.read_message(header, first_sequence, 0, horizon.round)));
-        }
-        let Some(first) = self.buffered.values().next().filter(|first| self.is_gap_final(first, horizon)) else {
-            return Ok(None);
+        let (header, first_sequence) = match readable.into_iter().min_by_key(|&(round, ..)| round) {
+            Some((_, header, first_sequence)) => (header, Some(first_sequence)),
+            None => match self.buffered.values().next().filter(|first| self.is_gap_final(first, horizon)) {
+                None => return Ok(None),
+                Some(first) if first.is_complete() => (first.header, None),
+                Some(&BufferedMessage { header, .. }) => {
+                    self.buffered.remove(&(header.sequence, header.id));
+                    return Ok(Some(Step::Discard(header)));
+                }
+            },
         };
-        let header = first.header;
-        if !first.is_complete() {
-            self.buffered.remove(&(header.sequence, header.id));
-            return Ok(Some(Step::Discard(header)));
-        }
-        let missing_count = header.sequence.saturating_sub(self.next_sequence).max(1);
-        Ok(Some(self.read_message(header, header.sequence, missing_count, horizon.round)))
+        let (header, first_sequence) = match self.find_orphan(header) {
+            Some(orphan) => (orphan, None),
+            None => (header, first_sequence),
+        };
+        let missing_count = first_sequence.map_or(header.sequence.saturating_sub(self.next_sequence).max(1), |_| 0);
+        Ok(Some(self.read_message(header, first_sequence.unwrap_or(header.sequence), missing_count, horizon.round)))
+    }
+
+    /// Returns the first complete message that was queued before `next`, but has a higher sequence number. Its sender
+    /// has been restored without it, so its missing predecessor is never resent, and it must not wait behind `next`.
+    fn find_orphan(&self, next: MessageHeader) -> Option<MessageHeader> {
+        let later = self.buffered.range((next.sequence.checked_add(1)?, 0)..).map(|(_, message)| message);
+        let mut headers = later.filter(|message| message.is_complete()).map(|message| message.header);
+        headers.find(|header| header.id >> 32 < next.id >> 32)
     }
 
     /// Returns whether the fragment or predecessor that `message` waits for will not arrive.

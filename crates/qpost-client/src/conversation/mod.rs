@@ -1,6 +1,6 @@
 //! The exchange with one peer: ordering, fragments, receipts and resends. Nothing here does I/O.
 //!
-//! Each message has a random identifier and names its predecessor's. Deduplication and ordering use
+//! Each message has a partly random identifier and names its predecessor's. Deduplication and ordering use
 //! only those, so a sender that is restored from an old copy forks the chain and collides with nothing.
 
 mod incoming;
@@ -22,7 +22,8 @@ pub use incoming::{Arrival, Horizon, Incoming, Step};
 pub use outgoing::{CellIndex, CellResult, Outgoing, Transition};
 pub use ratchet::{Frame, Ratchet, RatchetMessage, SendOrder};
 
-/// The random identifier of a message within one direction of a pair.
+/// Identifies a message within one direction of a pair. The low half is random. The high half is the Unix time in
+/// seconds, raised where necessary so that identifiers increase along a chain whatever the clock does.
 pub type MessageId = u64;
 
 const MAX_FRAGMENTS: usize = MAX_TEXT_BYTES.div_ceil(CELL_TEXT_BYTES);

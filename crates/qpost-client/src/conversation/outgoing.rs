@@ -80,8 +80,10 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    /// Appends a message of `byte_count` bytes, which is at most `MAX_TEXT_BYTES`.
-    pub fn queue_message(&mut self, outbox_id: u64, id: MessageId, byte_count: usize, sent_unix_millis: u64) {
+    /// Appends a message of `byte_count` bytes, which is at most `MAX_TEXT_BYTES`. `nonce` must be random.
+    pub fn queue_message(&mut self, outbox_id: u64, nonce: u32, byte_count: usize, sent_unix_millis: u64) {
+        let seconds = self.last_id.map_or(0, |id| (id >> 32) + 1).max(sent_unix_millis / 1000);
+        let id = seconds << 32 | u64::from(nonce);
         let cells = vec![None; byte_count.div_ceil(CELL_TEXT_BYTES).max(1)];
         let (sequence, previous_id) = (self.next_sequence, self.last_id.replace(id));
         let header = MessageHeader { sequence, id, previous_id, fragment_count: cells.len() as u8, sent_unix_millis };

@@ -15,6 +15,7 @@ const RETENTION_ROUNDS: u64 = 1000;
 #[derive(Clone, Default)]
 struct Party {
     conversation: Conversation,
+    unix_millis: u64,
     outbox: Vec<(String, MessageState)>,
     /// Each text, and the number of messages missing before it.
     inbox: Vec<(String, u64)>,
@@ -24,8 +25,8 @@ struct Party {
 
 impl Party {
     fn queue_message(&mut self, text: &str) {
-        let id = u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().unwrap());
-        self.conversation.outgoing.queue_message(self.outbox.len() as u64, id, text.len(), 0);
+        let nonce = u32::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().unwrap());
+        self.conversation.outgoing.queue_message(self.outbox.len() as u64, nonce, text.len(), self.unix_millis);
         self.outbox.push((text.to_owned(), MessageState::Queued));
     }
 
@@ -163,6 +164,31 @@ fn a_restored_sender_repeats_nothing_and_its_new_messages_are_read() {
     assert_eq!(backup.list_states(), [MessageState::Read]);
     recipient.receive_payload(&backup.send_message("third", 5), 5, None);
     assert_eq!(recipient.list_inbox(), [("first", 0), ("second", 0), ("third", 0)]);
+}
+
+#[test]
+fn a_message_behind_a_gap_is_read_before_those_of_its_restored_sender() {
+    let (mut sender, mut recipient) = (Party::default(), Party::default());
+    recipient.receive_payload(&sender.send_message("first", 1), 1, None);
+    let mut backup = Party { unix_millis: 60_000, ..sender.clone() };
+    sender.send_message("lost", 2);
+    sender.send_message("also lost", 3);
+    recipient.receive_payload(&sender.send_message("fourth", 4), 4, None);
+    recipient.receive_payload(&sender.send_message("fifth", 5), 5, None);
+    recipient.receive_payload(&backup.send_message("sixth", 6), 6, None);
+    assert_eq!(recipient.list_inbox(), [("first", 0), ("fourth", 2), ("fifth", 0), ("sixth", 0)]);
+}
+
+#[test]
+fn a_clock_that_goes_back_does_not_reorder_a_resend() {
+    let (mut sender, mut recipient) = (Party { unix_millis: 60_000, ..Party::default() }, Party::default());
+    sender.queue_message("first");
+    let cell = sender.take_payload(1).1;
+    sender.unix_millis = 0;
+    recipient.receive_payload(&sender.send_message("second", 2), 2, None);
+    sender.record_result(cell, 1, CellResult::Failed);
+    recipient.receive_payload(&sender.take_payload(3).0, 3, None);
+    assert_eq!(recipient.list_inbox(), [("first", 0), ("second", 0)]);
 }
 
 #[test]

@@ -57,6 +57,8 @@ pub struct Mailbox {
     first_row: u64,
     /// A round and the version at that time. One retention period later, all of its rows have expired.
     checkpoint: (Round, u64),
+    /// The expired cells that have been removed from `pending` and `gaps`.
+    removed_expired_count: u64,
 }
 
 impl Default for Mailbox {
@@ -69,6 +71,7 @@ impl Default for Mailbox {
             reply_health: MailboxHealth::Ok,
             first_row: 0,
             checkpoint: (0, 0),
+            removed_expired_count: 0,
         }
     }
 }
@@ -84,6 +87,12 @@ impl Mailbox {
 
     pub fn get_pending_count(&self) -> usize {
         self.pending.range((self.first_row, 0)..).count()
+    }
+
+    /// Returns the cells that have left retention unread. A gap with expired rows counts as one.
+    pub fn count_expired_cells(&self) -> u64 {
+        let gap_count = self.gaps.iter().filter(|gap| gap.get_live_rows(0).start < self.first_row).count();
+        self.removed_expired_count + (self.pending.range(..(self.first_row, 0)).count() + gap_count) as u64
     }
 
     pub fn is_pending(&self, address: CellAddress) -> bool {
@@ -215,8 +224,9 @@ impl Mailbox {
         self.first_row = first_row;
         if round.saturating_sub(self.checkpoint.0) > retention_rounds {
             let first_kept_row = first_row.min(self.checkpoint.1);
-            self.pending = self.pending.split_off(&(first_kept_row, 0));
-            self.gaps.retain(|gap| gap.get_end_row() > first_kept_row);
+            let cell_count = self.pending.extract_if(..(first_kept_row, 0), |_, _| true).count();
+            let gap_count = self.gaps.extract_if(.., |gap| gap.get_end_row() <= first_kept_row).count();
+            self.removed_expired_count += (cell_count + gap_count) as u64;
             self.checkpoint = (round, self.get_version());
         }
     }

@@ -27,10 +27,12 @@ pub use columns::CellAddress;
 use columns::{Slot, plan_polls};
 pub use mailbox::{Mailbox, MailboxReading};
 pub use windows::Extent;
-use windows::WindowSchedule;
+use windows::{WindowSchedule, find_routine_window};
 
 /// The number of times that one poll is sent, real or dummy.
 const MAX_POLL_ATTEMPTS: u8 = 8;
+/// The same in a routine sweep. An old window that too few servers hold must not take the rounds of new mail.
+const MAX_SWEEP_ATTEMPTS: u8 = 2;
 /// A reply counts as missing if it has not arrived when the fetch this many rounds later is built.
 const REPLY_TIMEOUT_ROUNDS: u64 = 2;
 /// The number of rows among which a dummy poll chooses.
@@ -50,20 +52,37 @@ struct Poll {
     slot: Slot,
     /// The index page that the latest attempt read in place of a dummy.
     page: Option<u64>,
-    attempt_count: u8,
+    remaining_attempts: u8,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Fetch {
     window: Window,
+    /// The end of the window's rows at the first attempt, which is public.
+    end_row: u64,
     polls: Vec<Poll>,
+}
+
+/// The next polls of one window.
+#[derive(Default, Serialize, Deserialize)]
+struct Plan {
+    /// The end of the rows of its batches. It does not depend on their columns.
+    end_row: u64,
+    slots: VecDeque<Slot>,
+}
+
+impl Plan {
+    fn append_slots(&mut self, slots: impl IntoIterator<Item = Slot>, end_row: u64) {
+        self.slots.extend(slots);
+        self.end_row = self.end_row.max(end_row);
+    }
 }
 
 /// The polls that are planned, unanswered or due for a retry.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Poller {
     schedule: WindowSchedule,
-    plans: BTreeMap<Window, VecDeque<Slot>>,
+    plans: BTreeMap<Window, Plan>,
     unanswered: BTreeMap<Round, Fetch>,
     retries: VecDeque<Fetch>,
 }
@@ -89,7 +108,7 @@ impl Poller {
         }
         let Some(extent) = self.schedule.get_extent(round) else {
             // No row is known to be stored, so the polls are dummies whose failure means nothing.
-            let polls = add_dummies(Vec::new(), column_count, rng);
+            let polls = add_dummies(Vec::new(), 0, column_count, rng);
             return polls
                 .iter()
                 .map(|poll| (PollTarget { window: Window::Recent, column: poll.slot.column }, 0))
@@ -97,58 +116,71 @@ impl Poller {
         };
         mailbox.expire_rows(extent.first_row, round, parameters.retention_rounds);
         mailbox.close_gaps(column_count);
-        self.cancel_empty_windows(extent, mailbox);
+        self.update_windows(extent, mailbox);
 
-        let Fetch { window, polls } =
-            self.retries.pop_front().unwrap_or_else(|| self.take_planned_fetch(extent, mailbox, column_count, rng));
-        let mut polls = add_dummies(polls, column_count, rng);
+        let Fetch { window, end_row, mut polls } = match self.retries.pop_front() {
+            Some(fetch) => Fetch { polls: add_dummies(fetch.polls, MAX_POLL_ATTEMPTS, column_count, rng), ..fetch },
+            None => self.take_planned_fetch(round, extent, mailbox, column_count, rng),
+        };
         let (dummy_rows, real_rows) = (get_dummy_rows(extent, window, mailbox), get_real_rows(extent, window, mailbox));
         let mut targets = Vec::new();
-        for Poll { slot, page, attempt_count } in &mut polls {
+        for Poll { slot, page, remaining_attempts } in &mut polls {
             if slot.row.is_some_and(|row| !real_rows.contains(&row) || !mailbox.is_pending((row, slot.column))) {
                 mailbox.record_unanswered_poll(*slot);
                 slot.row = None;
             }
             slot.row = slot.row.or(mailbox.find_suspended_row(slot.column, real_rows.clone()));
             *page = slot.row.is_none().then(|| mailbox.find_index_page(slot.column, &real_rows)).flatten();
-            *attempt_count += 1;
+            *remaining_attempts = remaining_attempts.saturating_sub(1);
             let dummy_row = rng.random_range(dummy_rows.clone());
             targets.push((
                 PollTarget { window, column: slot.column },
                 slot.row.or(page.map(get_index_row)).unwrap_or(dummy_row),
             ));
         }
-        self.unanswered.insert(round, Fetch { window, polls });
+        self.unanswered.insert(round, Fetch { window, end_row, polls });
         targets
     }
 
-    /// Removes the plans and retries of windows that have no rows.
-    fn cancel_empty_windows(&mut self, extent: Extent, mailbox: &mut Mailbox) {
-        let is_empty = |window| extent.get_rows(window).is_empty();
-        let planned = self.plans.extract_if(.., |&window, _| is_empty(window)).flat_map(|(_, plan)| plan);
-        let retried = self.retries.iter().filter(|fetch| is_empty(fetch.window)).flat_map(|fetch| &fetch.polls);
-        planned.chain(retried.map(|poll| poll.slot)).for_each(|slot| mailbox.record_unanswered_poll(slot));
-        self.retries.retain(|fetch| !is_empty(fetch.window));
+    /// Moves each plan and retry whose rows have left the recent window to their archive window, and removes those
+    /// whose rows have expired. Otherwise they would be sent as dummies, and their cells would wait for a dummy's column.
+    fn update_windows(&mut self, extent: Extent, mailbox: &mut Mailbox) {
+        for (window, Plan { end_row, slots }) in std::mem::take(&mut self.plans) {
+            match extent.find_current_window(window, end_row).filter(|_| !slots.is_empty()) {
+                Some(window) => self.plans.entry(window).or_default().append_slots(slots, end_row),
+                None => slots.into_iter().for_each(|slot| mailbox.record_unanswered_poll(slot)),
+            }
+        }
+        for fetch in std::mem::take(&mut self.retries) {
+            match extent.find_current_window(fetch.window, fetch.end_row) {
+                Some(window) => self.retries.push_back(Fetch { window, ..fetch }),
+                None => fetch.polls.iter().for_each(|poll| mailbox.record_unanswered_poll(poll.slot)),
+            }
+        }
     }
 
     fn take_planned_fetch(
         &mut self,
+        round: Round,
         extent: Extent,
         mailbox: &mut Mailbox,
         column_count: usize,
         rng: &mut Rng,
     ) -> Fetch {
-        let window = self.schedule.choose_window(extent);
+        let (window, remaining_attempts) = match find_routine_window(round, extent) {
+            Some(window) => (window, MAX_SWEEP_ATTEMPTS),
+            None => (self.schedule.choose_window(extent), MAX_POLL_ATTEMPTS),
+        };
         let plan = self.plans.entry(window).or_default();
-        while plan.len() < FETCH_CELLS {
+        while plan.slots.len() < FETCH_CELLS {
             let batch = mailbox.take_batch(get_real_rows(extent, window, mailbox), column_count);
-            if batch.is_empty() {
-                break;
-            }
-            plan.extend(plan_polls(batch, column_count, rng));
+            let Some(&(last_row, _)) = batch.last() else { break };
+            plan.append_slots(plan_polls(batch, column_count, rng), last_row + 1);
         }
-        let polls = plan.drain(..plan.len().min(FETCH_CELLS)).map(|slot| Poll { slot, page: None, attempt_count: 0 });
-        Fetch { window, polls: polls.collect() }
+        let slots = plan.slots.drain(..plan.slots.len().min(FETCH_CELLS));
+        let polls = slots.map(|slot| Poll { slot, page: None, remaining_attempts }).collect();
+        let end_row = extent.get_rows(window).end;
+        Fetch { window, end_row, polls: add_dummies(polls, remaining_attempts, column_count, rng) }
     }
 
     /// Returns whether the polls of `round` named stored rows, and still wait for their reply.
@@ -177,7 +209,7 @@ impl Poller {
     }
 
     fn schedule_retry(&mut self, mut fetch: Fetch, mailbox: &mut Mailbox) {
-        for Poll { slot, .. } in fetch.polls.extract_if(.., |poll| poll.attempt_count >= MAX_POLL_ATTEMPTS) {
+        for Poll { slot, .. } in fetch.polls.extract_if(.., |poll| poll.remaining_attempts == 0) {
             mailbox.record_unanswered_poll(slot);
         }
         if !fetch.polls.is_empty() {
@@ -207,10 +239,10 @@ fn get_dummy_rows(extent: Extent, window: Window, mailbox: &Mailbox) -> Range<u6
 }
 
 /// Adds dummies on random columns until there are [`FETCH_CELLS`] polls, and sorts by column.
-fn add_dummies(mut polls: Vec<Poll>, column_count: usize, rng: &mut Rng) -> Vec<Poll> {
+fn add_dummies(mut polls: Vec<Poll>, remaining_attempts: u8, column_count: usize, rng: &mut Rng) -> Vec<Poll> {
     while polls.len() < FETCH_CELLS {
         let column = rng.random_range(0..column_count);
-        polls.push(Poll { slot: Slot { column, row: None }, page: None, attempt_count: 0 });
+        polls.push(Poll { slot: Slot { column, row: None }, page: None, remaining_attempts });
     }
     polls.sort_by_key(|poll| poll.slot.column);
     polls

@@ -170,5 +170,74 @@ fn a_false_claim_of_expiry_destroys_no_pending_cell() {
     for (first_row, round, pending_count) in [(50, 11, 0), (0, 12, 1), (50, 22, 0), (0, 23, 0)] {
         mailbox.expire_rows(first_row, round, 10);
         assert_eq!(mailbox.get_pending_count(), pending_count);
+        assert_eq!(mailbox.count_expired_cells(), 1 - pending_count as u64);
     }
+}
+
+/// Polls `rounds` of a dropbox with 7 archive windows, without an absence. Only the polls of windows that satisfy
+/// `is_answered` get a reply. Returns the window of each round.
+fn poll_large_dropbox(mailbox: &mut Mailbox, rounds: Range<Round>, is_answered: fn(Window) -> bool) -> Vec<Window> {
+    let (extent, mut rng) = (Extent { first_row: 0, row_count: 43_200 }, Rng::seed_from_u64(1));
+    let (mut poller, parameters) = (Poller::default(), Parameters { retention_rounds: 43_200, ..create_parameters() });
+    let reading = MailboxReading { sums: compute_power_sums(&[]), rows: 0..extent.row_count };
+    mailbox.apply_reply(Some(reading), COLUMN_COUNT);
+    let poll_round = |round| {
+        poller.record_status(round, extent, &parameters);
+        let window = poller.choose_polls(round, mailbox, &parameters, &mut rng)[0].0.window;
+        for (item, ()) in poller.record_reply(round, vec![is_answered(window).then_some(()); FETCH_CELLS], mailbox) {
+            let PolledItem::Cell(address) = item else { panic!("a mailbox without a gap reads an index page") };
+            mailbox.remove_cell(address);
+        }
+        window
+    };
+    rounds.map(poll_round).collect()
+}
+
+#[test]
+fn client_without_an_absence_fetches_a_cell_of_every_archive_window() {
+    let mut mailbox = create_mailbox((0..7).map(|index| (index * 5625 + 10, 3)));
+    let windows = poll_large_dropbox(&mut mailbox, 1..113, |_| true);
+    assert_eq!(mailbox.get_pending_count(), 0);
+    assert_eq!(windows.iter().filter(|&&window| window != Window::Recent).count(), 7);
+    assert_eq!(windows, poll_large_dropbox(&mut create_mailbox([]), 1..113, |_| true));
+}
+
+#[test]
+fn unavailable_archive_takes_two_rounds_in_sixteen() {
+    let windows = poll_large_dropbox(&mut create_mailbox([]), 1..162, |window| window == Window::Recent);
+    assert_eq!(windows.iter().filter(|&&window| window != Window::Recent).count(), 20);
+}
+
+/// A client leaves without the reply to its first polls of 64 cells in rows 0 to 3, and returns at `extent`, with a further
+/// cell in its newest row. Returns the cells that each of the next `round_count` rounds fetches.
+fn resume_backlog(extent: Extent, round_count: u64) -> Vec<Vec<CellAddress>> {
+    let (mut poller, mut rng) = (Poller::default(), Rng::seed_from_u64(1));
+    let mut mailbox = create_mailbox((0..4).flat_map(|row| (0..COLUMN_COUNT).map(move |column| (row, column))));
+    choose_polls(&mut poller, &mut mailbox, 1, &mut rng);
+    mailbox.add_cells(vec![(extent.row_count - 1, 0)]);
+    let parameters = Parameters { retention_rounds: 43_200, ..create_parameters() };
+    let poll_round = |round| {
+        poller.record_status(round, extent, &parameters);
+        poller.choose_polls(round, &mut mailbox, &parameters, &mut rng);
+        let items = poller.record_reply(round, vec![Some(()); FETCH_CELLS], &mut mailbox).into_iter();
+        let cells = Vec::from_iter(items.filter_map(|(item, ())| match item {
+            PolledItem::Cell(address) => Some(address),
+            PolledItem::Page(..) => None,
+        }));
+        cells.iter().for_each(|&address| mailbox.remove_cell(address));
+        cells
+    };
+    (10_000..10_000 + round_count).map(poll_round).collect()
+}
+
+#[test]
+fn interrupted_polls_follow_their_rows_into_the_archive() {
+    let rounds = resume_backlog(Extent { first_row: 0, row_count: 10_000 }, 44);
+    assert!(!rounds[0].is_empty() && rounds[0].iter().all(|&(row, _)| row < 4));
+    assert_eq!(rounds.concat().len(), 65);
+}
+
+#[test]
+fn interrupted_polls_of_expired_rows_delay_no_later_cell() {
+    assert_eq!(resume_backlog(Extent { first_row: 200, row_count: 300 }, 1), [[(299, 0)]]);
 }

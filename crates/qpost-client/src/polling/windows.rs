@@ -1,4 +1,4 @@
-//! The choice of each round's window. It depends only on the dropbox's size and the client's presence.
+//! The choice of each round's window. It depends only on the round, the dropbox's size and the client's presence.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,6 +16,8 @@ const MAX_STATUS_AGE_ROUNDS: u64 = 3;
 const MAX_CREDIT_ROUNDS: u64 = 512;
 /// After an absence, one round in this many revisits the archive, until the absence leaves retention.
 const SWEEP_PERIOD_ROUNDS: u64 = 8;
+/// Every client revisits the archive in the rounds that are a multiple of this, so servers scan one window for all.
+const ROUTINE_SWEEP_ROUNDS: u64 = 16;
 
 /// The rows that the entry committee reported as within retention. They stay stored until a poll is answered.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -38,11 +40,27 @@ impl Extent {
         }
     }
 
+    /// Returns the window through which polls that were meant for `window`, and for rows before `end_row`, are sent
+    /// now. It is `None` if those rows have expired.
+    pub fn find_current_window(&self, window: Window, end_row: u64) -> Option<Window> {
+        let last_row = end_row.checked_sub(1).filter(|&row| row >= self.first_row)?;
+        let is_archived = window == Window::Recent && last_row < self.get_rows(Window::Recent).start;
+        let window = if is_archived { Window::Archive(last_row / WINDOW_ROWS) } else { window };
+        (!self.get_rows(window).is_empty()).then_some(window)
+    }
+
     /// Returns the indices of the archive windows that have rows.
     fn get_archive_indices(&self) -> Range<u64> {
         let rows = self.first_row..self.get_rows(Window::Recent).start;
         if rows.is_empty() { 0..0 } else { rows.start / WINDOW_ROWS..rows.end.div_ceil(WINDOW_ROWS) }
     }
+}
+
+/// Returns the archive window that every client polls in `round`, if there is one.
+pub fn find_routine_window(round: Round, extent: Extent) -> Option<Window> {
+    let Range { start, end } = extent.get_archive_indices();
+    let offset = (round / ROUTINE_SWEEP_ROUNDS).checked_rem(end - start)?;
+    round.is_multiple_of(ROUTINE_SWEEP_ROUNDS).then_some(Window::Archive(start + offset))
 }
 
 /// The client's record of its absences.
@@ -86,7 +104,7 @@ impl WindowSchedule {
         }
     }
 
-    /// Returns the next round's window, which has rows if `extent` has any.
+    /// Returns the window of the next round that has no routine sweep. It has rows if `extent` has any.
     pub fn choose_window(&mut self, extent: Extent) -> Window {
         let indices = extent.get_archive_indices();
         if indices.is_empty() || self.absence_end_row <= extent.first_row {

@@ -227,6 +227,7 @@ impl Worker {
         self.state.unresolved.insert(round, cargo);
 
         let polls = self.state.poller.choose_polls(round, &mut self.mailbox, parameters, &mut rng);
+        records.report_expired_cells(&self.mailbox)?;
         let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys, &polls, &mut rng);
         self.fetches.retain(|fetch_round, _| fetch_round.abs_diff(round) <= FETCH_SECRET_ROUNDS);
         self.fetches.insert(round, (view, secrets));

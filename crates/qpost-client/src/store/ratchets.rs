@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::key_file::KeyKind;
 use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, SEEN_FRAMES, Transaction, WAITING_CELLS};
+use crate::Event;
 use crate::conversation::{Arrival, Frame, Horizon, Payload, Ratchet, RatchetMessage, SendOrder};
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
@@ -145,6 +146,8 @@ impl Transaction<'_> {
                 None => {
                     let due_round = ratchet.record_failure(&cell.message, &mut self.rng);
                     self.schedule_request(sender.id, due_round)?;
+                    self.update_counters(|counters| counters.undecryptable_count += 1)?;
+                    self.events.push(Event::CellsMissed);
                 }
             }
         }

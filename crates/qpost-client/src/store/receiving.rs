@@ -35,6 +35,16 @@ impl Transaction<'_> {
         })
     }
 
+    /// Reports the cells of `mailbox` that have expired since the last call. A restored sender does not know that it
+    /// sent them, so nothing else shows their loss.
+    pub fn report_expired_cells(&mut self, mailbox: &Mailbox) -> Result<()> {
+        let count = mailbox.count_expired_cells();
+        if self.update_counters(|counters| std::mem::replace(&mut counters.reported_expired_count, count))? < count {
+            self.events.push(Event::CellsMissed);
+        }
+        Ok(())
+    }
+
     /// Applies the receipts of an authenticated `payload`, and stores its fragment unless it is a duplicate.
     pub(super) fn record_payload(
         &mut self,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::agenda::Task;
 use super::timeline::MessageReference;
 use super::{COUNTERS, OUTBOX, OUTBOX_TEXTS, SINGLE_KEY, Transaction};
-use crate::conversation::{CellIndex, CellResult, Frame, MessageId, Transition};
+use crate::conversation::{CellIndex, CellResult, Frame, Transition};
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
@@ -15,12 +15,15 @@ use crate::{Event, MessageState, OutboxMessage};
 /// The conversations whose retention is checked in one round, which bounds the work before a submission.
 const MAX_RETENTION_CHECKS: usize = 4;
 
-/// The sizes of the inbox and the outbox.
+/// The sizes of the inbox and the outbox, and the cells that could not be read.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Counters {
     pub inbox_count: u64,
     pub outbox_count: u64,
     pub unsent_count: u64,
+    pub undecryptable_count: u64,
+    /// The expired cells at the latest [`Event::CellsMissed`].
+    pub(super) reported_expired_count: u64,
     next_outbox_id: u64,
     pub(super) next_inbox_index: u64,
 }
@@ -48,7 +51,7 @@ impl Transaction<'_> {
     }
 
     /// Appends `text` to the outbox, and returns its outbox identifier.
-    pub fn queue_message(&mut self, to: Contact, text: String, message_id: MessageId, unix_millis: u64) -> Result<u64> {
+    pub fn queue_message(&mut self, to: Contact, text: String, nonce: u32, unix_millis: u64) -> Result<u64> {
         let id = self.update_counters(|counters| {
             counters.unsent_count += 1;
             counters.outbox_count += 1;
@@ -57,7 +60,7 @@ impl Transaction<'_> {
         })?;
         self.add_contact(&to)?;
         self.update_peer(to.id, |_, peer| {
-            peer.conversation.outgoing.queue_message(id, message_id, text.len(), unix_millis);
+            peer.conversation.outgoing.queue_message(id, nonce, text.len(), unix_millis);
             Ok(())
         })?;
         self.append_to_timeline(&to, MessageReference::Outbox(id))?;

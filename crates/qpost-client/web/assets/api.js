@@ -22,6 +22,8 @@
  * @property {number} outbox_count
  * @property {number} unsent_message_count
  * @property {number} pending_poll_count
+ * @property {number} expired_cell_count
+ * @property {number} undecryptable_cell_count
  * @property {number} directory_length
  * @property {string} mailbox
  * @property {{next_send_unix_millis: number | null, problem: string | null} | null} network

@@ -18,16 +18,16 @@ let peakPendingCount = 0;
 export function renderStatus({
   unsent_message_count: unsentCount,
   pending_poll_count: pendingCount,
+  expired_cell_count: expiredCount,
+  undecryptable_cell_count: undecryptableCount,
   mailbox,
   network,
 }) {
   getElement("status").dataset.isSafe = String(unsentCount === 0);
   const advice = `Stay online: ${formatCount(unsentCount, "message")} not saved yet`;
   setText("offline-advice", unsentCount === 0 ? "Safe to go offline" : advice);
-  setText(
-    "status-problem",
-    network?.problem ? `Network problem: ${network.problem}` : (MAILBOX_PROBLEMS[mailbox] ?? ""),
-  );
+  const mailProblem = MAILBOX_PROBLEMS[mailbox] ?? describeMissedCells(expiredCount + undecryptableCount);
+  setText("status-problem", network?.problem ? `Network problem: ${network.problem}` : mailProblem);
   setText("countdown", describeCountdown(network?.next_send_unix_millis ?? null));
 
   peakPendingCount = pendingCount === 0 ? 0 : Math.max(peakPendingCount, pendingCount);
@@ -44,6 +44,12 @@ export function renderFailure(problem) {
   setText("offline-advice", "Status unknown");
   setText("status-problem", problem);
   setText("countdown", "");
+}
+
+/** @param {number} count The cells that expired or were undecryptable. */
+function describeMissedCells(count) {
+  if (count === 0) return "";
+  return `${formatCount(count, "part")} of mail could not be read. Senders resend, unless they restored a backup.`;
 }
 
 /** @param {number | null} unixMillis The time of the next submission. */

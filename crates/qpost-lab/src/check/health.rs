@@ -1,7 +1,9 @@
 //! Derives the health of each round from the injected faults alone, never from the outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
+use super::Presence;
 use crate::history::History;
 use crate::workload::{Action, Event};
 
@@ -14,6 +16,8 @@ const EXCLUSION_ROUNDS: usize = 5;
 pub(crate) struct Health {
     is_healthy: Vec<bool>,
     has_outage: Vec<bool>,
+    /// By round: the servers that are killed, stopped or paused in it.
+    failure_counts: Vec<usize>,
     /// By round: the clients that a partition cuts off.
     partitioned_clients: Vec<BTreeSet<usize>>,
 }
@@ -29,6 +33,7 @@ impl Health {
         let mut health = Self {
             is_healthy: vec![true; round_count],
             has_outage: vec![false; round_count],
+            failure_counts: Vec::new(),
             partitioned_clients: Vec::new(),
         };
         let (mut stopped, mut corrupt) = (BTreeSet::new(), BTreeSet::new());
@@ -66,6 +71,7 @@ impl Health {
                 has_outage |= is_partitioned || is_outage(&stopped, &corrupt, join_count);
             }
             health.has_outage[round] = has_outage;
+            health.failure_counts.push(failure_count);
             if has_outage || failure_count > (size / 10).max(1) {
                 health.mark_unhealthy(round, RECOVERY_ROUNDS);
             }
@@ -91,6 +97,16 @@ impl Health {
     pub fn is_unreachable(&self, client: usize, round: u64) -> bool {
         let clients = self.partitioned_clients.get(round as usize);
         self.has_outage(round) || clients.is_some_and(|clients| clients.contains(&client))
+    }
+
+    /// Returns the number of servers that are killed, stopped or paused in `rounds`.
+    pub fn count_failures(&self, rounds: RangeInclusive<u64>) -> usize {
+        rounds.filter_map(|round| self.failure_counts.get(round as usize)).sum()
+    }
+
+    /// Returns whether `round` is healthy, and `client` is online and reachable throughout.
+    pub fn can_fetch(&self, presence: &Presence, client: usize, round: u64) -> bool {
+        self.is_healthy(round) && !self.is_unreachable(client, round) && presence.is_online_throughout(client, round)
     }
 
     /// Returns the rounds that are not healthy.

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::expiry::has_expired_during_faults;
+use super::restore::{Exemption, Restores, find_exemption};
 use super::{Health, MAX_DELIVERY_ROUNDS, Presence, Promise, Verdict};
+
 use crate::history::{Entry, History};
 use crate::workload::{Action, Event};
 
@@ -16,14 +17,7 @@ pub(crate) struct Message<'a> {
     pub saved: Option<u64>,
     pub delivered: Option<u64>,
     pub read: Option<u64>,
-    /// Whether a restore removed the message from its sender's outbox.
-    is_rolled_back: bool,
-    /// Whether its sender has a receipt, and so never resends it.
-    is_confirmed: bool,
-    /// Whether its recipient was restored from a backup that lacks the message, and possibly its ratchet key.
-    is_recipient_restored: bool,
-    /// Whether its recipient had read it before that restore. Otherwise a receipt is false.
-    was_read_before_restore: bool,
+    pub restores: Restores,
 }
 
 /// The messages of each sender and recipient, in send order.
@@ -47,10 +41,7 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
                 saved: None,
                 delivered: None,
                 read: None,
-                is_rolled_back: false,
-                is_confirmed: false,
-                is_recipient_restored: false,
-                was_read_before_restore: false,
+                restores: Restores::default(),
             });
         }
     }
@@ -72,7 +63,7 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
             }
             Entry::Confirmed { id, .. } => {
                 if let Some((pair, index)) = indices.get(&id) {
-                    conversations.entry(*pair).and_modify(|messages| messages[*index].is_confirmed = true);
+                    conversations.entry(*pair).and_modify(|messages| messages[*index].restores.is_confirmed = true);
                 }
             }
             Entry::Queued { id, from, .. } => {
@@ -84,15 +75,15 @@ pub(crate) fn match_messages<'a>(history: &'a History, verdict: &mut Verdict) ->
             Entry::Applied(Event { action: Action::ClientRestore { client }, .. }) => {
                 let Some((backup_indices, ids)) = backups.get(&client) else { continue };
                 for (pair, index) in ids.iter().filter_map(|id| indices.get(id)) {
-                    conversations.entry(*pair).and_modify(|messages| messages[*index].is_rolled_back = true);
+                    conversations.entry(*pair).and_modify(|messages| messages[*index].restores.is_rolled_back = true);
                 }
                 // The restored inbox lacks the later messages, so each must be read once more.
                 for (pair, messages) in conversations.iter_mut().filter(|((_, to), _)| *to == client) {
                     let next_index = backup_indices.get(pair).copied().unwrap_or(0);
                     next_indices.insert(*pair, next_index);
                     for message in &mut messages[next_index..] {
-                        message.was_read_before_restore |= message.read.take().is_some();
-                        message.is_recipient_restored = true;
+                        message.restores.was_read_before_restore |= message.read.take().is_some();
+                        message.restores.is_recipient_restored = true;
                     }
                 }
             }
@@ -153,27 +144,22 @@ pub(super) fn check_loss(
             let is_abandoned = presence.has_departed(from) && message.saved.is_none() && message.delivered.is_none();
             // Reading a later message skips this one, and no absence explains that.
             let is_retrievable = message.delivered.is_some() && last_read_index < Some(index);
+            let exemption = find_exemption(history, health, presence, to, message);
             has_gap |= is_abandoned;
             verdict.messages_queued += 1;
             if message.read.is_some() {
                 verdict.messages_read += 1;
             } else if is_abandoned {
                 verdict.messages_unsaved_sender_absent += 1;
-            } else if message.is_rolled_back && message.saved.is_none() && message.delivered.is_none() {
+            } else if exemption == Some(Exemption::Unsaved) {
                 verdict.messages_unsaved_sender_restored += 1;
-            } else if (message.was_read_before_restore && message.is_confirmed)
-                || (message.is_recipient_restored && message.is_rolled_back)
-            {
+            } else if exemption == Some(Exemption::Unrepeated) {
                 verdict.messages_unrepeated_recipient_restored += 1;
             } else if is_retrievable && presence.has_departed(to) {
                 verdict.messages_delivered_recipient_absent += 1;
             } else if is_retrievable && has_gap {
                 verdict.messages_delivered_after_gap += 1;
-            } else if message.is_rolled_back
-                && message
-                    .delivered
-                    .is_some_and(|round| has_expired_during_faults(history, health, presence, to, round))
-            {
+            } else if exemption == Some(Exemption::Expired) {
                 verdict.messages_expired_sender_restored += 1;
             } else {
                 let state = match (message.saved, message.delivered) {

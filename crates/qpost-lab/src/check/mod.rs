@@ -1,10 +1,11 @@
 //! Checks a history against the network's promises.
 
-mod expiry;
 mod health;
 mod messages;
 mod presence;
+mod reading;
 mod recovery;
+mod restore;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -21,6 +22,8 @@ use crate::history::{Entry, History};
 
 /// The most rounds from `saved` to `delivered` in a healthy network.
 pub const MAX_DELIVERY_ROUNDS: u64 = 5;
+/// The most rounds from `delivered` to `read` in a healthy network, for an online recipient without a backlog.
+pub const MAX_READ_ROUNDS: u64 = 4;
 /// The most deadlines from a failure of up to 20% of the servers to a commit.
 pub const MAX_RECOVERY_ROUNDS: u64 = 3;
 const MAX_EXAMPLES_PER_PROMISE: usize = 10;
@@ -41,6 +44,8 @@ pub enum Promise {
     Authenticity,
     /// A saved message is delivered within [`MAX_DELIVERY_ROUNDS`] healthy rounds.
     Latency,
+    /// An online recipient without a backlog reads a delivered message within [`MAX_READ_ROUNDS`] healthy rounds.
+    ReadLatency,
     /// A round commits within [`MAX_RECOVERY_ROUNDS`] of a failure of up to 20% of the servers.
     Recovery,
     /// Every client sends the same cells and polls in every round that it is online throughout.
@@ -69,9 +74,10 @@ pub struct Verdict {
     pub messages_unsaved_sender_absent: usize,
     /// Messages that were never saved, and that a restore removed from their sender's outbox.
     pub messages_unsaved_sender_restored: usize,
-    /// Delivered messages that a restore removed from their sender's outbox, and that expired unread during faults.
+    /// Delivered messages that a restore removed from their sender's outbox, that expired during faults,
+    /// and whose recipient reported a loss.
     pub messages_expired_sender_restored: usize,
-    /// Messages that a restored recipient lacks, and whose sender has a receipt or was restored without them.
+    /// Messages that a restored recipient lacks and that nobody can resend. It had read them, or it reported a loss.
     pub messages_unrepeated_recipient_restored: usize,
     /// Unread messages that are retrievable, and follow such an unsaved message of the same pair.
     pub messages_delivered_after_gap: usize,
@@ -138,6 +144,7 @@ pub fn check_history(history: &History) -> Verdict {
     let conversations = match_messages(history, &mut verdict);
     messages::check_loss(history, &conversations, &health, &presence, &mut verdict);
     messages::check_latency(&conversations, &health, &mut verdict);
+    reading::check_read_latency(history, &conversations, &health, &presence, &mut verdict);
     recovery::check_recovery(history, &health, &mut verdict);
     traffic::check_traffic(history, &presence, &health, &mut verdict);
     verdict

@@ -14,7 +14,7 @@ fn build_history(texts: &[&str], reads: &[&str]) -> History {
         entries.push(Entry::Queued { round: 1, id, from: 0, to: 1, bytes: 1, sha256: text.to_string() });
         entries.extend([Entry::Saved { round: 1, id }, Entry::Delivered { round: 2, id }]);
     }
-    entries.extend(reads.iter().map(|text| Entry::Read { round: 19, from: 0, to: 1, sha256: text.to_string() }));
+    entries.extend(reads.iter().map(|text| Entry::Read { round: 3, from: 0, to: 1, sha256: text.to_string() }));
     for round in 0..20 {
         entries.push(Entry::Round { round, outcome: Outcome::Committed, attempts: 1, live_servers: 20 });
         entries.extend((0..3).map(|client| build_traffic(round, client, 1, 6)));
@@ -45,7 +45,16 @@ fn kill_servers(servers: std::ops::Range<usize>) -> impl Iterator<Item = Action>
 fn build_late_history(round: u64) -> History {
     let mut history = build_history(&["a"], &["a"]);
     replace_entry(&mut history, Entry::Delivered { round: 2, id: 0 }, Some(Entry::Delivered { round, id: 0 }));
+    move_reads(&mut history, round + 1);
     history
+}
+
+fn move_reads(history: &mut History, new_round: u64) {
+    for entry in &mut history.entries {
+        if let Entry::Read { round, .. } = entry {
+            *round = new_round;
+        }
+    }
 }
 
 fn list_broken_promises(history: &History) -> Vec<Promise> {
@@ -178,6 +187,7 @@ fn build_rollback_history(times: std::ops::Range<f64>, [start_action, end_action
     add_events(&mut history, 2.5, [Action::ClientRestore { client: 0 }, Action::ClientOnline { client: 0 }]);
     add_events(&mut history, times.start, [start_action]);
     add_events(&mut history, times.end, [end_action]);
+    history.entries.push(Entry::Missed { round: 19, client: 1 });
     history
 }
 
@@ -192,7 +202,7 @@ fn assert_expiry_exemption(history: &History, is_exempt: bool, case: &str) {
 }
 
 #[test]
-fn expiry_exemption_requires_rollback_delivery_and_elapsed_retention() {
+fn expiry_exemption_requires_rollback_delivery_elapsed_retention_and_a_report() {
     let base_history = build_rollback_history(2.0..19.5, build_absence(1));
     assert_expiry_exemption(&base_history, true, "all conditions hold");
 
@@ -209,6 +219,12 @@ fn expiry_exemption_requires_rollback_delivery_and_elapsed_retention() {
     let mut history = base_history.clone();
     replace_entry(&mut history, Entry::Delivered { round: 2, id: 0 }, None);
     assert_expiry_exemption(&history, false, "the message is saved but not delivered");
+
+    for report in [None, Some(Entry::Missed { round: 19, client: 2 }), Some(Entry::Missed { round: 10, client: 1 })] {
+        let mut history = base_history.clone();
+        replace_entry(&mut history, Entry::Missed { round: 19, client: 1 }, report);
+        assert_expiry_exemption(&history, false, "the recipient reports no loss after the expiry");
+    }
 
     for (retention_rounds, is_exempt) in [(Some(17), true), (Some(18), false), (Some(u64::MAX), false), (None, false)] {
         let mut history = base_history.clone();
@@ -234,6 +250,56 @@ fn expiry_exemption_requires_faults_that_prevent_three_consecutive_fetch_rounds(
     ] {
         let case = format!("{actions:?} during {times:?}");
         assert_expiry_exemption(&build_rollback_history(times, actions), is_exempt, &case);
+    }
+}
+
+#[test]
+fn restores_at_both_ends_excuse_only_a_delivered_message_whose_loss_is_reported() {
+    for (is_delivered, is_reported, expected) in
+        [(true, true, vec![]), (true, false, vec![Promise::NoLoss]), (false, true, vec![Promise::NoLoss])]
+    {
+        let mut history = build_history(&["a"], &[]);
+        for client in 0..2 {
+            history.entries.insert(0, Entry::Applied(Event::from_time(0.0, Action::ClientBackup { client })));
+            add_events(&mut history, 2.5, [Action::ClientRestore { client }, Action::ClientOnline { client }]);
+        }
+        history.entries.retain(|entry| is_delivered || !matches!(entry, Entry::Delivered { .. }));
+        history.entries.extend(is_reported.then_some(Entry::Missed { round: 4, client: 1 }));
+        assert_eq!(list_broken_promises(&history), expected);
+    }
+}
+
+#[test]
+fn read_over_four_rounds_after_delivery_is_late_unless_the_recipient_is_absent_or_has_a_backlog() {
+    for (message_count, read_round, absence, expected) in [
+        (1, 6, None, vec![]),
+        (1, 7, None, vec![Promise::ReadLatency]),
+        (6, 7, None, vec![Promise::ReadLatency]),
+        (7, 7, None, vec![]),
+        (1, 9, Some(4.2..4.8), vec![]),
+        (1, 10, Some(4.2..4.8), vec![Promise::ReadLatency]),
+    ] {
+        let mut history = build_history(&vec!["a"; message_count], &vec!["a"; message_count]);
+        move_reads(&mut history, read_round);
+        if let Some(times) = absence {
+            add_events(&mut history, times.start, [Action::ClientOffline { client: 1 }]);
+            add_events(&mut history, times.end, [Action::ClientOnline { client: 1 }]);
+        }
+        assert_eq!(list_broken_promises(&history), expected, "{message_count} messages read in round {read_round}");
+    }
+}
+
+#[test]
+fn second_and_third_server_failure_each_allow_two_more_rounds_for_a_read() {
+    for (failure_count, last_timely_round) in [(1, 6), (2, 8), (3, 10), (4, 10)] {
+        let mut history = build_history(&["a"], &["a"]);
+        (0..failure_count)
+            .for_each(|server| add_events(&mut history, 2.0 + server as f64, kill_servers(server..server + 1)));
+        for (read_round, expected) in [(last_timely_round, vec![]), (last_timely_round + 1, vec![Promise::ReadLatency])]
+        {
+            move_reads(&mut history, read_round);
+            assert_eq!(list_broken_promises(&history), expected, "{failure_count} failures");
+        }
     }
 }
 

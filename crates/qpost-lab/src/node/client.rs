@@ -149,6 +149,7 @@ impl ClientNode {
             Event::Read { from, text, .. } => {
                 Observation::Read { from: from.0 as usize, to: self.index, sha256: hash_text(&text) }
             }
+            Event::CellsMissed => Observation::Missed { client: self.index },
             Event::Traffic { round, cells_sent, polls_sent, bytes_sent, bytes_received } => {
                 self.state.send_modify(|state| state.reported_round = round);
                 let bytes = ByteCounts { sent: bytes_sent, received: bytes_received };

@@ -35,7 +35,7 @@ impl Record {
         let presence = Presence::from_events(events.iter());
         let has_restore = events.iter().any(|event| matches!(event.action, Action::ClientRestore { .. }));
         entries.retain(|(_, entry)| match *entry {
-            Entry::Confirmed { .. } => has_restore,
+            Entry::Confirmed { .. } | Entry::Missed { .. } => has_restore,
             Entry::Traffic { round, client, .. } => {
                 round <= self.round_count && presence.is_online_throughout(client, round)
             }
@@ -69,6 +69,7 @@ impl Record {
             }
             Observation::Resend { id } => Entry::Resend { round, id },
             Observation::Confirmed { id } => Entry::Confirmed { round, id },
+            Observation::Missed { client } => Entry::Missed { round, client },
             Observation::Saved { id, .. } => Entry::Saved { round, id },
             Observation::Read { from, to, ref sha256 } => Entry::Read { round, from, to, sha256: sha256.clone() },
             Observation::Traffic { round, client, cells_sent, polls_sent, bytes } => Entry::Traffic {

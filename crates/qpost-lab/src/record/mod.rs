@@ -123,6 +123,10 @@ pub(crate) enum Observation {
     Resend {
         id: u64,
     },
+    /// The client has told its user that it could not read some cells.
+    Missed {
+        client: usize,
+    },
     /// `submissions` carry the cells of the message, in order. It repeats after a resend.
     Saved {
         id: u64,

@@ -195,6 +195,9 @@ fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
         }
     }
     add_field("inbox", &format!("{} messages, {} cells still to fetch", status.inbox_count, status.pending_poll_count));
+    if let Some(warning) = status.describe_missed_cells() {
+        add_field("missed", &warning);
+    }
     match status.mailbox {
         MailboxHealth::Ok => {}
         MailboxHealth::Overflow => {

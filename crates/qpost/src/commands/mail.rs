@@ -133,6 +133,9 @@ fn read_inbox(client: &LocalClient, next_index: &mut u64) -> Result<Vec<InboxEnt
 /// Prints the messages that have been read, in reading order.
 pub fn run_inbox(args: InboxArgs) -> Result<()> {
     let client = open_client(&args.directory);
+    if let Some(warning) = client.get_status()?.describe_missed_cells() {
+        eprintln!("Mail may be missing: {warning}.");
+    }
     if args.follow {
         return follow_inbox(&client, args.json);
     }

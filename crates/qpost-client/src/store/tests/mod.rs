@@ -56,8 +56,8 @@ impl Party {
 
     fn queue_message(&self, to: &Party, text: &str) {
         self.update(|records| {
-            let message_id = records.rng.random();
-            records.queue_message(to.contact.clone(), text.to_owned(), message_id, 0)
+            let nonce = records.rng.random();
+            records.queue_message(to.contact.clone(), text.to_owned(), nonce, 0)
         });
     }
 

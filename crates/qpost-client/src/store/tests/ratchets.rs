@@ -80,6 +80,7 @@ fn a_restored_sender_resends_with_forward_secrecy_although_a_request_is_lost() {
     let alice = Party::open(copy, 7);
     bob.receive_cell(&alice, &alice.send_message(&bob, "fourth", 12), None);
     assert_eq!(bob.list_texts().len(), 3);
+    assert_eq!(run_call(bob.client.get_status()).undecryptable_cell_count, 1);
     bob.submit_cell(13, CellResult::Failed).unwrap();
     alice.receive_cell(&bob, &bob.submit_cell(14, CellResult::Delivered).unwrap(), None);
     for round in 15..17 {
@@ -88,6 +89,18 @@ fn a_restored_sender_resends_with_forward_secrecy_although_a_request_is_lost() {
         assert!(!can_decrypt(&bob, &alice, &cell));
     }
     assert_eq!(bob.list_texts(), ["first", "second", "third", "fourth"]);
+}
+
+#[test]
+fn two_copies_of_a_sender_share_no_ciphertext_block_for_the_same_text() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "first", 0);
+    alice.queue_message(&bob, &"x".repeat(1000));
+    let [left, right] = [7, 8]
+        .map(|seed| Party::open(alice.disk.copy_contents(), seed).submit_cell(1, CellResult::Delivered).unwrap().1);
+    let equal_count = left.iter().zip(&right).filter(|(left, right)| left == right).count();
+    // The headers have about 50 bytes.
+    assert!(left.len() > 1000 && equal_count < 64, "{equal_count} of {} bytes are equal", left.len());
 }
 
 #[test]

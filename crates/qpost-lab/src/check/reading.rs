@@ -1,0 +1,71 @@
+//! Checks that polls do not stall: an online recipient without a backlog reads what has been delivered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_protocol::parameters::CELL_TEXT_BYTES;
+
+use super::messages::{Conversations, Message};
+use super::{Health, MAX_READ_ROUNDS, Presence, Promise, Verdict};
+use crate::history::History;
+use crate::workload::Action;
+
+/// The age up to which a message is checked. An older one may have left the recent window.
+const MAX_AGE_ROUNDS: u64 = 500;
+/// The rounds that a client loses with the reply of a gateway that fails. `MAX_READ_ROUNDS` includes one such loss.
+const RETRY_ROUNDS: u64 = 2;
+/// The further failures of servers that each extend the limit by `RETRY_ROUNDS`.
+const MAX_FURTHER_RETRIES: usize = 2;
+
+/// Returns the last round in which a message that is readable in `start_round` may be read.
+fn find_deadline(health: &Health, start_round: u64) -> u64 {
+    let end_round = start_round + MAX_READ_ROUNDS;
+    let failure_count = health.count_failures(start_round.saturating_sub(RETRY_ROUNDS)..=end_round);
+    end_round + RETRY_ROUNDS * failure_count.saturating_sub(1).min(MAX_FURTHER_RETRIES) as u64
+}
+
+/// Returns the cells of the `messages` that are queued and unread at the end of `round`.
+fn count_backlog(messages: &[&Message], round: u64) -> usize {
+    let is_waiting = |message: &&&Message| message.queued <= round && message.read.is_none_or(|read| read > round);
+    messages.iter().filter(is_waiting).map(|message| message.byte_count.div_ceil(CELL_TEXT_BYTES).max(1)).sum()
+}
+
+/// Reports each message that stayed unread from a round in which it was readable through its deadline,
+/// although its recipient could fetch in all of them. It is readable if it is delivered and within retention, its
+/// predecessor is read, and one fetch covers its recipient's backlog. A pair with a restored client needs resends.
+pub(super) fn check_read_latency(
+    history: &History,
+    conversations: &Conversations,
+    health: &Health,
+    presence: &Presence,
+    verdict: &mut Verdict,
+) {
+    let restores = history.iter_events().filter(|event| matches!(event.action, Action::ClientRestore { .. }));
+    let restored: BTreeSet<usize> = restores.filter_map(|event| event.action.get_client()).collect();
+    let mut inboxes: BTreeMap<usize, Vec<&Message>> = BTreeMap::new();
+    conversations.iter().for_each(|(&(_, to), messages)| inboxes.entry(to).or_default().extend(messages));
+    let max_age = history.header.retention_rounds.unwrap_or(u64::MAX).min(MAX_AGE_ROUNDS);
+
+    let pairs = conversations.iter().filter(|((from, to), _)| !restored.contains(from) && !restored.contains(to));
+    for (&(_, to), messages) in pairs {
+        let mut predecessor_read = 0;
+        for message in messages {
+            // `no_loss` judges a message that is never read.
+            let Some(read) = message.read else { break };
+            let delivered = message.delivered.unwrap_or(read);
+            let end_round = read.min(message.queued.saturating_add(max_age));
+            let is_stalled_from = |start| {
+                let deadline = find_deadline(health, start);
+                deadline < end_round
+                    && (start..=deadline).all(|round| health.can_fetch(presence, to, round))
+                    && count_backlog(&inboxes[&to], start) <= history.header.fetch_cells
+            };
+            if (delivered.max(predecessor_read)..end_round).any(is_stalled_from) {
+                let id = message.id;
+                let detail =
+                    format!("message {id} to client {to} was delivered in round {delivered} and read in round {read}");
+                verdict.add_violation(Promise::ReadLatency, detail);
+            }
+            predecessor_read = read;
+        }
+    }
+}
