@@ -306,3 +306,29 @@ impl<C: Channel> Session<C> {
 pub(crate) fn get_server_points(servers: &ServerSet) -> Vec<Fp> {
     servers.iter().map(|id| get_party_point(id.0)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::{Action, GRACE, MemoryNetwork};
+    use crate::{Request, reshare};
+
+    #[tokio::test(start_paused = true)]
+    async fn grace_starts_after_the_transfer_on_the_slowest_link() {
+        // Each dealing has about 1,000 bytes per receiver.
+        for (min_bytes_per_second, expected_count) in [(10_000, 10), (100_000, 9)] {
+            let (servers, mut network): (ServerSet, _) = ((0..10).map(ServerId).collect(), MemoryNetwork::new(1));
+            network.set_interceptor(|envelope| match (envelope.sender, envelope.step) {
+                (ServerId(9), Step::Input) => Action::Delay(GRACE * 3 / 2),
+                _ => Action::Deliver,
+            });
+            let protocol = async |session: &mut Session<_>| {
+                session.config.min_bytes_per_second = min_bytes_per_second;
+                reshare(session, Step::Input, [Request::randomize([1, 750, 1], 1)]).await?;
+                Ok(session.latest_dealers.len())
+            };
+            let results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;
+            assert_eq!(results[&ServerId(0)], Ok(expected_count), "{min_bytes_per_second} bytes per second");
+        }
+    }
+}

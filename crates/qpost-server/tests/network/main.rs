@@ -9,4 +9,5 @@ mod fleet;
 mod malformed;
 mod membership;
 mod restart;
+mod timeline;
 mod traffic;
