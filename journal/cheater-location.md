@@ -106,8 +106,5 @@ in the last warm-up round, so part of the stall precedes the first message.
 
 - More than (members - round quorum) / 2 false accusers can stay in, and stop the rounds by silence. Accusations would
   need proofs, and so signed dealings on attempts after a dispute.
-- Colluding clients can still use up the surplus of input dealers. A dealer set per cell needs two more reshares of all
-  cells, and one interpolation per distinct set.
-- If cheating servers collude with more than 10% of the clients, they can still make servers refuse a manifest: they
-  report a submission to the doubting server, and deny it to the leader.
-- A cheating gateway can forward a fetch to only 80% of the servers, which leaves the others out of that poll session.
+
+[bad-clients.md](bad-clients.md) covers wrong shares and MACs of clients.

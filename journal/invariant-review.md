@@ -82,3 +82,5 @@ Open finding 2 is bounded: a client now corrects its clock by at most an hour
 Open finding 3 is fixed: an epoch now [closes on evidence](closing-epochs.md).
 Open finding 7 is bounded by [frame limits per topic and shared pools](memory-limits.md). Open finding 8 is fixed: the
 pickle is opaque, and [all freed memory is wiped](library-review.md).
+
+Open findings 5 and 6 are addressed in [bad-clients.md](bad-clients.md), which also replaced the heuristics of finding D.

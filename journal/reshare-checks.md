@@ -81,7 +81,7 @@ that element from them.
 
 Cheaters are located after a failed check: see [cheater-location.md](cheater-location.md).
 
-- The surplus of input dealers is shared by all cells, so colluding clients can use it up by blaming honest dealers.
-  Subtracting the decoded error from each cell, instead of dropping its dealer, would remove that.
+- The surplus of input dealers was shared by all cells, so colluding clients could use it up by blaming honest dealers.
+  [bad-clients.md](bad-clients.md) replaced the dropping of dealers.
 - t dealers that each withhold a dealing from one receiver, or t reporters that each blame one dealer, remove t honest
   servers from the attempt. That needs disputes.

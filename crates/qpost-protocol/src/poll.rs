@@ -154,12 +154,29 @@ pub fn split_fetch(
         let inverse_scale = (high_factor * low_factor).inverse().expect("both factors are nonzero");
         secrets.polls.push(PollSecret { wire_index, row, column, inverse_scale });
     }
-    let digits = DigitLayout::from_epoch(epoch).get_packing().pack_elements(&digits);
-    let envelopes = describe_sharing(epoch, id).seal_envelopes(keys, &nonce, &targets, &digits).into();
-    (FetchUpload { nonce, targets, envelopes }, secrets)
+    (FetchUpload::new(epoch, id, keys, nonce, targets, &digits), secrets)
 }
 
 impl FetchUpload {
+    /// Shares `digits`, which has [`DIGIT_ELEMENTS`] elements for each of `targets`. `nonce` must be fresh.
+    ///
+    /// Panics unless `digits` has that length and `keys` is parallel to `epoch.holders`.
+    pub fn new(
+        epoch: &Epoch,
+        id: SubmissionId,
+        keys: &[LinkKey],
+        nonce: Nonce,
+        targets: [PollTarget; FETCH_CELLS],
+        digits: &[Fp],
+    ) -> Self {
+        let digits = DigitLayout::from_epoch(epoch).get_packing().pack_elements(digits);
+        Self {
+            nonce,
+            targets,
+            envelopes: describe_sharing(epoch, id).seal_envelopes(keys, &nonce, &targets, &digits).into(),
+        }
+    }
+
     /// Returns whether the length is right, and the columns are sorted and in range.
     pub fn is_well_formed(&self, epoch: &Epoch, id: SubmissionId) -> bool {
         self.envelopes.len() == describe_sharing(epoch, id).get_total_length()

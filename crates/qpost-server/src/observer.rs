@@ -149,6 +149,9 @@ pub trait Observer: Send + Sync {
     /// Sees this server's secret share of each fetch.
     fn observe_fetch_share(&self, _id: SubmissionId, _share: &FetchShare) {}
 
+    /// Sees this server's secret share of each cell and fetch that it is about to deal. Fault injection overwrites it.
+    fn intercept_input_share(&self, _share: &mut [Fp]) {}
+
     /// Sees each payload for another server before it is sent, with the name of its protocol step.
     /// Fault injection overwrites it.
     fn intercept_payload(&self, _to: ServerId, _step: &str, _payload: &mut Vec<u8>) {}

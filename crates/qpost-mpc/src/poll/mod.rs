@@ -14,6 +14,7 @@
 //! digits, the filler rows and the form of the checksum make the effect independent of the polled row.
 
 mod audit;
+mod crowding;
 mod digits;
 mod index_line;
 mod inputs;

@@ -4,17 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qpost_protocol::ServerSet;
-use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::{FETCH_CELLS, Parameters, get_reply_degree};
 use qpost_protocol::poll::{DigitLayout, PollTarget, Window};
 use qpost_protocol::position::get_lane_set_count;
 use serde::{Deserialize, Serialize};
 
+use super::crowding::Crowding;
 use super::planes::assign_reply_planes;
-
-/// The polls that one column of one window may have beyond twice the mean. Uniformly random polls exceed
-/// that with a probability below 10^-10 per column.
-const COLUMN_POLL_SLACK: usize = 24;
 
 /// The public part of a fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,13 +88,14 @@ impl PollPlan {
             batches: Vec::new(),
             windows: Vec::new(),
         };
+        let crowding = Crowding::new(fetches, parameters.column_count);
         for (&window, holders) in window_holders {
             let rows = window.get_rows(stored_rows.start, stored_rows.end);
             if rows.is_empty() || holders.len() <= plan.get_reply_degree() {
                 continue;
             }
             let first_batch = plan.batches.len();
-            plan.append_batches(fetches, window, stored_rows.end);
+            plan.append_batches(fetches, &crowding, window, stored_rows.end);
             if plan.batches.len() > first_batch {
                 let batches = first_batch..plan.batches.len();
                 let (reply_planes, reply_plane_count) =
@@ -128,8 +125,7 @@ impl PollPlan {
         get_reply_degree(self.threshold, self.code_lanes)
     }
 
-    fn append_batches(&mut self, fetches: &[FetchHeader], window: Window, row_count: u64) {
-        let max_depth = 2 * fetches.len() * FETCH_CELLS / (self.group_count * self.code_lanes) + COLUMN_POLL_SLACK;
+    fn append_batches(&mut self, fetches: &[FetchHeader], crowding: &Crowding, window: Window, row_count: u64) {
         let mut queues: BTreeMap<(usize, DigitLayout), Vec<Vec<PollIndex>>> = BTreeMap::new();
         for (fetch, header) in fetches.iter().enumerate() {
             for (poll, target) in header.targets.iter().enumerate() {
@@ -141,11 +137,7 @@ impl PollPlan {
             }
         }
         for ((group, layout), mut lanes) in queues {
-            for queue in lanes.iter_mut().filter(|queue| queue.len() > max_depth) {
-                // The order changes with every commit, so that a repeated poll is answered in the end.
-                queue.sort_by_cached_key(|index| hash_value("poll order", &(row_count, index)));
-                queue.truncate(max_depth);
-            }
+            lanes.iter_mut().for_each(|queue| crowding.truncate_queue(queue, window, row_count));
             for depth in 0..lanes.iter().map(Vec::len).max().unwrap_or(0) {
                 let polls = lanes.iter().map(|queue| queue.get(depth).copied()).collect();
                 self.batches.push(Batch { group, layout, polls });

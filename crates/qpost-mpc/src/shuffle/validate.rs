@@ -16,7 +16,7 @@ use crate::tensor::compute_lane_weights;
 use crate::verify::{build_zero_mask, request_zero_mask, reshare_and_verify_degrees};
 use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes, reshare};
 
-/// The verified input planes.
+/// The validated input planes.
 pub(super) struct ValidCells {
     /// `[i, w; b]`. The keep bit and the address of a rejected cell are zero.
     pub cells: Tensor,
@@ -37,7 +37,7 @@ pub(super) async fn validate_cells<C: Channel>(
     mut cells: Tensor,
     masks: &Tensor,
 ) -> Result<ValidCells, MpcError> {
-    let requests = vec![request_block_counts(&cells)];
+    let requests = vec![request_block_counts(&cells, CellLayout::KEEP_INDEX)];
     let (mut results, check) = reshare_and_verify_degrees(session, Step::Count, requests).await?;
     let [mut block_counts] = take_array(&mut results);
     let mut coin = check.coin;
@@ -61,15 +61,15 @@ pub(super) async fn validate_cells<C: Channel>(
         constraints.add_tensor(&masks.slice_rows(0..plane_count));
         let [constraints] = open(session, Step::Validation, [&constraints]).await?;
         rejected_slots.extend(inputs.find_nonzero_slots(&constraints));
-        (block_counts, _) = discard_cells(session, &mut cells, &rejected_slots).await?;
+        block_counts = discard_cells(session, &mut cells, &rejected_slots).await?;
     }
     let rejected = inputs.list_submissions(&rejected_slots);
     Ok(ValidCells { cells, kept_count: block_counts.sum_rows(), rejected })
 }
 
 /// Requests the number of kept cells of each block, `[1, b; 1]`.
-fn request_block_counts(cells: &Tensor) -> Request {
-    let keep_bits = cells.slice_rows(CellLayout::KEEP_INDEX..CellLayout::KEEP_INDEX + 1);
+fn request_block_counts(cells: &Tensor, keep_row: usize) -> Request {
+    let keep_bits = cells.slice_rows(keep_row..keep_row + 1);
     Request::transpose(keep_bits.swap_planes_and_rows().sum_rows(), 1)
 }
 
@@ -99,13 +99,14 @@ fn compute_constraints(cells: &Tensor, cell_layout: CellLayout, coin: Coin) -> T
     })
 }
 
-/// Zeroes the keep bits and addresses in `slots`, and verifies that. Returns the new block counts and a coin.
-/// The bodies stay, since a body whose keep bit is zero is never opened.
+/// Zeroes the keep bits and addresses in `slots`, and returns the new block counts. The bodies stay, since a body
+/// whose keep bit is zero is never opened. The verification before the seal covers these reshares: until then, only the
+/// masked count is opened.
 async fn discard_cells<C: Channel>(
     session: &mut Session<C>,
     cells: &mut Tensor,
     slots: &BTreeSet<Slot>,
-) -> Result<(Tensor, Coin), MpcError> {
+) -> Result<Tensor, MpcError> {
     let controls = cells.slice_rows(CellLayout::KEEP_INDEX..cells.get_layout().row_count);
     let layout @ Layout { lanes, plane_count, row_count, .. } = controls.get_layout();
     let lane_weights = compute_lane_weights(lanes, session.get_own_point());
@@ -117,17 +118,19 @@ async fn discard_cells<C: Channel>(
         controls.multiply_elements(&selectors.gather_rows(plane_count, row_count, |plane, _| Some((plane, 0))));
 
     // The first transposition reduces the degree, and the second restores the layout.
-    let [controls] =
-        reshare(session, Step::Discard, [Request::transpose(controls, balance_lanes(row_count, lanes))]).await?;
+    let count_request = request_block_counts(&controls, 0);
+    let requests = [Request::transpose(controls, balance_lanes(row_count, lanes)), count_request];
+    let [controls, block_counts] = reshare(session, Step::Discard, requests).await?;
     let [controls] = reshare(session, Step::Discard, [Request::transpose(controls, lanes)]).await?;
     cells.write_block(0, CellLayout::KEEP_INDEX, &controls);
-    count_and_verify(session, cells).await
+    Ok(block_counts)
 }
 
 /// Verifies all dealings so far. Returns the block counts of `cells`, and a coin.
 async fn count_and_verify<C: Channel>(session: &mut Session<C>, cells: &Tensor) -> Result<(Tensor, Coin), MpcError> {
     let (mut results, check) =
-        reshare_and_verify_degrees(session, Step::Count, vec![request_block_counts(cells)]).await?;
+        reshare_and_verify_degrees(session, Step::Count, vec![request_block_counts(cells, CellLayout::KEEP_INDEX)])
+            .await?;
     let ([block_counts], coin) = (take_array(&mut results), check.coin);
     check.finish(session, &[]).await?;
     Ok((block_counts, coin))

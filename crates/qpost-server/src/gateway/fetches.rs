@@ -73,8 +73,9 @@ pub fn open_fetches(node: &Node, view: &LedgerView, round: Round) -> OpenedFetch
                 let (epoch, (holder_index, epoch_key)) = epochs.get(&number)?;
                 view.get_committees(epoch).is_serving(gateway, client).then_some(())?;
                 let link_key = epoch_key.get_link_key(state, client)?;
-                let share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
+                let mut share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
                 node.observer.observe_fetch_share(SubmissionId { round, client }, &share);
+                node.observer.intercept_input_share(&mut share.digit_shares);
                 Some((client, OpenedFetch { layout: DigitLayout::from_epoch(epoch), gateway, link_key, share }))
             };
             if !fetches.contains_key(&client) {

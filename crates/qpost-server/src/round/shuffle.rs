@@ -18,8 +18,9 @@ pub async fn run_shuffle(
     preparation: Option<Preparation>,
 ) -> Result<Action, AttemptError> {
     let (node, state, round) = (attempt.node, attempt.state, attempt.id.round);
-    let held = join_forwarded_pieces(node, view, round).await;
+    let mut held = join_forwarded_pieces(node, view, round).await;
     held.values().flatten().for_each(|(&id, share)| node.observer.observe_cell_share(id, share));
+    held.values_mut().flatten().for_each(|(_, share)| node.observer.intercept_input_share(share));
     let report = build_report(attempt, &held);
     let prepared_report = (report, preparation.as_ref().map(Preparation::get_digest));
     let build_manifest = |reports: &_| Ok(build_prepared_manifest(attempt, reports, preparation.as_ref()));

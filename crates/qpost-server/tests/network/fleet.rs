@@ -1,5 +1,6 @@
 //! A simulated network of servers and clients.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +11,9 @@ use qpost_admin::{
     provision_network, submit_order,
 };
 use qpost_client::{Client, ClientError, Event};
+use qpost_field::Fp;
 use qpost_protocol::wire::Request;
-use qpost_protocol::{ClientId, ClientSet, Round, ServerId};
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionSet};
 use qpost_runtime::{Disk, Environment};
 use qpost_server::{IDENTITY_FILE, Observer, Phase, ServerEvent, ServerOptions, ServerStatus, run_server};
 use qpost_simulation::{HostId, Options, Simulation};
@@ -29,6 +31,13 @@ pub struct ServerLog {
     pub has_exited: bool,
     /// The clients that have sent it a submission.
     pub submitters: ClientSet,
+    pub abort_reasons: Vec<String>,
+    /// The participant count of each commit.
+    pub live_counts: BTreeSet<usize>,
+    pub delivered: SubmissionSet,
+    pub last_commit_unix_millis: u64,
+    /// Makes the server deal a wrong share of every cell and fetch.
+    pub corrupts_input_shares: bool,
 }
 
 /// An observer whose `intercept_payload` a running server calls.
@@ -42,9 +51,14 @@ impl Observer for LogObserver {
             ServerEvent::PhaseStarted { phase: phase @ (Phase::Shuffle | Phase::Publish | Phase::Commit), .. } => {
                 self.0.lock().phase = Some(phase);
             }
-            ServerEvent::RoundCommitted { round, attempt_count, .. } => {
-                self.0.lock().commits.push((round, attempt_count))
+            ServerEvent::RoundCommitted { round, attempt_count, live_count, ref delivered, unix_millis, .. } => {
+                let mut log = self.0.lock();
+                log.commits.push((round, attempt_count));
+                log.last_commit_unix_millis = unix_millis;
+                log.live_counts.insert(live_count);
+                log.delivered = log.delivered.union(delivered);
             }
+            ServerEvent::AttemptAborted { ref reason, .. } => self.0.lock().abort_reasons.push(reason.clone()),
             _ => {}
         }
     }
@@ -52,6 +66,12 @@ impl Observer for LogObserver {
     fn observe_request(&self, client: ClientId, request: &Request) {
         if matches!(request, Request::Submit { .. }) {
             self.0.lock().submitters.insert(client);
+        }
+    }
+
+    fn intercept_input_share(&self, share: &mut [Fp]) {
+        if self.0.lock().corrupts_input_shares {
+            share.iter_mut().for_each(|element| *element *= *element);
         }
     }
 
@@ -293,6 +313,15 @@ impl Fleet {
     pub fn stop_client(&mut self, client: usize) {
         self.simulation.crash_host(self.clients[client].0);
         self.clients[client].1.lock().handle = None;
+    }
+
+    /// Stops the last client for good, and returns its host, which keeps its identity and runs no program.
+    pub fn remove_last_client(&mut self) -> HostId {
+        self.stop_client(self.clients.len() - 1);
+        let (host, _) = self.clients.pop().unwrap();
+        self.sent_texts.truncate(self.clients.len());
+        self.simulation.remove_programs(host);
+        host
     }
 
     pub fn start_client(&mut self, client: usize) {

@@ -3,7 +3,9 @@
 #![allow(clippy::unwrap_used)]
 
 mod answers;
+mod bad_clients;
 mod closing;
+mod crafted_client;
 mod disk;
 mod fleet;
 mod malformed;

@@ -1,0 +1,112 @@
+//! Clients with malformed shares, addresses or polls harm only themselves, also together with lying dealers.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_admin::ParameterChanges;
+use qpost_protocol::ClientId;
+
+use crate::crafted_client::{Malformation, run_crafted_client};
+use crate::fleet::{Fleet, FleetOptions};
+
+/// The rounds from queueing a message at the start of a round until it is read, without bad clients.
+const LATENCY_ROUNDS: u32 = 3;
+
+/// Returns each malformation, and whether its submissions are delivered if no dealer lies.
+fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
+    vec![
+        (Malformation::None, true),
+        (Malformation::WrongShares(1), true),
+        (Malformation::WrongShares(threshold), true),
+        (Malformation::WrongShares(2 * threshold), false),
+        (Malformation::WrongMacs(1), true),
+        (Malformation::WrongMacs(threshold), true),
+        (Malformation::WrongMacs(2 * threshold), false),
+        (Malformation::WrongMacs(2 * threshold + 1), false),
+        (Malformation::AddressNotOneHot, false),
+        (Malformation::KeepNotABit, false),
+        (Malformation::DigitsWithoutKeep, false),
+        (Malformation::DifferingTargets(1), true),
+        (Malformation::DifferingTargets(5 * threshold / 2), true),
+        (Malformation::RandomDigits, true),
+        (Malformation::Replay, false),
+    ]
+}
+
+/// Runs each malformation in turn, with two honest clients and `bad_count` others. The first `liar_count` servers
+/// deal wrong shares of every cell and fetch.
+fn assert_only_bad_clients_are_harmed(server_count: usize, bad_count: usize, liar_count: usize) {
+    let options = FleetOptions { client_count: 2 + bad_count, has_jitter: true };
+    let mut fleet = Fleet::start_with_options(1, server_count, ParameterChanges::default(), options);
+    let current = Arc::new(Mutex::new(Malformation::None));
+    let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();
+    for client in (2..2 + bad_count as u32).rev().map(ClientId) {
+        let host = fleet.remove_last_client();
+        let (bootstrap, current) = (bootstrap.clone(), current.clone());
+        let run_client = move |environment| run_crafted_client(environment, client, bootstrap.clone(), current.clone());
+        fleet.simulation.start_program(host, run_client);
+    }
+    fleet.servers[..liar_count].iter().for_each(|server| server.log.lock().corrupts_input_shares = true);
+    fleet.run_rounds(2);
+
+    let parameters = fleet.network.genesis.value.parameters.value.clone();
+    for (malformation, is_delivered) in list_malformations(server_count / 5) {
+        *current.lock() = malformation;
+        let first_round = parameters.get_round_at(fleet.simulation.get_unix_millis());
+        fleet.send_text(0, 1);
+        fleet.send_text(1, 0);
+        let deadline = parameters.get_round_time(first_round + u64::from(LATENCY_ROUNDS), 0.0);
+        fleet
+            .simulation
+            .run_for(std::time::Duration::from_millis(deadline - fleet.simulation.get_unix_millis()))
+            .unwrap();
+        let commit_millis =
+            fleet.servers[0].log.lock().last_commit_unix_millis.saturating_sub(deadline - parameters.round_millis);
+        println!("{malformation:?}: committed {commit_millis} ms after the deadline");
+        fleet.assert_all_read(0);
+
+        for server in &fleet.servers {
+            let log = server.log.lock();
+            assert_eq!(log.abort_reasons, Vec::<String>::new(), "{malformation:?}");
+            assert_eq!(log.live_counts, BTreeSet::from([server_count]), "{malformation:?}");
+        }
+        let delivered = fleet.servers[0].log.lock().delivered.clone();
+        let delivered_count = delivered.iter().filter(|id| id.round == first_round && id.client.0 >= 2).count();
+        if liar_count == 0 || !is_delivered {
+            assert_eq!(delivered_count, if is_delivered { bad_count } else { 0 }, "{malformation:?}");
+        }
+    }
+    assert!(fleet.clients.iter().all(|(_, log)| log.lock().resend_count == 0));
+    let steps = fleet.get_status(0).sent_bytes_by_step;
+    assert!(
+        ["input_errors", "discard", "broadcast"].iter().all(|&step| steps.contains_key(step)),
+        "steps is {steps:?}"
+    );
+}
+
+#[test]
+fn one_bad_client_harms_only_itself() {
+    assert_only_bad_clients_are_harmed(10, 1, 0);
+}
+
+#[test]
+fn one_bad_client_and_a_lying_dealer_harm_no_other_client() {
+    assert_only_bad_clients_are_harmed(10, 1, 1);
+}
+
+#[test]
+fn majority_of_bad_clients_harms_only_itself() {
+    assert_only_bad_clients_are_harmed(10, 7, 0);
+}
+
+#[test]
+fn majority_of_bad_clients_and_a_fifth_of_the_dealers_harm_no_other_client() {
+    assert_only_bad_clients_are_harmed(10, 7, 2);
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn bad_clients_harm_no_other_client_among_several_committees() {
+    assert_only_bad_clients_are_harmed(30, 12, 6);
+}

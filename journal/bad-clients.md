@@ -1,0 +1,76 @@
+# Keeping a bad client from harming others
+
+Notation as in [reshare-checks.md](reshare-checks.md), with s the syndromes of a client's sharing: 250 at 500 servers. The
+rules are in [correction](../docs/protocol/correction.md) and [input selection](../docs/protocol/selection.md). Options
+marked "on paper" were not built.
+
+## The problem
+
+All inputs of an attempt had one dealer set, and every wrong or missing share was paid for from its surplus. A client can
+blame any dealer, so two clients used up the surplus of the cells, and six that of the polls. One lying dealer then got
+honest cells rejected, or spoiled every poll. Wrong MACs did the same through the manifest, where choosing inputs and
+dealers that hold all of them is NP-hard. The [review](invariant-review.md) found the rest.
+
+## Wrong shares
+
+| option | result |
+|---|---|
+| Open the syndromes of every row, and subtract the errors (on paper) | s sharings per row and input: over 100 MB per server for a third of the cells. |
+| Interpolate each cell from its own dealers, on shares (on paper) | The weights differ by lane, so it needs two more reshares. Polls would need three, each with its own degree check and location. |
+| Multiply each share by the error locator (on paper) | It raises the degree by t, which is the surplus that the next reshare needs. |
+| One server decodes each input (on paper) | It can call an honest input undecodable. |
+| Defer ambiguous cells (on paper) | Cheaters could defer all honest cells but one. |
+| **Locate errors in one combination of the rows, and open each dealer's errors to it alone** | One routine serves cells and polls. The ordinary reshare follows, and can now accuse a dealer. |
+
+Decoding every inconsistent input costs 25.6 MB per server if all are, and one dealer can cause that without being accused.
+Decoding a sample, and testing the others without the most frequently wrong dealers, lowers that case to 2.0 MB. Inputs are
+assigned to lanes by the transcript, because 50 clients in one lane would otherwise cost the full 25 MB.
+
+A round without a bad client sends the same dealings as before. Its manifests gain one or two sets of servers, 64 bytes
+each, and a poll report gains a 32-byte hash.
+
+A correction adds about 23 message delays. With 10 servers, 50 ms per message and 10 s rounds, it moved the commit from 4.3
+to 5.5 s after the deadline, and an invalid address moved it by 0.3 s. Discarding invalid cells used to end in a verification
+of its own. The one before the seal covers it, since only the masked count is opened in between.
+
+## Missing shares
+
+Declared erasures cost half as many syndromes as errors, but all servers must agree on them: up to 300 KB of manifest per
+receiver (on paper). So a holder deals a substitute, and the error is corrected like any other. The first idea was zero. Its
+error is the true share, so a gateway that withholds a fetch from 100 honest servers would learn 100 more shares. The
+substitute is random.
+
+An input that does not decode with s ≥ 2t has more than t errors, so its client is bad or an honest holder lacks it. A
+leader could exploit the second case by naming a server that has just restarted. Such a server refuses, and it recognizes
+itself by the forwarded batches that it has. The earlier rule, that it holds under half of the inputs, let a majority of
+bad clients disqualify any server.
+
+With equal bounds for the leader and the verifiers, cheaters deny an input to the leader and report it to the others, who
+then refuse the manifest. The bounds are now t apart. A verifier's query for reports runs beside the computation, because a
+silent server would otherwise delay the asking servers beyond the grace period.
+
+## Differing poll targets
+
+| option | result |
+|---|---|
+| 8 bytes per fetch in every report (on paper) | The leader receives 20 MB. It also leaves out the servers that lack a fetch. |
+| The headers in the manifest (on paper) | The leader sends 37 MB. |
+| **One hash per report, and a broadcast through a public sharing if they differ** | About 0.1 MB per server by calculation, and two exchanges. A cheating source spoils that round's polls. |
+
+Several sources would not stop a cheating leader, which chooses the participants, and can already spoil the polls through
+the dealer set.
+
+## Crowded columns
+
+A column's excess polls were dropped at random, so 24 clients could displace honest polls, and a third of the clients 97% of
+one column's. Now the fetches with the most polls on crowded columns lose first. In six patterns with 1,667 bad clients, at
+most 62 of 19,998 honest polls were displaced, and the batches rose from about 1,100 to at most 2,613.
+
+## Not done
+
+- With s < 2t, more than max(2, 10%) of the clients still abort attempts. They can produce exactly the syndromes that t
+  cheaters produce on honest cells, so no test on syndromes separates the two, and rejecting the cells would let cheaters
+  choose the anonymity set. It needs signed shares, or l_in = 0.6 × holders - 2t for 20% of absent holders, which makes a
+  submission half as large again.
+- A submission with wrong MACs for over 2t holders stays pending, and is forwarded in every round until its epoch closes.
+- A client that forces a correction is not penalized, since a cheating dealer could frame it.
