@@ -72,5 +72,8 @@ most 62 of 19,998 honest polls were displaced, and the batches rose from about 1
   cheaters produce on honest cells, so no test on syndromes separates the two, and rejecting the cells would let cheaters
   choose the anonymity set. It needs signed shares, or l_in = 0.6 × holders - 2t for 20% of absent holders, which makes a
   submission half as large again.
-- A submission with wrong MACs for over 2t holders stays pending, and is forwarded in every round until its epoch closes.
+- A submission with wrong MACs for over 2t holders stays pending until its epoch closes, since an honest one whose committee
+  is partly down looks the same. A client that always sends those has about 16 forwarded per round instead of one.
+- If its members' shares are also inconsistent, each holder tries up to 330 subsets of the pieces for each. That CPU time has
+  no budget, and was not measured.
 - A client that forces a correction is not penalized, since a cheating dealer could frame it.

@@ -15,6 +15,7 @@ use qpost_protocol::submission::SubmissionUpload;
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 
+use super::backoff::select_due_submissions;
 use super::store::SavedShare;
 use crate::attempt::encode_batch;
 use crate::ledger::LedgerView;
@@ -120,10 +121,10 @@ fn encode_groups(round: Round, groups: &[HeldGroup<'_>], holder: ServerId) -> Ve
 /// Forwards the pending submissions of `round` and earlier.
 pub fn forward_pieces(node: &Node, view: &LedgerView, round: Round) {
     let mut pending: BTreeMap<_, SavedShares> = BTreeMap::new();
-    for (id, saved) in node.entry.list_shares() {
-        if id.round <= round && view.state.is_submission_pending(saved.epoch, id) {
-            pending.entry((saved.epoch, id.round)).or_default().insert(id.client, saved);
-        }
+    let mut shares = node.entry.list_shares();
+    shares.retain(|(id, saved)| id.round <= round && view.state.is_submission_pending(saved.epoch, *id));
+    for (id, saved) in select_due_submissions(shares, round) {
+        pending.entry((saved.epoch, id.round)).or_default().insert(id.client, saved);
     }
     let groups = pending.iter().filter_map(|(&(number, group_round), shares)| {
         Some(HeldGroup::new(node, view, view.state.find_open_epoch(number)?, group_round, shares, group_round < round))

@@ -1,5 +1,6 @@
 //! This server's work as a member of entry committees, and as a key holder that receives from them.
 
+mod backoff;
 mod forward;
 mod join;
 mod relay;

@@ -3,15 +3,11 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::InputGroup;
-use qpost_protocol::parameters::MAX_PENDING_SUBMISSIONS;
-use qpost_protocol::{ClientId, ServerId, SubmissionId, SubmissionSet};
+use qpost_protocol::{ServerId, SubmissionId, SubmissionSet};
 
 use crate::attempt::{Attempt, Holdings, HoldingsReport, InputComparison, Manifest, Selection, select_inputs};
 use crate::entry::HeldShares;
 use crate::ledger::LedgerState;
-
-/// A client can keep submissions pending by giving most servers wrong MACs. A report lists its newest ones only.
-const MAX_REPORTED_SUBMISSIONS: usize = 2 * MAX_PENDING_SUBMISSIONS;
 
 /// The submissions that a server holds, by epoch.
 pub type Report = BTreeMap<u64, Holdings>;
@@ -31,14 +27,9 @@ fn is_overdue(state: &LedgerState, id: SubmissionId) -> bool {
 
 pub fn build_report(attempt: &Attempt<'_>, held: &HeldShares) -> Report {
     let is_supplied = attempt.node.forwarded_pieces.count_senders(attempt.id.round) >= attempt.state.get_round_quorum();
-    let list_inputs = |shares: &BTreeMap<SubmissionId, _>| {
-        let mut counts: BTreeMap<ClientId, usize> = BTreeMap::new();
-        let is_reported = |id: &SubmissionId| {
-            *counts.entry(id.client).and_modify(|count| *count += 1).or_insert(1) <= MAX_REPORTED_SUBMISSIONS
-        };
-        shares.keys().rev().copied().filter(is_reported).collect()
-    };
-    held.iter().map(|(&epoch, shares)| (epoch, Holdings { inputs: list_inputs(shares), is_supplied })).collect()
+    let describe_shares =
+        |shares: &BTreeMap<SubmissionId, _>| Holdings { inputs: shares.keys().copied().collect(), is_supplied };
+    held.iter().map(|(&epoch, shares)| (epoch, describe_shares(shares))).collect()
 }
 
 pub fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, &Report>) -> Manifest<Inputs> {
