@@ -33,7 +33,9 @@ impl HoldingsReport for PreparedReport {
 /// most one per client.
 fn predict_submission_counts(state: &LedgerState) -> RangeInclusive<usize> {
     let client_count = state.directory.get_admissions().len();
-    let last_count = state.committed.as_ref().map_or(client_count, |committed| committed.delivered.len());
+    let last_count = state.committed.as_ref().map_or(client_count, |committed| {
+        committed.delivered.len() + state.rejected.iter().filter(|id| id.round == committed.round).count()
+    });
     last_count.min(client_count)..=(last_count + last_count.div_ceil(8)).min(client_count)
 }
 

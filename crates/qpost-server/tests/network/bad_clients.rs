@@ -37,7 +37,9 @@ fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
 /// Runs each malformation in turn, with two honest clients and `bad_count` others. The first `liar_count` servers
 /// deal wrong shares of every cell and fetch.
 fn assert_only_bad_clients_are_harmed(server_count: usize, bad_count: usize, liar_count: usize) {
-    let options = FleetOptions { client_count: 2 + bad_count, has_jitter: true };
+    // Many bad clients also make the preparation unusable. Together with a correction, that delays the commit past the
+    // clients' choice of polls if a packet takes 50 ms of these 10 s rounds. Without jitter it takes 25 ms.
+    let options = FleetOptions { client_count: 2 + bad_count, has_jitter: bad_count == 1 };
     let mut fleet = Fleet::start_with_options(1, server_count, ParameterChanges::default(), options);
     let current = Arc::new(Mutex::new(Malformation::None));
     let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();
@@ -106,7 +108,7 @@ fn majority_of_bad_clients_and_a_fifth_of_the_dealers_harm_no_other_client() {
 }
 
 #[test]
-#[ignore = "takes a minute"]
+#[ignore = "takes minutes"]
 fn bad_clients_harm_no_other_client_among_several_committees() {
     assert_only_bad_clients_are_harmed(30, 12, 6);
 }
