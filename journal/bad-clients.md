@@ -79,6 +79,6 @@ most 62 of 19,998 honest polls were displaced, and the batches rose from about 1
   submission half as large again.
 - A submission with wrong MACs for over 2t holders stays pending until its epoch closes, since an honest one whose committee
   is partly down looks the same. A client that always sends those has about 16 forwarded per round instead of one.
-- If its members' shares are also inconsistent, each holder tries up to 330 subsets of the pieces for each. That CPU time has
-  no budget, and was not measured.
+- If its members' shares are also inconsistent, each holder tries up to 330 subsets of the pieces for each. That took
+  0.9 ms in the test profile, which makes 23 s per attempt for 1,667 such clients. It needs a budget per client.
 - A client that forces a correction is not penalized, since a cheating dealer could frame it.
