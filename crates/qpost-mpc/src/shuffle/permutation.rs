@@ -4,7 +4,7 @@
 //! keys, but not their order. With V the Vandermonde matrix of the sorted keys and X[e][i] = x_i^e, the
 //! matrix V^-1 X is the permutation that sorts the keys.
 
-use qpost_field::{Fp, Matrix, dot_product, find_roots_from_power_sums, invert_vandermonde};
+use qpost_field::{Fp, find_roots_from_power_sums, invert_vandermonde};
 
 use crate::open::OpenedTensor;
 use crate::reshare::{Pipeline, take_array};
@@ -48,18 +48,22 @@ impl PowerTable {
     /// Returns the permutation matrices, `[j, b; i]`, given the opened power sums.
     pub fn compute_permutations(self, power_sums: &OpenedTensor) -> Result<Tensor, MpcError> {
         let layout = self.powers.get_layout();
-        let invert_block =
-            |block| Some(invert_vandermonde(&find_roots_from_power_sums(&power_sums.get_row(0, block))?));
-        let inverses: Option<Vec<Matrix>> = (0..layout.row_count).map(invert_block).collect();
-        let inverses = inverses.ok_or(MpcError::DegenerateRandomness(Step::PowerSums))?;
-        // `[b, e; i]` for e from 0. The constant polynomial 1 shares the zeroth powers.
-        let transposed_layout = Layout { plane_count: layout.row_count, row_count: layout.plane_count, ..layout };
-        let powers = Tensor::from_fn(transposed_layout, |tile, block, exponent| {
-            exponent.checked_sub(1).map_or(Fp::ONE, |plane| self.powers.get_share(tile, plane, block))
-        });
-        Ok(Tensor::from_fn(layout, |tile, output_position, block| {
-            dot_product(inverses[block].row(output_position), powers.get_plane(tile, block))
-        }))
+        let Layout { plane_count: block_size, row_count: block_count, .. } = layout;
+        let (tile_count, mut permutations) = (layout.get_tile_count(), Tensor::zeros(layout));
+        // The inverses of all blocks together would take 100 MB at 50,000 cells.
+        for block in 0..block_count {
+            let keys = find_roots_from_power_sums(&power_sums.get_row(0, block));
+            let inverse = invert_vandermonde(&keys.ok_or(MpcError::DegenerateRandomness(Step::PowerSums))?);
+            for tile in 0..tile_count {
+                // The constant polynomial 1 shares the zeroth powers.
+                let higher_powers = (1..block_size).map(|exponent| self.powers.get_share(tile, exponent - 1, block));
+                let powers: Vec<Fp> = [Fp::ONE].into_iter().chain(higher_powers).collect();
+                for (output_position, share) in inverse.multiply_vector(&powers).into_iter().enumerate() {
+                    permutations.get_plane_mut(tile, output_position)[block] = share;
+                }
+            }
+        }
+        Ok(permutations)
     }
 }
 
