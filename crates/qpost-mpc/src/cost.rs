@@ -36,7 +36,7 @@ pub struct Traffic {
     pub share_bytes: BTreeMap<Step, usize>,
     /// The all-to-all exchanges.
     pub exchange_count: usize,
-    /// The bytes of the message headers of all exchanges.
+    /// The bytes of the message headers and digest masks of all exchanges.
     pub header_bytes: usize,
     /// The format of the replies to polls.
     pub reply_format: ReplyFormat,
@@ -188,12 +188,12 @@ pub fn predict_traffic(parameters: &Parameters, server_count: usize, live_count:
 
     let exchange_count = FIXED_EXCHANGE_COUNT + list_power_counts(grid.block_count).len();
     // About two thirds of the exchanges deal, and each of those has one digest mask.
-    tally.add_shares(Step::Digests, 2 * exchange_count / 3, live_count - threshold);
+    let mask_bytes = 2 * exchange_count / 3 * (live_count - threshold) * ELEMENT_BYTES;
     let kind = ReplyKind::Mailbox { version: 0, first_row: 0 };
     Traffic {
         share_bytes: tally.share_bytes,
         exchange_count,
-        header_bytes: exchange_count * (live_count - 1) * HEADER_BYTES,
+        header_bytes: exchange_count * (live_count - 1) * HEADER_BYTES + mask_bytes,
         reply_format,
         mailbox_format: ReplyFormat { kind, degree: get_degree(threshold, lanes), lanes },
     }
