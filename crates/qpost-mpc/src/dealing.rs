@@ -86,18 +86,21 @@ pub(crate) async fn exchange_dealings<C: Channel>(
     session.evidence.accused = session.evidence.accused.union(&malformed);
     let dealers = dealers?;
 
-    let assemble_part = |(part_index, part): (usize, &Part)| {
+    let mut unread: Vec<(ServerId, &[Fp])> = received
+        .iter()
+        .filter(|(dealer, _)| dealers.contains(**dealer))
+        .map(|(&dealer, shares)| (dealer, &shares[..]))
+        .collect();
+    let assemble_part = |part: &Part| {
         let part_dealers = dealers.intersection(&part.holders);
         let mut shares = Vec::with_capacity(part_dealers.len() * part.sharing_count);
-        for dealer in part_dealers.iter() {
-            shares.extend(
-                received.get_mut(&dealer).map_or_else(Vec::new, |dealing| std::mem::take(&mut dealing[part_index])),
-            );
+        for (_, remainder) in unread.iter_mut().filter(|(dealer, _)| part.holders.contains(*dealer)) {
+            shares.extend_from_slice(remainder.split_off(..part.sharing_count).unwrap_or_default());
         }
         let shares = Matrix::from_vec(part_dealers.len(), part.sharing_count, shares);
         (part_dealers, shares)
     };
-    Ok(parts.iter().enumerate().map(assemble_part).collect())
+    Ok(parts.iter().map(assemble_part).collect())
 }
 
 fn send_dealings<C: Channel>(
@@ -112,7 +115,7 @@ fn send_dealings<C: Channel>(
     let points: Vec<Fp> = receivers.iter().map(|id| get_party_point(id.0)).collect();
     let seeds: Vec<[u8; SEED_BYTES]> = (0..session.config.threshold).map(|_| session.rng.random()).collect();
     let mut bodies: Vec<Vec<u8>> = seeds.iter().map(|seed| seed.to_vec()).collect();
-    bodies.resize(receivers.len(), Vec::new());
+    bodies.resize_with(receivers.len(), || Vec::with_capacity(count_shares(parts, own_id) * ELEMENT_BYTES));
     for (part_index, (part, secrets)) in parts.iter().zip(secrets).enumerate() {
         let Some(secrets) = secrets.filter(|_| part.holders.contains(own_id)) else {
             continue;
@@ -136,20 +139,27 @@ fn send_dealings<C: Channel>(
     }
 }
 
-/// Returns the receiver's shares of each part, or `None` if `body` is malformed.
-fn decode_dealing(parts: &[Part], dealer: ServerId, has_seed: bool, body: &[u8]) -> Option<Vec<Vec<Fp>>> {
-    let (seed, mut remainder) = body.split_at_checked(if has_seed { SEED_BYTES } else { 0 })?;
-    let mut shares = Vec::with_capacity(parts.len());
-    for (part_index, part) in parts.iter().enumerate() {
-        shares.push(if !part.holders.contains(dealer) {
-            Vec::new()
-        } else if has_seed && part.seeded_count > 0 {
-            create_share_stream(seed, part_index).take_elements(part.sharing_count)
+/// Returns the number of shares that `dealer` deals to each receiver.
+fn count_shares(parts: &[Part], dealer: ServerId) -> usize {
+    parts.iter().filter(|part| part.holders.contains(dealer)).map(|part| part.sharing_count).sum()
+}
+
+/// Returns the receiver's shares of each part of `dealer` in turn, or `None` if `body` is malformed.
+fn decode_dealing(parts: &[Part], dealer: ServerId, has_seed: bool, body: &[u8]) -> Option<Vec<Fp>> {
+    let share_count = count_shares(parts, dealer);
+    if !has_seed {
+        return (body.len() == share_count * ELEMENT_BYTES).then(|| decode_elements(body).ok())?;
+    }
+    let (seed, mut remainder) = body.split_at_checked(SEED_BYTES)?;
+    let mut shares = Vec::with_capacity(share_count);
+    for (part_index, part) in parts.iter().enumerate().filter(|(_, part)| part.holders.contains(dealer)) {
+        if part.seeded_count > 0 {
+            let start = shares.len();
+            shares.resize(start + part.sharing_count, Fp::ZERO);
+            create_share_stream(seed, part_index).fill(&mut shares[start..]);
         } else {
-            let encoded;
-            (encoded, remainder) = remainder.split_at_checked(part.sharing_count * ELEMENT_BYTES)?;
-            decode_elements(encoded).ok()?
-        });
+            shares.extend(decode_elements(remainder.split_off(..part.sharing_count * ELEMENT_BYTES)?).ok()?);
+        }
     }
     remainder.is_empty().then_some(shares)
 }
@@ -180,7 +190,7 @@ mod tests {
             let part = Part { first_lane: 0, lanes: 1, seeded_count: 2, sharing_count: 3, holders, min_dealer_count: 1 };
             let expected_length = if has_seed { SEED_BYTES } else { 3 * ELEMENT_BYTES };
             let shares = decode_dealing(&[part], ServerId(0), has_seed, &body);
-            prop_assert_eq!(shares.map(|shares| shares[0].len()), (body.len() == expected_length).then_some(3));
+            prop_assert_eq!(shares.map(|shares| shares.len()), (body.len() == expected_length).then_some(3));
         }
     }
 }

@@ -22,6 +22,8 @@ impl Quorum {
     pub fn require_count(&mut self, members: &ServerSet, count: usize) {
         match self.0.iter_mut().find(|(existing, _)| existing == members) {
             Some((_, required)) => *required = count.max(*required),
+            // Every slice has its own members and a count of zero, and requirements are tested after each message.
+            None if count == 0 => {}
             None => self.0.push((members.clone(), count)),
         }
     }
