@@ -55,24 +55,39 @@ A commit now needs 428 holders instead of 374, which is fewer than the attempt n
 
 The grid needed two tiles as soon as 5 servers were down, or above 5,325 cells. A first attempt may now use lanes that
 tolerate the loss of 5% instead of 10%. The grid takes the fewest lanes among those with the fewest tiles, so the reference
-network keeps its 73 lanes and its slack. The steps moved to 468 live servers and about 7,300 cells. They are not gone: that
+network keeps its 73 lanes and its slack. The steps moved to 469 live servers and about 7,300 cells. They are not gone: that
 needs parts of one cell in the spare lanes.
 
 ## Each change by itself
 
-@TABLE@
+Measured on the median server, each row against the one above it. These runs precede the separate preparation of the
+permutations, which adds 8 exchanges.
+
+| change | typical load | 400 live servers | exchanges |
+|---|---|---|---|
+| Shuffle and publish, before | 4,880 | 16,080 | |
+| No opening of tags, and one digest mask per exchange instead of one per slice | 4,787 | not run | -1 |
+| The last reshare, with 128 mailbox lanes; 5% slack, which changes nothing at 500 live servers | 4,435 | 10,341 | -1 |
+| A merged first stage | 4,009 | 8,372 | |
+| Polls, before | 5,052 | 6,553 | |
+| Merged replies, and one digest mask | 2,495 | 2,916 | |
+
+At saturated load, shuffle and publish went from 8,928 to 7,722. The model is within 2.5% of these three final runs. The
+guess for the digest masks was 260 KB. They saved about 70 in the shuffle and publish, and the tags 23.
+
+A server that leads both the shuffle and the publication sends 990 KB more, of which 635 are Merkle paths. That is unchanged.
 
 ## MACs in place of the surplus dealers (on paper)
 
 | | first stage, KB | with 400 live servers |
 |---|---|---|
-| Before | 1,453 | 8,800 |
-| MACs, with l = 125 and 80, and every lane filled | 640 | 1,300 |
-| MACs, on a grid of whole cells | 1,453: it is one tile already | 1,200 |
-| Merged, with 5% slack | 909 | 1,913 |
+| Before | 1,453, measured | 8,800 |
+| MACs, with l = 125 and 80, and every lane filled | 640 | 1,200 |
+| MACs, on a grid of whole cells | 1,453: it is one tile already | 1,350 |
+| Merged, with 5% slack | 920, measured | 1,922, measured |
 
 Slices had already removed the surplus dealers' bytes, so MACs could only buy lanes. At the reference size those are useless
-without a new layout. In an outage they would save about 3 MB more in the whole round. They detect a cheater without locating
+without a new layout. In an outage they would save about 4 MB more in the whole round. They detect a cheater without locating
 it, so a second protocol with surplus dealers would have to remain, and a new check would need review. They do nothing for
 polls, whose degree is 3k + 2t. They were not built.
 
@@ -90,7 +105,10 @@ which then abort.
 
 ## CPU
 
-@CPU@
+A profile of the in-memory round at 500 servers had 30% in the allocator, about 10% in operations on server sets, 10% in
+root finding and 8% in the matrix kernel. Each slice cost an allocation per dealer, and left a requirement of zero servers
+in the quorum, which is tested after every message. Without these, two rounds of 120 servers took 8.2, 8.8 and 7.6 s of
+user time instead of 12.3, 12.1 and 11.5, with both builds running side by side on a busy machine.
 
 ## Not built
 
@@ -99,5 +117,5 @@ which then abort.
 | Power sums through relays | 0.2 MB, or 2 MB at 1,000 servers | One more exchange, and a check of the relays. |
 | Merging the powers of the keys | 40% of them, from 4 tiles on | Nothing at the reference size. |
 | Merging clients' sharings of digits | 0.2 MB | The correction of clients' sharings would need lane sets too. |
-| Adding to the mailboxes in place | 0.2 MB | Newcomers would hold no share, and 57% of the rounds have one. |
+| Adding to the mailboxes in place | 0.2 MB | Newcomers would hold no share, and 56% of the rounds have one. |
 | Shorter Merkle nodes | 160 KB at a leader, with 12 bytes | A leader chooses the path's length, so it can meet in the middle: 2^48 work. |

@@ -16,7 +16,7 @@ local gather or product.
 A stage deals (elements per cell) x (tiles of the grid) sharings, whatever the lanes. The grid therefore has the fewest
 tiles, and then the fewest lanes, which lowers the degree: 5,000 cells and 256 fillers take one tile of 73 x 73 although
 75 lanes are allowed. The cost is a step function. Above 5,325 cells it doubles, and the lanes fall to 54. Filling the
-spare lanes with other elements of the same cells would smooth that, and was not tried.
+spare lanes with other elements of the same cells would smooth that, and was not tried. [merged-reshares.md](merged-reshares.md) moved the step.
 
 Fillers occupy whole planes of the grid. In planes shared with clients (on paper), their random bodies would have to be
 added to some lanes only, and a dealer could add to the others. One dealt sharing yields d + 1 random ones, so the 4,488
