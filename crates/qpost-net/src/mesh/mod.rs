@@ -250,6 +250,12 @@ impl Mesh {
         *self.0.shared.interceptor.write() = Some(interceptor);
     }
 
+    /// Exempts the next record to each peer from [`Self::set_peer_rates`]. Call it before sending to all peers in a step
+    /// that has no other sender.
+    pub fn exempt_next_records(&self) {
+        self.0.shared.pacer.exempt_next_records();
+    }
+
     /// Replaces the bytes per second at which each peer receives. A paced mesh spreads its part of an all-to-all step
     /// over the time that a slower peer needs for the whole step.
     pub fn set_peer_rates(&self, rates: BTreeMap<ServerId, u64>) {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qpost_protocol::ServerId;
+use qpost_protocol::{ServerId, ServerSet};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -44,6 +44,8 @@ struct Waiter {
 struct PacerState {
     pacing: Option<Pacing>,
     peer_rates: BTreeMap<ServerId, u64>,
+    /// The peers whose next record disregards `peer_rates`.
+    exempt_peers: ServerSet,
     /// The bytes of all released records.
     released_bytes: u64,
     waiters: BTreeMap<ServerId, Waiter>,
@@ -85,11 +87,16 @@ impl Pacer {
         self.state.lock().peer_rates = rates;
     }
 
+    pub(super) fn exempt_next_records(&self) {
+        let state = &mut *self.state.lock();
+        state.exempt_peers = state.peer_rates.keys().copied().collect();
+    }
+
     /// Waits until a record of `record_bytes` may be written to `peer`, behind which `later_bytes` are queued.
     pub(super) async fn wait_for_turn(&self, peer: ServerId, record_bytes: usize, later_bytes: usize) {
         let (release, released) = oneshot::channel();
         let start = Instant::now();
-        let start_bytes = {
+        let (start_bytes, is_exempt) = {
             let mut state = self.state.lock();
             if state.pacing.is_none() {
                 return;
@@ -99,12 +106,14 @@ impl Pacer {
             // The waiter of a closed connection may still be there.
             let replaced = state.waiters.insert(peer, Waiter { record_bytes, queued_bytes, release });
             state.queued_bytes = state.queued_bytes + queued_bytes - replaced.map_or(0, |waiter| waiter.queued_bytes);
-            state.released_bytes
+            let is_exempt = state.exempt_peers.contains(peer);
+            state.exempt_peers.remove(peer);
+            (state.released_bytes, is_exempt)
         };
         self.has_waiter.notify_one();
         let Ok(end_bytes) = released.await else { return };
         let peer_delay = self.state.lock().find_peer_delay(peer, end_bytes - start_bytes);
-        if let Some(delay) = peer_delay.filter(|&delay| delay > start.elapsed()) {
+        if let Some(delay) = peer_delay.filter(|&delay| !is_exempt && delay > start.elapsed()) {
             sleep_until(start + delay).await;
         }
     }
@@ -170,6 +179,22 @@ mod tests {
         let releases = record_releases(pacing, &[(ServerId(1), 2_500), (ServerId(2), 0), (ServerId(3), 20_000)]).await;
         assert!(releases[7].0 == 5 && releases[7].1 <= 900, "{releases:?}");
         assert_eq!(releases[8..], [(1, 1800), (2, 2800)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn exemption_from_the_peer_rate_covers_one_record() {
+        let pacer = Arc::new(Pacer::default());
+        pacer.set_pacing(Pacing { bytes_per_second: 1_000_000, max_delay: Duration::from_secs(60) });
+        pacer.set_peer_rates(BTreeMap::from([(ServerId(2), 1000)]));
+        tokio::spawn(pacer.clone().release_waiters(ServerId(0)));
+        pacer.exempt_next_records();
+        for expected_millis in [0, 800] {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let start = Instant::now();
+            let waits = [1, 2].map(|peer| pacer.wait_for_turn(ServerId(peer), 1000 - RECORD_OVERHEAD_BYTES, 0));
+            futures::future::join_all(waits).await;
+            assert_eq!(start.elapsed().as_millis(), expected_millis);
+        }
     }
 
     #[tokio::test(start_paused = true)]

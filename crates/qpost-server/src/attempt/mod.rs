@@ -244,6 +244,7 @@ impl<'a> Attempt<'a> {
         self.send_message(leader, "manifest", MessageKind::Report, self.own_report.get_or_init(|| encode(report)));
         if leader == self.node.id {
             let manifest = encode(&build_manifest(&self.collect_reports().await?)?);
+            self.node.mesh.exempt_next_records();
             for to in self.node.mesh.get_connected().iter() {
                 self.send_message(to, "manifest", MessageKind::Manifest, &manifest);
             }
