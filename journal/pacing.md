@@ -38,4 +38,4 @@ second build also has the byte savings of [sliced-reshares.md](sliced-reshares.m
 The target of 20 s is missed by far. A slow server needs 27 s to send its 15 MB. An attempt's quorum is 90% of its
 participants, and 10.4% were slow, so the steps waited for some of them. Slow servers also timed out as receivers of poll
 replies. The likely remedy is to plan lanes and slices for the servers that are fast enough, and to let the others only
-hold keys and rows. It is not built.
+hold keys and rows. [round-latency.md](round-latency.md) has what was built instead.
