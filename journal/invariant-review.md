@@ -84,3 +84,4 @@ Open finding 7 is bounded by [frame limits per topic and shared pools](memory-li
 pickle is opaque, and [all freed memory is wiped](library-review.md).
 
 Open findings 5 and 6 are addressed in [bad-clients.md](bad-clients.md), which also replaced the heuristics of finding D.
+Open findings 1 and 4 are fixed by the [chain of signer sets](signer-chain.md).

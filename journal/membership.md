@@ -56,3 +56,5 @@ fixed by `threshold_serial`, which only an explicit order sets.
 
 A verifier that is further behind still counts every server that it does not know to be revoked. The organizer shrinks
 that set by revoking departed servers. A new client or a wiped server knows of no revocation.
+
+The [chain of signer sets](signer-chain.md) has since replaced these rules.

@@ -16,7 +16,8 @@ Invitations drew their bootstrap servers from the same list.
 | Rank epochs by (`threshold_serial`, threshold, number) | Chosen. The threshold falls only with the organizer's signature, so the ledger's epochs are increasing in this order, and outranking the current one takes t + 1 signers. One honest answer suffices. |
 
 `coalition_cannot_confirm_an_order_with_a_forged_smaller_network` runs the first row's attack. If only the coalition is
-reachable, the bound is the last imported membership, or else `min_threshold`.
+reachable, the bound is the last imported membership, or else `min_threshold`. The
+[chain of signer sets](signer-chain.md) has since replaced the ranking.
 
 ## Authorizing the monitor
 

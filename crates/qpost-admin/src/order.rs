@@ -35,7 +35,7 @@ pub struct OrderFile {
 pub enum Confirmers {
     /// The membership at the time of submission, which this credential finds.
     Membership(Box<MonitorCredential>),
-    /// The survivors of a restart, for which no attested membership exists yet.
+    /// The survivors of a restart, for which no certified membership exists yet.
     Survivors {
         /// The survivors.
         endpoints: Vec<Endpoint>,
@@ -47,10 +47,18 @@ pub enum Confirmers {
 /// Returns the servers to ask, responsive ones first, and the number that may send a false confirmation.
 async fn find_confirmers(environment: &Environment, file: &OrderFile) -> Result<(Vec<Endpoint>, usize), AdminError> {
     let survey = match file.confirmers.clone() {
-        Confirmers::Membership(mut credential) => survey_servers(environment, &mut credential).await?,
+        Confirmers::Membership(mut credential) => {
+            let survey = survey_servers(environment, &mut credential).await?;
+            if credential.membership.is_expired(environment.clock.get_unix_millis()) {
+                let cause = "the latest membership that a server proved has expired: check this machine's clock and \
+                             `qpost network status`, or pass a recent members file with --members";
+                return Err(AdminError::Unavailable(cause.into()));
+            }
+            survey
+        }
         Confirmers::Survivors { endpoints, threshold } => return Ok((endpoints, threshold)),
     };
-    let epoch = survey.membership.epoch;
+    let epoch = survey.epoch;
     let mut servers: Vec<_> = epoch.holders.into_iter().zip(survey.answers).collect();
     servers.sort_by_key(|(_, answer)| !matches!(answer, Answer::Report { .. }));
     Ok((servers.into_iter().map(|(holder, _)| holder.endpoint).collect(), epoch.threshold))

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use qpost_net::{Credentials, Traffic, connect};
 use qpost_protocol::admission::Endpoint;
+use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::codec::{decode, encode, hash_value};
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, NetworkId, Secret, Signed};
 use qpost_protocol::parameters::{MIN_SERVERS, get_dealer_quorum, get_reply_degree, get_round_quorum, get_threshold};
@@ -160,6 +161,21 @@ fn find_first_recoverable_row(holdings: &[&Holdings], rows: &Range<u64>, max_gap
 }
 
 impl Survey {
+    /// Returns the signer set with which the survivors of `plan` start a new generation of the chain, and its servers.
+    pub(crate) fn build_signers(&self, plan: &RestartPlan) -> Result<(SignerSet, ServerSet), AdminError> {
+        let find_key = |id| Some((id, self.holdings.get(&id)?.chain_key?));
+        let (ids, keys): (Vec<_>, Vec<_>) = plan.survivors.iter().filter_map(find_key).unzip();
+        if keys.len() <= 2 * plan.threshold {
+            return Err(AdminError::InvalidState(format!(
+                "{} survivors reported a key for the ledger's stage, but more than {} must: repeat the survey",
+                keys.len(),
+                2 * plan.threshold
+            )));
+        }
+        let position = ChainPosition::from_restart_stage(self.ledger.stage);
+        Ok((SignerSet { position, threshold: plan.threshold, keys }, ids.into_iter().collect()))
+    }
+
     /// Plans a restart among the members that answered and are not in `revoked`.
     pub fn plan_restart(&self, revoked: &ServerSet, options: &RestartOptions) -> Result<RestartPlan, AdminError> {
         let ledger = &self.ledger;
@@ -229,7 +245,10 @@ mod tests {
         let create_holdings = |id| {
             let is_holder = id < holder_count;
             let missing_rows = Vec::from_iter((!is_holder).then_some(10..50));
-            (ServerId(id), Holdings { has_sealed_shares: is_holder, has_mailbox_shares: is_holder, missing_rows })
+            (
+                ServerId(id),
+                Holdings { has_sealed_shares: is_holder, has_mailbox_shares: is_holder, missing_rows, chain_key: None },
+            )
         };
         Survey { network: VerifyingKey([0; 32]), ledger, holdings: (0..answer_count).map(create_holdings).collect() }
     }

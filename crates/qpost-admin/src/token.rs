@@ -6,8 +6,8 @@ use std::path::Path;
 
 use data_encoding::BASE64URL_NOPAD;
 use qpost_protocol::admission::{Endpoint, Genesis, Invitation, ServerAdmission};
+use qpost_protocol::chain::EpochProof;
 use qpost_protocol::codec::{decode_record, encode_record};
-use qpost_protocol::inquiry::AttestedEpoch;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Clock;
@@ -20,7 +20,7 @@ use crate::monitor::MonitorCredential;
 use crate::order::OrderFile;
 
 const PREFIX: &str = "qpost-";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const MAX_KIND_BYTES: usize = 32;
 
 /// A value that has a token.
@@ -53,7 +53,7 @@ impl Token for MonitorCredential {
     const KIND: &'static str = "monitor-credential";
 }
 
-impl Token for AttestedEpoch {
+impl Token for EpochProof {
     const KIND: &'static str = "members";
 }
 

@@ -20,7 +20,7 @@ static ALLOCATOR: TrackingAllocator = TrackingAllocator;
 const MAX_ALLOCATION_BYTES: usize = 2 << 20;
 
 fn create_token<T: Token>(content: &[u8]) -> String {
-    let record = [&[1], content].concat();
+    let record = [&[2], content].concat();
     let record = [&record, &blake3::hash(&record).as_bytes()[..8]].concat();
     format!("qpost-{}:{}", T::KIND, BASE64URL_NOPAD.encode(&record))
 }
@@ -39,7 +39,7 @@ fn decode_mutations<T: Token>(value: &T, rng: &mut Rng) {
             )*};
         }
         decode_as!(Endpoint, ServerAdmission, Signed<Genesis>, Invitation<ClientId>, Invitation<ServerId>);
-        decode_as!(qpost_admin::OrderFile, qpost_protocol::inquiry::AttestedEpoch);
+        decode_as!(qpost_admin::OrderFile, qpost_protocol::chain::EpochProof);
     }
     assert!(decoded_count > 20, "decoded_count is {decoded_count} for {}", T::KIND);
     assert!(ALLOCATOR.take_max_allocation_bytes() <= MAX_ALLOCATION_BYTES);
@@ -63,6 +63,7 @@ fn mutated_tokens_cause_no_panic_or_large_allocation() {
         grant: genesis.value.clients[0].grant.clone(),
         invitation_seed: Secret::from_bytes([1; 32]),
         min_threshold: 2,
+        checkpoint: None,
         bootstrap: vec![endpoint.clone()],
     };
     decode_mutations(&genesis, &mut rng);

@@ -2,6 +2,7 @@
 
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{ClientAdmission, ClientKeys, Endpoint, Invitation};
+use qpost_protocol::chain::Checkpoint;
 use qpost_protocol::codec::{decode, decode_record, encode, encode_record};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
 use qpost_runtime::Environment;
@@ -15,11 +16,12 @@ use crate::passphrase::{Passphrase, Protected};
 
 /// The file that holds the client's private keys and admission.
 pub const IDENTITY_FILE: &str = "identity.key";
-/// The file that holds further servers to contact first. It is only ever replaced.
+/// The file that holds the servers that the user has added, newest first.
 pub const BOOTSTRAP_FILE: &str = "bootstrap.bin";
-/// The file that holds the accepted epoch.
+/// The file that holds the accepted epoch, and the latest verified signer set.
 pub(crate) const EPOCH_FILE: &str = "epoch.bin";
-const FILE_VERSION: u8 = 1;
+const MAX_BOOTSTRAP_SERVERS: usize = 16;
+const FILE_VERSION: u8 = 2;
 
 /// The decrypted content of [`IDENTITY_FILE`].
 #[derive(Serialize, Deserialize)]
@@ -30,6 +32,8 @@ pub struct Identity {
     pub(crate) storage_key: Secret,
     pub(crate) admission: ClientAdmission,
     pub(crate) min_threshold: usize,
+    /// The link from which the client follows the chain of signer sets.
+    pub(crate) checkpoint: Option<Checkpoint>,
     pub(crate) bootstrap: Vec<Endpoint>,
 }
 
@@ -93,9 +97,10 @@ pub fn init_protected_client(
     if !admission.is_authentic(network) {
         return Err(ClientError::InvalidInvitation);
     }
-    let (min_threshold, bootstrap) = (invitation.min_threshold, invitation.bootstrap.clone());
+    let (min_threshold, checkpoint, bootstrap) =
+        (invitation.min_threshold, invitation.checkpoint, invitation.bootstrap.clone());
     let storage_key = Secret::generate(&mut rng);
-    let identity = Identity { network, seed, storage_key, admission, min_threshold, bootstrap };
+    let identity = Identity { network, seed, storage_key, admission, min_threshold, checkpoint, bootstrap };
     identity.write(environment, choose_passphrase()?.as_ref())?;
     Ok(identity.admission)
 }
@@ -112,9 +117,18 @@ pub fn change_passphrase(
     Ok(old_file.sync()?)
 }
 
-/// Stores servers that the client contacts in addition to those of its invitation.
-pub fn set_bootstrap(environment: &Environment, endpoints: &[Endpoint]) -> Result<()> {
-    write_record_file(environment, BOOTSTRAP_FILE, endpoints)
+/// Adds a server that the client asks for the current epoch, and forgets all but the 16 that were added last.
+///
+/// The server needs no trust: the client verifies its answers from its own last signer set. A daemon may be running.
+pub fn add_bootstrap_server(environment: &Environment, endpoint: &Endpoint) -> Result<()> {
+    if environment.disk.read_file(IDENTITY_FILE)?.is_none() {
+        return Err(ClientError::NotInitialized);
+    }
+    let mut endpoints: Vec<Endpoint> = read_record_file(environment, BOOTSTRAP_FILE)?.unwrap_or_default();
+    endpoints.retain(|known| known != endpoint);
+    endpoints.insert(0, endpoint.clone());
+    endpoints.truncate(MAX_BOOTSTRAP_SERVERS);
+    write_record_file(environment, BOOTSTRAP_FILE, &endpoints)
 }
 
 pub(crate) fn read_record_file<T: DeserializeOwned>(

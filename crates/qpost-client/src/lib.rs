@@ -26,7 +26,8 @@ pub use cover::get_cover_probability;
 pub use directory::{DIRECTORY_FILE, encode_directory};
 pub use error::ClientError;
 pub use identity::{
-    BOOTSTRAP_FILE, IDENTITY_FILE, Identity, change_passphrase, init_client, init_protected_client, set_bootstrap,
+    BOOTSTRAP_FILE, IDENTITY_FILE, Identity, add_bootstrap_server, change_passphrase, init_client,
+    init_protected_client,
 };
 pub use passphrase::{Passphrase, PassphraseSource};
 pub use report::{

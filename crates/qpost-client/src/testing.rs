@@ -37,7 +37,14 @@ where
     let invitation_key = SigningKey::from_seed(&invitation_seed).get_verifying_key();
     let grant = Grant { id, name, invitation_key, expiry_unix_millis: u64::MAX };
     let grant = get_organizer_key().sign_value(get_network(), grant);
-    Invitation { network: get_network(), grant, invitation_seed, min_threshold: 2, bootstrap: Vec::new() }
+    Invitation {
+        network: get_network(),
+        grant,
+        invitation_seed,
+        min_threshold: 2,
+        checkpoint: None,
+        bootstrap: Vec::new(),
+    }
 }
 
 /// Initializes client `index`, named `client{index}`.

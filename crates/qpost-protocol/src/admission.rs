@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::chain::{Checkpoint, SignerSet};
 use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use crate::parameters::Parameters;
 use crate::restart::Restart;
@@ -55,6 +56,8 @@ pub struct Invitation<Id> {
     pub invitation_seed: Secret,
     /// The privacy threshold below which the invitee accepts no epoch.
     pub min_threshold: usize,
+    /// The latest link of the chain of signer sets that the organizer has verified.
+    pub checkpoint: Option<Checkpoint>,
     /// Servers to contact first. It is empty before the network is founded.
     pub bootstrap: Vec<Endpoint>,
 }
@@ -76,6 +79,8 @@ pub struct ServerKeys {
     pub verifying_key: VerifyingKey,
     /// The epoch key that applies until the server announces another.
     pub first_epoch_key: ExchangeKey,
+    /// A founder's key in the first signer set.
+    pub first_chain_key: VerifyingKey,
 }
 
 impl Signable for ServerKeys {
@@ -164,6 +169,8 @@ pub struct Genesis {
     pub parameters: Signed<Parameters>,
     /// The founding servers.
     pub servers: Vec<ServerAdmission>,
+    /// The first signer set: the `first_chain_key` of each of `servers`.
+    pub signers: Signed<SignerSet>,
     /// The clients that were admitted before the start.
     pub clients: Vec<ClientAdmission>,
     /// The dropbox rows that the founding servers already store. It is 0 for a new network.

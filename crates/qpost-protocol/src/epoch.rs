@@ -8,7 +8,7 @@ use crate::admission::Endpoint;
 use crate::codec::hash_value;
 use crate::keys::{ExchangeKey, Signed};
 use crate::parameters::{CommitteeSizes, Parameters, get_dealer_quorum, get_degree};
-use crate::{ClientId, ClientSet, Digest, Round, ServerId, ServerSet};
+use crate::{ClientId, ClientSet, Digest, Round, ServerId};
 
 /// The entry committees that a client may use in one epoch. It tries them cyclically.
 pub const COMMITTEE_CHOICES: u8 = 4;
@@ -24,13 +24,20 @@ pub struct KeyHolder {
     pub epoch_key: ExchangeKey,
 }
 
-/// The servers that the organizer once admitted, and that are not in the membership.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FormerServers {
-    /// These may return.
-    pub departed: ServerSet,
-    /// These never return.
-    pub revoked: ServerSet,
+/// The lowest privacy threshold that a verifier accepts in an epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ThresholdBound {
+    /// The lowest acceptable threshold.
+    pub threshold: usize,
+    /// Only parameters with a greater `threshold_serial` lift `threshold`.
+    pub serial: u32,
+}
+
+impl ThresholdBound {
+    /// Returns the bound of a verifier whose latest epoch is `epoch`.
+    pub fn from_epoch(epoch: &Epoch) -> Self {
+        Self { threshold: epoch.threshold, serial: epoch.parameters.value.serial }
+    }
 }
 
 /// The membership and sharing parameters that clients use for a range of rounds.
@@ -50,12 +57,10 @@ pub struct Epoch {
     pub holders: Vec<KeyHolder>,
     /// The joint coin that orders the key holders into committees.
     pub committee_coin: Digest,
-    /// The servers whose signatures do not attest the epochs that follow.
-    pub former_servers: FormerServers,
 }
 
 impl Epoch {
-    /// Returns the hash that ledger headers contain.
+    /// Returns the hash that epoch statements contain.
     pub fn compute_digest(&self) -> Digest {
         hash_value("epoch", self)
     }

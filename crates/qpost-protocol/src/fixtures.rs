@@ -41,7 +41,6 @@ impl Fixture {
             input_lanes: get_input_lanes(holder_count, threshold),
             holders: (0..holder_count as u16).map(create_holder).collect(),
             committee_coin: [1; 32],
-            former_servers: Default::default(),
         };
         Self { epoch, keys: (0..holder_count).map(|_| LinkKey(Secret::generate(&mut rng))).collect(), rng }
     }

@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Round;
 use crate::admission::ServerAdmission;
-use crate::certificate::Attestation;
-use crate::epoch::Epoch;
+use crate::chain::{ChainPosition, EpochProof};
 use crate::keys::{ExchangeKey, Signable, Signed};
 use crate::wire::Refusal;
 
@@ -37,42 +36,18 @@ pub enum Inquiry {
     Monitor {
         /// The permit of the connection's static key.
         permit: Signed<MonitorPermit>,
-        /// The rank of the epoch that the monitor already has.
-        known_rank: Option<EpochRank>,
+        /// The first link that the monitor lacks.
+        next_position: ChainPosition,
+        /// The height of the statement whose epoch the monitor has.
+        known_height: Option<u64>,
     },
 }
 
 /// The server's Unix time in milliseconds, or the reason that the guest cannot be a member.
 pub type ProbeAnswer = Result<u64, Refusal>;
 
-/// The server's report, and its epoch if that outranks the monitor's.
-pub type MonitorAnswer = Result<(HealthReport, Option<AttestedEpoch>), Refusal>;
-
-/// Orders epochs. A later epoch of the ledger has a greater rank. The threshold precedes the number, so
-/// that a coalition that can attest only a lower threshold cannot outrank the current epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct EpochRank {
-    threshold_serial: u32,
-    threshold: usize,
-    number: u64,
-}
-
-impl EpochRank {
-    /// Returns the rank of `epoch`.
-    pub fn from_epoch(epoch: &Epoch) -> Self {
-        let threshold_serial = epoch.parameters.value.threshold_serial;
-        Self { threshold_serial, threshold: epoch.threshold, number: epoch.number }
-    }
-}
-
-/// An epoch and the proof that the ledger decided it. Deserialization does not verify the proof.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AttestedEpoch {
-    /// The epoch.
-    pub epoch: Epoch,
-    /// The proof.
-    pub attestation: Attestation,
-}
+/// The server's report, and the next page of its chain if it has a later statement than the monitor.
+pub type MonitorAnswer = Result<(HealthReport, Option<EpochProof>), Refusal>;
 
 /// A commit as one server observed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

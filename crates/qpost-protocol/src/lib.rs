@@ -3,6 +3,7 @@
 pub mod admission;
 pub mod cell;
 pub mod certificate;
+pub mod chain;
 pub mod codec;
 pub mod epoch;
 #[cfg(test)]

@@ -5,7 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::Endpoint;
-use crate::keys::{Signable, Signed};
+use crate::chain::SignerSet;
+use crate::keys::{Signable, Signed, VerifyingKey};
 use crate::parameters::Parameters;
 use crate::{Digest, ServerId, ServerSet};
 
@@ -62,6 +63,8 @@ pub struct Holdings {
     pub has_mailbox_shares: bool,
     /// The retained rows that it lacks, in ascending order. The first range may cover held rows too.
     pub missing_rows: Vec<Range<u64>>,
+    /// Its key for the signer set of a restart at this stage.
+    pub chain_key: Option<VerifyingKey>,
 }
 
 /// A server's answer to a survey.
@@ -85,6 +88,10 @@ pub struct Restart {
     pub base: Option<StateId>,
     /// The members that stay. The others may join again.
     pub survivors: ServerSet,
+    /// The root of the chain's next generation.
+    pub signers: Box<Signed<SignerSet>>,
+    /// The survivors whose keys `signers` lists.
+    pub signer_ids: ServerSet,
     /// Whether the sealed round is voided, so that its senders resend.
     pub is_sealed_round_voided: bool,
     /// Whether all mailboxes are reset to zero.

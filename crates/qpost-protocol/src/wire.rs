@@ -6,8 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::admission::{ClientAdmission, KeyAnnouncement, Order, ServerAdmission};
-use crate::certificate::Attestation;
-use crate::epoch::Epoch;
+use crate::chain::{ChainPosition, EpochProof};
 use crate::inquiry::Inquiry;
 use crate::keys::Signed;
 use crate::poll::FetchUpload;
@@ -86,7 +85,10 @@ pub enum Request {
         encoding: ReplyEncoding,
     },
     /// The answer is [`Response::Epoch`].
-    GetEpoch,
+    GetEpoch {
+        /// The first link that the guest lacks.
+        next_position: ChainPosition,
+    },
     /// The answer is [`Response::Directory`].
     GetDirectory {
         /// The index of the first admission, in ledger order.
@@ -138,12 +140,10 @@ pub enum Response {
         /// The padded cells.
         reply: PaddedReply,
     },
-    /// The current epoch.
+    /// The latest certified epoch, or a page of the links before it.
     Epoch {
-        /// The epoch.
-        epoch: Box<Epoch>,
-        /// The proof that the ledger decided it.
-        attestation: Box<Attestation>,
+        /// The page.
+        proof: Box<EpochProof>,
         /// The server's public state.
         status: PublicStatus,
     },
@@ -171,7 +171,7 @@ pub enum Response {
 pub struct PublicStatus {
     /// The server's clock.
     pub unix_millis: u64,
-    /// The number of the current epoch.
+    /// The number of the latest certified epoch.
     pub epoch: u64,
     /// The oldest dropbox row within retention. It stays stored until every poll that relies on this is answered.
     pub first_row: u64,

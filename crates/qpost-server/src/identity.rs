@@ -5,11 +5,13 @@ use qpost_field::Fp;
 use qpost_net::Credentials;
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::{Endpoint, Genesis, Invitation, MAX_NAME_BYTES, ServerAdmission, ServerKeys};
+use qpost_protocol::chain::{ChainPosition, Checkpoint};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret, Signed};
 use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 use crate::ServerError;
+use crate::chain::ensure_chain_key;
 use crate::membership::store_new_epoch_key;
 use crate::storage::{read_record, write_record};
 
@@ -27,6 +29,8 @@ pub struct Identity {
     pub admission: ServerAdmission,
     /// The privacy threshold below which the server accepts no snapshot.
     pub min_threshold: usize,
+    /// A link through which the chain of signer sets must pass.
+    pub checkpoint: Option<Checkpoint>,
     pub bootstrap: Vec<Endpoint>,
 }
 
@@ -62,9 +66,10 @@ pub fn init_server(
         endpoint: Endpoint { address: address.to_owned(), transport_key: seed.get_transport_secret().get_public_key() },
         verifying_key: seed.get_signing_key().get_verifying_key(),
         first_epoch_key: store_new_epoch_key(environment)?.get_public_key(),
+        first_chain_key: ensure_chain_key(environment, ChainPosition::default())?.get_verifying_key(),
     });
-    let Invitation { network, min_threshold, ref bootstrap, .. } = *invitation;
-    let identity = Identity { network, seed, admission, min_threshold, bootstrap: bootstrap.clone() };
+    let Invitation { network, min_threshold, checkpoint, ref bootstrap, .. } = *invitation;
+    let identity = Identity { network, seed, admission, min_threshold, checkpoint, bootstrap: bootstrap.clone() };
     write_record(&*environment.disk, IDENTITY_FILE, &identity)?;
     Ok(identity.admission)
 }

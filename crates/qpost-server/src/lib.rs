@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod attempt;
+mod chain;
 mod entry;
 mod error;
 mod gateway;

@@ -28,7 +28,7 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
     let get_limit = |topic| {
         let payload_bytes = match topic {
             Topic::Consensus | Topic::Transaction => MAX_BLOCK_BYTES,
-            Topic::Held => 0,
+            Topic::Held | Topic::ChainSignature => 0,
             Topic::Relay => MAX_REQUEST_BYTES,
             Topic::PieceRequest => MAX_PENDING_SUBMISSIONS * client_capacity,
             Topic::Forward | Topic::Pieces | Topic::Fetch => backlog_bytes.min(BATCH_BUDGET_BYTES / member_count),

@@ -11,6 +11,7 @@ use qpost_protocol::{Round, ServerId};
 use qpost_runtime::Environment;
 
 use crate::attempt::{AttemptError, AttemptInbox, BatchInbox, EvidenceStore, Timeouts, UnresponsiveServers};
+use crate::chain::{LinkStore, SignaturePool};
 use crate::entry::{EntryStore, PieceRequestQuota, RelayStore};
 use crate::gateway::Gateway;
 use crate::identity::Identity;
@@ -44,6 +45,8 @@ pub struct Node {
     pub mesh: Mesh,
     pub traffic: Traffic,
     pub ledger: Ledger,
+    pub links: Arc<LinkStore>,
+    pub chain_signatures: SignaturePool,
     pub epoch_keys: EpochKeys,
     pub presence: Arc<Presence>,
     pub entry: EntryStore,
@@ -84,10 +87,15 @@ impl Node {
         self.environment.clock.sleep_until(self.parameters.get_round_time(round, fraction)).await;
     }
 
-    /// Waits until this server has caught up with the ledger and is in its membership.
+    /// Waits until this server has caught up with the ledger is in its membership, and has a current certificate.
+    /// Without one, the ledger may be a fork to which former servers have led this server.
     pub async fn wait_for_membership(&self) -> Arc<LedgerView> {
         self.ledger.wait_until_caught_up().await;
-        self.ledger.wait_for_state(|state| state.members.contains_key(&self.id)).await
+        self.ledger
+            .wait_for_state(|state| {
+                state.members.contains_key(&self.id) && state.has_current_certificate(self.get_round())
+            })
+            .await
     }
 
     pub fn get_attempt_inbox(&self, topic: Topic) -> &AttemptInbox {

@@ -37,10 +37,12 @@ pub enum Topic {
     Pieces = 11,
     /// Attempts to prepare a shuffle.
     Preparation = 12,
+    /// Signatures of epoch statements.
+    ChainSignature = 13,
 }
 
 impl Topic {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Consensus,
         Self::Transaction,
         Self::Forward,
@@ -54,6 +56,7 @@ impl Topic {
         Self::PieceRequest,
         Self::Pieces,
         Self::Preparation,
+        Self::ChainSignature,
     ];
 }
 
@@ -74,6 +77,7 @@ pub fn route_message(node: &Node, from: ServerId, topic: u8, message: Bytes) {
         Some(Topic::Relay) => deliver_relayed_share(node, from, &message),
         Some(Topic::PieceRequest) => answer_piece_request(node, from, &message),
         Some(Topic::Pieces) => node.requested_pieces.deliver_batch(from, message),
+        Some(Topic::ChainSignature) => node.chain_signatures.deliver_signature(from, &message),
         None => {}
     }
 }

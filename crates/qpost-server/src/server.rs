@@ -14,13 +14,14 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::attempt::{Timeouts, run_accusations};
+use crate::chain::{LinkStore, run_certification, run_signer};
 use crate::entry::EntryStore;
 use crate::guest::{GuestQueue, serve_guests_in_standby};
 use crate::identity::{Identity, parse_port};
 use crate::ledger::{Ledger, LedgerApplication, LedgerView};
 use crate::membership::{
     EpochKeys, Presence, check_first_start, download_base_view, leave_network, read_base_view, run_introductions,
-    run_membership,
+    run_link_downloads, run_membership,
 };
 use crate::node::Node;
 use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
@@ -190,15 +191,16 @@ async fn wait_for_failure(tasks: &mut Tasks) -> ServerError {
 async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Tasks) -> Result<Arc<Node>, ServerError> {
     let (identity, bootstrap, mesh) = (process.identity.clone(), process.bootstrap.clone(), process.mesh.clone());
     let (id, traffic, guests) = (identity.admission.get_id(), process.traffic.clone(), process.guests.clone());
+    let links = Arc::new(LinkStore::open(environment.disk.clone(), identity.network, identity.checkpoint)?);
     let base_view = match read_base_view(&environment, &identity)? {
         Some(view) => view,
         None => {
-            let download = download_base_view(&environment, &identity, &bootstrap, &process.presence, &traffic);
+            let download = download_base_view(&environment, &identity, &links, &bootstrap, &process.presence, &traffic);
             process.run_in_standby(None, download).await?
         }
     };
     let parameters = base_view.state.get_parameters().clone();
-    let mut application = LedgerApplication::new(environment.clock.clone(), base_view);
+    let mut application = LedgerApplication::new(environment.clock.clone(), links.clone(), base_view);
     let consensus_store = application.restore_state(&environment).await?;
     let (consensus, consensus_inbox) = qpost_consensus::create_channel();
     let (repair, repair_inbox) = create_repair_channel();
@@ -217,6 +219,8 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
         mesh: mesh.clone(),
         traffic,
         ledger: Ledger::new(&application, consensus),
+        links,
+        chain_signatures: Default::default(),
         epoch_keys: EpochKeys::open(&environment, id)?,
         presence: process.presence.clone(),
         entry: EntryStore::open(&environment)?,
@@ -276,6 +280,9 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
     }
     spawn_task!(|node| run_membership(&node, bootstrap));
     spawn_task!(|node| run_introductions(&node));
+    spawn_task!(|node| run_signer(&node));
+    spawn_task!(|node| run_certification(&node));
+    spawn_task!(|node| run_link_downloads(&node));
     spawn_task!(|node| node.entry.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
     spawn_task!(|node| run_settlement(&node, mailbox_sender, repair_view_sender));
     spawn_task!(|node| run_rounds(&node));

@@ -33,6 +33,14 @@ pub fn build_status(node: &Node) -> ServerStatus {
         let progress = node.progress.lock();
         (progress.rounds_served, progress.waiting_reason.clone(), progress.monitoring.contacts.build_summary())
     };
+    let waiting_reason = match state.has_current_certificate(node.get_round()) || !node.ledger.is_caught_up() {
+        true => waiting_reason,
+        false => Some(format!(
+            "the epoch has no current certificate: {} of {} signers must have their keys",
+            state.chain.get_signers().get_quorum(),
+            state.chain.signer_ids.len()
+        )),
+    };
     ServerStatus {
         id: node.id,
         unix_millis: node.environment.clock.get_unix_millis(),

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::ServerError;
 
 /// The format version of the server's files and database records.
-pub const STORAGE_VERSION: u8 = 1;
+pub const STORAGE_VERSION: u8 = 2;
 
 /// Holds the latest damaged copy of each file, for diagnosis.
 const DAMAGED_DIRECTORY: &str = "damaged/";

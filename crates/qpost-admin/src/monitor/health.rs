@@ -191,7 +191,7 @@ fn classify_answer(answer: &Answer, median_offset_millis: i64, round_millis: u64
 
 impl NetworkHealth {
     pub(super) fn from_survey(survey: &Survey, unix_millis: u64, expiry_unix_millis: u64) -> Self {
-        let epoch = &survey.membership.epoch;
+        let epoch = &survey.epoch;
         let (parameters, threshold) = (&epoch.parameters.value, epoch.threshold);
         let (reports, offsets): (Vec<&HealthReport>, Vec<i64>) = (survey.answers.iter())
             .filter_map(|answer| match answer {

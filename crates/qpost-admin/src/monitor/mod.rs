@@ -3,6 +3,7 @@
 mod alerts;
 mod credential;
 mod health;
+mod membership;
 mod page;
 mod plot;
 mod survey;
@@ -15,8 +16,8 @@ use qpost_runtime::Environment;
 
 pub use self::alerts::{Alert, Severity};
 pub use self::credential::MonitorCredential;
-pub(crate) use self::credential::accept_membership;
 pub use self::health::{NetworkHealth, NetworkTotals, RoundHealth, RoundOutcome, ServerHealth, ServerState};
+pub use self::membership::Membership;
 pub use self::page::StatusPage;
 pub(crate) use self::survey::{Answer, survey_servers};
 use crate::error::AdminError;
@@ -38,7 +39,7 @@ impl Monitor {
         members_path: Option<PathBuf>,
     ) -> Result<Self, AdminError> {
         if let Some(path) = members_path.as_ref().filter(|path| path.exists()) {
-            credential.load_membership(path, &environment.clock)?;
+            credential.load_membership(path)?;
         }
         Ok(Self { environment, credential, members_path })
     }
@@ -48,8 +49,10 @@ impl Monitor {
         // A round that is overdue only after the reports were made must not count as aborted.
         let unix_millis = self.environment.clock.get_unix_millis();
         let survey = survey_servers(&self.environment, &mut self.credential).await?;
-        if let Some(path) = &self.members_path {
-            OutputFile::create_replacement(path)?.commit_content(&format!("{}\n", encode_token(&survey.membership)))?;
+        let membership = &self.credential.membership;
+        if let Some(path) = self.members_path.as_ref().filter(|_| membership.is_complete()) {
+            OutputFile::create_replacement(path)?
+                .commit_content(&format!("{}\n", encode_token(&membership.build_proof())))?;
         }
         Ok(NetworkHealth::from_survey(&survey, unix_millis, self.credential.permit.value.expiry_unix_millis))
     }

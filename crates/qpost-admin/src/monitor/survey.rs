@@ -7,13 +7,15 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qpost_net::{Credentials, NetError, Traffic, connect};
 use qpost_protocol::admission::Endpoint;
+use qpost_protocol::chain::EpochProof;
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::inquiry::{AttestedEpoch, EpochRank, HealthReport, Inquiry, MonitorAnswer};
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::inquiry::{HealthReport, Inquiry, MonitorAnswer};
 use qpost_protocol::keys::ExchangeKey;
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES};
 use qpost_runtime::Environment;
 
-use super::credential::{MonitorCredential, accept_membership};
+use super::credential::MonitorCredential;
 use crate::error::AdminError;
 
 const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,7 +37,7 @@ pub(crate) enum Answer {
 
 /// The latest membership, and the answer of each of its servers in the same order.
 pub(crate) struct Survey {
-    pub membership: AttestedEpoch,
+    pub epoch: Epoch,
     pub answers: Vec<Answer>,
 }
 
@@ -44,7 +46,7 @@ async fn query_server(
     credentials: &Credentials,
     endpoint: &Endpoint,
     inquiry: Inquiry,
-) -> (Answer, Option<AttestedEpoch>) {
+) -> (Answer, Option<EpochProof>) {
     let exchange = async {
         let hello = encode(&Hello::Inquiry(inquiry));
         let connection = connect(environment, credentials, endpoint, &hello, &Traffic::default()).await?;
@@ -71,7 +73,7 @@ async fn query_server(
 }
 
 fn list_member_endpoints(credential: &MonitorCredential) -> Vec<Endpoint> {
-    let holders = credential.membership.iter().flat_map(|membership| &membership.epoch.holders);
+    let holders = credential.membership.get_epoch().into_iter().flat_map(|epoch| &epoch.holders);
     holders.map(|holder| holder.endpoint.clone()).collect()
 }
 
@@ -84,7 +86,8 @@ impl Answers {
         self.0.get(&(endpoint.address.clone(), endpoint.transport_key))?.as_ref()
     }
 
-    /// Asks `endpoints`, and the servers of each newer membership that one of them proves. None is asked twice.
+    /// Asks `endpoints`, and the servers of each newer membership that one of them proves. Only servers that have
+    /// sent an incomplete proof are asked again, one at a time, and for as long as they advance the chain.
     async fn query_servers(
         &mut self,
         environment: &Environment,
@@ -93,7 +96,13 @@ impl Answers {
     ) {
         let credentials = &Credentials { network: credential.network, secret: credential.secret.clone() };
         let (mut waiting, mut queries) = (VecDeque::from(endpoints), FuturesUnordered::new());
+        let mut incomplete: VecDeque<Endpoint> = VecDeque::new();
         loop {
+            let repeated = (queries.is_empty() && waiting.is_empty()).then(|| incomplete.pop_front()).flatten();
+            if let Some(endpoint) = repeated.clone() {
+                self.0.remove(&(endpoint.address.clone(), endpoint.transport_key));
+                waiting.push_back(endpoint);
+            }
             while queries.len() < CONCURRENT_SERVERS
                 && self.0.len() < MAX_DIALS
                 && let Some(endpoint) = waiting.pop_front()
@@ -103,16 +112,24 @@ impl Answers {
                     continue;
                 }
                 self.0.insert(key.clone(), None);
-                let known_rank = credential.membership.as_ref().map(|known| EpochRank::from_epoch(&known.epoch));
-                let inquiry = Inquiry::Monitor { permit: credential.permit.clone(), known_rank };
-                queries.push(async move { (key, query_server(environment, credentials, &endpoint, inquiry).await) });
+                let inquiry = Inquiry::Monitor {
+                    permit: credential.permit.clone(),
+                    next_position: credential.membership.get_verifier().get_next_position(),
+                    known_height: credential.membership.get_height(),
+                };
+                queries.push(async move {
+                    (query_server(environment, credentials, &endpoint, inquiry).await, endpoint, key)
+                });
             }
-            let Some((key, (mut answer, candidate))) = queries.next().await else { return };
-            if let Some(candidate) = candidate {
-                let unix_millis = environment.clock.get_unix_millis();
-                match accept_membership(credential.network, &mut credential.membership, candidate, unix_millis) {
-                    Ok(true) => waiting.extend(list_member_endpoints(credential)),
-                    Ok(false) => {}
+            let Some(((mut answer, proof), endpoint, key)) = queries.next().await else { return };
+            if let Some(proof) = proof {
+                let has_epoch = proof.epoch.is_some();
+                match credential.membership.accept_proof(credential.network, proof) {
+                    Ok(true) if has_epoch => waiting.extend(list_member_endpoints(credential)),
+                    Ok(has_advanced) if !has_epoch && (has_advanced || repeated.is_none()) => {
+                        incomplete.push_back(endpoint)
+                    }
+                    Ok(_) => {}
                     Err(cause) => answer = Answer::Failure(format!("the server sent an invalid membership: {cause}")),
                 }
             }
@@ -123,7 +140,7 @@ impl Answers {
     fn describe_failure(&self) -> String {
         let describe_answer = |((address, _), answer): (&(String, _), &Option<Answer>)| {
             let cause = match answer.as_ref()? {
-                Answer::Report { .. } => "the ledger has no block yet".to_owned(),
+                Answer::Report { .. } => "the ledger has no certified epoch yet".to_owned(),
                 &Answer::OtherVersion(remote) => {
                     NetError::VersionMismatch { local: qpost_protocol::codec::PROTOCOL_VERSION, remote }.to_string()
                 }
@@ -156,15 +173,17 @@ pub(crate) async fn survey_servers(
     let is_report = |endpoint: &&Endpoint| matches!(answers.find_answer(endpoint), Some(Answer::Report { .. }));
     let report_count = list_member_endpoints(credential).iter().filter(is_report).count();
     // The few that answered may be a coalition that withholds a newer membership.
-    if credential.membership.as_ref().is_none_or(|known| report_count / 2 <= known.epoch.threshold) {
+    if credential.membership.is_expired(environment.clock.get_unix_millis())
+        || credential.membership.get_epoch().is_none_or(|epoch| report_count / 2 <= epoch.threshold)
+    {
         answers.query_servers(environment, credential, credential.bootstrap.clone()).await;
     }
-    let membership =
-        credential.membership.clone().ok_or_else(|| AdminError::Unavailable(answers.describe_failure()))?;
+    let epoch = credential
+        .membership
+        .get_epoch()
+        .cloned()
+        .ok_or_else(|| AdminError::Unavailable(answers.describe_failure()))?;
     let get_answer =
         |endpoint| answers.find_answer(endpoint).cloned().unwrap_or(Answer::Failure("it was not asked".into()));
-    Ok(Survey {
-        answers: membership.epoch.holders.iter().map(|holder| get_answer(&holder.endpoint)).collect(),
-        membership,
-    })
+    Ok(Survey { answers: epoch.holders.iter().map(|holder| get_answer(&holder.endpoint)).collect(), epoch })
 }

@@ -9,10 +9,10 @@ use proptest::prelude::*;
 use qpost_net::{Credentials, Guest, Mesh, Traffic};
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::{Endpoint, ServerAdmission, ServerKeys};
-use qpost_protocol::certificate::{Attestation, Header, VoteKind, encode_vote};
+use qpost_protocol::chain::{ChainLink, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
-use qpost_protocol::inquiry::{AttestedEpoch, CommitRecord, HealthReport, MonitorAnswer};
+use qpost_protocol::inquiry::{CommitRecord, HealthReport, Inquiry, MonitorAnswer};
 use qpost_protocol::keys::{IdentitySeed, Secret};
 use qpost_protocol::parameters::get_threshold;
 use qpost_protocol::wire::{Hello, Refusal, Response};
@@ -39,6 +39,8 @@ struct MockServer {
 struct Fleet {
     organizer: Organizer,
     servers: BTreeMap<u16, MockServer>,
+    /// The round of the statements.
+    round: u64,
 }
 
 impl Fleet {
@@ -58,6 +60,7 @@ impl Fleet {
                 endpoint: Endpoint { address: mesh.get_local_address().into(), transport_key: key },
                 verifying_key: seed.get_signing_key().get_verifying_key(),
                 first_epoch_key: key,
+                first_chain_key: seed.get_signing_key().get_verifying_key(),
             });
             servers.insert(id.0, MockServer { seed, admission, mesh, guests });
         }
@@ -70,15 +73,15 @@ impl Fleet {
         };
         let founders = servers.values().take(10).map(|server| server.admission.clone()).collect();
         organizer.found_network(founders, &options).unwrap();
-        Self { organizer, servers }
+        Self { organizer, servers, round: environment.clock.get_unix_millis() / ROUND_MILLIS }
     }
 
-    fn attest_epoch(&self, number: u64, holders: Range<u16>, signers: Range<u16>) -> AttestedEpoch {
+    fn create_epoch(&self, number: u64, holders: Range<u16>) -> Epoch {
         let create_holder = |(_, server): (_, &MockServer)| {
             let ServerKeys { endpoint, first_epoch_key, .. } = server.admission.keys.value.clone();
             KeyHolder { id: server.admission.get_id(), endpoint, epoch_key: first_epoch_key }
         };
-        let epoch = Epoch {
+        Epoch {
             number,
             first_round: 0,
             parameters: self.organizer.read_genesis().unwrap().value.parameters,
@@ -86,19 +89,49 @@ impl Fleet {
             input_lanes: 1,
             holders: self.servers.range(holders).map(create_holder).collect(),
             committee_coin: [0; 32],
-            former_servers: Default::default(),
-        };
-        let header = Header { block_digest: [0; 32], state_digest: [0; 32], epoch_digest: epoch.compute_digest() };
-        let vote =
-            encode_vote(self.organizer.get_network(), VoteKind::Precommit, 1, 0, Some(header.compute_value_id()));
-        let sign_vote =
-            |(_, server): (_, &MockServer)| (server.admission.clone(), server.seed.get_signing_key().sign_bytes(&vote));
-        let signers = self.servers.range(signers).map(sign_vote).collect();
-        AttestedEpoch { epoch, attestation: Attestation { header, height: 1, consensus_round: 0, signers } }
+        }
     }
 
-    /// Makes `ids` return `membership`, and confirm or refuse every order.
-    fn start_servers(&mut self, ids: Range<u16>, membership: &AttestedEpoch, is_order_confirmed: bool) {
+    /// Returns a chain with one handover from the founders per element of `epochs`: its number and its holders.
+    /// The first `signer_count` servers of each set sign.
+    fn prove_epochs(&self, epochs: &[(u64, Range<u16>)], signer_count: usize) -> EpochProof {
+        let mut proof = EpochProof {
+            links: vec![ChainLink::Root(self.organizer.read_genesis().unwrap().value.signers)],
+            ..Default::default()
+        };
+        let list_keys = |ids: &Range<u16>| {
+            Vec::from_iter(self.servers.range(ids.clone()).map(|(_, server)| server.seed.get_signing_key()))
+        };
+        let mut previous_keys = list_keys(&(0..10));
+        for (number, holders) in epochs {
+            let (epoch, keys) = (self.create_epoch(*number, holders.clone()), list_keys(holders));
+            let previous = proof.links.last().unwrap().get_signers();
+            let (position, threshold) = (previous.position.get_successor(), epoch.threshold);
+            let signers =
+                SignerSet { position, threshold, keys: keys.iter().map(|key| key.get_verifying_key()).collect() };
+            let (epoch_digest, successor_digest) = (epoch.compute_digest(), Some(signers.compute_digest()));
+            let statement = EpochStatement {
+                height: *number,
+                round: self.round,
+                epoch_digest,
+                validators_digest: [0; 32],
+                successor_digest,
+            };
+            let message = previous.compute_message(self.organizer.get_network(), &statement);
+            let signatures = previous_keys
+                .iter()
+                .enumerate()
+                .map(|(index, key)| (index < signer_count).then(|| key.sign_bytes(&message)));
+            proof
+                .links
+                .push(ChainLink::Handover(signers, EpochCertificate { statement, signatures: signatures.collect() }));
+            (proof.epoch, previous_keys) = (Some(epoch), keys);
+        }
+        proof
+    }
+
+    /// Makes `ids` return `membership` in pages of two links, and confirm or refuse every order.
+    fn start_servers(&mut self, ids: Range<u16>, membership: &EpochProof, is_order_confirmed: bool) {
         for id in ids {
             let (MockServer { mesh, mut guests, .. }, membership) =
                 (self.servers.remove(&id).unwrap(), membership.clone());
@@ -108,7 +141,13 @@ impl Fleet {
                     let answer = match decode(&guest.hello).unwrap() {
                         Hello::Order(_) if is_order_confirmed => encode(&Response::OrderApplied),
                         Hello::Order(_) => encode(&Response::Refused(Refusal::Rejected)),
-                        _ => encode(&MonitorAnswer::Ok((create_report(), Some(membership.clone())))),
+                        Hello::Inquiry(Inquiry::Monitor { next_position, .. }) => {
+                            let links = membership.links.iter().skip(next_position.index as usize);
+                            let epoch = membership.epoch.clone().filter(|_| links.len() <= 2);
+                            let page = EpochProof { links: links.take(2).cloned().collect(), certificate: None, epoch };
+                            encode(&MonitorAnswer::Ok((create_report(), Some(page))))
+                        }
+                        _ => panic!("the guest is neither a monitor nor the bearer of an order"),
                     };
                     _ = guest.connection.split().0.send_frame(&answer).await;
                 }
@@ -143,7 +182,7 @@ fn create_report() -> HealthReport {
 #[tokio::test]
 async fn order_reaches_servers_that_the_registry_does_not_know() {
     let mut fleet = Fleet::create_fleet(19).await;
-    let membership = fleet.attest_epoch(7, 9..19, 9..12);
+    let membership = fleet.prove_epochs(&[(1, 2..12), (2, 4..14), (3, 6..16), (4, 8..18), (7, 9..19)], 7);
     fleet.start_servers(9..19, &membership, true);
     assert_eq!(fleet.submit_revocation().await, Ok(()));
 }
@@ -151,7 +190,7 @@ async fn order_reaches_servers_that_the_registry_does_not_know() {
 #[tokio::test]
 async fn coalition_cannot_confirm_an_order_with_a_forged_smaller_network() {
     let mut fleet = Fleet::create_fleet(20).await;
-    let (forged, current) = (fleet.attest_epoch(999, 0..10, 0..4), fleet.attest_epoch(7, 0..20, 10..15));
+    let (forged, current) = (fleet.prove_epochs(&[(999, 0..10)], 4), fleet.prove_epochs(&[(7, 0..20)], 7));
     fleet.start_servers(0..4, &forged, true);
     fleet.start_servers(4..20, &current, false);
     let error = fleet.submit_revocation().await.unwrap_err();
@@ -160,18 +199,27 @@ async fn coalition_cannot_confirm_an_order_with_a_forged_smaller_network() {
 }
 
 #[tokio::test]
+async fn servers_of_an_expired_membership_cannot_confirm_an_order() {
+    let mut fleet = Fleet::create_fleet(10).await;
+    fleet.round -= 71;
+    let expired = fleet.prove_epochs(&[(7, 0..10)], 7);
+    fleet.start_servers(0..10, &expired, true);
+    assert!(fleet.submit_revocation().await.unwrap_err().contains("has expired"));
+}
+
+#[tokio::test]
 async fn membership_with_too_few_signers_is_refused() {
     let mut fleet = Fleet::create_fleet(10).await;
-    let forged = fleet.attest_epoch(7, 0..10, 0..2);
+    let forged = fleet.prove_epochs(&[(7, 0..10)], 6);
     fleet.start_servers(0..10, &forged, true);
-    assert!(fleet.submit_revocation().await.unwrap_err().contains("2 valid signatures do not exceed"));
+    assert!(fleet.submit_revocation().await.unwrap_err().contains("has 6 signatures, but needs 7"));
     assert!(fleet.organizer.import_membership(forged).unwrap_err().to_string().contains("not authentic"));
 }
 
 #[tokio::test]
 async fn members_file_bridges_a_complete_turnover() {
     let mut fleet = Fleet::create_fleet(20).await;
-    let (earlier, current) = (fleet.attest_epoch(3, 5..15, 5..8), fleet.attest_epoch(7, 10..20, 10..13));
+    let (earlier, current) = (fleet.prove_epochs(&[(3, 5..15)], 7), fleet.prove_epochs(&[(3, 5..15), (7, 10..20)], 7));
     fleet.start_servers(10..20, &current, true);
     let error = fleet.submit_revocation().await.unwrap_err();
     assert!(error.starts_with("none of the 9 known servers returned the membership"), "{error}");
@@ -184,8 +232,13 @@ async fn members_file_bridges_a_complete_turnover() {
 
     fleet.organizer.import_membership(crate::load_token(file.path().to_str().unwrap()).unwrap()).unwrap();
     assert!(fleet.organizer.import_membership(earlier).unwrap_err().to_string().contains("older"));
-    let bootstrap = fleet.organizer.invite_clients(&["ana".into()], LIFETIME).unwrap().remove(0).bootstrap;
-    assert!(bootstrap.len() == 10 && current.epoch.holders.iter().all(|holder| bootstrap.contains(&holder.endpoint)));
+    let invitation = fleet.organizer.invite_clients(&["ana".into()], LIFETIME).unwrap().remove(0);
+    assert_eq!(invitation.checkpoint, Some(current.links[2].compute_checkpoint()));
+    let bootstrap = invitation.bootstrap;
+    assert!(
+        bootstrap.len() == 10
+            && current.epoch.unwrap().holders.iter().all(|holder| bootstrap.contains(&holder.endpoint))
+    );
     assert_eq!(fleet.submit_revocation().await, Ok(()));
 }
 
@@ -200,18 +253,18 @@ async fn altered_or_expired_order_is_refused_before_any_connection() {
     assert!(submit_order(&environment, &order).await.unwrap_err().to_string().contains("signature"));
 }
 
-fn create_membership() -> AttestedEpoch {
+fn create_membership() -> Epoch {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async { Fleet::create_fleet(10).await.attest_epoch(0, 0..10, 0..3) })
+    runtime.block_on(async { Fleet::create_fleet(10).await.create_epoch(0, 0..10) })
 }
 
 /// Summarizes `reports` from the first servers, with no answer from the others.
-fn summarize_reports(membership: &AttestedEpoch, reports: &[HealthReport]) -> NetworkHealth {
+fn summarize_reports(membership: &Epoch, reports: &[HealthReport]) -> NetworkHealth {
     let answers = (0..10).map(|index| match reports.get(index).cloned() {
         Some(report) => Answer::Report { clock_offset_millis: report.unix_millis as i64, report },
         None => Answer::Failure("<script>".into()),
     });
-    let survey = Survey { membership: membership.clone(), answers: answers.collect() };
+    let survey = Survey { epoch: membership.clone(), answers: answers.collect() };
     NetworkHealth::from_survey(&survey, CURRENT_ROUND * ROUND_MILLIS, u64::MAX)
 }
 
@@ -239,7 +292,7 @@ fn each_fault_gives_its_alert() {
 #[test]
 fn page_escapes_what_servers_send_and_loads_nothing() {
     let mut membership = create_membership();
-    membership.epoch.holders[0].endpoint.address = "<img src=x>:1".into();
+    membership.holders[0].endpoint.address = "<img src=x>:1".into();
     let page = render_page(&Ok(summarize_reports(&membership, &vec![create_report(); 9])), 0);
     assert!(page.contains("&lt;img src=x&gt;") && page.contains("&lt;script&gt;") && page.contains("8 of 9 committed"));
     assert_eq!(page.matches("<svg").count(), 2);

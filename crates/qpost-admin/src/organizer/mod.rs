@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Grant, Invitation, Order, ServerAdmission};
+use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey};
@@ -34,7 +35,7 @@ use crate::order::{Confirmers, OrderFile};
 pub const ORGANIZER_KEY_FILE: &str = "organizer.key";
 const REGISTRY_FILE: &str = "registry.bin";
 const GENESIS_FILE: &str = "genesis.bin";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// The endpoints in an invitation. Each adds about 70 characters to its token.
 const BOOTSTRAP_SERVERS: usize = 16;
 /// The lifetime of the monitoring credential in an order.
@@ -166,8 +167,12 @@ impl Organizer {
             changes.apply_changes(&mut parameters, servers.len())?;
             registry.check_operator_limits()?;
             registry.parameters = Some(parameters.clone());
+            let threshold = get_threshold(servers.len()).max(parameters.min_threshold);
+            let keys = servers.iter().map(|server| server.keys.value.first_chain_key).collect();
+            let signers =
+                signing_key.sign_value(network, SignerSet { position: ChainPosition::default(), threshold, keys });
             let parameters = signing_key.sign_value(network, parameters);
-            let genesis = signing_key.sign_value(network, Genesis { parameters, servers, clients, row_count });
+            let genesis = signing_key.sign_value(network, Genesis { parameters, servers, signers, clients, row_count });
             write_record(&environment, GENESIS_FILE, &genesis)?;
             Ok(genesis)
         })
@@ -226,6 +231,7 @@ impl Organizer {
                 grant: self.signing_key.sign_value(network, Grant { id, name, invitation_key, expiry_unix_millis }),
                 invitation_seed,
                 min_threshold: self.get_min_threshold(),
+                checkpoint: self.registry.membership.get_checkpoint(),
                 bootstrap: sample_bootstrap(&endpoints, &mut rng),
             }
         };

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use qpost_protocol::inquiry::{AttestedEpoch, EpochRank, MonitorPermit};
+use qpost_protocol::chain::EpochProof;
+use qpost_protocol::inquiry::MonitorPermit;
 use qpost_protocol::keys::{ExchangeSecret, Secret};
 
 use super::Organizer;
 use crate::error::AdminError;
-use crate::monitor::{MonitorCredential, accept_membership};
+use crate::monitor::MonitorCredential;
 
 impl Organizer {
     /// Generates a monitor's key, and signs its permit, which expires after `lifetime`.
@@ -25,15 +26,13 @@ impl Organizer {
         }
     }
 
-    /// Verifies `membership`, confirms its servers, and marks all other confirmed servers as absent.
-    pub fn import_membership(&mut self, membership: AttestedEpoch) -> Result<(), AdminError> {
-        let (network, unix_millis) = (self.get_network(), self.environment.clock.get_unix_millis());
-        let rank = EpochRank::from_epoch(&membership.epoch);
+    /// Verifies the members file `proof`, confirms its servers, and marks all other confirmed servers as absent.
+    pub fn import_membership(&mut self, proof: EpochProof) -> Result<(), AdminError> {
+        let (network, epoch) = (self.get_network(), proof.epoch.clone());
         self.update_registry(|registry| {
-            accept_membership(network, &mut registry.membership, membership, unix_millis)
+            (registry.membership.accept_proof(network, proof))
                 .map_err(|cause| AdminError::InvalidInput(format!("the members file is not authentic: {cause}")))?;
-            let epoch = registry.membership.as_ref().map(|known| known.epoch.clone());
-            let epoch = epoch.filter(|epoch| EpochRank::from_epoch(epoch) == rank).ok_or_else(|| {
+            let epoch = epoch.filter(|epoch| registry.membership.get_epoch() == Some(epoch)).ok_or_else(|| {
                 AdminError::InvalidInput("the members file is older than one that was imported before".into())
             })?;
             registry.servers.iter_mut().for_each(|server| server.is_absent = server.endpoint.is_some());

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::ids::DenseId;
-use qpost_protocol::inquiry::AttestedEpoch;
 use qpost_protocol::parameters::{Parameters, get_threshold};
 use qpost_protocol::{ClientId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::name::{compute_name_key, normalize_name};
 use crate::error::AdminError;
+use crate::monitor::Membership;
 
 /// An invited server or client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub struct Registry {
     /// The clients, indexed by [`ClientId`].
     pub clients: Vec<Invitee>,
     /// The latest imported membership.
-    pub membership: Option<AttestedEpoch>,
+    pub membership: Membership,
 }
 
 impl Registry {

@@ -35,6 +35,7 @@ impl Organizer {
         let servers = self.registry.servers.iter().zip(0..=u16::MAX);
         let revoked: ServerSet = servers.filter(|(server, _)| server.is_revoked).map(|(_, id)| ServerId(id)).collect();
         let plan = survey.plan_restart(&revoked, options)?;
+        let (signers, signer_ids) = survey.build_signers(&plan)?;
         let parameters = self.update_registry(|registry| {
             let mut parameters = registry.get_parameters()?.clone();
             parameters.serial = parameters.serial.saturating_add(1);
@@ -48,6 +49,8 @@ impl Organizer {
             stage: survey.ledger.stage,
             base: (!plan.has_consensus_quorum).then_some(survey.ledger.id),
             survivors: plan.survivors.clone(),
+            signers: Box::new(self.signing_key.sign_value(network, signers)),
+            signer_ids,
             is_sealed_round_voided: plan.is_sealed_round_voided,
             are_mailboxes_reset: plan.are_mailboxes_reset,
             first_row: plan.discarded_rows.end,

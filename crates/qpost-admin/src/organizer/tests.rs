@@ -27,7 +27,12 @@ fn admit_servers(organizer: &mut Organizer, operators: &str) -> Vec<ServerAdmiss
         let index = invitation.grant.value.id.0;
         let key = ExchangeKey([index as u8; 32]);
         let endpoint = Endpoint { address: format!("127.0.0.1:{}", 7400 + index), transport_key: key };
-        invitation.admit_keys(ServerKeys { endpoint, verifying_key: invitation.network, first_epoch_key: key })
+        invitation.admit_keys(ServerKeys {
+            endpoint,
+            verifying_key: invitation.network,
+            first_epoch_key: key,
+            first_chain_key: invitation.network,
+        })
     };
     organizer.invite_servers(&split_names(operators), LIFETIME).unwrap().iter().map(admit_server).collect()
 }

@@ -172,7 +172,10 @@ impl RoundLoop {
 
     fn adopt_view(&mut self, round: Round) {
         let view = self.views.borrow_and_update().clone();
-        if let Some(view) = view.filter(|view| view.epoch.number != self.view.epoch.number) {
+        let Some(view) = view else { return };
+        if view.epoch.number == self.view.epoch.number {
+            self.view = view;
+        } else {
             self.members
                 .retain(|&id, _| view.find_endpoint(id).is_none_or(|new| Some(new) == self.view.find_endpoint(id)));
             (self.view, self.choice) = (view, 0);
@@ -216,6 +219,11 @@ impl RoundLoop {
     /// Returns the `Submit` with the attached share of each member that depends on the gateway.
     async fn submit_and_fetch(&mut self, round: Round) -> BTreeMap<ServerId, Vec<u8>> {
         self.close_tally();
+        if self.view.is_expired(round) {
+            // Makes the synchronizer request the epoch again.
+            self.statuses.send_replace(None);
+            return BTreeMap::new();
+        }
         self.connect_committee(round);
         let (clock, parameters) = (self.session.get_network_clock(), self.view.get_parameters());
         let send_unix_millis = clock.get_unix_millis() + (parameters.round_millis as f64 * PREPARATION_TIME) as u64;

@@ -14,7 +14,7 @@ use super::Session;
 use super::tally::estimate_offset;
 use super::view::View;
 
-/// The servers that one survey contacts at most, from each list of candidates.
+/// The servers that one survey contacts at most, among the key holders.
 const MAX_CANDIDATES: usize = 16;
 /// The refusals after which a survey ends, since the other servers would refuse as well.
 const MAX_REFUSALS: usize = 3;
@@ -24,6 +24,7 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
 
 /// A response, and the local times of its request and its arrival.
 pub struct Exchange {
+    pub endpoint: Endpoint,
     pub response: Response,
     sent_unix_millis: u64,
     received_unix_millis: u64,
@@ -45,18 +46,19 @@ pub struct Survey<'a> {
     hedge_delay: Duration,
     running: FuturesUnordered<BoxFuture<'a, Result<Exchange, String>>>,
     pub refusals: Vec<Refusal>,
-    pub last_error: Option<String>,
+    has_response: bool,
+    last_error: Option<String>,
 }
 
 impl<'a> Survey<'a> {
-    /// Prepares to contact key holders of `view`, and after them servers of `bootstrap`.
+    /// Prepares to contact key holders of `view`, and after them `bootstrap` in order.
     pub fn new(session: &'a Session, view: Option<&View>, bootstrap: &[Endpoint], request: &Request) -> Self {
         let mut rng = session.context.environment.entropy.create_rng();
-        let mut candidates: Vec<Endpoint> = bootstrap.sample(&mut rng, MAX_CANDIDATES).cloned().collect();
+        let mut candidates: Vec<Endpoint> = bootstrap.iter().rev().cloned().collect();
         let holders = view.map_or(&[][..], |view| &view.epoch.holders);
         candidates.extend(holders.sample(&mut rng, MAX_CANDIDATES).map(|holder| holder.endpoint.clone()));
         let hedge_delay = view.map_or(MAX_HEDGE_DELAY, |view| view.get_parameters().get_round_duration() / 6);
-        let (running, refusals, last_error) = Default::default();
+        let (running, refusals, has_response, last_error) = Default::default();
         Self {
             session,
             request: encode(request),
@@ -64,7 +66,22 @@ impl<'a> Survey<'a> {
             hedge_delay: hedge_delay.min(MAX_HEDGE_DELAY),
             running,
             refusals,
+            has_response,
             last_error,
+        }
+    }
+
+    /// Makes `endpoint` the next server to contact.
+    pub fn prefer_server(&mut self, endpoint: Endpoint) {
+        self.candidates.push(endpoint);
+    }
+
+    /// Describes why a finished survey without refusals has found no epoch.
+    pub fn describe_failure(&self) -> String {
+        match &self.last_error {
+            _ if self.has_response => "no server has a newer epoch".to_owned(),
+            Some(error) => format!("no server answers ({error})"),
+            None => "no server address is known".to_owned(),
         }
     }
 
@@ -83,7 +100,10 @@ impl<'a> Survey<'a> {
             };
             match result? {
                 Ok(Exchange { response: Response::Refused(refusal), .. }) => self.refusals.push(refusal),
-                Ok(exchange) => return Some(exchange),
+                Ok(exchange) => {
+                    self.has_response = true;
+                    return Some(exchange);
+                }
                 Err(error) => self.last_error = Some(error),
             }
         }
@@ -99,6 +119,7 @@ async fn send_request(session: &Session, endpoint: Endpoint, request: Vec<u8>) -
         let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await?;
         let received_unix_millis = session.get_local_time();
         Ok::<_, Box<dyn std::error::Error + Send + Sync>>(Exchange {
+            endpoint: endpoint.clone(),
             response: decode(&frame)?,
             sent_unix_millis,
             received_unix_millis,

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
-use qpost_protocol::certificate::Attestation;
+use qpost_protocol::chain::{ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::wire::{PublicStatus, Request, Response};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -15,7 +16,7 @@ use super::Session;
 use super::link::Backoff;
 use super::survey::Survey;
 use super::tally::{find_agreed_value, find_median};
-use super::view::{View, verify_epoch};
+use super::view::{View, verify_proof};
 use crate::client::Context;
 use crate::directory::Directory;
 use crate::error::Result;
@@ -26,8 +27,17 @@ const MAX_REFUSED_DELAY: Duration = Duration::from_secs(1);
 /// The same while no server answers.
 const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(15);
 
+/// The content of [`EPOCH_FILE`].
+#[derive(Serialize, Deserialize)]
+struct EpochRecord {
+    /// It is ahead of `epoch` during a download of several pages.
+    verifier: ChainVerifier,
+    epoch: Option<(Epoch, EpochStatement)>,
+}
+
 struct Synchronizer<'a> {
     session: &'a Session,
+    verifier: ChainVerifier,
     views: watch::Sender<Option<Arc<View>>>,
 }
 
@@ -38,19 +48,23 @@ pub async fn run_sync(
     views: watch::Sender<Option<Arc<View>>>,
     mut statuses: watch::Receiver<Option<PublicStatus>>,
 ) -> Result<()> {
-    let synchronizer = Synchronizer { session, views };
-    let read_view = |context: &Context| {
-        let epoch = read_record_file(&context.environment, EPOCH_FILE);
-        epoch.map(|epoch| epoch.map(|epoch| View::new(&context.identity, epoch, None)))
+    let read_epoch = |Context { environment, identity, .. }: &Context| -> Result<_> {
+        let record = read_record_file(environment, EPOCH_FILE)?;
+        let EpochRecord { verifier, epoch } =
+            record.unwrap_or_else(|| EpochRecord { verifier: ChainVerifier::new(identity.checkpoint), epoch: None });
+        Ok((verifier, epoch.map(|(epoch, statement)| View::new(identity, epoch, statement, None))))
     };
-    if let Some(view) = session.context.run_blocking(read_view).await? {
+    let (verifier, view) = session.context.run_blocking(read_epoch).await?;
+    let mut synchronizer = Synchronizer { session, verifier, views };
+    if let Some(view) = view {
         synchronizer.publish_view(view);
     }
     let mut agreed_status: Option<PublicStatus> = None;
-    let (mut epoch_number, mut adoption_time) = (None, Instant::now());
+    let (mut statement, mut adoption_time) = (None, Instant::now());
     loop {
-        let current_number = synchronizer.get_view().map(|view| view.epoch.number);
-        if std::mem::replace(&mut epoch_number, current_number) != current_number {
+        let (epoch_number, current_statement) =
+            synchronizer.get_view().map(|view| (view.epoch.number, view.statement)).unzip();
+        if std::mem::replace(&mut statement, current_statement) != current_statement {
             adoption_time = Instant::now();
         }
         let mut status = agreed_status;
@@ -74,13 +88,13 @@ impl Synchronizer<'_> {
         self.views.borrow().clone()
     }
 
-    /// Returns whether the epoch has outlived its longest lifetime, which an entry committee could conceal.
+    /// Returns whether the statement is older than `epoch_rounds`, which an entry committee could conceal.
     /// The committee also sets the network clock, so the monotonic time since `adoption_time` counts as well.
     fn is_epoch_overdue(&self, adoption_time: Instant) -> bool {
         self.get_view().is_some_and(|view| {
             let round = view.get_parameters().get_round_at(self.session.get_network_clock().get_unix_millis());
             let elapsed_rounds = adoption_time.elapsed().as_millis() as u64 / view.get_parameters().round_millis;
-            round.saturating_sub(view.epoch.first_round).max(elapsed_rounds)
+            round.saturating_sub(view.statement.round).max(elapsed_rounds)
                 > view.get_parameters().epoch_rounds.saturating_add(2)
         })
     }
@@ -94,30 +108,47 @@ impl Synchronizer<'_> {
         self.views.send_replace(Some(Arc::new(view)));
     }
 
-    /// Requests the current epoch until a server has `min_number` or later, and returns that
-    /// server's status. It gives up after one survey unless the client has no epoch at all.
-    async fn refresh_epoch(&self, min_number: u64) -> Result<Option<PublicStatus>> {
-        let mut backoff = Backoff::new(self.session);
-        loop {
+    fn is_view_expired(&self) -> bool {
+        let unix_millis = self.session.get_network_clock().get_unix_millis();
+        self.get_view().is_none_or(|view| view.is_expired(view.get_parameters().get_round_at(unix_millis)))
+    }
+
+    /// Requests the current epoch until a server has an unexpired one with `min_number` or later, and returns
+    /// that server's status. It gives up after a survey without a new link, unless the client has no epoch at all.
+    async fn refresh_epoch(&mut self, min_number: u64) -> Result<Option<PublicStatus>> {
+        let (mut backoff, mut page_source) = (Backoff::new(self.session), None);
+        'pages: loop {
             let bootstrap = self.session.context.run_blocking(read_bootstrap).await?;
-            let mut survey = Survey::new(self.session, self.get_view().as_deref(), &bootstrap, &Request::GetEpoch);
+            let next_position = self.verifier.get_next_position();
+            let request = Request::GetEpoch { next_position };
+            let mut survey = Survey::new(self.session, self.get_view().as_deref(), &bootstrap, &request);
             drop(bootstrap);
+            page_source.take().into_iter().for_each(|endpoint| survey.prefer_server(endpoint));
+            let mut rejection = None;
             while let Some(exchange) = survey.receive_response().await {
                 let offset = exchange.estimate_offset(self.session.get_clock_offset());
-                let (Response::Epoch { epoch, attestation, status }, Some(offset)) = (exchange.response, offset) else {
-                    continue;
-                };
-                let number = epoch.number;
-                if let Err(error) = self.accept_epoch(epoch, attestation).await? {
-                    survey.last_error = Some(format!("a server sent an unacceptable epoch: {error}"));
-                } else if number >= min_number {
+                let (Response::Epoch { proof, status }, Some(offset)) = (exchange.response, offset) else { continue };
+                let number = proof.epoch.as_ref().map(|epoch| epoch.number);
+                if let Err(error) = self.accept_proof(proof).await? {
+                    rejection = Some(format!("a server sent an unacceptable epoch: {error}"));
+                } else if number >= Some(min_number) {
                     self.correct_clock(offset).await;
-                    return Ok(Some(status));
+                    if !self.is_view_expired() {
+                        return Ok(Some(status));
+                    }
+                    rejection =
+                        Some("the servers' latest epoch has expired, or this device's clock is wrong".to_owned());
+                }
+                if self.verifier.get_next_position() != next_position {
+                    page_source = Some(exchange.endpoint);
+                    continue 'pages;
                 }
             }
-            let cause = survey.refusals.last().map(ToString::to_string).or(survey.last_error.take());
-            let cause =
-                cause.unwrap_or_else(|| "no server address is known, or no server has a newer epoch".to_owned());
+            let cause = survey.refusals.last().map(ToString::to_string).or(rejection);
+            let mut cause = cause.unwrap_or_else(|| survey.describe_failure());
+            if survey.refusals.is_empty() && self.is_view_expired() {
+                cause += "; if all known servers have left, add a current one with `qpost client add-server`";
+            }
             self.session.set_problem(Some(format!("cannot download the current epoch: {cause}")));
             if self.get_view().is_some() {
                 return Ok(None);
@@ -126,26 +157,29 @@ impl Synchronizer<'_> {
         }
     }
 
-    /// Stores and publishes `epoch` unless it is the accepted one. The inner error is the server's fault.
-    async fn accept_epoch(&self, epoch: Box<Epoch>, attestation: Box<Attestation>) -> Result<Result<(), String>> {
-        let current = self.get_view();
-        if current.as_ref().is_some_and(|view| view.epoch == *epoch) {
-            return Ok(Ok(()));
-        }
-        let create_view = move |Context { environment, identity, .. }: &Context| -> Result<_> {
-            if let Err(error) = verify_epoch(
-                identity,
-                current.as_ref().map(|view| &view.epoch),
-                &epoch,
-                &attestation,
-                environment.clock.get_unix_millis(),
-            ) {
-                return Ok(Err(error.to_string()));
+    /// Stores what is new in `proof`, and publishes its epoch. The inner error is the server's fault.
+    async fn accept_proof(&mut self, proof: Box<EpochProof>) -> Result<Result<(), String>> {
+        let (current, known_verifier) = (self.get_view(), self.verifier.clone());
+        let store_proof = move |Context { environment, identity, .. }: &Context| -> Result<_> {
+            let verifier =
+                match verify_proof(identity, &known_verifier, current.as_ref().map(|view| &view.epoch), &proof) {
+                    Ok(verifier) => verifier,
+                    Err(error) => return Ok(Err(error.to_string())),
+                };
+            let view = (proof.epoch.zip(verifier.get_statement().copied()))
+                .filter(|(_, statement)| current.as_ref().is_none_or(|view| view.statement != *statement))
+                .map(|(epoch, statement)| View::new(identity, epoch, statement, current.as_deref()));
+            let epoch = view.as_ref().or(current.as_deref()).map(|view| (view.epoch.clone(), view.statement));
+            let record = EpochRecord { verifier, epoch };
+            if view.is_some() || record.verifier != known_verifier {
+                write_record_file(environment, EPOCH_FILE, &record)?;
             }
-            write_record_file(environment, EPOCH_FILE, &epoch)?;
-            Ok(Ok(View::new(identity, *epoch, current.as_deref())))
+            Ok(Ok((record.verifier, view)))
         };
-        Ok(self.session.context.run_blocking(create_view).await?.map(|view| self.publish_view(view)))
+        Ok(self.session.context.run_blocking(store_proof).await?.map(|(verifier, view)| {
+            self.verifier = verifier;
+            view.into_iter().for_each(|view| self.publish_view(view));
+        }))
     }
 
     /// Adopts the median time of several servers, if one server's `suggested_offset` is far from the
@@ -157,7 +191,8 @@ impl Synchronizer<'_> {
             return;
         }
         let required_count = view.epoch.get_committee_sizes().reconstruct_count;
-        let (mut survey, mut offsets) = (Survey::new(self.session, Some(&view), &[], &Request::GetEpoch), Vec::new());
+        let request = Request::GetEpoch { next_position: self.verifier.get_next_position() };
+        let (mut survey, mut offsets) = (Survey::new(self.session, Some(&view), &[], &request), Vec::new());
         while offsets.len() < required_count
             && let Some(exchange) = survey.receive_response().await
         {

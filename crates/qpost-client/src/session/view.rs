@@ -1,11 +1,11 @@
 //! An accepted epoch, with the keys and committees that follow from it.
 
-use qpost_protocol::ServerId;
 use qpost_protocol::admission::Endpoint;
-use qpost_protocol::certificate::{Attestation, AttestationError, TrustAnchor};
-use qpost_protocol::epoch::{Committees, Epoch};
+use qpost_protocol::chain::{ChainError, ChainVerifier, EpochProof, EpochStatement};
+use qpost_protocol::epoch::{Committees, Epoch, ThresholdBound};
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::parameters::{FETCH_CELLS, MIN_SERVERS, Parameters};
+use qpost_protocol::{Round, ServerId};
 
 use crate::identity::Identity;
 
@@ -13,8 +13,8 @@ use crate::identity::Identity;
 #[derive(Debug, thiserror::Error)]
 pub enum EpochError {
     #[error(transparent)]
-    Attestation(#[from] AttestationError),
-    #[error("it is not newer than the accepted epoch, or has older parameters")]
+    Chain(#[from] ChainError),
+    #[error("it is older than the accepted epoch, or has older parameters")]
     Outdated,
     #[error("its sizes are out of range")]
     InvalidSizes,
@@ -22,6 +22,8 @@ pub enum EpochError {
 
 pub struct View {
     pub epoch: Epoch,
+    /// The latest statement that certifies `epoch`.
+    pub statement: EpochStatement,
     /// Parallel to `epoch.holders`.
     pub keys: Vec<LinkKey>,
     pub committees: Committees,
@@ -29,7 +31,7 @@ pub struct View {
 
 impl View {
     /// Derives the link keys of `epoch`, except those that `previous` has for the same epoch key.
-    pub fn new(identity: &Identity, epoch: Epoch, previous: Option<&Self>) -> Self {
+    pub fn new(identity: &Identity, epoch: Epoch, statement: EpochStatement, previous: Option<&Self>) -> Self {
         let secret = identity.seed.get_link_secret();
         let keys = epoch.holders.iter().map(|holder| {
             let known_key = previous.and_then(|previous| {
@@ -38,11 +40,16 @@ impl View {
             });
             known_key.unwrap_or_else(|| LinkKey::derive_key(&secret, &holder.epoch_key, identity.get_id(), holder.id))
         });
-        Self { keys: keys.collect(), committees: epoch.assign_committees(), epoch }
+        Self { keys: keys.collect(), committees: epoch.assign_committees(), epoch, statement }
     }
 
     pub fn get_parameters(&self) -> &Parameters {
         &self.epoch.parameters.value
+    }
+
+    /// Returns whether the epoch's key holders may have been replaced by `round`, so that it is unsafe to submit.
+    pub fn is_expired(&self, round: Round) -> bool {
+        self.statement.is_expired(self.get_parameters(), round)
     }
 
     pub fn find_endpoint(&self, server: ServerId) -> Option<&Endpoint> {
@@ -50,27 +57,27 @@ impl View {
     }
 }
 
-/// Verifies that the ledger decided `epoch`, and that it may replace `current` at the local time `unix_millis`.
-pub fn verify_epoch(
+/// Returns `verifier` after `proof`, whose epoch, if it has one, must be fit to replace `current`.
+pub fn verify_proof(
     identity: &Identity,
+    verifier: &ChainVerifier,
     current: Option<&Epoch>,
-    epoch: &Epoch,
-    attestation: &Attestation,
-    unix_millis: u64,
-) -> Result<(), EpochError> {
+    proof: &EpochProof,
+) -> Result<ChainVerifier, EpochError> {
+    // An invitation names no serial number, so no parameters lift its bound.
+    let invitation_bound = ThresholdBound { threshold: identity.min_threshold, serial: u32::MAX };
+    let verifier =
+        verifier.follow_proof(identity.network, proof, current.map_or(invitation_bound, ThresholdBound::from_epoch))?;
+    let Some(epoch) = &proof.epoch else { return Ok(verifier) };
     let parameters = &epoch.parameters.value;
-    if current.is_some_and(|old| epoch.number <= old.number || parameters.serial < old.parameters.value.serial) {
+    if current.is_some_and(|old| epoch.number < old.number || parameters.serial < old.parameters.value.serial) {
         return Err(EpochError::Outdated);
     }
-    // An invitation names no serial number, so no parameters lift its bound.
-    let invitation_anchor = TrustAnchor::from_threshold(identity.min_threshold, u32::MAX);
-    let anchor = current.map_or(invitation_anchor, |old| TrustAnchor::from_epoch(old, unix_millis));
-    attestation.verify_epoch(identity.network, epoch, &anchor)?;
     let has_valid_sizes = parameters.round_millis > 0
         && parameters.column_count >= FETCH_CELLS
         && epoch.holders.len() >= MIN_SERVERS / 2
         && epoch.holders.is_sorted_by(|left, right| left.id < right.id)
         && epoch.input_lanes > 0
         && epoch.threshold.saturating_add(epoch.input_lanes) <= epoch.holders.len();
-    if has_valid_sizes { Ok(()) } else { Err(EpochError::InvalidSizes) }
+    if has_valid_sizes { Ok(verifier) } else { Err(EpochError::InvalidSizes) }
 }

@@ -7,8 +7,8 @@ use crate::node::server::FaultPlan;
 use crate::record::TimedObservation;
 use crate::workload::Action;
 
-/// The length of the list of [`Fleet::update_bootstrap`], as in an invitation.
-pub(crate) const BOOTSTRAP_SERVER_COUNT: usize = 16;
+/// The servers that [`Fleet::update_bootstrap`] adds. The newest may not have joined yet.
+pub(crate) const BOOTSTRAP_SERVER_COUNT: usize = 4;
 
 /// The nodes of one machine or simulation. The clients are already started, and so are the
 /// founding servers unless the run is distributed.
@@ -32,7 +32,7 @@ pub(crate) trait Fleet {
     fn restore_disk(&mut self, server: usize, copy: usize) -> Result<()>;
     fn wipe_disk(&mut self, server: usize) -> Result<()>;
     fn command_client(&mut self, client: usize, command: ClientCommand) -> Result<()>;
-    /// Gives a client the addresses of the newest servers, as its user would take from the organizer.
+    /// Adds the newest servers to a client, as its user would with `qpost client add-server`.
     fn update_bootstrap(&mut self, client: usize) -> Result<()>;
     /// Applies an action on the network, or one for which [`Action::is_simulation_only`] holds.
     fn apply_fault(&mut self, action: &Action) -> Result<()>;

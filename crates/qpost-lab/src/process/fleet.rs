@@ -196,7 +196,7 @@ impl Fleet for ProcessFleet<'_> {
         let environment = Environment::from_directory(&self.layout.get_client_directory(client))?;
         let mut endpoints = self.manifest.list_bootstrap(self.admitted_count);
         endpoints.truncate(BOOTSTRAP_SERVER_COUNT);
-        Ok(qpost_client::set_bootstrap(&environment, &endpoints)?)
+        Ok(endpoints.iter().try_for_each(|endpoint| qpost_client::add_bootstrap_server(&environment, endpoint))?)
     }
 
     fn apply_fault(&mut self, action: &Action) -> Result<()> {

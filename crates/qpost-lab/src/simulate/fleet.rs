@@ -274,7 +274,7 @@ impl Fleet for SimulatedFleet {
     fn update_bootstrap(&mut self, client: usize) -> Result<()> {
         let environment = Environment::from_disk(Arc::new(self.simulation.get_disk(self.clients[client].0)));
         let endpoints = Vec::from_iter(self.endpoints.lock().iter().take(BOOTSTRAP_SERVER_COUNT).cloned());
-        Ok(qpost_client::set_bootstrap(&environment, &endpoints)?)
+        Ok(endpoints.iter().try_for_each(|endpoint| qpost_client::add_bootstrap_server(&environment, endpoint))?)
     }
 
     fn apply_fault(&mut self, action: &Action) -> Result<()> {

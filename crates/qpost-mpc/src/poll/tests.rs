@@ -100,7 +100,6 @@ impl Scenario {
             input_lanes: 1,
             holders: self.servers.iter().map(create_holder).collect(),
             committee_coin: [0; 32],
-            former_servers: Default::default(),
         };
         let id = SubmissionId { round: 5, client: ClientId(self.fetches.len() as u32) };
         let keys: Vec<LinkKey> = self.servers.iter().map(|_| LinkKey(Secret::generate(&mut self.rng))).collect();

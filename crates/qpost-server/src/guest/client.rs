@@ -4,6 +4,7 @@ use std::convert::Infallible;
 
 use qpost_net::Connection;
 use qpost_protocol::admission::ClientAdmission;
+use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::submission::ShareDigest;
 use qpost_protocol::wire::{
     DIRECTORY_PAGE_ENTRIES, MAX_OUTCOME_QUERIES, PublicStatus, Refusal, Request, Response, ShareSource,
@@ -14,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::quota::{Quotas, Resource};
 use super::{GuestError, receive_request, send_response};
+use crate::chain::read_proof;
 use crate::entry::{SubmissionHeader, check_header, get_outcome, relay_upload, save_submission};
 use crate::ledger::{LedgerState, Transaction, propose_transaction};
 use crate::node::Node;
@@ -23,7 +25,7 @@ const RESPONSE_QUEUE_LENGTH: usize = 8;
 /// The limits per client and round.
 pub const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUESTS: usize = 128;
-const MAX_EPOCH_REQUESTS: usize = 4;
+const MAX_EPOCH_REQUESTS: usize = 8;
 
 /// A client's latest submission whose share comes from its gateway.
 #[derive(Clone)]
@@ -37,7 +39,7 @@ fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
     let unix_millis = clock.get_unix_millis();
     PublicStatus {
         unix_millis,
-        epoch: state.epoch.number,
+        epoch: state.chain.certified.as_ref().map_or(0, |certified| certified.epoch_number),
         first_row: state.find_first_pollable_row(state.get_parameters().get_round_at(unix_millis)),
         row_count: state.rows.end,
         directory_length: state.directory.get_admissions().len() as u32,
@@ -71,14 +73,22 @@ fn build_acknowledgement(node: &Node, id: SubmissionId, result: Result<(), Refus
     }
 }
 
-fn build_epoch_response(node: &Node, quotas: &Quotas, client: ClientId) -> Result<Response, Refusal> {
+/// Answers [`Request::GetEpoch`]. Each page counts against the quota of `resource`.
+pub async fn build_epoch_response(
+    node: &Node,
+    quotas: &Quotas,
+    (resource, limit): (Resource, usize),
+    next_position: ChainPosition,
+) -> Result<Response, Refusal> {
     let view = node.get_view();
-    let attestation = Box::new(view.attestation.clone().ok_or(Refusal::Unavailable)?);
-    if !quotas.use_resource(node.get_round(), Resource::Epoch(client), 1, MAX_EPOCH_REQUESTS) {
+    if view.state.chain.certified.is_none() {
+        return Err(Refusal::Unavailable);
+    }
+    if !quotas.use_resource(node.get_round(), resource, 1, limit) {
         return Err(Refusal::OverQuota);
     }
-    let epoch = Box::new((*view.state.epoch).clone());
-    Ok(Response::Epoch { epoch, attestation, status: get_public_status(&node.environment.clock, &view.state) })
+    let proof = Box::new(read_proof(node, view.clone(), next_position).await?);
+    Ok(Response::Epoch { proof, status: get_public_status(&node.environment.clock, &view.state) })
 }
 
 fn build_directory_response(
@@ -133,7 +143,9 @@ async fn handle_request(
                 .err()
                 .map(Response::Refused);
         }
-        (Request::GetEpoch, _) => build_epoch_response(node, quotas, client),
+        (Request::GetEpoch { next_position }, _) => {
+            build_epoch_response(node, quotas, (Resource::Epoch(client), MAX_EPOCH_REQUESTS), next_position).await
+        }
         (Request::GetDirectory { start_index }, _) => build_directory_response(node, quotas, client, start_index),
         (Request::GetSnapshot | Request::Join(_), _) => Err(Refusal::Malformed),
     };

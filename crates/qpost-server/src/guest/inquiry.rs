@@ -2,13 +2,15 @@
 
 use qpost_net::Connection;
 use qpost_protocol::admission::ServerAdmission;
+use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::codec::encode;
-use qpost_protocol::inquiry::{AttestedEpoch, EpochRank, Inquiry, MonitorAnswer, MonitorPermit, ProbeAnswer};
+use qpost_protocol::inquiry::{Inquiry, MonitorAnswer, MonitorPermit, ProbeAnswer};
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::wire::Refusal;
 
 use super::quota::{Quotas, Resource};
 use super::{GuestError, send_payload};
+use crate::chain::read_proof;
 use crate::monitoring::build_health_report;
 use crate::node::Node;
 
@@ -38,12 +40,13 @@ fn answer_probe(node: &Node, server: &ServerAdmission) -> ProbeAnswer {
     Ok(unix_millis)
 }
 
-fn answer_monitor(node: &Node, known_rank: Option<EpochRank>) -> MonitorAnswer {
+async fn answer_monitor(node: &Node, next_position: ChainPosition, known_height: Option<u64>) -> MonitorAnswer {
     let view = node.get_view();
-    let epoch = &view.state.epoch;
-    let attestation = view.attestation.as_ref().filter(|_| Some(EpochRank::from_epoch(epoch)) > known_rank);
-    let membership = attestation.map(|proof| AttestedEpoch { epoch: (**epoch).clone(), attestation: proof.clone() });
-    Ok((build_health_report(node), membership))
+    let proof = match view.state.chain.certified.as_ref().map(|certified| certified.statement.height) > known_height {
+        true => read_proof(node, view, next_position).await.ok(),
+        false => None,
+    };
+    Ok((build_health_report(node), proof))
 }
 
 /// Answers `inquiry` if the organizer has authorized `remote_key` for it, and otherwise sends nothing.
@@ -60,9 +63,13 @@ pub async fn serve_inquiry(
             has_quota(Resource::Probe(server.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
             encode(&answer_probe(node, &server))
         }
-        Inquiry::Monitor { permit, known_rank } if is_monitor_authentic(node, remote_key, &permit) => {
+        Inquiry::Monitor { permit, next_position, known_height } if is_monitor_authentic(node, remote_key, &permit) => {
             let has_quota = has_quota(Resource::Monitor(remote_key));
-            encode(&if has_quota { answer_monitor(node, known_rank) } else { Err(Refusal::OverQuota) })
+            encode(&if has_quota {
+                answer_monitor(node, next_position, known_height).await
+            } else {
+                Err(Refusal::OverQuota)
+            })
         }
         _ => return Err(GuestError::Stranger),
     };

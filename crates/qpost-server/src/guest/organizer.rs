@@ -2,6 +2,7 @@
 
 use qpost_net::Connection;
 use qpost_protocol::admission::Order;
+use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::restart::{Holdings, MAX_REPORTED_RANGES, ServerReport, SurveyPermit};
 use qpost_protocol::wire::{Refusal, Response};
@@ -9,6 +10,7 @@ use tokio::time::timeout;
 
 use super::quota::{Quotas, Resource};
 use super::{GuestError, SEND_TIMEOUT, send_response};
+use crate::chain::ensure_chain_key;
 use crate::ledger::{LedgerView, Transaction, propose_transaction};
 use crate::node::Node;
 
@@ -57,7 +59,10 @@ async fn build_report(node: &Node) -> ServerReport {
         missing_rows[excess_count].start = missing_rows[0].start;
         missing_rows.drain(..excess_count);
     }
+    let (environment, position) = (node.environment.clone(), ChainPosition::from_restart_stage(state.stage));
+    let chain_key = node.environment.run_blocking(move || ensure_chain_key(&environment, position)).await;
     let holdings = Holdings {
+        chain_key: chain_key.ok().map(|key| key.get_verifying_key()),
         has_sealed_shares: node.results.load_shuffled_shares(state).await.is_some(),
         has_mailbox_shares: node.results.load_published_shares(state).await.is_some(),
         missing_rows,

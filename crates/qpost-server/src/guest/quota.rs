@@ -15,6 +15,7 @@ pub enum Resource {
     Directory(ClientId),
     ServerRequest(ServerId),
     Snapshot(ServerId),
+    ChainPage(ServerId),
     /// Counted per permit, which its expiry identifies.
     Survey(u64),
     Probe(ServerId),

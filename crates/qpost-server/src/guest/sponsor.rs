@@ -4,6 +4,7 @@ use qpost_net::Connection;
 use qpost_protocol::admission::ServerAdmission;
 use qpost_protocol::wire::{Refusal, Request, Response};
 
+use super::client::build_epoch_response;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, receive_request, send_response};
 use crate::ledger::{Transaction, propose_transaction};
@@ -12,15 +13,16 @@ use crate::node::Node;
 /// The limits per joining server and round.
 const MAX_REQUESTS: usize = 64;
 const MAX_SNAPSHOTS: usize = 4;
+const MAX_CHAIN_PAGES: usize = 32;
 
-fn handle_request(
+async fn handle_request(
     node: &Node,
     quotas: &Quotas,
     admission: &ServerAdmission,
     request: Request,
 ) -> Result<Response, Refusal> {
     let view = node.get_view();
-    if view.attestation.is_none() {
+    if view.state.chain.certified.is_none() {
         return Err(Refusal::Unavailable);
     }
     // A server that has not caught up serves its state too: the guest may be needed for the quorum
@@ -37,6 +39,15 @@ fn handle_request(
                 quotas.use_resource(node.get_round(), Resource::Snapshot(admission.get_id()), 1, MAX_SNAPSHOTS);
             has_quota.then(|| Response::Snapshot(view.encode_snapshot())).ok_or(Refusal::OverQuota)
         }
+        Request::GetEpoch { next_position } => {
+            build_epoch_response(
+                node,
+                quotas,
+                (Resource::ChainPage(admission.get_id()), MAX_CHAIN_PAGES),
+                next_position,
+            )
+            .await
+        }
         _ => Err(Refusal::Malformed),
     }
 }
@@ -51,7 +62,7 @@ pub async fn serve_joining_server(
     let (mut sender, mut receiver) = connection.split();
     while quotas.use_resource(node.get_round(), Resource::ServerRequest(admission.get_id()), 1, MAX_REQUESTS) {
         let request = receive_request(node, &mut receiver).await?;
-        let response = handle_request(node, quotas, &admission, request).unwrap_or_else(Response::Refused);
+        let response = handle_request(node, quotas, &admission, request).await.unwrap_or_else(Response::Refused);
         send_response(&*node.observer, &mut sender, &response).await?;
     }
     Err(GuestError::OverQuota)

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_consensus::{Application, Store, Validators, Verdict};
-use qpost_protocol::certificate::{Certificate, Header, TrustAnchor};
+use qpost_protocol::certificate::{Certificate, Header};
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::{Digest, Round};
 use qpost_runtime::{Clock, Environment};
 use tokio::sync::watch;
@@ -13,7 +14,8 @@ use tokio::sync::watch;
 use super::block::{Block, MAX_BLOCK_TRANSACTIONS};
 use super::proposals::Proposals;
 use super::state::LedgerState;
-use super::view::LedgerView;
+use super::view::{Decision, LedgerView, SnapshotError};
+use crate::chain::LinkStore;
 
 /// A valid block and its effect.
 struct Evaluation {
@@ -25,6 +27,7 @@ struct Evaluation {
 
 pub struct LedgerApplication {
     clock: Clock,
+    links: Arc<LinkStore>,
     view: watch::Sender<Arc<LedgerView>>,
     proposals: Arc<Mutex<Proposals>>,
     /// The engine evaluates a proposal again whenever its endorsement may have changed.
@@ -34,9 +37,10 @@ pub struct LedgerApplication {
 }
 
 impl LedgerApplication {
-    pub fn new(clock: Clock, view: LedgerView) -> Self {
+    pub fn new(clock: Clock, links: Arc<LinkStore>, view: LedgerView) -> Self {
         Self {
             clock,
+            links,
             view: watch::Sender::new(Arc::new(view)),
             proposals: Arc::default(),
             last_evaluation: None,
@@ -76,8 +80,7 @@ impl LedgerApplication {
         let block: Block = decode(bytes).ok()?;
         let result = self.get_view().state.apply_block(&block);
         let state = result.inspect_err(|error| tracing::warn!(%error, "invalid block")).ok()?;
-        let header =
-            Header { block_digest, state_digest: state.compute_digest(), epoch_digest: state.epoch.compute_digest() };
+        let header = Header { block_digest, state_digest: state.compute_digest() };
         let action_digest = block.action.as_ref().map(|action| action.compute_digest());
         Some(Evaluation { block, action_digest, header, state })
     }
@@ -96,15 +99,13 @@ impl Application for LedgerApplication {
 
     fn get_validators(&self) -> Validators {
         let state = &self.get_view().state;
-        let members = state.members.iter().map(|(&id, member)| (id, member.admission.keys.value.verifying_key));
-        Validators { members: members.collect(), proposers: state.get_active_members() }
+        Validators { members: state.list_validators(), proposers: state.get_active_members() }
     }
 
     fn has_work(&self) -> bool {
         let (view, proposals) = (self.get_view(), self.proposals.lock());
         let state = &view.state;
-        // After the genesis or a restart, clients accept an epoch only with the signatures of a block.
-        view.attestation.is_none()
+        state.is_statement_overdue(self.get_block_round(state))
             || proposals.find_ready_action(state).is_some()
             || state.exclusions.has_expired_entry(self.get_block_round(state))
             || state.exclusions.is_stall_due(self.get_block_round(state), state.get_committed_round())
@@ -140,8 +141,8 @@ impl Application for LedgerApplication {
 
     fn apply_block(&mut self, bytes: &[u8], certificate: &Certificate) {
         let evaluation = self.take_evaluation(bytes).expect("the engine applies only blocks that evaluate as valid");
-        let view = LedgerView::from_decision(&self.get_view().state, evaluation.state, evaluation.header, certificate);
-        self.publish_view(view);
+        let decision = Decision { header: evaluation.header, certificate: certificate.clone() };
+        self.publish_view(LedgerView::new(evaluation.state, Some(decision)));
     }
 
     fn export_snapshot(&self) -> Vec<u8> {
@@ -150,12 +151,16 @@ impl Application for LedgerApplication {
 
     fn install_snapshot(&mut self, snapshot: &[u8]) -> Result<(), String> {
         let current = &self.get_view().state;
-        let anchor = match self.is_restoring {
-            true => TrustAnchor::from_threshold(0, 0),
-            false => TrustAnchor::from_epoch(&current.epoch, self.clock.get_unix_millis()),
+        let view = match self.is_restoring {
+            true => LedgerView::decode_own_snapshot(snapshot, current.network),
+            false => LedgerView::verify_snapshot(snapshot, &self.links, ThresholdBound::from_epoch(&current.epoch)),
         };
-        let view =
-            LedgerView::decode_snapshot(snapshot, current.network, &anchor).map_err(|error| error.to_string())?;
+        let view = view.map_err(|error| error.to_string())?;
+        if view.state.chain.get_position() < current.chain.get_position()
+            || view.state.get_parameters().serial < current.get_parameters().serial
+        {
+            return Err(SnapshotError::Outdated.to_string());
+        }
         if view.state.height < current.height {
             return Err(format!(
                 "snapshot height {} is below the current height {}",
@@ -163,7 +168,7 @@ impl Application for LedgerApplication {
             ));
         }
         // Anyone who has seen an unused restart order can build its snapshot, which would undo later rounds.
-        if view.attestation.is_none() && view.state.stage <= current.stage {
+        if view.decision.is_none() && view.state.stage <= current.stage {
             return Err(format!("the restart precedes the current stage {}", current.stage));
         }
         self.publish_view(view);

@@ -2,6 +2,7 @@
 
 use qpost_mpc::{MailboxLayout, ShuffledLayout};
 use qpost_protocol::admission::{ClientAdmission, Departure, KeyAnnouncement, Order, ServerAdmission};
+use qpost_protocol::chain::{ChainKeyAnnouncement, EpochCertificate};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
@@ -41,6 +42,10 @@ pub enum Transaction {
     ApplyOrder(Box<Signed<Order>>),
     /// Records that a key holder has no pending submission of a superseded epoch.
     ReleaseEpoch(Signed<EpochRelease>),
+    /// Sets a member's key for the next signer set.
+    AnnounceChainKey(Signed<ChainKeyAnnouncement>),
+    /// Records the signatures of the pending statement.
+    CertifyStatement(Box<EpochCertificate>),
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.

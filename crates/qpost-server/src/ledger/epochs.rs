@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qpost_protocol::epoch::{Epoch, FormerServers, KeyHolder};
+use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::keys::Signed;
 use qpost_protocol::parameters::{Parameters, get_input_lanes, get_product_quorum};
 use qpost_protocol::{Digest, Round, ServerSet};
@@ -22,7 +22,6 @@ pub fn build_epoch<'a>(
     threshold: usize,
     members: impl Iterator<Item = &'a Member>,
     committee_coin: Digest,
-    former_servers: FormerServers,
 ) -> Epoch {
     let holders: Vec<_> = members
         .map(|member| KeyHolder {
@@ -32,16 +31,7 @@ pub fn build_epoch<'a>(
         })
         .collect();
     let input_lanes = get_input_lanes(holders.len(), threshold);
-    Epoch {
-        number,
-        first_round,
-        parameters: parameters.clone(),
-        threshold,
-        input_lanes,
-        holders,
-        committee_coin,
-        former_servers,
-    }
+    Epoch { number, first_round, parameters: parameters.clone(), threshold, input_lanes, holders, committee_coin }
 }
 
 impl LedgerState {
@@ -70,7 +60,7 @@ impl LedgerState {
             || 10 * gone_count.max(unused_count) >= epoch.holders.len()
             || epoch.threshold != self.threshold
             || epoch.parameters != self.parameters
-            || epoch.former_servers.revoked != self.revoked_servers
+            || epoch.holders.iter().any(|holder| self.revoked_servers.contains(holder.id))
             || self.has_failing_committee()
     }
 
@@ -82,11 +72,8 @@ impl LedgerState {
             return;
         }
         let holders = self.get_active_members().into_iter().filter_map(|id| self.members.get(&id));
-        let departed = self.departed_servers.keys().copied().collect();
-        let former_servers = FormerServers { departed, revoked: self.revoked_servers.clone() };
         let number = self.epoch.number + 1;
-        let epoch =
-            build_epoch(number, self.round, &self.parameters, self.threshold, holders, self.coin, former_servers);
+        let epoch = build_epoch(number, self.round, &self.parameters, self.threshold, holders, self.coin);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
         self.earlier_epochs.push(OpenEpoch::new(previous, self.round));
         self.members.values_mut().for_each(|member| member.is_current_key_lost = false);

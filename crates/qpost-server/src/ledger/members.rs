@@ -25,8 +25,6 @@ pub struct Member {
     pub announcement_round: Option<Round>,
     /// The round of the latest notice of departure.
     pub departure_round: Option<Round>,
-    /// The round in which the server last returned after it had left the membership.
-    pub return_round: Option<Round>,
     /// Whether the server has lost its key of the current epoch.
     pub is_current_key_lost: bool,
     /// The consecutive commits that the server took no part in. A notice of departure counts as one.
@@ -34,13 +32,12 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn from_admission(admission: ServerAdmission, return_round: Option<Round>) -> Self {
+    pub fn from_admission(admission: ServerAdmission) -> Self {
         Self {
             epoch_key: admission.keys.value.first_epoch_key,
             admission: Arc::new(admission),
             announcement_round: None,
             departure_round: None,
-            return_round,
             is_current_key_lost: false,
             missed_commit_count: 0,
         }
@@ -90,8 +87,8 @@ impl LedgerState {
         if let Some(replaced) = self.find_replaced_member() {
             self.remove_members(|id, _| id == replaced);
         }
-        let return_round = self.departed_servers.remove(&server.get_id()).map(|_| self.round);
-        self.members.insert(server.get_id(), Member::from_admission(server.clone(), return_round));
+        self.departed_servers.remove(&server.get_id());
+        self.members.insert(server.get_id(), Member::from_admission(server.clone()));
         self.threshold = self.threshold.max(get_threshold(self.members.len()));
     }
 

@@ -2,6 +2,7 @@
 
 mod application;
 mod block;
+mod chain;
 mod closing;
 mod directory;
 mod epochs;
@@ -20,6 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use qpost_protocol::chain::EpochCertificate;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId};
@@ -86,6 +88,12 @@ impl Ledger {
     /// Returns whether enough servers hold the shares of an action that this server has announced.
     pub fn has_ready_action(&self) -> bool {
         self.proposals.lock().find_ready_action(&self.get_view().state).is_some()
+    }
+
+    /// Adds a verified `certificate` to this server's pool. Every server builds its own, so none is sent.
+    pub fn offer_certificate(&self, certificate: EpochCertificate) {
+        self.proposals.lock().add_transaction(Transaction::CertifyStatement(Box::new(certificate)));
+        self.consensus.notify_change();
     }
 
     pub fn deliver_held_digest(&self, from: ServerId, message: &[u8]) {

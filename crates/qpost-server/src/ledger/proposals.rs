@@ -15,6 +15,7 @@ const HELD_DIGESTS_PER_SERVER: usize = 8;
 /// invitations and orders that the organizer has signed, and of open epochs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum TransactionKey {
+    CertifyStatement,
     RevokeServer(ServerId),
     RevokeClient(ClientId),
     SetParameters(u32),
@@ -23,6 +24,7 @@ enum TransactionKey {
     LeaveServer(ServerId),
     JoinServer(ServerId),
     AnnounceKey(ServerId),
+    AnnounceChainKey(ServerId),
     JoinClient(ClientId),
     ReleaseEpoch(u64, ServerId),
 }
@@ -33,6 +35,8 @@ impl TransactionKey {
             Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),
             Transaction::AnnounceKey(announcement) => Self::AnnounceKey(announcement.value.server),
+            Transaction::AnnounceChainKey(announcement) => Self::AnnounceChainKey(announcement.value.server),
+            Transaction::CertifyStatement(_) => Self::CertifyStatement,
             Transaction::Accuse(accusation) => Self::Accuse(accusation.value.accuser),
             Transaction::LeaveServer(departure) => Self::LeaveServer(departure.value.server),
             Transaction::ReleaseEpoch(release) => Self::ReleaseEpoch(release.value.epoch, release.value.server),
@@ -75,8 +79,12 @@ impl Proposals {
     /// next seal or commit.
     pub fn has_urgent_transaction(&self, state: &LedgerState, round: Round) -> bool {
         self.iter_transactions().any(|transaction| {
-            let is_routine = matches!(transaction, Transaction::AnnounceKey(key) if !key.value.is_current_key_lost)
-                || matches!(transaction, Transaction::ReleaseEpoch(_));
+            let is_routine = match transaction {
+                Transaction::AnnounceKey(announcement) => !announcement.value.is_current_key_lost,
+                Transaction::AnnounceChainKey(announcement) => !announcement.value.is_current_key_lost,
+                Transaction::ReleaseEpoch(_) => true,
+                _ => false,
+            };
             !is_routine && state.check_transaction(transaction, round).is_ok()
         })
     }

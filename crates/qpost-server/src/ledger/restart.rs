@@ -1,8 +1,10 @@
 //! The organizer's restart: the rules of the order, and the summary from which it is planned.
 
+use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::restart::{LedgerSummary, Restart, StateId};
 use qpost_protocol::wire::Refusal;
 
+use super::chain::ChainState;
 use super::state::LedgerState;
 use super::transactions::require_condition;
 
@@ -33,6 +35,8 @@ impl LedgerState {
     pub(super) fn is_restart_allowed(&self, restart: &Restart) -> bool {
         let survivor_count = self.get_member_set().intersection(&restart.survivors).len();
         restart.stage == self.stage
+            && restart.signers.value.position == ChainPosition::from_restart_stage(self.stage)
+            && restart.signers.value.keys.len() == restart.signer_ids.len()
             && restart.first_row <= self.rows.end
             && self.are_parameters_allowed(&restart.parameters.value, survivor_count)
     }
@@ -50,6 +54,7 @@ impl LedgerState {
             (self.committed, self.mailbox_first_row) = (None, self.rows.end);
         }
         self.rows.start = self.rows.start.max(restart.first_row);
+        self.chain = ChainState::from_root(&restart.signers, restart.signer_ids.clone(), self.round);
         self.stage += 1;
     }
 

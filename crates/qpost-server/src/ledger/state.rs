@@ -7,7 +7,7 @@ use std::sync::Arc;
 use qpost_mpc::MailboxLayout;
 use qpost_protocol::admission::Genesis;
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::epoch::{Epoch, FormerServers};
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
 use qpost_protocol::parameters::{
     Parameters, STORED_CELL_ELEMENTS, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold,
@@ -17,6 +17,7 @@ use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId
 use serde::{Deserialize, Serialize};
 
 use super::block::Seal;
+use super::chain::ChainState;
 use super::closing::OpenEpoch;
 use super::directory::Directory;
 use super::exclusions::Exclusions;
@@ -74,6 +75,7 @@ pub struct LedgerState {
     pub earlier_epochs: Vec<OpenEpoch>,
     /// The current epoch.
     pub epoch: Arc<Epoch>,
+    pub chain: ChainState,
     /// The latest joint coin.
     pub coin: Digest,
     /// The number of seals, commits and restarts so far.
@@ -97,22 +99,11 @@ pub struct LedgerState {
 impl LedgerState {
     /// Returns the state at height 0.
     pub fn from_genesis(network: NetworkId, genesis: &Genesis) -> Self {
-        let members: BTreeMap<_, _> = genesis
-            .servers
-            .iter()
-            .map(|server| (server.get_id(), Member::from_admission(server.clone(), None)))
-            .collect();
+        let members: BTreeMap<_, _> =
+            genesis.servers.iter().map(|server| (server.get_id(), Member::from_admission(server.clone()))).collect();
         let threshold = get_threshold(members.len()).max(genesis.parameters.value.min_threshold);
         let coin = hash_value("genesis", genesis);
-        let epoch = super::epochs::build_epoch(
-            0,
-            0,
-            &genesis.parameters,
-            threshold,
-            members.values(),
-            coin,
-            FormerServers::default(),
-        );
+        let epoch = super::epochs::build_epoch(0, 0, &genesis.parameters, threshold, members.values(), coin);
         Self {
             network,
             height: 0,
@@ -121,6 +112,7 @@ impl LedgerState {
             parameters: genesis.parameters.clone(),
             threshold,
             committed_threshold: threshold,
+            chain: ChainState::from_root(&genesis.signers, members.keys().copied().collect(), 0),
             members,
             departed_servers: BTreeMap::new(),
             revoked_servers: ServerSet::default(),

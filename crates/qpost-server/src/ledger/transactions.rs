@@ -42,6 +42,14 @@ impl LedgerState {
                 .is_some_and(|member| departure.is_signed_by(self.network, &member.admission.keys.value.verifying_key)),
             Transaction::ReleaseEpoch(release) => (self.members.get(&release.value.server))
                 .is_some_and(|member| release.is_signed_by(self.network, &member.admission.keys.value.verifying_key)),
+            Transaction::AnnounceChainKey(announcement) => {
+                (self.members.get(&announcement.value.server)).is_some_and(|member| {
+                    announcement.is_signed_by(self.network, &member.admission.keys.value.verifying_key)
+                })
+            }
+            Transaction::CertifyStatement(certificate) => {
+                self.chain.get_signers().verify_certificate(self.network, certificate).is_ok()
+            }
             Transaction::ApplyOrder(order) => {
                 order.is_signed_by(self.network, &self.network)
                     && match &order.value {
@@ -85,6 +93,14 @@ impl LedgerState {
             Transaction::ReleaseEpoch(Signed { value: release, .. }) => {
                 let is_member = self.members.contains_key(&release.server);
                 require_condition(is_member && self.is_release_allowed(release), Refusal::Rejected)
+            }
+            Transaction::AnnounceChainKey(Signed { value: announcement, .. }) => {
+                let is_new =
+                    self.members.contains_key(&announcement.server) && self.chain.is_announcement_new(announcement);
+                require_condition(is_new && is_recent(announcement.round), Refusal::Rejected)
+            }
+            Transaction::CertifyStatement(certificate) => {
+                require_condition(self.chain.is_awaiting(&certificate.statement), Refusal::Rejected)
             }
             Transaction::ApplyOrder(order) => {
                 require_condition(!self.is_order_applied(&order.value), Refusal::Rejected)?;
@@ -199,6 +215,10 @@ impl LedgerState {
             }
             Transaction::LeaveServer(departure) => self.record_departure(&departure.value),
             Transaction::ReleaseEpoch(release) => self.record_release(&release.value),
+            Transaction::AnnounceChainKey(Signed { value: announcement, .. }) => {
+                self.chain.announcements.insert(announcement.server, announcement.clone());
+            }
+            Transaction::CertifyStatement(certificate) => self.chain.record_certificate(certificate, self.round),
             Transaction::ApplyOrder(order) => self.apply_order(&order.value),
         }
     }

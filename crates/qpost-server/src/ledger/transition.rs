@@ -41,6 +41,7 @@ impl LedgerState {
         state.exclusions.record_stall(block.round, state.get_committed_round());
         state.exclusions.match_disputes(&state.get_member_set(), state.get_round_quorum());
         state.renew_epoch();
+        state.issue_statement();
         Ok(state)
     }
 

@@ -1,13 +1,14 @@
 //! Contacts a member as a guest, to join or return and to get the ledger's state.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qpost_net::{FrameReceiver, FrameSender, NetError, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
-use qpost_protocol::certificate::TrustAnchor;
 use qpost_protocol::codec::{DecodeError, decode, encode};
+use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::wire::{Hello, MAX_SNAPSHOT_BYTES, Refusal, Request, Response};
 use qpost_runtime::Environment;
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::Presence;
 use super::epoch_keys::is_epoch_key_stored;
 use crate::ServerError;
+use crate::chain::LinkStore;
 use crate::identity::{GENESIS_FILE, Identity, read_genesis};
 use crate::ledger::{LedgerState, LedgerView, SnapshotError};
 use crate::storage::quarantine_file;
@@ -42,6 +44,8 @@ pub enum JoinError {
     InvalidResponse(String),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error("cannot store the chain of signer sets: {0}")]
+    Storage(Box<ServerError>),
 }
 
 /// A connection to a member.
@@ -78,13 +82,41 @@ impl Sponsor {
         }
     }
 
-    /// Downloads and verifies the member's state.
-    pub async fn fetch_view(&mut self, identity: &Identity, anchor: &TrustAnchor) -> Result<LedgerView, JoinError> {
+    /// Downloads, verifies and stores the member's links that `links` lacks.
+    pub async fn fetch_links(&mut self, environment: &Environment, links: &Arc<LinkStore>) -> Result<(), JoinError> {
+        loop {
+            let (store, next_position) = (links.clone(), links.get_next_position());
+            let Response::Epoch { proof, .. } = self.send_request(&Request::GetEpoch { next_position }).await? else {
+                return Err(JoinError::InvalidResponse("expected a page of links".to_owned()));
+            };
+            let is_last_page = proof.epoch.is_some();
+            let result = environment.run_blocking(move || store.import_page(&proof)).await;
+            let result = result.map_err(|error| JoinError::Storage(Box::new(error)))?;
+            result.map_err(|error| JoinError::InvalidResponse(error.to_string()))?;
+            if is_last_page || links.get_next_position() <= next_position {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Downloads and verifies the member's state, and the links before it. No stored link may supersede it.
+    pub async fn fetch_view(
+        &mut self,
+        environment: &Environment,
+        links: &Arc<LinkStore>,
+        bound: ThresholdBound,
+    ) -> Result<LedgerView, JoinError> {
+        self.fetch_links(environment, links).await?;
+        let next_position = links.get_next_position();
         let Response::Snapshot(snapshot) = self.send_request(&Request::GetSnapshot).await? else {
             return Err(JoinError::InvalidResponse("expected a snapshot".to_owned()));
         };
-        LedgerView::decode_snapshot(&snapshot, identity.network, anchor)
-            .map_err(|error| JoinError::InvalidResponse(error.to_string()))
+        let view = LedgerView::verify_snapshot(&snapshot, links, bound).and_then(|view| match view.decision {
+            None => Err(SnapshotError::Unproven),
+            Some(_) if view.state.chain.get_position().get_successor() < next_position => Err(SnapshotError::Outdated),
+            Some(_) => Ok(view),
+        });
+        view.map_err(|error| JoinError::InvalidResponse(error.to_string()))
     }
 }
 
@@ -115,16 +147,12 @@ pub async fn contact_servers<T, Contact: Future<Output = Result<T, JoinError>>>(
     }
 }
 
-fn get_invitation_anchor(identity: &Identity) -> TrustAnchor {
-    TrustAnchor::from_threshold(identity.min_threshold, 0)
-}
-
 /// Returns the stored state on which this server replays its blocks: the snapshot that it downloaded
 /// at its first start, or the genesis. Damaged files are moved away.
 pub fn read_base_view(environment: &Environment, identity: &Identity) -> Result<Option<LedgerView>, ServerError> {
     let disk = &*environment.disk;
     if let Some(snapshot) = disk.read_file(BASE_SNAPSHOT_FILE)? {
-        match LedgerView::decode_snapshot(&snapshot, identity.network, &get_invitation_anchor(identity)) {
+        match LedgerView::decode_own_snapshot(&snapshot, identity.network) {
             Ok(view) => return Ok(Some(view)),
             Err(SnapshotError::Unreadable(cause @ DecodeError::UnsupportedVersion { .. })) => {
                 return Err(ServerError::UnreadableFile { name: BASE_SNAPSHOT_FILE.to_owned(), cause });
@@ -155,6 +183,7 @@ pub fn check_first_start(environment: &Environment, identity: &Identity) -> Resu
 pub async fn download_base_view(
     environment: &Environment,
     identity: &Identity,
+    links: &Arc<LinkStore>,
     bootstrap: &[Endpoint],
     presence: &Presence,
     traffic: &Traffic,
@@ -165,7 +194,9 @@ pub async fn download_base_view(
         remaining.shuffle(&mut environment.entropy.create_rng());
         let fetch_view = |endpoint| async move {
             let mut sponsor = Sponsor::connect_to(environment, identity, &endpoint, traffic).await?;
-            sponsor.fetch_view(identity, &get_invitation_anchor(identity)).await
+            sponsor
+                .fetch_view(environment, links, ThresholdBound { threshold: identity.min_threshold, serial: 0 })
+                .await
         };
         let failures =
             match contact_servers(|| presence.take_introduction().or_else(|| remaining.pop()), fetch_view).await {

@@ -8,7 +8,7 @@ mod presence;
 use std::convert::Infallible;
 
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
-use qpost_protocol::certificate::TrustAnchor;
+use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::{Round, ServerId};
 use rand::seq::SliceRandom;
@@ -122,13 +122,12 @@ impl Membership<'_> {
             self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap).cloned().collect();
         known.shuffle(&mut node.environment.entropy.create_rng());
         known.truncate(MAX_SPONSOR_CANDIDATES);
-        let anchor = &TrustAnchor::from_epoch(&state.epoch, node.environment.clock.get_unix_millis());
         let has_current_key = node.epoch_keys.find_epoch_key(&state.epoch).is_some();
         let announcement = &self.sign_announcement(!has_current_key).await?;
         let contact = |endpoint| async move {
             let mut sponsor = Sponsor::connect_to(&node.environment, &node.identity, &endpoint, &node.traffic).await?;
             sponsor.request_join(announcement.clone()).await?;
-            sponsor.fetch_view(&node.identity, anchor).await
+            sponsor.fetch_view(&node.environment, &node.links, ThresholdBound::from_epoch(&state.epoch)).await
         };
         let result = tokio::select! {
             biased;
@@ -153,6 +152,27 @@ impl Membership<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// Downloads links from connected servers whenever the ledger or a peer's snapshot is ahead of the stored ones.
+pub async fn run_link_downloads(node: &Node) -> Result<Infallible, ServerError> {
+    loop {
+        sleep(node.timeouts.step / 8).await;
+        if !node.links.take_download_request() {
+            continue;
+        }
+        let connected = node.mesh.get_connected();
+        let mut peers = list_peers(node, &node.get_view().state);
+        peers.retain(|&(id, _)| connected.contains(id));
+        peers.shuffle(&mut node.environment.entropy.create_rng());
+        peers.truncate(MAX_SPONSOR_CANDIDATES);
+        let contact = |endpoint| async move {
+            let mut sponsor = Sponsor::connect_to(&node.environment, &node.identity, &endpoint, &node.traffic).await?;
+            sponsor.fetch_links(&node.environment, &node.links).await
+        };
+        // The request recurs for as long as links are missing.
+        _ = contact_servers(|| peers.pop().map(|(_, endpoint)| endpoint), contact).await;
     }
 }
 

@@ -102,7 +102,7 @@ async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerEr
             id = wait_for_due_attempt(node, &node.round_inbox, earliest, start) => id,
         };
         let view = node.get_view();
-        if view.state.stage != id.stage {
+        if view.state.stage != id.stage || !view.state.has_current_certificate(node.get_round()) {
             return Ok(());
         }
         let is_sealed = view.state.sealed.is_some();

@@ -180,7 +180,12 @@ pub async fn run_crafted_client(
     };
     let mut previous = None;
     loop {
-        let Ok(Response::Epoch { epoch, .. }) = send_requests(bootstrap.clone(), vec![Request::GetEpoch]).await else {
+        let request = Request::GetEpoch { next_position: Default::default() };
+        let epoch = match send_requests(bootstrap.clone(), vec![request]).await {
+            Ok(Response::Epoch { proof, .. }) => proof.epoch,
+            _ => None,
+        };
+        let Some(epoch) = epoch else {
             sleep(ROUND).await;
             continue;
         };

@@ -254,6 +254,11 @@ impl Fleet {
         self.restart_server(server);
     }
 
+    /// Returns the names of the files in `directory` of `server`.
+    pub fn list_files(&self, server: usize, directory: &str) -> Vec<String> {
+        self.simulation.get_disk(self.servers[server].host).list_files(directory).unwrap()
+    }
+
     /// Stops servers gracefully, and fails unless they exit within `timeout`.
     pub fn stop_servers(&mut self, servers: Range<usize>, timeout: Duration) {
         let stopping = &self.servers[servers.clone()];

@@ -4,6 +4,7 @@
 
 mod answers;
 mod bad_clients;
+mod chain;
 mod closing;
 mod crafted_client;
 mod disk;

@@ -33,7 +33,7 @@ static ALLOCATOR: TrackingAllocator = TrackingAllocator;
 const MAX_ALLOCATION_BYTES: usize = 32 << 20;
 const SERVER_COUNT: usize = 10;
 const FAULTY_SERVER: usize = 9;
-const TOPIC_COUNT: u8 = 13;
+const TOPIC_COUNT: u8 = 14;
 
 fn get_seed() -> u64 {
     std::env::var("QPOST_FUZZ_SEED").map_or(1, |seed| seed.parse().unwrap())
@@ -136,6 +136,8 @@ async fn join_mesh(environment: &Environment, admissions: &[ServerAdmission], in
 /// Sends frames of many lengths on every topic, and then the largest frames that the transport can carry.
 async fn flood_peers(environment: Environment, admissions: Vec<ServerAdmission>, index: usize, zeros: Bytes) {
     let mesh = join_mesh(&environment, &admissions, index, Arc::new(|_, _, _| {})).await;
+    // With the default pool, the sender's own queues would overflow.
+    mesh.set_limits(qpost_net::Limits { queue_pool_bytes: MAX_FRAME_BYTES, ..Default::default() });
     tokio::time::sleep(ROUND / 10).await;
     for peer in admissions[..3].iter().map(ServerAdmission::get_id) {
         for (topic, length) in (0..TOPIC_COUNT).flat_map(|topic| [10, 16, 19, 20].map(|bits| (topic, 1 << bits))) {
@@ -262,7 +264,8 @@ fn mutated_requests_of_a_client_cause_no_panic() {
     let (host, _) = fleet.clients.pop().unwrap();
     fleet.simulation.remove_programs(host);
     let mut requests = Vec::from_iter(recorder.0.lock().iter().flatten().cloned());
-    requests.extend([Request::GetEpoch, Request::GetDirectory { start_index: 1 }]);
+    requests
+        .extend([Request::GetEpoch { next_position: Default::default() }, Request::GetDirectory { start_index: 1 }]);
     let (admissions, parameters) = (list_admissions(&fleet), fleet.network.genesis.value.parameters.value.clone());
     let send_requests = |environment: Environment| async move {
         let identity = qpost_client::Identity::unlock(&environment, qpost_client::Passphrase::refuse_request).unwrap();
@@ -301,7 +304,11 @@ fn mutated_hellos_of_every_kind_and_requests_of_a_joining_server_cause_no_panic(
     let hellos = [
         Hello::Order(Box::new(organizer.set_parameters(&ParameterChanges::default()).unwrap().order)),
         Hello::Survey(organizer.request_survey().unwrap().permit),
-        Hello::Inquiry(Inquiry::Monitor { permit: monitor.permit, known_rank: None }),
+        Hello::Inquiry(Inquiry::Monitor {
+            permit: monitor.permit,
+            next_position: Default::default(),
+            known_height: None,
+        }),
         Hello::Client(ClientId(0)),
         Hello::JoiningClient(Box::new(fleet.network.genesis.value.clients[0].clone())),
         Hello::JoiningServer(admission.clone()),

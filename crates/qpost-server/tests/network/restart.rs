@@ -37,8 +37,12 @@ fn start_sealed_network(seed: u64, server_count: usize) -> Fleet {
 #[test]
 fn restart_without_a_quorum_keeps_mailboxes_sealed_round_and_saved_submissions() {
     let mut fleet = start_sealed_network(1, 20);
-    fleet.crash_servers(0..7);
+    // Whether any of the client's committees has 11 survivors depends on the coin, so the others acknowledge first.
+    let hosts: Vec<_> = fleet.servers.iter().map(|server| server.host).collect();
+    fleet.simulation.partition_hosts(&hosts[..7], &hosts[7..]);
     fleet.wait_until_saved(3);
+    fleet.crash_servers(0..7);
+    fleet.simulation.heal_partitions();
     fleet.stop_client(0);
     fleet.wait_for_status(19, 3, |status| status.waiting_reason.is_some());
     let (order, plan) = sign_restart(&mut fleet, Some(2)).unwrap();

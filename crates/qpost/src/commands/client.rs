@@ -9,9 +9,12 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use qpost_admin::{listen_for_shutdown, load_token};
 use qpost_client::local::{DaemonOptions, run_daemon, unlock_identity};
-use qpost_client::{ClientStatus, Identity, MailboxHealth, change_passphrase, init_protected_client, restore_backup};
+use qpost_client::{
+    ClientStatus, Identity, MailboxHealth, add_bootstrap_server, change_passphrase, init_protected_client,
+    restore_backup,
+};
 use qpost_protocol::ClientId;
-use qpost_protocol::admission::Invitation;
+use qpost_protocol::admission::{Endpoint, Invitation};
 use qpost_runtime::Environment;
 use serde::Serialize;
 
@@ -50,6 +53,17 @@ pub enum ClientCommand {
         /// Connect to the servers only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050
         #[arg(long, value_name = "ADDRESS", value_parser = parse_proxy_address)]
         socks5: Option<String>,
+    },
+    /// Add a server to ask for the current membership, after all known servers have left
+    ///
+    /// The server needs no trust. The client accepts a membership only with the signatures that lead to it from the
+    /// last one that it knew. A running client uses the server within a round.
+    AddServer {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+        /// The "qpost-endpoint:..." token that `qpost server status` prints, a file, or - for standard input
+        endpoint: String,
     },
     /// Set, change or remove the passphrase
     ///
@@ -109,6 +123,12 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
             let options = DaemonOptions { port: api_port, socks5_address: socks5, identity };
             init_logging(LogFormat::Text);
             super::run_future(async { Ok(run_daemon(&directory, options, listen_for_shutdown()?).await?) })
+        }
+        ClientCommand::AddServer { directory, endpoint } => {
+            let endpoint: Endpoint = load_token(&endpoint)?;
+            ensure!(directory.is_dir(), "{} is not a client's directory", directory.display());
+            add_bootstrap_server(&Environment::from_directory(&directory)?, &endpoint)?;
+            print_line(format!("Added {}. The client verifies all that it sends.", escape_line(&endpoint.address)))
         }
         ClientCommand::Passphrase { directory, remove } => replace_passphrase(&directory, remove),
         ClientCommand::Backup { directory, file } => write_backup(&directory, &file),

@@ -9,17 +9,18 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use qpost_protocol::chain::{ChainError, ChainVerifier};
 use qpost_protocol::parameters::{MAX_TEXT_BYTES, Parameters};
 use qpost_protocol::wire::{Outcome, PublicStatus, Refusal};
 use qpost_protocol::{ClientId, Round};
 use qpost_simulation::{HostId, Options, Simulation};
 
-use super::view::{EpochError, verify_epoch};
+use super::view::{EpochError, verify_proof};
 use super::*;
 use crate::identity::Identity;
 use crate::testing::{create_client, create_clients, create_parameters};
-use crate::{Client, ClientStatus, DIRECTORY_FILE, Event, MessageState, encode_directory, set_bootstrap};
-use servers::{Fault, Servers, attest_epoch, create_epoch, get_endpoint, run_servers};
+use crate::{Client, ClientStatus, DIRECTORY_FILE, Event, MessageState, add_bootstrap_server, encode_directory};
+use servers::{Fault, Servers, create_epoch, get_endpoint, prove_epoch, run_servers};
 
 struct ClientHost {
     host: HostId,
@@ -66,7 +67,7 @@ impl Network {
     fn add_client(&mut self) -> qpost_protocol::admission::ClientAdmission {
         let host = self.simulation.add_host(&format!("client{}", self.clients.len()));
         let admission = create_client(&self.simulation.get_environment(host), self.clients.len());
-        set_bootstrap(&self.simulation.get_environment(host), &[get_endpoint(0)]).unwrap();
+        add_bootstrap_server(&self.simulation.get_environment(host), &get_endpoint(0)).unwrap();
         let client_host = ClientHost { host, client: Arc::default(), events: Arc::default() };
         let (slot, events) = (client_host.client.clone(), client_host.events.clone());
         self.simulation.start_program(host, move |environment| {
@@ -300,15 +301,35 @@ fn resumes_after_the_servers_lose_power() {
 }
 
 #[test]
-fn refuses_older_unattested_and_weaker_epochs() {
+fn refuses_older_uncertified_and_weaker_epochs() {
     let mut identity = Identity::unlock(&create_clients(1).0[0], crate::Passphrase::refuse_request).unwrap();
-    let [old, new] = [1, 2].map(|number| create_epoch(number, create_parameters()));
-    assert!(verify_epoch(&identity, Some(&old), &new, &attest_epoch(&new, 3), 0).is_ok());
-    assert!(matches!(verify_epoch(&identity, Some(&new), &old, &attest_epoch(&old, 3), 0), Err(EpochError::Outdated)));
+    let ([old, new], verifier) =
+        ([1, 2].map(|number| create_epoch(number, create_parameters())), ChainVerifier::default());
+    assert!(verify_proof(&identity, &verifier, Some(&old), &prove_epoch(&new, 0, 7)).is_ok());
     assert!(matches!(
-        verify_epoch(&identity, Some(&old), &new, &attest_epoch(&new, 2), 0),
-        Err(EpochError::Attestation(_))
+        verify_proof(&identity, &verifier, Some(&new), &prove_epoch(&old, 0, 7)),
+        Err(EpochError::Outdated)
     ));
+    // Honest servers sign only decided epochs, so an undecided one has t signatures, and more only from captured disks.
+    let result = verify_proof(&identity, &verifier, Some(&old), &prove_epoch(&new, 0, 6));
+    assert!(matches!(result, Err(EpochError::Chain(ChainError::TooFewSignatures { .. }))));
     identity.min_threshold = 3;
-    assert!(matches!(verify_epoch(&identity, None, &new, &attest_epoch(&new, 10), 0), Err(EpochError::Attestation(_))));
+    let result = verify_proof(&identity, &verifier, None, &prove_epoch(&new, 0, 10));
+    assert!(matches!(result, Err(EpochError::Chain(ChainError::ThresholdTooLow { .. }))));
+}
+
+#[test]
+fn sends_nothing_while_the_certificate_is_expired() {
+    let mut network = Network::with_parameters(1, Parameters { epoch_rounds: 4, ..create_parameters() });
+    network.servers.lock().statement_round = Some(0);
+    let count_requests = |network: &Network| network.servers.lock().observations[&ClientId(0)].len();
+    network.run_rounds(16.0);
+    let request_count = count_requests(&network);
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(5.0);
+    assert_eq!(count_requests(&network), request_count);
+    assert!(network.get_status(0).network.unwrap().problem.unwrap().contains("expired"));
+    network.servers.lock().statement_round = None;
+    network.run_rounds(2.0);
+    assert!(count_requests(&network) > request_count);
 }

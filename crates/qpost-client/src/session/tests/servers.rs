@@ -7,8 +7,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, get_lane_points, get_party_point};
 use qpost_net::{Credentials, Guest, Mesh, Traffic};
-use qpost_protocol::admission::{ClientAdmission, Endpoint, ServerKeys};
-use qpost_protocol::certificate::{Attestation, Header, VoteKind, encode_vote};
+use qpost_protocol::admission::{ClientAdmission, Endpoint};
+use qpost_protocol::chain::{ChainLink, ChainPosition, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::index::{STAMP_INDEX, create_empty_page, encode_stamp, get_index_row, get_page_rows, write_entry};
@@ -27,7 +27,7 @@ use qpost_simulation::find_mutation;
 use rand::RngExt;
 use tokio::sync::mpsc;
 
-use crate::testing::{create_invitation, get_network, get_organizer_key};
+use crate::testing::{get_network, get_organizer_key};
 
 const SERVER_COUNT: u16 = 10;
 
@@ -78,6 +78,8 @@ pub struct Servers {
     pub faults: BTreeMap<Round, Fault>,
     /// The status that acknowledgements carry instead of the true one.
     pub forged_status: Option<PublicStatus>,
+    /// The round of the statement that servers send instead of a current one.
+    pub statement_round: Option<Round>,
     pub observations: BTreeMap<ClientId, Vec<Observation>>,
     pub outcomes: BTreeMap<SubmissionId, Outcome>,
     pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
@@ -122,20 +124,22 @@ pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
         input_lanes: get_input_lanes(SERVER_COUNT.into(), 2),
         holders: (0..SERVER_COUNT).map(create_holder).collect(),
         committee_coin: [number as u8; 32],
-        former_servers: Default::default(),
     }
 }
 
-pub fn attest_epoch(epoch: &Epoch, signer_count: u16) -> Attestation {
-    let header = Header { block_digest: [0; 32], state_digest: [0; 32], epoch_digest: epoch.compute_digest() };
-    let vote = encode_vote(get_network(), VoteKind::Precommit, 1, 0, Some(header.compute_value_id()));
-    let signers = (0..signer_count).map(|id| {
-        let key = get_seed(id).get_signing_key();
-        let first_epoch_key = get_epoch_secret(id, 0).get_public_key();
-        let keys = ServerKeys { endpoint: get_endpoint(id), verifying_key: key.get_verifying_key(), first_epoch_key };
-        (create_invitation(ServerId(id), format!("operator{id}")).admit_keys(keys), key.sign_bytes(&vote))
-    });
-    Attestation { header, height: 1, consensus_round: 0, signers: signers.collect() }
+/// Returns a proof of `epoch` that the first `signer_count` founders have signed in `round`.
+pub fn prove_epoch(epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof {
+    let keys = (0..SERVER_COUNT).map(|id| get_seed(id).get_signing_key().get_verifying_key()).collect();
+    let signers = SignerSet { position: ChainPosition::default(), threshold: 2, keys };
+    let (height, epoch_digest) = (epoch.number + round, epoch.compute_digest());
+    let statement = EpochStatement { height, round, epoch_digest, validators_digest: [0; 32], successor_digest: None };
+    let message = signers.compute_message(get_network(), &statement);
+    let sign = |id| (id < signer_count).then(|| get_seed(id).get_signing_key().sign_bytes(&message));
+    EpochProof {
+        links: vec![ChainLink::Root(get_organizer_key().sign_value(get_network(), signers))],
+        certificate: Some(EpochCertificate { statement, signatures: (0..SERVER_COUNT).map(sign).collect() }),
+        epoch: Some(epoch.clone()),
+    }
 }
 
 /// Returns the secrets of one share per server, in element order.
@@ -160,6 +164,7 @@ impl Servers {
             revoked,
             faults,
             forged_status: None,
+            statement_round: None,
             observations,
             outcomes,
             mailboxes,
@@ -273,13 +278,9 @@ impl Servers {
                 );
                 return;
             }
-            Request::GetEpoch => {
-                let epoch = &self.epochs[status.epoch as usize];
-                Response::Epoch {
-                    epoch: Box::new(epoch.clone()),
-                    attestation: Box::new(attest_epoch(epoch, 3)),
-                    status,
-                }
+            Request::GetEpoch { .. } => {
+                let round = self.statement_round.unwrap_or(self.get_parameters().get_round_at(unix_millis));
+                Response::Epoch { proof: Box::new(prove_epoch(&self.epochs[status.epoch as usize], round, 7)), status }
             }
             Request::GetDirectory { start_index } => {
                 let admissions = self.directory.iter().skip(start_index as usize).take(2).cloned().collect();

@@ -1,17 +1,20 @@
 //! Tests of the ledger's rules, on states that are built without consensus.
 
+mod chain;
 mod closing;
 mod properties;
 mod rules;
 mod snapshots;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_mpc::MailboxLayout;
 use qpost_protocol::admission::{
     Departure, Endpoint, Genesis, Grant, KeyAnnouncement, Order, ServerAdmission, ServerKeys,
 };
+use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::codec::{decode, encode, hash_value};
 use qpost_protocol::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey};
 use qpost_protocol::parameters::{CellLayout, Parameters};
@@ -27,6 +30,15 @@ const ORGANIZER: u16 = u16::MAX;
 
 fn get_key(id: u16) -> SigningKey {
     SigningKey::from_seed(&Secret::from_bytes(hash_value("test key", &id)))
+}
+
+fn get_chain_key(id: ServerId, position: ChainPosition) -> SigningKey {
+    SigningKey::from_seed(&Secret::from_bytes(hash_value("test chain key", &(id, position))))
+}
+
+fn sign_root(position: ChainPosition, threshold: usize, servers: &ServerSet) -> Signed<SignerSet> {
+    let keys = servers.iter().map(|id| get_chain_key(id, position).get_verifying_key()).collect();
+    sign_value(ORGANIZER, SignerSet { position, threshold, keys })
 }
 
 fn get_network() -> NetworkId {
@@ -46,7 +58,7 @@ fn create_admission(id: u16, operator: &str) -> ServerAdmission {
     let grant =
         Grant { id: ServerId(id), name: operator.into(), invitation_key: verifying_key, expiry_unix_millis: u64::MAX };
     let endpoint = Endpoint { address: format!("server{id}:1"), transport_key: key };
-    let keys = ServerKeys { endpoint, verifying_key, first_epoch_key: key };
+    let keys = ServerKeys { endpoint, verifying_key, first_epoch_key: key, first_chain_key: verifying_key };
     ServerAdmission { grant: sign_value(ORGANIZER, grant), keys: sign_value(id, keys) }
 }
 
@@ -56,7 +68,9 @@ fn create_genesis_state(server_count: u16) -> LedgerState {
         ..Parameters::derive_defaults(server_count.into(), 8, Duration::from_millis(ROUND_MILLIS), 0)
     };
     let servers = (0..server_count).map(|id| create_admission(id, &format!("operator{id}"))).collect();
-    let genesis = Genesis { parameters: sign_value(ORGANIZER, parameters), servers, clients: Vec::new(), row_count: 0 };
+    let signers = sign_root(ChainPosition::default(), parameters.min_threshold, &create_set(0..server_count));
+    let genesis =
+        Genesis { parameters: sign_value(ORGANIZER, parameters), servers, signers, clients: Vec::new(), row_count: 0 };
     LedgerState::from_genesis(get_network(), &genesis)
 }
 
@@ -109,6 +123,8 @@ impl LedgerState {
             parameters: self.sign_next_parameters(Some(min_threshold)),
             stage: self.stage,
             base: Some(self.compute_id()),
+            signers: Box::new(sign_root(ChainPosition::from_restart_stage(self.stage), min_threshold, &survivors)),
+            signer_ids: survivors.clone(),
             survivors,
             is_sealed_round_voided: false,
             are_mailboxes_reset: false,

@@ -3,13 +3,12 @@
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
-use qpost_protocol::certificate::TrustAnchor;
 use qpost_protocol::parameters::get_threshold;
 use qpost_protocol::wire::{Hello, Request};
 
-use super::snapshots::attest_state;
+use super::chain::create_certified_state;
+use super::snapshots::{encode_decided_state, verify_snapshot};
 use super::*;
-use crate::ledger::LedgerView;
 
 fn create_config() -> ProptestConfig {
     ProptestConfig { cases: 24, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() }
@@ -68,14 +67,14 @@ proptest! {
 
     #[test]
     fn altered_snapshot_is_refused_even_with_a_valid_checksum(mutations in generate_mutations()) {
-        let mut state = create_genesis_state(10);
+        let mut state = create_certified_state(10);
         state.run_rounds(3, &create_set(0..9));
-        let snapshot = attest_state(&state, &state, 0..7).encode_snapshot();
+        let snapshot = encode_decided_state(&state, 0..7);
         for mutation in mutations {
             let mut altered = mutate_bytes(&snapshot[..snapshot.len() - 8], mutation);
             let checksum = blake3::hash(&altered);
             altered.extend_from_slice(&checksum.as_bytes()[..8]);
-            let view = LedgerView::decode_snapshot(&altered, get_network(), &TrustAnchor::from_threshold(2, 0));
+            let view = verify_snapshot(&altered);
             prop_assert!(view.ok().is_none_or(|view| view.state.compute_digest() == state.compute_digest()));
         }
     }

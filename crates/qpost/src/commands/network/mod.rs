@@ -87,7 +87,7 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
         NetworkCommand::Submit { order, members } => {
             let (mut order, environment): (OrderFile, _) = (load_token(&order)?, create_diskless_environment());
             if let (Some(path), Confirmers::Membership(credential)) = (members, &mut order.confirmers) {
-                credential.load_membership(&path, &environment.clock)?;
+                credential.load_membership(&path)?;
             }
             let spinner = start_spinner("Waiting for the servers to confirm the order");
             run_interruptibly(submit_order(&environment, &order))?;

@@ -1,0 +1,86 @@
+//! The latest verified epoch, and the proof of it that a members file holds.
+
+use qpost_protocol::chain::{ChainError, ChainVerifier, Checkpoint, EpochProof, EpochStatement};
+use qpost_protocol::epoch::{Epoch, ThresholdBound};
+use qpost_protocol::keys::NetworkId;
+use serde::{Deserialize, Serialize};
+
+/// What the organizer or a monitor has verified of the chain of signer sets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    verifier: ChainVerifier,
+    /// The latest epoch, and its statement.
+    epoch: Option<(Epoch, EpochStatement)>,
+    /// Leads to `epoch` from where the verifier was when it was deserialized.
+    #[serde(skip)]
+    proof: EpochProof,
+}
+
+impl Membership {
+    /// Returns the latest verified epoch.
+    pub fn get_epoch(&self) -> Option<&Epoch> {
+        self.epoch.as_ref().map(|(epoch, _)| epoch)
+    }
+
+    /// Returns the checkpoint of the latest verified link.
+    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
+        self.verifier.get_head()
+    }
+
+    pub(crate) fn get_verifier(&self) -> &ChainVerifier {
+        &self.verifier
+    }
+
+    /// Returns the height of the statement of the latest verified epoch.
+    pub(crate) fn get_height(&self) -> Option<u64> {
+        self.epoch.as_ref().map(|(_, statement)| statement.height)
+    }
+
+    /// Returns whether the latest epoch's certificate has expired at `unix_millis`, so that its servers may have left.
+    pub(crate) fn is_expired(&self, unix_millis: u64) -> bool {
+        self.epoch.as_ref().is_none_or(|(epoch, statement)| {
+            let parameters = &epoch.parameters.value;
+            statement.is_expired(parameters, parameters.get_round_at(unix_millis))
+        })
+    }
+
+    /// Returns the proof that brings the organizer from the credential's state to this one.
+    pub(crate) fn build_proof(&self) -> EpochProof {
+        EpochProof { epoch: self.get_epoch().cloned(), ..self.proof.clone() }
+    }
+
+    /// Verifies what is new in `proof`, and returns whether it has advanced the chain or the epoch.
+    pub(crate) fn accept_proof(&mut self, network: NetworkId, proof: EpochProof) -> Result<bool, ChainError> {
+        let last_link_statement = || proof.links.last()?.get_statement();
+        let statement =
+            proof.certificate.as_ref().map(|certificate| &certificate.statement).or_else(last_link_statement);
+        let known_height = self.verifier.get_statement().map(|statement| statement.height);
+        if statement.is_some_and(|statement| Some(statement.height) < known_height) {
+            return Ok(false);
+        }
+        let bound = self.get_epoch().map(ThresholdBound::from_epoch).unwrap_or_default();
+        let verifier = self.verifier.follow_proof(network, &proof, bound)?;
+        let old_progress = (self.verifier.get_next_position(), self.get_height());
+        let mut next_position = self.verifier.get_next_position();
+        for link in proof.links {
+            let position = link.get_signers().position;
+            if (next_position..verifier.get_next_position()).contains(&position) {
+                next_position = position.get_successor();
+                self.proof.links.push(link);
+            }
+        }
+        if verifier != self.verifier {
+            self.proof.certificate = proof.certificate.filter(|new| Some(&new.statement) == verifier.get_statement());
+        }
+        if let Some((epoch, statement)) = proof.epoch.zip(verifier.get_statement()) {
+            self.epoch = Some((epoch, *statement));
+        }
+        self.verifier = verifier;
+        Ok(old_progress != (self.verifier.get_next_position(), self.get_height()))
+    }
+
+    /// Returns whether the epoch belongs to the latest verified statement.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.verifier.get_statement().is_some_and(|statement| Some(statement.height) == self.get_height())
+    }
+}

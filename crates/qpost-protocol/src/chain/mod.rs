@@ -1,0 +1,197 @@
+//! The chain of signer sets, which proves an epoch to a party that does not follow the ledger.
+//!
+//! The organizer signs the first set. A quorum of each set certifies the ledger's epochs, and finally the
+//! next set. Servers then erase their keys of the old set, so a later coalition cannot extend it.
+
+#[cfg(test)]
+mod tests;
+mod verifier;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::verifier::{ChainError, ChainVerifier};
+use crate::codec::hash_value;
+use crate::epoch::Epoch;
+use crate::keys::{NetworkId, Signable, Signature, Signed, VerifyingKey};
+use crate::parameters::Parameters;
+use crate::{Digest, Round, ServerId};
+
+/// The rounds by which a statement outlasts `epoch_rounds`. They cover the certification of the next one.
+pub const STATEMENT_GRACE_ROUNDS: Round = 10;
+
+/// Identifies a signer set. A later set has a greater position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChainPosition {
+    /// 0 from the genesis on. A restart sets it to the ledger's next stage.
+    pub generation: u64,
+    /// The handovers since the start of the generation.
+    pub index: u64,
+}
+
+impl ChainPosition {
+    /// Returns the position of the signer set of a restart at `stage`.
+    pub fn from_restart_stage(stage: u64) -> Self {
+        Self { generation: stage.saturating_add(1), index: 0 }
+    }
+
+    /// Returns the position after one handover.
+    pub fn get_successor(self) -> Self {
+        Self { index: self.index.saturating_add(1), ..self }
+    }
+}
+
+/// The keys that certify epochs. Each belongs to another server, and is in no other set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignerSet {
+    /// The position in the chain.
+    pub position: ChainPosition,
+    /// t, the number of `keys` that may be corrupt.
+    pub threshold: usize,
+    /// The public keys, in ascending order of their servers' identifiers.
+    pub keys: Vec<VerifyingKey>,
+}
+
+impl Signable for SignerSet {
+    const DOMAIN: &'static str = "signer set";
+}
+
+impl SignerSet {
+    /// Returns the signatures that a certificate needs: more than (n + t) / 2.
+    ///
+    /// After a handover, the t corrupt servers and all that did not sign it are thus no quorum.
+    pub fn get_quorum(&self) -> usize {
+        self.keys.len().saturating_add(self.threshold) / 2 + 1
+    }
+
+    /// Returns the hash that identifies the set.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value(Self::DOMAIN, self)
+    }
+
+    /// Returns the bytes that a member of this set signs to certify `statement`.
+    pub fn compute_message(&self, network: NetworkId, statement: &EpochStatement) -> Digest {
+        hash_value("epoch statement", &(network, self.compute_digest(), statement))
+    }
+
+    /// Verifies that a quorum of this set has signed `certificate`.
+    pub fn verify_certificate(&self, network: NetworkId, certificate: &EpochCertificate) -> Result<(), ChainError> {
+        let (signature_count, required) = (certificate.signatures.iter().flatten().count(), self.get_quorum());
+        if signature_count < required {
+            return Err(ChainError::TooFewSignatures { signature_count, required });
+        }
+        let message = self.compute_message(network, &certificate.statement);
+        let is_valid = |(key, signature): (&VerifyingKey, &Option<Signature>)| {
+            signature.is_none_or(|signature| key.verify_bytes(&message, &signature))
+        };
+        let has_valid_signatures = certificate.signatures.len() == self.keys.len()
+            && self.keys.iter().zip(&certificate.signatures).all(is_valid);
+        has_valid_signatures.then_some(()).ok_or(ChainError::InvalidSignature)
+    }
+}
+
+/// What a signer set certifies about a state that the ledger has decided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochStatement {
+    /// The height of the state.
+    pub height: u64,
+    /// The round of the state.
+    pub round: Round,
+    /// The hash of its current epoch.
+    pub epoch_digest: Digest,
+    /// The hash of its members' identifiers and long-term keys.
+    pub validators_digest: Digest,
+    /// The hash of the next signer set, if the statement is a handover.
+    pub successor_digest: Option<Digest>,
+}
+
+impl EpochStatement {
+    /// Returns whether the statement is too old to rely on in `round`. Its servers may since have left.
+    pub fn is_expired(&self, parameters: &Parameters, round: Round) -> bool {
+        round.saturating_sub(self.round) > parameters.epoch_rounds.saturating_add(STATEMENT_GRACE_ROUNDS)
+    }
+}
+
+/// A statement and its signatures. Deserialization does not verify them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochCertificate {
+    /// The signed statement.
+    pub statement: EpochStatement,
+    /// Parallel to the keys of the signer set.
+    pub signatures: Vec<Option<Signature>>,
+}
+
+/// A signer set, and the signatures that authorize it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChainLink {
+    /// The first set of a generation, signed by the organizer.
+    Root(Signed<SignerSet>),
+    /// A later set, and the previous set's certificate that names it.
+    Handover(SignerSet, EpochCertificate),
+}
+
+impl ChainLink {
+    /// Returns the set that the link authorizes.
+    pub fn get_signers(&self) -> &SignerSet {
+        match self {
+            Self::Root(Signed { value: signers, .. }) | Self::Handover(signers, _) => signers,
+        }
+    }
+
+    /// Returns the statement of a handover.
+    pub fn get_statement(&self) -> Option<&EpochStatement> {
+        match self {
+            Self::Root(_) => None,
+            Self::Handover(_, certificate) => Some(&certificate.statement),
+        }
+    }
+
+    /// Returns the position, and a hash of all but the signatures.
+    pub fn compute_checkpoint(&self) -> Checkpoint {
+        Checkpoint::from_signers(self.get_signers(), self.get_statement())
+    }
+}
+
+/// Names one link. An invitation carries the latest that the organizer knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The position of the link's signer set.
+    pub position: ChainPosition,
+    /// The hash of the signer set and of the statement of the handover.
+    pub digest: Digest,
+}
+
+impl Checkpoint {
+    fn from_signers(signers: &SignerSet, statement: Option<&EpochStatement>) -> Self {
+        Self { position: signers.position, digest: hash_value("chain link", &(signers, statement)) }
+    }
+}
+
+/// One page of the path from a verifier's position to the latest certified epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochProof {
+    /// Consecutive links.
+    pub links: Vec<ChainLink>,
+    /// The latest certificate, unless it is that of the latest link, or further links follow.
+    pub certificate: Option<EpochCertificate>,
+    /// The epoch of the latest certificate. `None` if further links follow, or no open epoch is certified.
+    pub epoch: Option<Epoch>,
+}
+
+/// A member's key for the signer set after `position`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainKeyAnnouncement {
+    /// The server, whose long-term key signs this.
+    pub server: ServerId,
+    /// The position of the current signer set.
+    pub position: ChainPosition,
+    /// The round of the announcement. The ledger accepts only recent ones, in increasing order.
+    pub round: Round,
+    /// The key for the next set.
+    pub key: VerifyingKey,
+    /// Whether the server lacks the private half of its key in the current set.
+    pub is_current_key_lost: bool,
+}
+
+impl Signable for ChainKeyAnnouncement {
+    const DOMAIN: &'static str = "chain key announcement";
+}

@@ -1,0 +1,168 @@
+//! Verifies links, certificates and epochs, for clients, servers and the monitor.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ChainLink, ChainPosition, Checkpoint, EpochCertificate, EpochProof, EpochStatement, SignerSet};
+use crate::epoch::{Epoch, ThresholdBound};
+use crate::keys::NetworkId;
+use crate::parameters::get_threshold;
+
+/// The reason that a link, a certificate or an epoch is refused.
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+pub enum ChainError {
+    /// A certificate lacks a quorum.
+    #[error("the certificate has {signature_count} signatures, but needs {required}")]
+    TooFewSignatures {
+        /// The number of signatures.
+        signature_count: usize,
+        /// The quorum of the signer set.
+        required: usize,
+    },
+    /// A signature is not by the expected key.
+    #[error("a signature is not by the expected signer set or by the organizer")]
+    InvalidSignature,
+    /// The links before a link or certificate are absent.
+    #[error("link {} of generation {} is missing", .0.index, .0.generation)]
+    MissingLink(ChainPosition),
+    /// A link contradicts the checkpoint.
+    #[error("the chain differs from the checkpoint of the invitation")]
+    CheckpointMismatch,
+    /// The certified hash belongs to other data.
+    #[error("the data does not match the latest certified digest")]
+    DigestMismatch,
+    /// The parameters lack the organizer's signature.
+    #[error("the parameters are not signed by the organizer")]
+    UnsignedParameters,
+    /// The epoch would weaken privacy.
+    #[error("privacy threshold is {threshold}, below the required {required}")]
+    ThresholdTooLow {
+        /// The epoch's threshold.
+        threshold: usize,
+        /// The lower bound.
+        required: usize,
+    },
+}
+
+/// The latest signer set and statement that a party has verified.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainVerifier {
+    /// A link that is trusted without its predecessors. No earlier set certifies an epoch.
+    checkpoint: Option<Checkpoint>,
+    /// The latest set, and the checkpoint of its link.
+    head: Option<(SignerSet, Checkpoint)>,
+    statement: Option<EpochStatement>,
+}
+
+impl ChainVerifier {
+    /// Returns a verifier that trusts only the organizer's key, and `checkpoint` if given.
+    pub fn new(checkpoint: Option<Checkpoint>) -> Self {
+        Self { checkpoint, head: None, statement: None }
+    }
+
+    /// Returns the next position that the verifier needs.
+    pub fn get_next_position(&self) -> ChainPosition {
+        let first_position = self.checkpoint.map(|checkpoint| checkpoint.position).unwrap_or_default();
+        self.head.as_ref().map_or(first_position, |(signers, _)| signers.position.get_successor())
+    }
+
+    /// Returns the checkpoint of the latest link.
+    pub fn get_head(&self) -> Option<Checkpoint> {
+        self.head.as_ref().map(|&(_, checkpoint)| checkpoint)
+    }
+
+    /// Returns whether the latest link is the verifier's checkpoint or a later one.
+    pub fn has_reached_checkpoint(&self) -> bool {
+        self.get_head().map(|head| head.position) >= self.checkpoint.map(|checkpoint| checkpoint.position)
+    }
+
+    /// Returns the latest certified statement, if the verifier has reached its checkpoint.
+    pub fn get_statement(&self) -> Option<&EpochStatement> {
+        self.statement.as_ref().filter(|_| self.has_reached_checkpoint())
+    }
+
+    /// Continues from `link` without verifying it. The caller has it from the ledger or its own disk.
+    pub fn adopt_link(&mut self, link: &ChainLink) {
+        self.head = Some((link.get_signers().clone(), link.compute_checkpoint()));
+        self.statement = link.get_statement().copied();
+    }
+
+    fn verify_link(&self, network: NetworkId, link: &ChainLink) -> Result<(), ChainError> {
+        let position = link.get_signers().position;
+        let checkpoint = self.checkpoint.filter(|checkpoint| checkpoint.position == position);
+        if checkpoint.is_some_and(|checkpoint| checkpoint != link.compute_checkpoint()) {
+            return Err(ChainError::CheckpointMismatch);
+        }
+        match (link, &self.head) {
+            (ChainLink::Root(root), _) => {
+                root.is_signed_by(network, &network).then_some(()).ok_or(ChainError::InvalidSignature)
+            }
+            (ChainLink::Handover(..), None) if checkpoint.is_some() => Ok(()),
+            (ChainLink::Handover(signers, certificate), Some((previous, _)))
+                if position == self.get_next_position() =>
+            {
+                if certificate.statement.successor_digest != Some(signers.compute_digest()) {
+                    return Err(ChainError::DigestMismatch);
+                }
+                previous.verify_certificate(network, certificate)
+            }
+            (ChainLink::Handover(..), _) => Err(ChainError::MissingLink(self.get_next_position())),
+        }
+    }
+
+    /// Returns the verifier after `links` and `certificate`. It skips those that are not newer than its own.
+    ///
+    /// A root counts only once its set has signed something. Otherwise a restart order that the servers
+    /// never applied would detach the verifier from their chain.
+    pub fn follow_links(
+        &self,
+        network: NetworkId,
+        links: &[ChainLink],
+        certificate: Option<&EpochCertificate>,
+    ) -> Result<Self, ChainError> {
+        let mut next = self.clone();
+        for link in links {
+            if Some(link.get_signers().position) > next.get_head().map(|head| head.position) {
+                next.verify_link(network, link)?;
+                next.adopt_link(link);
+            }
+        }
+        let known_height = next.statement.map(|statement| statement.height);
+        if let Some(certificate) = certificate.filter(|certificate| Some(certificate.statement.height) > known_height) {
+            let (signers, _) = next.head.as_ref().ok_or(ChainError::MissingLink(next.get_next_position()))?;
+            signers.verify_certificate(network, certificate)?;
+            next.statement = Some(certificate.statement);
+        }
+        Ok(if next.statement.is_some() { next } else { self.clone() })
+    }
+
+    /// Returns the verifier after `proof`. If that has an epoch, it must be the latest certified one, and meet `bound`.
+    pub fn follow_proof(
+        &self,
+        network: NetworkId,
+        proof: &EpochProof,
+        bound: ThresholdBound,
+    ) -> Result<Self, ChainError> {
+        let next = self.follow_links(network, &proof.links, proof.certificate.as_ref())?;
+        if let Some(epoch) = &proof.epoch {
+            let statement = next.get_statement().ok_or(ChainError::MissingLink(next.get_next_position()))?;
+            if statement.epoch_digest != epoch.compute_digest() {
+                return Err(ChainError::DigestMismatch);
+            }
+            bound.verify_epoch(network, epoch)?;
+        }
+        Ok(next)
+    }
+}
+
+impl ThresholdBound {
+    /// Verifies that the organizer signed the parameters of `epoch`, and that its threshold is high enough.
+    pub fn verify_epoch(self, network: NetworkId, epoch: &Epoch) -> Result<(), ChainError> {
+        if !epoch.parameters.is_signed_by(network, &network) {
+            return Err(ChainError::UnsignedParameters);
+        }
+        let (parameters, threshold) = (&epoch.parameters.value, epoch.threshold);
+        let known_bound = if parameters.threshold_serial > self.serial { 0 } else { self.threshold };
+        let required = known_bound.max(parameters.min_threshold).max(get_threshold(epoch.holders.len()));
+        if threshold < required { Err(ChainError::ThresholdTooLow { threshold, required }) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,46 @@
+//! This server's keys of signer sets: one file per position.
+
+use qpost_protocol::chain::ChainPosition;
+use qpost_protocol::codec::DecodeError;
+use qpost_protocol::keys::{Secret, SigningKey};
+use qpost_runtime::Environment;
+
+use super::get_position_name;
+use crate::ServerError;
+use crate::ledger::LedgerState;
+use crate::storage::{read_record, write_record};
+
+const KEY_DIRECTORY: &str = "chain-keys/";
+
+/// Returns the stored key for the set at `position`. A damaged key counts as lost. Blocks.
+pub fn read_chain_key(environment: &Environment, position: ChainPosition) -> Result<Option<SigningKey>, ServerError> {
+    match read_record(&*environment.disk, &get_position_name(KEY_DIRECTORY, position)) {
+        Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => Ok(None),
+        seed => Ok(seed?.map(|seed| SigningKey::from_seed(&seed))),
+    }
+}
+
+/// Returns the key for the set at `position`, after generating and fsyncing it if there is none. Blocks.
+pub fn ensure_chain_key(environment: &Environment, position: ChainPosition) -> Result<SigningKey, ServerError> {
+    if let Some(key) = read_chain_key(environment, position)? {
+        return Ok(key);
+    }
+    let seed = Secret::generate(&mut environment.entropy.create_rng());
+    write_record(&*environment.disk, &get_position_name(KEY_DIRECTORY, position), &seed)?;
+    Ok(SigningKey::from_seed(&seed))
+}
+
+/// Overwrites and removes the keys of the sets before that of `state`, and of restarts that it has made void. Blocks.
+pub fn erase_obsolete_keys(environment: &Environment, state: &LedgerState) -> Result<(), ServerError> {
+    let position = state.chain.get_position();
+    let next_generation = ChainPosition { generation: position.generation.saturating_add(1), index: 0 };
+    let [current_name, next_generation_name, restart_name] =
+        [position, next_generation, ChainPosition::from_restart_stage(state.stage)]
+            .map(|position| get_position_name(KEY_DIRECTORY, position));
+    for name in environment.disk.list_files(KEY_DIRECTORY)? {
+        if name < current_name || (next_generation_name <= name && name < restart_name) {
+            environment.disk.erase_file(&name)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! This server's part in the chain of signer sets: it stores links, signs statements, and replaces its key.
+
+mod keys;
+mod links;
+mod signatures;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use qpost_protocol::chain::{ChainKeyAnnouncement, ChainPosition, EpochProof};
+use qpost_protocol::codec::encode;
+use qpost_protocol::keys::{SigningKey, VerifyingKey};
+use qpost_protocol::wire::Refusal;
+use tokio::time::{Instant, sleep};
+
+pub use self::keys::ensure_chain_key;
+use self::keys::{erase_obsolete_keys, read_chain_key};
+pub use self::links::LinkStore;
+pub use self::signatures::SignaturePool;
+use crate::ServerError;
+use crate::ledger::{LedgerState, LedgerView, Transaction, propose_transaction};
+use crate::node::Node;
+use crate::routing::Topic;
+
+/// Returns the name of the file in `directory` that belongs to `position`. Names sort like positions.
+fn get_position_name(directory: &str, position: ChainPosition) -> String {
+    format!("{directory}{:020}-{:020}", position.generation, position.index)
+}
+
+/// Returns the page from `next_position` toward the certified epoch of `view`.
+pub async fn read_proof(
+    node: &Node,
+    view: Arc<LedgerView>,
+    next_position: ChainPosition,
+) -> Result<EpochProof, Refusal> {
+    let links = node.links.clone();
+    node.environment.run_blocking(move || links.read_page(&view.state, next_position)).await.ok_or(Refusal::Unavailable)
+}
+
+/// This server's keys at one position of the chain.
+struct Signer {
+    position: ChainPosition,
+    current_key: Option<SigningKey>,
+    next_key: VerifyingKey,
+    /// Peers drop an announcement for a position that they have not reached, so it waits until this time.
+    announcement_time: Instant,
+    /// Whether the link of `position` and all its predecessors are stored.
+    has_links: bool,
+    /// The height of the last signed statement, and the time at which the signature is sent again.
+    last_signature: Option<(u64, Instant)>,
+}
+
+impl Signer {
+    async fn load_keys(node: &Node, state: &LedgerState) -> Result<Self, ServerError> {
+        let (environment, position) = (node.environment.clone(), state.chain.get_position());
+        let read_keys = move || -> Result<_, ServerError> {
+            Ok((read_chain_key(&environment, position)?, ensure_chain_key(&environment, position.get_successor())?))
+        };
+        let (current_key, next_key) = node.environment.run_blocking(read_keys).await?;
+        let is_listed =
+            |key: &SigningKey| state.chain.iter_signers().any(|signer| signer == (node.id, &key.get_verifying_key()));
+        Ok(Self {
+            position,
+            current_key: current_key.filter(is_listed),
+            next_key: next_key.get_verifying_key(),
+            announcement_time: Instant::now() + node.timeouts.step / 8,
+            has_links: false,
+            last_signature: None,
+        })
+    }
+
+    /// Signs only with a complete chain on the disk. A quorum thus stores each link before the next exists.
+    fn sign_statement(&mut self, node: &Node, state: &LedgerState) {
+        let (Some(key), Some(pending), true) = (&self.current_key, &state.chain.pending, self.has_links) else {
+            return;
+        };
+        let height = pending.statement.height;
+        if self
+            .last_signature
+            .is_none_or(|(signed_height, resend_time)| signed_height != height || Instant::now() >= resend_time)
+        {
+            let signature =
+                key.sign_bytes(&state.chain.get_signers().compute_message(state.network, &pending.statement));
+            node.broadcast_payload(Topic::ChainSignature, "ledger", &encode(&(height, signature)));
+            self.last_signature = Some((height, Instant::now() + node.timeouts.step / 2));
+        }
+    }
+
+    fn announce_key(&self, node: &Node, state: &LedgerState) {
+        let is_current_key_lost = self.current_key.is_none() && state.chain.signer_ids.contains(node.id);
+        let is_announced = (state.chain.announcements.get(&node.id))
+            .is_some_and(|latest| (latest.key, latest.is_current_key_lost) == (self.next_key, is_current_key_lost));
+        if !is_announced && Instant::now() >= self.announcement_time && node.ledger.is_caught_up() {
+            let (position, round, key) = (self.position, node.get_round(), self.next_key);
+            let announcement = ChainKeyAnnouncement { server: node.id, position, round, key, is_current_key_lost };
+            let announcement = node.identity.seed.get_signing_key().sign_value(state.network, announcement);
+            // A refusal means that this server is no member, or has announced in this round. The next pass retries.
+            _ = propose_transaction(node, &Transaction::AnnounceChainKey(announcement));
+        }
+    }
+}
+
+/// Erases obsolete keys, stores each link, announces the next key, and signs each statement of the ledger.
+pub async fn run_signer(node: &Node) -> Result<Infallible, ServerError> {
+    let (mut signer, mut erased_at) = (Signer::load_keys(node, &node.get_view().state).await?, None);
+    loop {
+        let view = node.get_view();
+        let (state, position) = (&view.state, view.state.chain.get_position());
+        if erased_at.replace((position, state.stage)) != Some((position, state.stage)) {
+            let (environment, view) = (node.environment.clone(), view.clone());
+            node.environment.run_blocking(move || erase_obsolete_keys(&environment, &view.state)).await?;
+        }
+        if signer.position != position {
+            signer = Signer::load_keys(node, state).await?;
+        }
+        if !signer.has_links {
+            let (links, link) = (node.links.clone(), state.chain.link.clone());
+            let store_link = move || links.store_decided_link(&link).map(|()| links.contains_link(&link));
+            signer.has_links = node.environment.run_blocking(store_link).await?;
+        }
+        signer.sign_statement(node, state);
+        signer.announce_key(node, state);
+        tokio::select! {
+            biased;
+            _ = node.ledger.wait_for_block(state.height) => {}
+            () = sleep(node.timeouts.step / 4) => {}
+        }
+    }
+}
+
+/// Offers the certificate of each statement for the next block, once a quorum has signed it.
+pub async fn run_certification(node: &Node) -> Result<Infallible, ServerError> {
+    loop {
+        let view = node.get_view();
+        let certificate = node.chain_signatures.build_certificate(&view.state);
+        let is_complete = certificate.map(|certificate| node.ledger.offer_certificate(certificate)).is_some();
+        tokio::select! {
+            biased;
+            _ = node.ledger.wait_for_block(view.state.height) => {}
+            () = node.chain_signatures.wait_for_signature(), if !is_complete => {}
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! When the ledger hands over to a new signer set, and how a server stores and serves the links.
+
+use qpost_protocol::chain::{ChainKeyAnnouncement, ChainLink, ChainVerifier, Checkpoint, EpochCertificate, EpochProof};
+use qpost_protocol::epoch::ThresholdBound;
+use qpost_runtime::{Disk, MemoryDisk};
+
+use super::*;
+use crate::chain::LinkStore;
+
+pub fn open_links(checkpoint: Option<Checkpoint>) -> LinkStore {
+    LinkStore::open(Arc::new(MemoryDisk::new()), get_network(), checkpoint).unwrap()
+}
+
+/// Returns the state after the certification of the first epoch.
+pub fn create_certified_state(server_count: u16) -> LedgerState {
+    let mut state = create_genesis_state(server_count);
+    state.run_transactions(Vec::new());
+    state.try_certify(usize::MAX).unwrap();
+    state
+}
+
+impl LedgerState {
+    fn run_transactions(&mut self, transactions: Vec<Transaction>) {
+        *self = self.apply_block(&Block { round: self.round, action: None, transactions }).unwrap();
+    }
+
+    fn sign_pending_statement(&self, signer_count: usize) -> EpochCertificate {
+        let (statement, position) = (self.chain.pending.as_ref().unwrap().statement, self.chain.get_position());
+        let message = self.chain.get_signers().compute_message(get_network(), &statement);
+        let sign = |(index, id)| (index < signer_count).then(|| get_chain_key(id, position).sign_bytes(&message));
+        EpochCertificate { statement, signatures: self.chain.signer_ids.iter().enumerate().map(sign).collect() }
+    }
+
+    fn try_certify(&mut self, signer_count: usize) -> Result<(), InvalidBlock> {
+        self.try_transaction(Transaction::CertifyStatement(Box::new(self.sign_pending_statement(signer_count))))
+    }
+
+    fn announce_chain_keys(&mut self, servers: &ServerSet, lost: &ServerSet) {
+        let (position, round) = (self.chain.get_position(), self.round);
+        let create_announcement = |server| {
+            let key = get_chain_key(server, position.get_successor()).get_verifying_key();
+            let announcement =
+                ChainKeyAnnouncement { server, position, round, key, is_current_key_lost: lost.contains(server) };
+            Transaction::AnnounceChainKey(sign_value(server.0, announcement))
+        };
+        self.run_transactions(servers.iter().map(create_announcement).collect());
+    }
+
+    /// Announces the keys of all members, and certifies every statement that follows.
+    pub fn hand_over_chain(&mut self) {
+        self.announce_chain_keys(&self.get_member_set(), &ServerSet::default());
+        while self.chain.pending.is_some() {
+            self.try_certify(usize::MAX).unwrap();
+        }
+    }
+}
+
+/// Returns a state whose chain has `handover_count` handovers among 100 servers, and all its links.
+fn create_long_chain(handover_count: usize) -> (LedgerState, Vec<ChainLink>) {
+    let mut state = create_certified_state(100);
+    let mut links = vec![(*state.chain.link).clone()];
+    for _ in 0..handover_count {
+        state.announce_chain_keys(&create_set(0..100), &create_set(0..10));
+        state.try_certify(61).unwrap();
+        links.push((*state.chain.link).clone());
+    }
+    (state, links)
+}
+
+#[test]
+fn stable_membership_needs_no_handover() {
+    let mut state = create_certified_state(20);
+    state.hand_over_chain();
+    state.run_rounds(60, &create_set(0..20));
+    state.try_certify(13).unwrap();
+    assert_eq!((state.find_certified_epoch().unwrap().number, state.chain.get_position().index), (1, 0));
+}
+
+#[test]
+fn lost_keys_start_a_handover_that_needs_a_quorum() {
+    let mut state = create_certified_state(20);
+    state.announce_chain_keys(&create_set(0..17), &create_set(0..2));
+    assert!(state.chain.pending.is_none(), "under 90% have announced");
+    // Servers that withhold their keys delay the handover, and are left out of it.
+    state.run_rounds(3, &create_set(0..20));
+    assert!(state.try_certify(12).is_err());
+    state.try_certify(13).unwrap();
+    assert_eq!((state.chain.get_position().index, &state.chain.signer_ids), (1, &create_set(0..17)));
+    assert!(state.chain.announcements.is_empty());
+}
+
+#[test]
+fn certificate_of_an_undecided_statement_is_refused() {
+    let mut state = create_certified_state(10);
+    state.run_rounds(59, &create_set(0..10));
+    let mut undecided = state.clone();
+    undecided.try_join(10).unwrap();
+    [&mut state, &mut undecided].into_iter().for_each(|state| state.run_rounds(1, &create_set(0..11)));
+    let certificate = Box::new(undecided.sign_pending_statement(10));
+    assert!(state.try_transaction(Transaction::CertifyStatement(certificate)).is_err());
+}
+
+#[test]
+fn long_term_keys_cannot_keep_a_fork_current() {
+    let mut fork = create_certified_state(10);
+    fork.run_rounds(70, &create_set(0..10));
+    assert!(fork.has_current_certificate(fork.round));
+    fork.run_rounds(1, &create_set(0..10));
+    let mut certificate = fork.sign_pending_statement(10);
+    let message = fork.chain.get_signers().compute_message(get_network(), &certificate.statement);
+    certificate.signatures = (0..10).map(|id| Some(get_key(id).sign_bytes(&message))).collect();
+    assert!(fork.try_transaction(Transaction::CertifyStatement(Box::new(certificate))).is_err());
+    assert!(!fork.has_current_certificate(fork.round));
+}
+
+#[test]
+fn long_chain_is_served_in_pages_and_survives_damage() {
+    let ((state, links), disk) = (create_long_chain(60), Arc::new(MemoryDisk::new()));
+    let source = LinkStore::open(disk.clone(), get_network(), None).unwrap();
+    links.iter().for_each(|link| source.store_decided_link(link).unwrap());
+    let (copy, mut verifier) = (open_links(Some(links[58].compute_checkpoint())), ChainVerifier::default());
+    for has_epoch in [false, true] {
+        let page = source.read_page(&state, copy.get_next_position()).unwrap();
+        assert_eq!(page.epoch.is_some(), has_epoch);
+        verifier = verifier.follow_proof(get_network(), &page, ThresholdBound::default()).unwrap();
+        copy.import_page(&page).unwrap().unwrap();
+    }
+    assert!(copy.contains_link(&state.chain.link));
+
+    disk.replace_file(&disk.list_files("chain/").unwrap()[40], b"damaged link").unwrap();
+    let reopened = LinkStore::open(disk, get_network(), None).unwrap();
+    reopened.store_decided_link(&state.chain.link).unwrap();
+    assert_eq!((reopened.get_next_position().index, reopened.take_download_request()), (40, true));
+}
+
+#[test]
+fn links_that_follow_a_later_one_are_not_stored_unverified() {
+    let (_, links) = create_long_chain(2);
+    let store = open_links(Some(links[2].compute_checkpoint()));
+    let foreign_root = ChainLink::Root(sign_value(0, links[0].get_signers().clone()));
+    _ = store.import_page(&EpochProof { links: vec![links[2].clone(), foreign_root], ..Default::default() }).unwrap();
+    assert_eq!(store.get_next_position().index, 0);
+}

@@ -1,0 +1,86 @@
+//! The chain of signer sets under turnover, lost disks and outages.
+
+use qpost_admin::ParameterChanges;
+use qpost_admin::restart::{RestartOptions, survey_network};
+
+use crate::fleet::{Fleet, ROUND};
+
+fn start_short_epochs(seed: u64, server_count: usize) -> Fleet {
+    Fleet::start_network(seed, server_count, ParameterChanges { epoch_rounds: Some(4), ..Default::default() })
+}
+
+#[test]
+fn client_returns_through_an_added_server_after_two_turnovers() {
+    let mut fleet = start_short_epochs(1, 10);
+    fleet.stop_client(1);
+    for server in 0..20 {
+        fleet.crash_servers(server..server + 1);
+        let joined = fleet.add_server();
+        fleet.wait_until_serving(joined, 5);
+    }
+    fleet.send_text(0, 1);
+    fleet.start_client(1);
+    fleet.run_rounds(3);
+    let client = fleet.clients[1].1.lock().handle.clone().unwrap();
+    let problem = futures::executor::block_on(client.get_status()).unwrap().network.unwrap().problem.unwrap();
+    assert!(problem.contains("qpost client add-server"), "{problem}");
+
+    let endpoint = fleet.network.organizer.get_registry().list_endpoints().pop().unwrap();
+    qpost_client::add_bootstrap_server(&fleet.simulation.get_environment(fleet.clients[1].0), &endpoint).unwrap();
+    fleet.send_text(1, 0);
+    fleet.assert_all_read(15);
+}
+
+#[test]
+fn servers_erase_their_keys_of_earlier_sets() {
+    let mut fleet = start_short_epochs(2, 10);
+    let earlier_keys = fleet.list_files(9, "chain-keys/");
+    for server in 0..2 {
+        fleet.crash_servers(server..server + 1);
+        fleet.run_rounds(4);
+    }
+    let keys = fleet.list_files(9, "chain-keys/");
+    assert_eq!((earlier_keys.len(), keys.len(), fleet.list_files(9, "chain/").len()), (2, 2, 3));
+    assert!(keys.iter().all(|name| !earlier_keys.contains(name)), "{keys:?}");
+}
+
+#[test]
+fn chain_continues_while_every_disk_is_wiped_in_turn() {
+    let mut fleet = start_short_epochs(3, 10);
+    fleet.stop_client(1);
+    for first_server in (0..10).step_by(2) {
+        (first_server..first_server + 2).for_each(|server| fleet.wipe_server(server));
+        (first_server..first_server + 2).for_each(|server| fleet.wait_until_serving(server, 10));
+    }
+    fleet.run_rounds(15);
+    fleet.start_client(1);
+    fleet.send_text(1, 0);
+    fleet.assert_all_read(6);
+}
+
+#[test]
+fn network_resumes_after_an_outage_in_which_its_certificate_expired() {
+    let mut fleet = start_short_epochs(4, 10);
+    fleet.crash_servers(0..10);
+    fleet.send_text(0, 1);
+    fleet.run_rounds(30);
+    fleet.wipe_server(0);
+    (1..8).for_each(|server| fleet.restart_server(server));
+    fleet.assert_all_read(12);
+}
+
+#[test]
+fn restart_replaces_a_signer_set_that_has_lost_its_quorum() {
+    let mut fleet = start_short_epochs(5, 10);
+    (0..4).for_each(|server| fleet.wipe_server(server));
+    fleet.wait_for_status(9, 20, |status| {
+        status.waiting_reason.as_ref().is_some_and(|text| text.contains("7 of 10 signers"))
+    });
+    fleet.send_text(0, 1);
+    let request = fleet.network.organizer.request_survey().unwrap();
+    let run_survey = |environment| async move { survey_network(&environment, &request).await };
+    let survey = fleet.simulation.run_task(fleet.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    let (order, _) = fleet.network.organizer.restart_network(&survey, &RestartOptions::default()).unwrap();
+    fleet.submit_order(order).unwrap();
+    fleet.assert_all_read(10);
+}

@@ -1,0 +1,49 @@
+# Proving an epoch without the ledger
+
+## The problem
+
+A client, a joining server and the monitor accepted an epoch on t + 1 precommits of any admitted servers, with t bounded by
+what they had seen last. The [review](invariant-review.md) and the [membership notes](membership.md) list three forgeries:
+51 of 500 servers against a client last online at 250, more than t former servers against a new client, and a precommitted
+epoch that was never decided. In the first two the forger names itself as all key holders, and reads recipients.
+
+## Options
+
+Sizes are for 500 servers. Only the chosen option was built and measured. The old attestation had about 36 KB per epoch.
+
+| option | assessment |
+|---|---|
+| Ask several servers, and take the highest t | Useless against an adversary that controls the network. |
+| Let the organizer's parameters expire | The offline key would have to sign every few hours. |
+| A chain of consensus certificates | Long-term keys cannot be erased: 7 of 10 founders that are corrupted years later fork it from the genesis. |
+| A new set of erasable keys with every epoch | Simple, but a stable network adds 26 MB a month, and an epoch can last 2 rounds, which is too short to collect 500 keys. |
+| **Erasable keys, handed over when the membership has changed** | 36.2 KB per link (measured), and about 20 KB for an epoch without one. |
+| The same with BLS multi-signatures and a Merkle root of the keys | An estimated 1 to 8 KB per link, by the number of absent signers. It needs a pairing library, and about 1 ms per signature. The next step if the chain's size matters. |
+| A threshold key that is reshared | Constant size, but the shares of one old generation sign forever, and nothing dates them. |
+
+## The quorum
+
+A set must be unable to sign twice. After a handover with q of m signatures, the adversary can hold t corrupt keys and the
+m - q keys of servers that vanished or were cut off. So q > (m + t) / 2: 301 of 500, or 7 of 10. Rounds need 374, and a
+handover starts at a change of 10%, so the chain survives every loss of servers that rounds survive.
+
+It does not survive every loss of disks. Mailboxes survive the wiping of 45% at once (5 of 10), and the chain of 40% (3 of
+10). No key can both survive a wipe and be erased, and a lower quorum gives up the inequality. Beyond that, the organizer's
+restart signs a new root.
+
+## Details that the first design lacked
+
+| problem | solution |
+|---|---|
+| An authentic but old epoch is as dangerous as a forged one, since its key holders may all have been captured. | Statements expire. They renew by themselves, so an epoch that cannot be replaced does not lock clients out. |
+| Servers cannot refuse expired snapshots: after a long outage, wiped servers need one to form a quorum. | They accept it and vote, but join no attempt until a statement is certified, which a fork never achieves. |
+| Collecting signatures off the ledger leaves no common moment at which keys are erased. | The certificate is a transaction. It costs one block per statement. |
+| If all servers crash between two handovers, a link could be lost for good. | A server signs only with all links on its disk. |
+| A key that is announced just before a crash of all servers could be erased as unused, and then enter a set. | A key's file is named by its position, so a restarted server announces the same key. |
+| An unused restart order would move a verifier to a generation that never starts. | A root counts only once its set has signed. Servers erase their key for a restart at the next seal or commit. |
+| Links with an older key of a member that announced none would keep that key alive. | Such a member is left out of the set. |
+
+## Returning clients
+
+A client whose known servers have all left has nobody to ask. Since answers now verify from its own last set, any address
+will do: `qpost client add-server` takes one from whoever offers it. The lab uses the same function.
