@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Fp;
 
-const ELEMENT_BITS: usize = 31;
+pub(crate) const ELEMENT_BITS: usize = 31;
 
 /// The reason that bytes are not encoded field elements.
 #[derive(Clone, Copy, Debug, thiserror::Error, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod decoding;
+pub mod dense;
 mod element;
 mod encoding;
 mod interpolation;

@@ -68,6 +68,7 @@ impl DigitLayout {
 pub struct FetchUpload {
     nonce: Nonce,
     targets: [PollTarget; FETCH_CELLS],
+    #[serde(with = "qpost_field::dense")]
     envelopes: Elements,
 }
 
@@ -76,6 +77,7 @@ pub struct FetchUpload {
 pub struct FetchPart {
     nonce: Nonce,
     targets: [PollTarget; FETCH_CELLS],
+    #[serde(with = "qpost_field::dense")]
     envelope: Elements,
 }
 

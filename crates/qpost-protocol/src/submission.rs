@@ -31,12 +31,14 @@ pub type ShareDigest = [u8; 16];
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubmissionUpload {
     nonce: Nonce,
+    #[serde(with = "qpost_field::dense")]
     envelopes: Elements,
 }
 
 /// What one member of the entry committee stores of a submission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryShare {
+    #[serde(with = "qpost_field::dense")]
     symbols: Elements,
 }
 
@@ -314,10 +316,10 @@ mod tests {
     }
 
     #[test]
-    fn reference_upload_is_below_19_kilobytes_and_its_shares_below_40() {
+    fn reference_upload_is_below_18_kilobytes_and_its_shares_below_39() {
         let Submission { upload, shares, .. } = Submission::new(500);
-        assert!(encode(&upload).len() < 19_000);
-        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 40_000);
+        assert!(encode(&upload).len() < 18_000);
+        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 39_000);
     }
 
     #[test]

@@ -12,6 +12,8 @@ use qpost_protocol::submission::SUBMISSION_MAC_ELEMENTS;
 use serde::Serialize;
 
 const ELEMENT_BYTES: f64 = 4.0;
+/// An element of a submission, a fetch or a reply.
+const DENSE_ELEMENT_BYTES: f64 = 31.0 / 8.0;
 const CLIENT_ID_BYTES: f64 = 2.0;
 /// The nonce, targets, epoch and length of a forwarded fetch.
 const FETCH_HEADER_BYTES: f64 = 25.0;
@@ -74,13 +76,13 @@ pub(super) fn predict_cost(parameters: &Parameters, server_count: usize, load: f
         FETCH_CELLS * DigitLayout::new(threshold, parameters.code_lanes).get_rows_per_poll(),
         FETCH_MAC_ELEMENTS,
     );
-    let upload_bytes = servers * cell_envelope * ELEMENT_BYTES;
+    let upload_bytes = servers * cell_envelope * DENSE_ELEMENT_BYTES;
     let relay_bytes = (member_count - 1.0) * (upload_bytes / reconstruct_count + MESSAGE_OVERHEAD_BYTES);
-    let part_bytes = (NONCE_ELEMENTS as f64 + cell_envelope) * ELEMENT_BYTES;
-    let get_share_bytes = |format: ReplyFormat| format.get_share_length().unwrap_or(0) as f64 * ELEMENT_BYTES;
-    let reply_bytes = (FETCH_CELLS * STORED_CELL_ELEMENTS) as f64 * ELEMENT_BYTES;
+    let part_bytes = (NONCE_ELEMENTS as f64 + cell_envelope) * DENSE_ELEMENT_BYTES;
+    let get_share_bytes = |format: ReplyFormat| format.get_share_length().unwrap_or(0) as f64 * DENSE_ELEMENT_BYTES;
+    let reply_bytes = (FETCH_CELLS * STORED_CELL_ELEMENTS) as f64 * DENSE_ELEMENT_BYTES;
     let mailbox @ ReplyFormat { degree, lanes, .. } = traffic.mailbox_format;
-    let mailbox_bytes = ((degree + 1) * MAILBOX_ELEMENTS.div_ceil(lanes)) as f64 * ELEMENT_BYTES;
+    let mailbox_bytes = ((degree + 1) * MAILBOX_ELEMENTS.div_ceil(lanes)) as f64 * DENSE_ELEMENT_BYTES;
 
     let codeword_count = (real_count / parameters.column_count + 1) * parameters.get_group_count();
     let storage_bytes =
@@ -91,7 +93,7 @@ pub(super) fn predict_cost(parameters: &Parameters, server_count: usize, load: f
     let mut server_steps = vec![
         ("relay", clients / servers * relay_bytes),
         ("forward", clients * (part_bytes + 2.0 * member_count / 8.0) + servers * BATCH_HEADER_BYTES),
-        ("poll forward", clients * (fetch_envelope * ELEMENT_BYTES + FETCH_HEADER_BYTES + CLIENT_ID_BYTES)),
+        ("poll forward", clients * (fetch_envelope * DENSE_ELEMENT_BYTES + FETCH_HEADER_BYTES + CLIENT_ID_BYTES)),
         ("poll return", clients * (get_share_bytes(traffic.reply_format) + CLIENT_ID_BYTES)),
         ("mailbox return", clients * (get_share_bytes(mailbox) + CLIENT_ID_BYTES)),
         ("clients", clients / servers * (reply_bytes + mailbox_bytes)),
@@ -102,7 +104,7 @@ pub(super) fn predict_cost(parameters: &Parameters, server_count: usize, load: f
     server_steps.extend(traffic.share_bytes.iter().map(|(step, &bytes)| (step.get_name(), bytes as f64)));
     let client_steps = [
         ("submission", upload_bytes + member_count * SUBMIT_BYTES),
-        ("polls", servers * fetch_envelope * ELEMENT_BYTES),
+        ("polls", servers * fetch_envelope * DENSE_ELEMENT_BYTES),
         ("poll_replies", reply_bytes),
         ("mailbox", mailbox_bytes),
         ("framing", 2.0 * (member_count + 1.0) * MESSAGE_OVERHEAD_BYTES),

@@ -98,6 +98,7 @@ pub struct PaddedReply {
     /// The servers whose padded shares were used.
     pub servers: ServerSet,
     /// The padded shares, or their combination.
+    #[serde(with = "qpost_field::dense")]
     pub values: Elements,
 }
 

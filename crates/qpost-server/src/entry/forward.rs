@@ -30,6 +30,7 @@ const MAX_PIECE_REQUESTS: usize = 4;
 pub(super) struct Batch {
     groups: Vec<GroupHeader>,
     /// The concatenated elements of all groups.
+    #[serde(with = "qpost_field::dense")]
     elements: Elements,
 }
 

@@ -30,6 +30,7 @@ struct ReplyShares {
     format: ReplyFormat,
     clients: Vec<ClientId>,
     /// The concatenated shares.
+    #[serde(with = "qpost_field::dense")]
     shares: Elements,
 }
 
