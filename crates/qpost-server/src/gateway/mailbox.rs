@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use qpost_protocol::Round;
 use qpost_protocol::reply::{ReplyFormat, ReplyKind};
 use tokio::sync::watch;
 
@@ -15,6 +16,9 @@ use crate::{Phase, ServerError};
 /// The fraction of the next round at which clients get older mailboxes, if theirs has not committed.
 /// It precedes the time at which they choose their next polls.
 const FALLBACK_FRACTION: f64 = 0.5;
+/// The same for a version that the previous round's fetches have got. If commits are steadily late, the
+/// earlier time would send every client every version twice.
+const REPEAT_FRACTION: f64 = 0.9;
 
 fn send_mailboxes(node: &Node, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {
     node.report_phase(opened.round, Phase::Mailbox);
@@ -44,14 +48,16 @@ async fn answer_mailbox_reads(
     mut mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
     mut fetches: watch::Receiver<Option<Arc<OpenedFetches>>>,
 ) -> Infallible {
-    let mut last_sent = None;
+    let mut last_sent: Option<(Round, u64)> = None;
     loop {
         let available = fetches.borrow_and_update().clone().zip(mailboxes.borrow_and_update().clone());
         let unsent = available.filter(|(opened, committed)| last_sent != Some((opened.round, committed.version)));
         let send_when_due = async {
             let (opened, committed) = unsent?;
             if committed.round < opened.round {
-                node.sleep_until_round_time(opened.round + 1, FALLBACK_FRACTION).await;
+                let is_repeat = last_sent.is_some_and(|(_, version)| version == committed.version);
+                let fraction = if is_repeat { REPEAT_FRACTION } else { FALLBACK_FRACTION };
+                node.sleep_until_round_time(opened.round + 1, fraction).await;
             }
             send_mailboxes(node, &opened, &committed);
             Some((opened.round, committed.version))
