@@ -81,6 +81,11 @@ fn measure_latency_with_liars(server_count: usize, liar_count: usize, mode: &str
 }
 
 #[test]
+fn fifth_of_the_servers_that_withhold_their_replies_delay_no_message() {
+    assert_eq!(measure_latency_with_liars(20, 4, "omit"), 2);
+}
+
+#[test]
 fn reading_resumes_within_five_rounds_while_a_tenth_of_the_servers_alter_their_replies() {
     for (server_count, mode) in [(10, "second_half"), (10, "last_element"), (10, "omit"), (20, "second_half")] {
         let latency = measure_latency_with_liars(server_count, server_count / 10, mode);

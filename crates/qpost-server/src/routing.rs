@@ -8,6 +8,7 @@ use qpost_protocol::ServerId;
 
 use crate::Observer;
 use crate::entry::{answer_piece_request, deliver_relayed_share};
+use crate::gateway::deliver_reply_message;
 use crate::node::Node;
 
 /// The kinds of message between servers. The values are part of the wire format.
@@ -26,7 +27,7 @@ pub enum Topic {
     Fetch = 5,
     /// Attempts to answer polls.
     Poll = 6,
-    /// Padded shares of replies, to gateways.
+    /// Padded shares of replies, to gateways, and their reports that they need no more.
     Reply = 7,
     Repair = 8,
     /// Gateways' shares of submissions, to the members of entry committees.
@@ -72,7 +73,7 @@ pub fn route_message(node: &Node, from: ServerId, topic: u8, message: Bytes) {
         Some(topic @ (Topic::Round | Topic::Poll | Topic::Preparation)) => {
             node.get_attempt_inbox(topic).deliver_message(from, &message)
         }
-        Some(Topic::Reply) => node.gateway.deliver_reply_shares(from, &message),
+        Some(Topic::Reply) => deliver_reply_message(node, from, &message),
         Some(Topic::Repair) => node.repair.deliver_message(from, message),
         Some(Topic::Relay) => deliver_relayed_share(node, from, &message),
         Some(Topic::PieceRequest) => answer_piece_request(node, from, &message),

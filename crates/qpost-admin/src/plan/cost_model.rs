@@ -84,6 +84,12 @@ pub(super) fn predict_cost(parameters: &Parameters, server_count: usize, load: f
     let mailbox @ ReplyFormat { degree, lanes, .. } = traffic.mailbox_format;
     let mailbox_bytes = ((degree + 1) * MAILBOX_ELEMENTS.div_ceil(lanes)) as f64 * DENSE_ELEMENT_BYTES;
 
+    // A twentieth of the servers send shares that are not needed.
+    let predict_return = |format: ReplyFormat| {
+        let sender_count = (format.get_required_count(threshold) + server_count.div_ceil(20)).min(server_count) as f64;
+        clients * sender_count / servers * (get_share_bytes(format) + CLIENT_ID_BYTES)
+    };
+
     let codeword_count = (real_count / parameters.column_count + 1) * parameters.get_group_count();
     let storage_bytes =
         (codeword_count * STORED_CELL_ELEMENTS) as f64 * ELEMENT_BYTES * parameters.retention_rounds as f64;
@@ -94,8 +100,8 @@ pub(super) fn predict_cost(parameters: &Parameters, server_count: usize, load: f
         ("relay", clients / servers * relay_bytes),
         ("forward", clients * (part_bytes + 2.0 * member_count / 8.0) + servers * BATCH_HEADER_BYTES),
         ("poll forward", clients * (fetch_envelope * DENSE_ELEMENT_BYTES + FETCH_HEADER_BYTES + CLIENT_ID_BYTES)),
-        ("poll return", clients * (get_share_bytes(traffic.reply_format) + CLIENT_ID_BYTES)),
-        ("mailbox return", clients * (get_share_bytes(mailbox) + CLIENT_ID_BYTES)),
+        ("poll return", predict_return(traffic.reply_format)),
+        ("mailbox return", predict_return(mailbox)),
         ("clients", clients / servers * (reply_bytes + mailbox_bytes)),
         ("ledger", servers * LEDGER_BYTES_PER_PEER),
         ("repair", storage_bytes * HOURLY_CHURN * round_hours),

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use super::fetches::OpenedFetches;
 use super::replies::{run_raw_reply_timeouts, send_reply_shares};
+use super::spare_shares::run_deferred_messages;
 use crate::node::Node;
 use crate::round::CommittedMailboxes;
 use crate::{Phase, ServerError};
@@ -29,7 +30,7 @@ fn send_mailboxes(node: &Node, opened: &OpenedFetches, mailboxes: &CommittedMail
     send_reply_shares(node, opened, format, shares);
 }
 
-/// Answers mailbox reads as a key holder, and sends the raw replies that are due as a gateway.
+/// Answers mailbox reads as a key holder, and sends the deferred shares and raw replies that are due.
 pub async fn run_mailbox_reads(
     node: &Node,
     mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
@@ -38,6 +39,7 @@ pub async fn run_mailbox_reads(
     tokio::select! {
         biased;
         never = answer_mailbox_reads(node, mailboxes, fetches) => Ok(never),
+        never = run_deferred_messages(node) => Ok(never),
         never = run_raw_reply_timeouts(node) => Ok(never),
     }
 }

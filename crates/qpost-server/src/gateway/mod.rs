@@ -6,6 +6,7 @@ mod mailbox;
 mod poll_manifest;
 mod polls;
 mod replies;
+mod spare_shares;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +21,9 @@ use tokio::sync::mpsc;
 
 pub use self::mailbox::run_mailbox_reads;
 pub use self::polls::run_polls;
+pub use self::replies::deliver_reply_message;
 use self::replies::{RawReplyQueue, ReplyCollector};
+use self::spare_shares::SpareShares;
 use crate::entry::find_accepting_epoch;
 use crate::node::Node;
 
@@ -49,6 +52,7 @@ struct RelayedRound {
 pub struct Gateway {
     rounds: Mutex<BTreeMap<Round, RelayedRound>>,
     raw_replies: RawReplyQueue,
+    spare_shares: SpareShares,
 }
 
 impl Gateway {

@@ -16,12 +16,21 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::fetches::OpenedFetches;
+use super::spare_shares::{ShareMessage, send_share_messages};
 use super::{Gateway, RelayedRound};
 use crate::node::Node;
 use crate::routing::Topic;
 
 /// The messages that a gateway takes from one server for one round: polls, and two mailboxes.
-const MAX_MESSAGES_PER_SERVER: usize = 3;
+pub(super) const MAX_MESSAGES_PER_SERVER: usize = 3;
+
+#[derive(Serialize, Deserialize)]
+enum ReplyMessage {
+    /// From a key holder to a gateway.
+    Shares(ReplyShares),
+    /// From a gateway that has sent every reply of this round and format, to the servers that have sent no shares.
+    Complete(Round, ReplyFormat),
+}
 
 /// One server's padded shares of the replies to one gateway's clients.
 #[derive(Serialize, Deserialize)]
@@ -51,10 +60,9 @@ pub fn send_reply_shares(
         message.clients.push(client);
         message.shares.0.extend(share);
     }
-    let step = if format.kind == ReplyKind::Polls { "poll return" } else { "mailbox return" };
-    for (gateway, message) in messages {
-        node.send_payload(gateway, Topic::Reply, step, encode(&message));
-    }
+    let encode_message =
+        |(gateway, shares)| ShareMessage { gateway, round, format, payload: encode(&ReplyMessage::Shares(shares)) };
+    send_share_messages(node, messages.into_iter().map(encode_message));
 }
 
 type SharesByServer = BTreeMap<ServerId, Vec<Fp>>;
@@ -64,7 +72,8 @@ type Combiners = BTreeMap<ServerSet, Option<ReplyCombiner>>;
 /// The shares that a gateway has received for one round.
 #[derive(Default)]
 pub struct ReplyCollector {
-    message_counts: BTreeMap<ServerId, usize>,
+    /// The format of each server's messages.
+    formats: BTreeMap<ServerId, Vec<ReplyFormat>>,
     /// A reply's entry becomes `None` once it is sent.
     shares: BTreeMap<(ClientId, ReplyFormat), Option<SharesByServer>>,
 }
@@ -102,16 +111,18 @@ impl RelayedRound {
 
 impl Gateway {
     /// Adds one server's shares, and sends each reply that is now complete.
-    pub fn deliver_reply_shares(&self, from: ServerId, message: &[u8]) {
-        let Ok(ReplyShares { round, format, clients, shares }) = decode(message) else { return };
+    ///
+    /// If that completes the last reply of its format, it returns the servers that have sent shares of that format.
+    fn add_shares(
+        &self,
+        from: ServerId,
+        ReplyShares { round, format, clients, shares }: ReplyShares,
+    ) -> Option<ServerSet> {
         let mut rounds = self.rounds.lock();
-        let (Some(relayed), Some(share_length)) = (rounds.get_mut(&round), format.get_share_length()) else { return };
-        let message_count = relayed.replies.message_counts.entry(from).or_default();
-        *message_count += 1;
-        if *message_count > MAX_MESSAGES_PER_SERVER {
-            return;
-        }
-        let mut combiners = Combiners::new();
+        let (relayed, share_length) = (rounds.get_mut(&round)?, format.get_share_length()?);
+        let formats = relayed.replies.formats.entry(from).or_default();
+        (formats.len() < MAX_MESSAGES_PER_SERVER).then(|| formats.push(format))?;
+        let (mut combiners, mut has_sent_reply) = (Combiners::new(), false);
         for (client, share) in clients.into_iter().zip(shares.chunks_exact(share_length)) {
             // The client has no key with a server outside its epoch, and could not remove that pad.
             let fetch = relayed.fetches.get(&client).filter(|fetch| fetch.epoch.find_holder_index(from).is_some());
@@ -127,23 +138,44 @@ impl Gateway {
             };
             if received.len() == complete_count {
                 relayed.send_reply(id, format, &mut combiners);
+                has_sent_reply = true;
             } else if received.len() == required_count {
                 self.raw_replies.replies.lock().push_back((Instant::now(), id, format));
                 self.raw_replies.reply_added.notify_one();
             }
         }
+        let ReplyCollector { formats, shares } = &relayed.replies;
+        let is_sent = |&client: &ClientId| matches!(shares.get(&(client, format)), Some(None));
+        let senders = formats.iter().filter(|(_, formats)| formats.contains(&format)).map(|(&server, _)| server);
+        (has_sent_reply && relayed.fetches.keys().all(is_sent)).then(|| senders.collect())
     }
 }
 
-/// Sends each raw reply that still lacks shares one grace period after it got enough.
+/// Handles a message of [`Topic::Reply`].
+pub fn deliver_reply_message(node: &Node, from: ServerId, message: &[u8]) {
+    match decode(message) {
+        Ok(ReplyMessage::Shares(shares)) => {
+            let report = ReplyMessage::Complete(shares.round, shares.format);
+            if let Some(senders) = node.gateway.add_shares(from, shares) {
+                for server in node.mesh.get_connected().difference(&senders).iter() {
+                    node.send_payload(server, Topic::Reply, "reply complete", encode(&report));
+                }
+            }
+        }
+        Ok(ReplyMessage::Complete(round, format)) => node.gateway.spare_shares.record_completion(from, round, format),
+        Err(_) => {}
+    }
+}
+
+/// Sends each raw reply that still lacks shares two grace periods after it got enough. Spare servers wait for one.
 pub async fn run_raw_reply_timeouts(node: &Node) -> Infallible {
-    let Gateway { rounds, raw_replies } = &node.gateway;
+    let Gateway { rounds, raw_replies, .. } = &node.gateway;
     loop {
         let Some((start, id, format)) = raw_replies.replies.lock().pop_front() else {
             raw_replies.reply_added.notified().await;
             continue;
         };
-        sleep_until(start + node.timeouts.grace).await;
+        sleep_until(start + 2 * node.timeouts.grace).await;
         if let Some(relayed) = rounds.lock().get_mut(&id.round) {
             relayed.send_reply(id, format, &mut Combiners::new());
         }

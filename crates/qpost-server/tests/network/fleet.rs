@@ -1,6 +1,6 @@
 //! A simulated network of servers and clients.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +12,13 @@ use qpost_admin::{
 };
 use qpost_client::{Client, ClientError, Event};
 use qpost_field::Fp;
-use qpost_protocol::wire::Request;
+use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionSet};
 use qpost_runtime::{Disk, Environment};
 use qpost_server::{IDENTITY_FILE, Observer, Phase, ServerEvent, ServerOptions, ServerStatus, run_server};
 use qpost_simulation::{HostId, Options, Simulation};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 pub const ROUND: Duration = Duration::from_secs(10);
 
@@ -38,6 +39,10 @@ pub struct ServerLog {
     pub last_commit_unix_millis: u64,
     /// Makes the server deal a wrong share of every cell and fetch.
     pub corrupts_input_shares: bool,
+    /// The time of each fetch, and of each mailbox that answered it.
+    pub fetch_times: BTreeMap<(Round, ClientId), Vec<Instant>>,
+    /// The messages with shares of poll replies that it has sent to other servers.
+    pub poll_return_count: usize,
 }
 
 /// An observer whose `intercept_payload` a running server calls.
@@ -64,8 +69,16 @@ impl Observer for LogObserver {
     }
 
     fn observe_request(&self, client: ClientId, request: &Request) {
-        if matches!(request, Request::Submit { .. }) {
-            self.0.lock().submitters.insert(client);
+        match *request {
+            Request::Submit { .. } => _ = self.0.lock().submitters.insert(client),
+            Request::Fetch { round, .. } => _ = self.0.lock().fetch_times.insert((round, client), vec![Instant::now()]),
+            _ => {}
+        }
+    }
+
+    fn observe_response(&self, client: ClientId, response: &Response) {
+        if let &Response::Mailbox { round, .. } = response {
+            self.0.lock().fetch_times.entry((round, client)).or_default().push(Instant::now());
         }
     }
 
@@ -80,6 +93,7 @@ impl Observer for LogObserver {
     }
 
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        self.0.lock().poll_return_count += usize::from(step == "poll return");
         self.1.lock().iter().for_each(|interceptor| interceptor.intercept_payload(to, step, payload));
     }
 }

@@ -11,6 +11,7 @@ mod disk;
 mod fleet;
 mod malformed;
 mod membership;
+mod replies;
 mod restart;
 mod timeline;
 mod traffic;
