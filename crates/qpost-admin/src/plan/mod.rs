@@ -195,6 +195,12 @@ mod tests {
     }
 
     #[test]
+    fn client_of_the_reference_network_moves_under_64_kilobytes() {
+        let cost = compute_plan(500, 5000, ROUND_DURATION).unwrap().typical_load;
+        assert!(cost.client_bytes_per_round.total < 64_000, "{cost:?}");
+    }
+
+    #[test]
     fn sizes_out_of_range_are_refused() {
         assert!(compute_plan(9, 10, ROUND_DURATION).is_err());
         assert!(compute_plan(10, 0, ROUND_DURATION).is_err());
