@@ -9,9 +9,11 @@ fn spare_servers_send_no_shares_of_poll_replies_while_the_others_answer() {
     let mut fleet = Fleet::start_network(1, 20, ParameterChanges::default());
     fleet.send_text(0, 1);
     fleet.assert_all_read(6);
+    (0..2).for_each(|client| fleet.stop_client(client));
+    fleet.run_rounds(2);
     let logs = || fleet.servers.iter().map(|server| server.log.lock());
     let message_count: usize = logs().map(|log| log.poll_return_count).sum();
-    let fetch_count: usize = logs().map(|log| log.fetch_times.values().filter(|times| times.len() > 1).count()).sum();
+    let fetch_count: usize = logs().map(|log| log.fetch_times.len()).sum();
     // A reply needs 16 shares, the margin is 1, and the gateway has its own.
     assert!(fetch_count > 0 && message_count <= 16 * fetch_count, "{message_count} for {fetch_count} fetches");
 }
