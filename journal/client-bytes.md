@@ -35,7 +35,23 @@ comes on top.
 Wider lanes of the mailboxes, which were built for the servers' sake, saved a client another 1.2 KB. A server now sends 1.62 MB
 on these paths: relay 360 KB, forward 243, polls 247, returns 475, and 297 to clients.
 
-MEASURED
+## Measured
+
+One run each of 100 server processes and 1,000 clients, for 3 rounds of 24 s on a busy machine. Server figures are the mean
+payload that a server sends.
+
+| KB per round | before | with the relay, nonces and MACs | with all changes |
+|---|---|---|---|
+| Client, both ways at its sockets | 79.5 | 63.8 | 55.5 |
+| Relay and forward | 434 | 420 | 408 |
+| Forwarded polls | 154 | 142 | 139 |
+| Returned polls | 453 | 453 | 373 |
+| Returned mailboxes | 301 | 299 | 56 |
+
+The first two runs committed after the middle of each round, and so sent each mailbox twice. The third committed earlier, and had
+the wider lanes, so it does not show the gain of the later repeat. At this size an envelope is long, and pieces were nearly free
+of overhead, so the relay only breaks even for servers. The first two runs stopped after 2 further rounds, with 4 and 3 of 146
+messages unread. The third read all. No run at 500 servers has measured these changes.
 
 ## Why the tolerances are unchanged
 
