@@ -63,6 +63,13 @@ messages unread. The third read all. No run at 500 servers has measured these ch
   backlog or a full dropbox.
 - The gateway sees all envelopes, as any 7 members did. Secrecy rests on the link keys.
 
+## Two sharings of one round
+
+A holder takes the first valid part from any member. A review by a language model found that a committee could move a client's
+clock forward and back, obtain two sharings of one round, and mix them, so that the syndromes open their difference. Fetches
+always had that flaw, and the relay lowered the members that it takes for a cell from 7 to 1. A client now stores the rounds that
+it has used. A restored or copied client is still exposed: the members' lists would have to fix the nonce, which is not built.
+
 ## The length of the MACs
 
 A sharing among D + 1 + t dealers has distance t + 1. One forged share at an honest holder, with t wrong dealers, would alter

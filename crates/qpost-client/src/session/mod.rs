@@ -5,6 +5,7 @@
 //! processes the replies, so that no socket ever waits for work that depends on mail.
 
 mod link;
+mod prepared_rounds;
 mod replies;
 mod rounds;
 mod survey;

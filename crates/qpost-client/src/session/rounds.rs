@@ -19,6 +19,9 @@ use super::worker::{Job, Requests, SubmitFrames};
 use crate::Event;
 
 // The timeline, in fractions of a round.
+/// The time after the first epoch in which `sync` can correct the clock. A round is used only once, so a submission
+/// by a fast clock would cost the client that round later.
+const STARTUP_DELAY: f64 = 0.05;
 /// The previous round's acknowledgements time out.
 const TALLY_TIMEOUT: f64 = 0.25;
 /// A committee with too many unreachable members is replaced.
@@ -92,6 +95,7 @@ pub async fn run_rounds(
     let parameters = view.get_parameters();
     let first_round = parameters.get_round_at(start_unix_millis.saturating_add(parameters.round_millis / 2));
     let meter = TrafficMeter { round: first_round, ..TrafficMeter::default() };
+    tokio::time::sleep(parameters.get_round_duration().mul_f64(STARTUP_DELAY)).await;
     let (delivery_sender, deliveries) = mpsc::channel(DELIVERY_QUEUE_LENGTH);
     let (members, choice, tally, gateways) = Default::default();
     let mut round_loop = RoundLoop {

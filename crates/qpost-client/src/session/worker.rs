@@ -15,6 +15,7 @@ use qpost_protocol::{Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::prepared_rounds::PreparedRounds;
 use super::replies::ReplyPolicy;
 use super::tag_keys::TagKeys;
 use super::view::View;
@@ -45,7 +46,7 @@ pub struct WireState {
     pub is_admitted: bool,
     /// The offset at the latest submission, with which the next session starts.
     pub clock_offset_millis: i64,
-    last_round: Option<Round>,
+    prepared_rounds: PreparedRounds,
     /// The submissions without an outcome. A dummy or a cover cell has no cargo.
     unresolved: BTreeMap<Round, Option<Cargo>>,
     poller: Poller,
@@ -179,7 +180,7 @@ impl Worker {
         round: Round,
         choice: u8,
     ) -> Result<Option<Requests>> {
-        if self.state.last_round.replace(round) == Some(round) || self.state.unresolved.contains_key(&round) {
+        if !self.state.prepared_rounds.insert_round(round) {
             return Ok(None);
         }
         let (client, parameters) = (context.identity.get_id(), view.get_parameters());

@@ -46,7 +46,7 @@ use timeline::{StoredSummary, TimelineEntry};
 pub const DATABASE_FILE: &str = "messages.redb";
 /// The file length from which each commit takes a second fsync, so that recovery need not read the file.
 const QUICK_REPAIR_BYTES: u64 = 8 << 20;
-const RECORD_VERSION: u8 = 2;
+const RECORD_VERSION: u8 = 3;
 const RECORDS: TableDefinition<RawKey, &[u8]> = TableDefinition::new("records");
 
 /// A record's key within its table. Unused components are 0.

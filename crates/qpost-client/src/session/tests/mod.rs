@@ -257,6 +257,21 @@ fn corrects_a_skew_of_minutes_in_both_directions() {
 }
 
 #[test]
+fn entry_committee_that_moves_the_clock_back_gets_no_second_sharing_of_a_round() {
+    let mut network = Network::new(1);
+    network.run_rounds(5.0);
+    let unix_millis = network.servers.lock().get_parameters().get_round_time(1, 0.1);
+    let status =
+        PublicStatus { unix_millis, epoch: 0, first_row: 0, row_count: 0, directory_length: 1, revoked_count: 0 };
+    network.servers.lock().forged_status = Some(status);
+    network.run_rounds(8.0);
+    let observations = &network.servers.lock().observations[&ClientId(0)];
+    let descriptions = observations.iter().map(|request| &request.description);
+    let relays: Vec<_> = descriptions.filter_map(|text| text.strip_prefix("relay 0 ")?.split(' ').next()).collect();
+    assert!(relays.len() >= 6 && BTreeSet::from_iter(&relays).len() == relays.len(), "relays is {relays:?}");
+}
+
+#[test]
 fn entry_committee_that_stops_the_clock_cannot_conceal_the_next_epoch() {
     let mut network = Network::with_parameters(1, Parameters { epoch_rounds: 8, ..create_parameters() });
     network.start_epoch();
