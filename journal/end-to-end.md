@@ -133,3 +133,14 @@ one that a late message from before a restore has displaced from the two slots.
 State that shapes requests (outcome queries, poll retries) is stored once per round, before sending. The first design
 stored it in every transaction. But only rounds with mail have extra transactions, so after a crash an idle client
 would have repeated a query that a busy client did not. Results are now idempotent, and both repeat it.
+
+## Message keys of a copied directory
+
+A copy repeats Olm's message keys, under a random first block and inside an envelope with a new key. These ways to make the
+inner key unique too were rejected on paper:
+
+| option | verdict |
+|---|---|
+| Salt the chain key at each start | A run whose only cell is not saved breaks the chain, so a later saved message would need its sender online again. |
+| Let Olm encrypt only a deterministic content key, and salt that | It needs about 40 more bytes, and a full cell has 3 to spare. A content key of 15 bytes would nearly fit, and lowers the key size to 120 bits. |
+| Salt each message key in a ratchet written here | It fits, but replaces a maintained library by unreviewed code. |

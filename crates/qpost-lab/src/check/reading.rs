@@ -43,6 +43,7 @@ pub(super) fn check_read_latency(
     let restored: BTreeSet<usize> = restores.filter_map(|event| event.action.get_client()).collect();
     let mut inboxes: BTreeMap<usize, Vec<&Message>> = BTreeMap::new();
     conversations.iter().for_each(|(&(_, to), messages)| inboxes.entry(to).or_default().extend(messages));
+    let mut backlogs = BTreeMap::new();
     let max_age = history.header.retention_rounds.unwrap_or(u64::MAX).min(MAX_AGE_ROUNDS);
 
     let pairs = conversations.iter().filter(|((from, to), _)| !restored.contains(from) && !restored.contains(to));
@@ -57,7 +58,8 @@ pub(super) fn check_read_latency(
                 let deadline = find_deadline(health, start);
                 deadline < end_round
                     && (start..=deadline).all(|round| health.can_fetch(presence, to, round))
-                    && count_backlog(&inboxes[&to], start) <= history.header.fetch_cells
+                    && *backlogs.entry((to, start)).or_insert_with(|| count_backlog(&inboxes[&to], start))
+                        <= history.header.fetch_cells
             };
             if (delivered.max(predecessor_read)..end_round).any(is_stalled_from) {
                 let id = message.id;
