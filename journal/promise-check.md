@@ -173,3 +173,10 @@ earlier one with a higher sequence number proves a fork, and is read first.
 `read_latency` requires a read within 4 rounds of the delivery: one round, a lost reply, and one for a reconnection or the
 archive. Seed 25 took 5, amid four server failures in four rounds, each of which can cost the reply of a gateway. The second and
 third failure therefore add 2 rounds each.
+
+Seed 268 also took 5, behind the duplicates of 28 messages that were resent after a short retention. The rule had not counted
+them as a backlog, and now does. Nobody but its author has reviewed these two changes.
+
+The numbers of 16 seeds that failed before rows got their grace period were not recorded. Seeds 0 to 78 on that version found
+two, 19 and 71, which are saved. `polls_do_not_stall_while_rows_expire` has the cause as an explicit schedule: that version
+read its messages up to 4 rounds after they were queued, and the test allows 2.

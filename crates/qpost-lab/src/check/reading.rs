@@ -6,7 +6,7 @@ use qpost_protocol::parameters::CELL_TEXT_BYTES;
 
 use super::messages::{Conversations, Message};
 use super::{Health, MAX_READ_ROUNDS, Presence, Promise, Verdict};
-use crate::history::History;
+use crate::history::{Entry, History};
 use crate::workload::Action;
 
 /// The age up to which a message is checked. An older one may have left the recent window.
@@ -23,9 +23,13 @@ fn find_deadline(health: &Health, start_round: u64) -> u64 {
     end_round + RETRY_ROUNDS * failure_count.saturating_sub(1).min(MAX_FURTHER_RETRIES) as u64
 }
 
-/// Returns the cells of the `messages` that are queued and unread at the end of `round`.
-fn count_backlog(messages: &[&Message], round: u64) -> usize {
-    let is_waiting = |message: &&&Message| message.queued <= round && message.read.is_none_or(|read| read > round);
+/// Returns the cells of the `messages` that are queued and unread at the end of `round`, and of the duplicates that were
+/// resent in the `MAX_READ_ROUNDS` before. `resends` has each resent identifier with the round.
+fn count_backlog(messages: &[&Message], resends: &BTreeSet<(u64, u64)>, round: u64) -> usize {
+    let is_resent = |id| resends.range((id, round.saturating_sub(MAX_READ_ROUNDS))..=(id, round)).next().is_some();
+    let is_waiting = |message: &&&Message| {
+        message.queued <= round && (message.read.is_none_or(|read| read > round) || is_resent(message.id))
+    };
     messages.iter().filter(is_waiting).map(|message| message.byte_count.div_ceil(CELL_TEXT_BYTES).max(1)).sum()
 }
 
@@ -43,6 +47,10 @@ pub(super) fn check_read_latency(
     let restored: BTreeSet<usize> = restores.filter_map(|event| event.action.get_client()).collect();
     let mut inboxes: BTreeMap<usize, Vec<&Message>> = BTreeMap::new();
     conversations.iter().for_each(|(&(_, to), messages)| inboxes.entry(to).or_default().extend(messages));
+    let resends = BTreeSet::from_iter(history.entries.iter().filter_map(|entry| match *entry {
+        Entry::Resend { round, id } => Some((id, round)),
+        _ => None,
+    }));
     let mut backlogs = BTreeMap::new();
     let max_age = history.header.retention_rounds.unwrap_or(u64::MAX).min(MAX_AGE_ROUNDS);
 
@@ -58,7 +66,7 @@ pub(super) fn check_read_latency(
                 let deadline = find_deadline(health, start);
                 deadline < end_round
                     && (start..=deadline).all(|round| health.can_fetch(presence, to, round))
-                    && *backlogs.entry((to, start)).or_insert_with(|| count_backlog(&inboxes[&to], start))
+                    && *backlogs.entry((to, start)).or_insert_with(|| count_backlog(&inboxes[&to], &resends, start))
                         <= history.header.fetch_cells
             };
             if (delivered.max(predecessor_read)..end_round).any(is_stalled_from) {

@@ -304,6 +304,18 @@ fn second_and_third_server_failure_each_allow_two_more_rounds_for_a_read() {
 }
 
 #[test]
+fn recent_duplicates_count_as_backlog() {
+    for (duplicate_count, read_round, expected) in
+        [(6, 12, vec![]), (6, 13, vec![Promise::ReadLatency]), (5, 12, vec![Promise::ReadLatency])]
+    {
+        let mut history = build_history(&["a"; 7], &["a"; 6]);
+        history.entries.extend((0..duplicate_count).map(|id| Entry::Resend { round: 3, id }));
+        history.entries.push(Entry::Read { round: read_round, from: 0, to: 1, sha256: "a".into() });
+        assert_eq!(list_broken_promises(&history), expected, "{duplicate_count} duplicates, round {read_round}");
+    }
+}
+
+#[test]
 fn partition_of_clients_explains_only_their_traffic() {
     for (client, expected) in [(2, vec![]), (1, vec![Promise::UniformTraffic])] {
         let mut history = build_history(&[], &[]);
