@@ -22,12 +22,13 @@ use crate::shuffle::{Components, Grid, get_component_count, list_power_counts};
 use crate::slices::Slicing;
 use crate::{Layout, Request, Step, balance_lanes};
 
-/// The verifications of a round: after the preparation, the input, the first stage, the second stage and the mailboxes.
-const VERIFICATION_COUNT: usize = 5;
+/// The verifications of a round: after the preparation, the input, the first stage, the selectors, the second stage and
+/// the mailboxes.
+const VERIFICATION_COUNT: usize = 6;
 /// The masks that a verification deals, and those of the step that it shares an exchange with.
 const MASKS_PER_VERIFICATION: usize = 7;
-/// The exchanges other than those of the powers: 21 before the seal, 11 after it, and 5 for the polls.
-const FIXED_EXCHANGE_COUNT: usize = 37;
+/// The exchanges other than those of the powers: 21 before the seal, 14 after it, and 5 for the polls.
+const FIXED_EXCHANGE_COUNT: usize = 40;
 
 /// What one server other than the leader sends in the joint computations of a round.
 #[derive(Clone, Debug)]

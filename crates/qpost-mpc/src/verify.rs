@@ -25,7 +25,7 @@ use crate::reshare::{Checks, Dealings, Request, reshare_all, take_array};
 use crate::session::get_server_points;
 use crate::tensor::evaluate_vanishing_polynomial;
 use crate::witness::exchange_witnesses;
-use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
+use crate::{Channel, Layout, MpcError, Session, SessionConfig, Step, Tensor};
 
 /// Runs `requests` like [`reshare`](crate::reshare), then verifies them and every earlier reshare.
 ///
@@ -177,8 +177,7 @@ pub(crate) async fn reshare_and_verify_degrees<C: Channel>(
     let [_, degree_mask, factors, zero_mask] = take_array(&mut results);
 
     let mut quorum = Quorum::from_count(&session.config.participants, get_product_quorum(threshold, lanes));
-    // No two transcripts may pass, since later masks would hide the openings of one coin only.
-    quorum.require_count(&session.config.participants, (session.config.participants.len() + threshold) / 2 + 1);
+    quorum.require_count(&session.config.participants, get_transcript_quorum(&session.config));
     let unverified = collect_checked_dealings(session, &mut quorum).await?;
     let coin = draw_coin(session, &quorum).await;
     let coin = session.abort_on_error(coin)?;
@@ -225,6 +224,11 @@ pub(crate) async fn verify_dealing_degrees<C: Channel>(
     Ok((coin, verify_degrees(session, &sums, mask, extra_tensors).await?))
 }
 
+/// Returns the number of participants such that any two sets of that size have an honest server in common.
+fn get_transcript_quorum(config: &SessionConfig) -> usize {
+    (config.participants.len() + config.threshold) / 2 + 1
+}
+
 /// Opens the masked degree check, and `extra_tensors` in the same exchange. Those must be safe to reveal
 /// even if the check fails.
 pub(crate) async fn verify_degrees<C: Channel>(
@@ -238,7 +242,9 @@ pub(crate) async fn verify_degrees<C: Channel>(
     let layout = Layout::new([1, CHALLENGE_COUNT, degree + 1], degree + 1, degree);
     let masked_sums = Tensor::from_fn(layout, |_, _, index| sums.dealings[index] + mask.get_share(0, 0, index));
     let tensors = [extra_tensors, &[&masked_sums]].concat();
-    let mut opened = open_all(session, Step::DegreeCheck, &tensors, Quorum::default()).await?;
+    // No two transcripts may pass, since later masks would hide the openings of one coin only.
+    let quorum = Quorum::from_count(&session.config.participants, get_transcript_quorum(&session.config));
+    let mut opened = open_all(session, Step::DegreeCheck, &tensors, quorum).await?;
     opened.pop();
     session.unverified.clear();
     Ok(opened)
@@ -356,5 +362,23 @@ mod tests {
             let results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;
             assert_eq!(results[&ServerId(0)].is_ok(), is_verified, "{live_count} live servers");
         }
+    }
+
+    /// The leader extends the Merkle paths of servers 10 to 19, which gives them a second coin.
+    #[tokio::test(start_paused = true)]
+    async fn two_coins_cannot_both_open_the_masked_syndromes() {
+        let (servers, mut network): (ServerSet, _) = ((0..20).map(ServerId).collect(), MemoryNetwork::new(1));
+        network.set_interceptor(|envelope| {
+            if envelope.step == Step::Coin && envelope.receiver.0 >= 10 {
+                envelope.payload.extend([7; 16]);
+            }
+            Action::Deliver
+        });
+        let protocol =
+            async |session: &mut _| reshare_and_verify(session, Step::Count, [Request::randomize([1, 1, 1], 1)]).await;
+        network.run_attempt(&servers, ServerId(0), 4, protocol).await;
+        let sent_bytes = network.get_sent_bytes();
+        let count_senders = |step| servers.iter().filter(|&id| sent_bytes.contains_key(&(id, step))).count();
+        assert_eq!((count_senders(Step::DegreeCheck), count_senders(Step::SyndromeCheck)), (20, 0));
     }
 }

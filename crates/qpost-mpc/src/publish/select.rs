@@ -7,6 +7,7 @@
 use qpost_protocol::ServerSet;
 use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, get_dealer_quorum, get_degree};
 
+use crate::verify::reshare_and_verify;
 use crate::{
     Channel, Layout, MpcError, Request, Session, SessionConfig, ShuffledLayout, Step, Tensor, balance_lanes, reshare,
 };
@@ -64,15 +65,16 @@ pub(super) async fn select_kept_cells<C: Channel>(
     let lanes = if is_in_place { cell_layout.lanes } else { balance_lanes(block_count, max_lanes) };
     let row_layout = Layout { plane_count, ..permutation_layout };
     let request = Request::transpose_from(sealed.holders.clone(), row_layout, rows, lanes);
+    // Both factors are verified first. With a wrong share of one, a later check would test a guess of the other's share.
     let (selectors, holders, cell_degree, cells) = if is_in_place {
-        let [selectors] = reshare(session, Step::Selection, [request]).await?;
+        let [selectors] = reshare_and_verify(session, Step::Selection, [request]).await?;
         (selectors, sealed.holders, cell_layout.degree, sealed.cells)
     } else {
         // The first transposition hands the cells to the participants, and the second restores the layout.
         let handover =
             Request::transpose_from(sealed.holders, cell_layout, sealed.cells, balance_lanes(block_size, max_lanes));
         let [selectors, cells] = reshare(session, Step::Selection, [request, handover]).await?;
-        let [cells] = reshare(session, Step::Selection, [Request::transpose(cells, lanes)]).await?;
+        let [cells] = reshare_and_verify(session, Step::Selection, [Request::transpose(cells, lanes)]).await?;
         (selectors, session.config.participants.clone(), cells.get_layout().degree, Some(cells))
     };
 
