@@ -40,10 +40,21 @@ staying away. The test with many bad clients therefore runs at 25 ms per message
 
 ## Missing shares
 
-Declared erasures cost half as many syndromes as errors, but all servers must agree on them: up to 300 KB of manifest per
-receiver (on paper). So a holder deals a substitute, and the error is corrected like any other. The first idea was zero. Its
-error is the true share, so a gateway that withholds a fetch from 100 honest servers would learn 100 more shares. The
-substitute is random.
+The first design dealt a random substitute for a missing share, and corrected it like any other error. Declared erasures had
+been dismissed, because agreeing on them through the manifest costs the leader up to 300 KB per receiver. A review broke that
+design. The first reshare opened the substitute's error, and the correction dealt the same substitute again. t cheaters added a
+polynomial that has this error at the lacking holder and is zero at D others. With up to D + 1 + 2t holders that wrong polynomial
+had a dealer quorum, and the validation of the altered cell opened its recipient. The wrong assumption was that an honest dealer
+on the polynomial holds the true share.
+
+| option | result |
+|---|---|
+| Draw a fresh substitute for the correction (on paper) | A leader can open its error in one fork of the transcript, and use it in another. |
+| A secret flag row that must be zero among the correct dealers (on paper) | Sound, but an erasure still costs two syndromes, and nobody can count the lacking holders of an input. |
+| **Public flags, as sharings of degree 0 in the dealing itself** | No further exchange. An erasure costs one syndrome, and enters none of its input. |
+
+The substitute must still be random. An opened product applies one lane's function to the other lanes outside the lane points, so
+a substitute of zero would give a gateway that withholds a fetch from 100 honest servers 100 more shares.
 
 An input that does not decode with s ≥ 2t has more than t errors, so its client is bad or an honest holder lacks it. A
 leader could exploit the second case by naming a server that has just restarted. Such a server refuses, and it recognizes

@@ -22,11 +22,8 @@ pub async fn broadcast_digits<C: Channel>(
         && digits.is_none_or(|digits| digits.len() == count && digits.iter().all(|&digit| digit < radix));
     let message = "radix must be at least 2 and below the modulus, and digits must be count values below it";
     session.abort_on_error(require_argument(is_valid, message))?;
-    let digits_per_element = Fp::MODULUS.ilog(radix) as usize;
-    let layout = Layout::new([1, count.div_ceil(digits_per_element), 1], 1, 0);
-    let pack_digits = |digits: &[u32]| Fp::new(digits.iter().rev().fold(0, |value, digit| value * radix + digit));
-    let elements = digits.map(|digits| digits.chunks(digits_per_element).map(pack_digits).collect());
-    let elements = elements.and_then(|elements| Tensor::from_shares(layout, elements));
+    let layout = Layout::new([1, count_packed_elements(count, radix), 1], 1, 0);
+    let elements = digits.and_then(|digits| Tensor::from_shares(layout, pack_digits(digits, radix)));
 
     // The opening corrects `threshold` wrong shares after the loss of a tenth of the participants.
     let threshold = session.config.threshold;
@@ -37,10 +34,26 @@ pub async fn broadcast_digits<C: Channel>(
     let [dealings] = take_array(&mut deal_requests(session, Step::Broadcast, requests).await?);
     let [opened] = open(session, Step::Broadcast, [&dealings.combine_all()]).await?;
     session.unverified.pop();
+    Ok(unpack_digits(&opened.get_row(0, 0), radix).take(count).collect())
+}
 
-    let unpack_digits =
-        |element: Fp| (0..digits_per_element).map(move |index| element.value() / radix.pow(index as u32) % radix);
-    Ok(opened.get_row(0, 0).into_iter().flat_map(unpack_digits).take(count).collect())
+/// Returns the length of the result of [`pack_digits`].
+pub(crate) fn count_packed_elements(digit_count: usize, radix: u32) -> usize {
+    digit_count.div_ceil(Fp::MODULUS.ilog(radix) as usize)
+}
+
+/// Packs as many of `digits` into each element as fit, least significant first.
+pub(crate) fn pack_digits(digits: &[u32], radix: u32) -> Vec<Fp> {
+    let pack_element = |digits: &[u32]| Fp::new(digits.iter().rev().fold(0, |value, digit| value * radix + digit));
+    digits.chunks(Fp::MODULUS.ilog(radix) as usize).map(pack_element).collect()
+}
+
+/// Inverts [`pack_digits`]. Any `elements` yield digits below `radix`.
+pub(crate) fn unpack_digits(elements: &[Fp], radix: u32) -> impl Iterator<Item = u32> {
+    let digit_count = Fp::MODULUS.ilog(radix);
+    elements
+        .iter()
+        .flat_map(move |element| (0..digit_count).map(move |index| element.value() / radix.pow(index) % radix))
 }
 
 #[cfg(test)]

@@ -27,8 +27,8 @@ pub(super) struct Decoder {
     dealings: Arc<Dealings>,
     input_degree: usize,
     coin: Coin,
-    points: Vec<Fp>,
-    parity: Matrix,
+    /// The dealers that lack each column. No function of a column uses their values.
+    erasures: Vec<ServerSet>,
     lane_weights: Vec<Fp>,
     /// Random combinations of the rows: one row per dealer, and one column per challenge and tile.
     digests: Matrix,
@@ -36,7 +36,13 @@ pub(super) struct Decoder {
 
 impl Decoder {
     /// `coin` must have been unpredictable to the dealers.
-    pub fn new(dealings: Arc<Dealings>, input_degree: usize, own_point: Fp, coin: Coin) -> Self {
+    pub fn new(
+        dealings: Arc<Dealings>,
+        erasures: Vec<ServerSet>,
+        input_degree: usize,
+        own_point: Fp,
+        coin: Coin,
+    ) -> Self {
         let (row_count, tile_count) = (dealings.layout.plane_count, dealings.layout.get_tile_count());
         let weights = draw_challenges(&mut coin.create_stream("input rows"), row_count);
         let mut digests = Matrix::zeros(dealings.dealers.len(), CHALLENGE_COUNT * tile_count);
@@ -44,14 +50,32 @@ impl Decoder {
             let output = digests.row_mut(index);
             multiply_matrices(weights.as_slice(), shares, output, CHALLENGE_COUNT, row_count, tile_count);
         }
-        let points = get_server_points(&dealings.dealers);
-        let parity = compute_parity_matrix(&points, input_degree);
         let lane_weights = compute_lane_weights(dealings.layout.lanes, own_point);
-        Self { dealings, input_degree, coin, points, parity, lane_weights, digests }
+        Self { dealings, input_degree, coin, erasures, lane_weights, digests }
     }
 
     pub fn get_dealers(&self) -> &ServerSet {
         &self.dealings.dealers
+    }
+
+    /// Returns the dealers that have not declared an erasure in `column`.
+    pub fn get_present_dealers(&self, column: usize) -> ServerSet {
+        self.get_dealers().difference(&self.erasures[column])
+    }
+
+    /// Assigns to each of `columns` its present dealers among `dealers`, unless they are fewer than `min_count`.
+    pub fn assign_present_dealers(
+        &self,
+        columns: &BTreeSet<usize>,
+        dealers: &ServerSet,
+        min_count: usize,
+    ) -> Assignment {
+        let mut assignment = Assignment::new();
+        for &column in columns {
+            assignment.entry(dealers.difference(&self.erasures[column])).or_default().push(column);
+        }
+        assignment.retain(|dealers, _| dealers.len() >= min_count);
+        assignment
     }
 
     fn get_lanes(&self) -> usize {
@@ -101,25 +125,34 @@ impl Decoder {
         syndromes
     }
 
-    /// Returns `[index, syndrome; lane]`: all syndromes of the first digest of `columns_by_lane[lane][index]`.
+    /// Returns `[index, syndrome; lane]`: all syndromes of the first digest of `columns_by_lane[lane][index]`, among its
+    /// present dealers. Each erasure makes one of the last syndromes zero.
     pub fn pack_syndromes(&self, columns_by_lane: &[Vec<usize>]) -> Tensor {
         let depth = columns_by_lane.iter().map(Vec::len).max().unwrap_or(0);
-        let packed = Matrix::from_fn(self.points.len(), depth, |dealer, index| {
-            let select_digest = |(columns, &weight): (&Vec<usize>, &Fp)| {
-                Some(weight * self.digests[(dealer, columns.get(index)? / self.get_lanes())])
-            };
-            columns_by_lane.iter().zip(&self.lane_weights).filter_map(select_digest).sum()
-        });
-        let syndromes = self.parity.multiply(&packed);
-        let layout = self.get_product_layout([depth, syndromes.row_count(), self.get_lanes()]);
-        Tensor::from_fn(layout, |_, index, syndrome| syndromes[(syndrome, index)])
+        let syndrome_count = self.get_dealers().len().saturating_sub(self.input_degree + 1);
+        let mut syndromes = Tensor::zeros(self.get_product_layout([depth, syndrome_count, self.get_lanes()]));
+        let indices_by_column: BTreeMap<usize, usize> =
+            columns_by_lane.iter().flat_map(|columns| columns.iter().copied().zip(0..)).collect();
+        let columns = indices_by_column.keys().copied().collect();
+        for (dealers, columns) in self.assign_present_dealers(&columns, self.get_dealers(), 0) {
+            let parity = compute_parity_matrix(&get_server_points(&dealers), self.input_degree);
+            let indices = self.list_indices(&dealers);
+            for column in columns {
+                let (tile, weight) = (column / self.get_lanes(), self.lane_weights[column % self.get_lanes()]);
+                let digests: Vec<Fp> = indices.iter().map(|&index| self.digests[(index, tile)]).collect();
+                let sums = &mut syndromes.get_plane_mut(0, indices_by_column[&column])[..parity.row_count()];
+                add_scaled(sums, weight, &parity.multiply_vector(&digests));
+            }
+        }
+        syndromes
     }
 
-    /// Returns the dealers on the nearest polynomial of a column, or `None` if its syndromes do not decode.
-    pub fn find_correct_dealers(&self, get_syndrome: impl Fn(usize) -> Fp) -> Option<ServerSet> {
-        let syndromes: Vec<Fp> = (0..self.parity.row_count()).map(get_syndrome).collect();
-        let errors = locate_errors_from_syndromes(&self.points, &syndromes)?;
-        Some(self.get_dealers().difference(&select_servers(self.get_dealers(), &errors)))
+    /// Returns the present dealers on the nearest polynomial of `column`, or `None` if its syndromes do not decode.
+    pub fn find_correct_dealers(&self, column: usize, get_syndrome: impl Fn(usize) -> Fp) -> Option<ServerSet> {
+        let dealers = self.get_present_dealers(column);
+        let syndromes: Vec<Fp> = (0..dealers.len().checked_sub(self.input_degree + 1)?).map(get_syndrome).collect();
+        let errors = locate_errors_from_syndromes(&get_server_points(&dealers), &syndromes)?;
+        Some(dealers.difference(&select_servers(&dealers, &errors)))
     }
 
     /// Returns `[row, 1; column]` for each dealer that is outside the dealers of some column: the values that it

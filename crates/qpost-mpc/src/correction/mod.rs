@@ -4,10 +4,12 @@
 //! input is decoded on its own, and each dealer privately learns the errors of its shares. Afterwards the honest
 //! dealers hold consistent shares of every input, so a further nonzero syndrome is a dealer's fault.
 //!
-//! Everything that is opened is a linear function of syndromes, which depend only on errors. That holds for any
-//! coin, so it needs no mask.
+//! A dealer that lacks an input declares an erasure. It enters no syndrome of that input, and never counts toward its
+//! dealer quorum. Everything that is opened is a linear function of errors under any coin, so it needs no mask.
+//! `docs/protocol/correction.md` has the argument.
 
 mod decoder;
+mod erasures;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +21,7 @@ use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{ServerId, ServerSet};
 
 use self::decoder::{Assignment, Decoder};
+use self::erasures::{decode_flags, request_flags};
 use crate::coin::{CHALLENGE_COUNT, Coin};
 use crate::error::require_argument;
 use crate::open::{open, open_privately};
@@ -32,8 +35,23 @@ pub(crate) struct ClientSharings {
     pub degree: usize,
     pub input_count: usize,
     pub row_count: usize,
-    /// This server's shares of each input, or `None` if it deals nothing.
-    pub shares: Option<Vec<Vec<Fp>>>,
+    /// This server's shares of each input that it holds, or `None` if it deals nothing.
+    pub shares: Option<Vec<Option<Vec<Fp>>>>,
+}
+
+impl ClientSharings {
+    /// Fails unless `shares` has `input_count` entries, and each share `row_count` elements.
+    pub fn check_lengths(&self) -> Result<(), MpcError> {
+        let Some(shares) = &self.shares else { return Ok(()) };
+        require_argument(shares.len() == self.input_count, "shares must have one entry for each input")?;
+        let has_all_rows = shares.iter().flatten().all(|share| share.len() == self.row_count);
+        require_argument(has_all_rows, "the shares of an input must have one element per row")
+    }
+
+    /// Returns this server's shares, unless it lacks one. Outside a correction, such a server must deal nothing.
+    pub fn get_complete_shares(&self) -> Option<Vec<&[Fp]>> {
+        self.shares.as_ref()?.iter().map(Option::as_deref).collect()
+    }
 }
 
 /// The condition under which an input is valid.
@@ -53,21 +71,7 @@ pub(crate) struct Correction {
     pub ambiguous_count: usize,
 }
 
-/// Replaces each missing share with `row_count` random elements.
-///
-/// The syndromes reveal the difference between a replacement and the true share. With a known replacement, whoever
-/// withholds a share from an honest server would learn it.
-pub(crate) fn fill_missing_shares<C: Channel>(
-    session: &mut Session<C>,
-    shares: Option<Vec<Fp>>,
-    row_count: usize,
-) -> Result<Vec<Fp>, MpcError> {
-    let shares = shares.unwrap_or_else(|| (0..row_count).map(|_| Fp::random(&mut session.rng)).collect());
-    require_argument(shares.len() == row_count, "the shares of an input must have one element per row")?;
-    Ok(shares)
-}
-
-/// Corrects the shares of `sharings`, and reduces its holders to those that took part.
+/// Corrects the shares of `sharings`, and reduces its holders to those that took part, which then lack none.
 ///
 /// It needs `2 threshold + 2 lanes - 1` servers, and uses more than `min_lanes` lanes only if `threshold` further
 /// servers are live.
@@ -77,34 +81,39 @@ pub(crate) async fn correct_sharings<C: Channel>(
     decoding: Decoding,
     min_lanes: usize,
 ) -> Result<Correction, MpcError> {
+    // The degree check discards the unverified dealings.
+    let is_verified = session.unverified.is_empty() && session.unwitnessed.is_empty();
+    require_argument(is_verified, "every dealing before a correction must be verified")?;
     let threshold = session.config.threshold;
     // The bytes of decoding depend on the fullest lane, which the clients must not choose.
     let mut inputs = Vec::from_iter(0..sharings.input_count);
     Coin(session.get_transcript()).shuffle_items("correction order", &mut inputs);
-    let decoder = deal_sharings(session, sharings, &inputs, decoding, min_lanes).await?;
+    let (decoder, mut dealt) = deal_sharings(session, sharings, &inputs, decoding, min_lanes).await?;
     sharings.holders = decoder.get_dealers().clone();
     let quorum = get_dealer_quorum(threshold, sharings.degree);
     let min_dealer_count = if decoding == Decoding::Verified { quorum } else { sharings.degree + 1 };
 
-    let all_columns = Assignment::from([(sharings.holders.clone(), Vec::from_iter(0..inputs.len()))]);
-    let inconsistent = find_inconsistent_columns(session, &decoder, &all_columns).await?;
-    let mut assignment = assign_dealers(session, &decoder, inconsistent.clone(), quorum).await?;
+    let all_columns = BTreeSet::from_iter(0..inputs.len());
+    let mut present = decoder.assign_present_dealers(&all_columns, &sharings.holders, min_dealer_count);
+    let inconsistent = remove_inconsistent_columns(session, &decoder, &mut present).await?;
+    let mut assignment = assign_dealers(session, &decoder, inconsistent, quorum).await?;
     assignment.retain(|dealers, _| dealers.len() >= min_dealer_count);
     // Errors are located in one combination of the rows, and confirmed in all.
-    let unconfirmed = find_inconsistent_columns(session, &decoder, &assignment).await?;
-    assignment.values_mut().for_each(|columns| columns.retain(|column| !unconfirmed.contains(column)));
+    let unconfirmed = remove_inconsistent_columns(session, &decoder, &mut assignment).await?;
+    merge_assignments(&mut assignment, present);
 
     let errors = open_privately(session, Step::InputErrors, decoder.compute_errors(&assignment)).await?;
-    let invalid_columns = &inconsistent - &assignment.into_values().flatten().collect();
-    if let Some(shares) = &mut sharings.shares {
-        for (column, &input) in inputs.iter().enumerate() {
-            if invalid_columns.contains(&column) {
-                shares[input].fill(Fp::ZERO);
-            } else if let Some(errors) = &errors {
-                shares[input].iter_mut().zip(0..).for_each(|(share, row)| *share -= errors.get_value(row, 0, column));
-            }
+    let invalid_columns = &all_columns - &assignment.into_values().flatten().collect();
+    for (column, &input) in inputs.iter().enumerate() {
+        let Some(shares) = &mut dealt else { break };
+        if invalid_columns.contains(&column) {
+            shares[input].fill(Fp::ZERO);
+        } else if let Some(errors) = &errors {
+            shares[input].iter_mut().zip(0..).for_each(|(share, row)| *share -= errors.get_value(row, 0, column));
         }
     }
+    let is_dealer = sharings.holders.contains(session.config.own_id);
+    sharings.shares = dealt.filter(|_| is_dealer).map(|shares| shares.into_iter().map(Some).collect());
     let mut invalid: Vec<usize> = invalid_columns.into_iter().map(|column| inputs[column]).collect();
     invalid.sort_unstable();
     let decodes_all_cheaters = sharings.holders.len() >= quorum + threshold;
@@ -113,43 +122,60 @@ pub(crate) async fn correct_sharings<C: Channel>(
 }
 
 /// Has every holder deal `[row, 1; column]`, where a column is an index into `inputs`, and verifies the degrees.
+/// Also returns the values that this server has dealt for each input.
 async fn deal_sharings<C: Channel>(
     session: &mut Session<C>,
     sharings: &ClientSharings,
     inputs: &[usize],
     decoding: Decoding,
     min_lanes: usize,
-) -> Result<Decoder, MpcError> {
+) -> Result<(Decoder, Option<Vec<Vec<Fp>>>), MpcError> {
     let max_lanes = session.latest_dealers.len().saturating_sub(3 * session.config.threshold) / 2;
     let lanes = balance_lanes(inputs.len(), max_lanes.max(min_lanes));
     let layout = Layout::new([sharings.row_count, inputs.len(), 1], 1, sharings.degree);
+    // An opened polynomial mixes the columns of a tile outside its lanes, so a known value would reveal the true share.
+    let mut draw_elements = || (0..sharings.row_count).map(|_| Fp::random(&mut session.rng)).collect();
+    let dealt: Option<Vec<Vec<Fp>>> = (sharings.shares.as_ref())
+        .map(|shares| shares.iter().map(|share| share.clone().unwrap_or_else(&mut draw_elements)).collect());
+    let flags =
+        (sharings.shares.as_ref()).map(|shares| inputs.iter().map(|&input| shares[input].is_none().into()).collect());
     let arrange_shares = |shares: &Vec<Vec<Fp>>| Tensor::from_fn(layout, |_, row, column| shares[inputs[column]][row]);
-    let source = sharings.shares.as_ref().map(arrange_shares);
+    let source = dealt.as_ref().map(arrange_shares);
     let checks = if decoding == Decoding::Verified { Checks::Degree } else { Checks::None };
     let requests = vec![
         Request::transpose_from(sharings.holders.clone(), layout, source, lanes).with_checks(checks),
+        request_flags(&sharings.holders, inputs.len(), flags),
         request_coin_mask(session.config.participants.len(), lanes),
         Request::randomize([1, CHALLENGE_COUNT, lanes], lanes).without_checks(),
     ];
-    let [dealings, coin_mask, degree_mask] =
+    let [dealings, flags, coin_mask, degree_mask] =
         take_array(&mut deal_requests(session, Step::InputShares, requests).await?);
-    let checked = [dealings.clone(), coin_mask];
+    let checked = [dealings.clone(), flags.clone(), coin_mask];
     let (coin, _) = verify_dealing_degrees(session, &checked, &[], &degree_mask.combine_all()).await?;
-    Ok(Decoder::new(dealings, sharings.degree, session.get_own_point(), coin))
+    let erasures = decode_flags(&flags, inputs.len());
+    // Servers that have received different flags would open different functions.
+    session.extend_transcript(&erasures);
+    Ok((Decoder::new(dealings, erasures, sharings.degree, session.get_own_point(), coin), dealt))
 }
 
-/// Returns the columns whose dealers in `assignment` dealt values that lie on no polynomial.
-async fn find_inconsistent_columns<C: Channel>(
+fn merge_assignments(assignment: &mut Assignment, other: Assignment) {
+    other.into_iter().for_each(|(dealers, columns)| assignment.entry(dealers).or_default().extend(columns));
+}
+
+/// Removes and returns the columns whose dealers in `assignment` dealt values that lie on no polynomial.
+async fn remove_inconsistent_columns<C: Channel>(
     session: &mut Session<C>,
     decoder: &Decoder,
-    assignment: &Assignment,
+    assignment: &mut Assignment,
 ) -> Result<BTreeSet<usize>, MpcError> {
     if assignment.is_empty() {
         return Ok(BTreeSet::new());
     }
     let [opened] = open(session, Step::InputSyndromes, [&decoder.combine_syndromes(assignment)]).await?;
-    let is_nonzero = |&column: &usize| (0..CHALLENGE_COUNT).any(|row| opened.get_value(0, row, column) != Fp::ZERO);
-    Ok(assignment.values().flatten().copied().filter(is_nonzero).collect())
+    let is_nonzero = |column: &mut usize| (0..CHALLENGE_COUNT).any(|row| opened.get_value(0, row, *column) != Fp::ZERO);
+    let inconsistent = assignment.values_mut().flat_map(|columns| columns.extract_if(.., is_nonzero)).collect();
+    assignment.retain(|_, columns| !columns.is_empty());
+    Ok(inconsistent)
 }
 
 /// Finds consistent dealers for each of `columns` that decodes.
@@ -169,10 +195,10 @@ async fn assign_dealers<C: Channel>(
     columns = &columns - &sample;
     let common = select_common_dealers(decoder.get_dealers(), &assignment, quorum);
     if !columns.is_empty() && common != *decoder.get_dealers() {
-        let candidate = Assignment::from([(common.clone(), columns.iter().copied().collect())]);
-        let inconsistent = find_inconsistent_columns(session, decoder, &candidate).await?;
-        assignment.entry(common).or_default().extend(&columns - &inconsistent);
-        columns = inconsistent;
+        let mut candidate = decoder.assign_present_dealers(&columns, &common, quorum);
+        remove_inconsistent_columns(session, decoder, &mut candidate).await?;
+        columns = &columns - &candidate.values().flatten().copied().collect();
+        merge_assignments(&mut assignment, candidate);
     }
     decode_columns(session, decoder, &columns, &mut assignment).await?;
     Ok(assignment)
@@ -192,7 +218,9 @@ async fn decode_columns<C: Channel>(
     let [opened] = open(session, Step::InputSyndromes, [&decoder.pack_syndromes(&columns_by_lane)]).await?;
     for (lane, columns) in columns_by_lane.iter().enumerate() {
         for (index, &column) in columns.iter().enumerate() {
-            if let Some(dealers) = decoder.find_correct_dealers(|syndrome| opened.get_value(index, syndrome, lane)) {
+            if let Some(dealers) =
+                decoder.find_correct_dealers(column, |syndrome| opened.get_value(index, syndrome, lane))
+            {
                 assignment.entry(dealers).or_default().push(column);
             }
         }

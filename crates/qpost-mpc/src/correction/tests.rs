@@ -2,6 +2,8 @@ use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use qpost_field::get_party_point;
+
 use super::*;
 use crate::memory::{Action, MemoryNetwork, share_tensor};
 
@@ -17,6 +19,8 @@ struct Fixture {
     degree: usize,
     expected: Shares,
     shares: Shares,
+    /// The servers that lack each input.
+    erasures: BTreeMap<usize, ServerSet>,
     network: MemoryNetwork,
     rng: ChaCha20Rng,
 }
@@ -29,7 +33,8 @@ impl Fixture {
         let tensors = share_tensor(layout, &servers, &mut rng, |input, row, _| Fp::new((input + row) as u32));
         let split_inputs = |tensor: Tensor| tensor.get_shares().chunks(ROW_COUNT).map(<[Fp]>::to_vec).collect();
         let shares: Shares = tensors.into_iter().map(|(id, tensor)| (id, split_inputs(tensor))).collect();
-        Self { servers, threshold, degree, expected: shares.clone(), shares, network: MemoryNetwork::new(1), rng }
+        let (expected, erasures) = (shares.clone(), BTreeMap::new());
+        Self { servers, threshold, degree, expected, shares, erasures, network: MemoryNetwork::new(1), rng }
     }
 
     /// Alters one random row of `input` at `error_count` random servers among the first `server_count`.
@@ -40,19 +45,25 @@ impl Fixture {
         }
     }
 
+    /// Returns each server's outcome and its corrected shares.
+    async fn run_correction(&mut self) -> BTreeMap<ServerId, Result<(Correction, Vec<Vec<Fp>>), MpcError>> {
+        let Self { servers, shares, erasures, degree, threshold, network, .. } = self;
+        let protocol = async |session: &mut Session<_>| {
+            let own_id = session.config.own_id;
+            let is_held = |input| erasures.get(&input).is_none_or(|lacking| !lacking.contains(own_id));
+            let own =
+                Vec::from_iter((0..).zip(&shares[&own_id]).map(|(input, own)| is_held(input).then(|| own.clone())));
+            let (holders, degree, input_count) = (servers.clone(), *degree, own.len());
+            let mut sharings = ClientSharings { holders, degree, input_count, row_count: ROW_COUNT, shares: Some(own) };
+            let correction = correct_sharings(session, &mut sharings, Decoding::Verified, 1).await?;
+            Ok((correction, sharings.shares.unwrap().into_iter().flatten().collect()))
+        };
+        network.run_attempt(servers, ServerId(0), *threshold, protocol).await
+    }
+
     /// Asserts that exactly the inputs `invalid` become zero, and that all other shares are restored.
     async fn assert_correction(&mut self, invalid: &[usize], ambiguous_count: usize) {
-        let Self { servers, shares, degree, .. } = &*self;
-        let (servers, shares, degree) = (servers.clone(), shares.clone(), *degree);
-        let results = self.network.run_attempt(&servers, ServerId(0), self.threshold, async |session| {
-            let shares = shares[&session.config.own_id].clone();
-            let (holders, input_count) = (servers.clone(), shares.len());
-            let mut sharings =
-                ClientSharings { holders, degree, input_count, row_count: ROW_COUNT, shares: Some(shares) };
-            let correction = correct_sharings(session, &mut sharings, Decoding::Verified, 1).await?;
-            Ok((correction, sharings.shares.unwrap()))
-        });
-        for (id, result) in results.await {
+        for (id, result) in self.run_correction().await {
             let ((correction, shares), mut expected) = (result.unwrap(), self.expected[&id].clone());
             assert_eq!((&correction.invalid[..], correction.ambiguous_count), (invalid, ambiguous_count));
             invalid.iter().for_each(|&input| expected[input].fill(Fp::ZERO));
@@ -114,12 +125,72 @@ async fn dealers_that_are_wrong_in_every_input_cause_no_decoding_of_every_input(
 }
 
 #[tokio::test(start_paused = true)]
-async fn missing_share_is_replaced_with_unpredictable_elements() {
-    let servers = (0..2).map(ServerId).collect();
-    let protocol = async |session: &mut _| fill_missing_shares(session, None, ROW_COUNT);
-    let results = MemoryNetwork::new(1).run_attempt(&servers, ServerId(0), 0, protocol).await;
-    let values: BTreeSet<u32> = results.into_values().flat_map(Result::unwrap).map(Fp::value).collect();
-    assert_eq!(values.len(), 2 * ROW_COUNT);
+async fn erasure_costs_half_as_many_syndromes_as_an_error() {
+    // 20 dealers have 10 syndromes, and 14 are a quorum.
+    let mut fixture = Fixture::new(20, 6 * 12);
+    let get_counts = |input: usize| (input % 6, input / 6);
+    for input in 0..6 * 12 {
+        let (error_count, erasure_count) = get_counts(input);
+        fixture.add_errors(input, error_count, 8);
+        fixture.erasures.insert(input, (20 - erasure_count as u16..20).map(ServerId).collect());
+    }
+    let is_invalid = |(errors, erasures): (usize, usize)| 2 * errors + erasures > 10 || errors + erasures > 6;
+    fixture.assert_correction(&Vec::from_iter((0..6 * 12).filter(|&input| is_invalid(get_counts(input)))), 0).await;
+}
+
+/// Servers 0 to 3 cheat, and know the error of server 4, which lacks its share. They add a polynomial that has this
+/// error at server 4 and is zero at servers 5 to 13, so that 14 dealers lie on a wrong polynomial.
+#[tokio::test(start_paused = true)]
+async fn dealers_cannot_alter_an_input_that_an_honest_holder_lacks() {
+    for holder_count in 14..=20 {
+        let (mut fixture, lacking) = (Fixture::new(20, 1), ServerId(4));
+        fixture.servers = (0..holder_count).map(ServerId).collect();
+        fixture.erasures.insert(0, ServerSet::from_iter([lacking]));
+        // The seeded network gives server 4 the same substitute in each run.
+        let draw_substitute =
+            async |session: &mut Session<_>| Ok([(); ROW_COUNT].map(|()| Fp::random(&mut session.rng)));
+        let substitutes = MemoryNetwork::new(1).run_attempt(&fixture.servers, ServerId(0), 4, draw_substitute).await;
+        let evaluate =
+            |id| (5..14).fold(Fp::ONE, |product, root| product * (get_party_point(id) - get_party_point(root)));
+        for (row, &substitute) in substitutes[&lacking].as_ref().unwrap().iter().enumerate() {
+            let scale = (substitute - fixture.expected[&lacking][0][row]) * evaluate(lacking.0).inverse().unwrap();
+            (0..4).for_each(|id| fixture.shares.get_mut(&ServerId(id)).unwrap()[0][row] += scale * evaluate(id));
+        }
+        let invalid: &[usize] = if holder_count < 19 { &[0] } else { &[] };
+        fixture.assert_correction(invalid, usize::from(holder_count < 18)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_that_receives_other_flags_leaves_the_correction() {
+    let mut fixture = Fixture::new(20, 1);
+    let mut is_altered = false;
+    fixture.network.set_interceptor(move |envelope| {
+        let is_dealing = (envelope.sender.0, envelope.receiver.0, envelope.step) == (1, 10, Step::InputShares);
+        if is_dealing && !std::mem::replace(&mut is_altered, true) {
+            // The 17 elements of the masks follow the flags.
+            let index = envelope.payload.len() - 4 * 18;
+            assert_eq!(envelope.payload[index..][..4], [0; 4]);
+            envelope.payload[index] = 1;
+        }
+        Action::Deliver
+    });
+    for (id, result) in fixture.run_correction().await {
+        let expected = if id.0 == 10 {
+            Err(MpcError::InconsistentShares(Step::DegreeCheck))
+        } else {
+            Ok(fixture.expected[&id].clone())
+        };
+        assert!(result.map(|(_, shares)| shares) == expected, "server {id} has a wrong outcome");
+    }
+    assert!(fixture.network.take_evidence().iter().any(|(id, own)| id.0 == 10 && own.accused.contains(ServerId(1))));
+}
+
+#[test]
+fn server_that_lacks_an_input_has_no_shares_to_deal() {
+    let shares = Some(vec![Some(vec![Fp::ONE]), None]);
+    let sharings = ClientSharings { holders: ServerSet::default(), degree: 0, input_count: 2, row_count: 1, shares };
+    assert!(sharings.get_complete_shares().is_none());
 }
 
 #[tokio::test(start_paused = true)]

@@ -52,7 +52,7 @@ async fn run_digit_exchanges<C: Channel>(
         let digits = keys.iter().map(|&key| request_digits(plan, key, sharings));
         [request_coin_mask(participant_count, plan.code_lanes)].into_iter().chain(digits).chain([mask]).collect()
     };
-    let sharings = DigitSharings::new(session, plan, inputs)?;
+    let sharings = DigitSharings::new(plan, inputs)?;
     let tensors = reshare_digits(session, sharings, plan.code_lanes, create_requests).await?;
 
     let mut shares = Matrix::zeros(plan.batches.len(), DIGIT_ELEMENTS);
@@ -67,22 +67,23 @@ async fn run_digit_exchanges<C: Channel>(
 
 /// Returns the result of each request but the last, which is the mask of the degree check.
 ///
-/// A nonzero syndrome is the fault of a dealer or of a client, so the clients' sharings are corrected first. Then
-/// every server deals everything, and a value that is still wrong is its dealer's fault.
+/// A nonzero syndrome is the fault of a dealer or of a client, so the clients' sharings are corrected first, as they
+/// are without dealers. Then every server deals everything, and a value that is still wrong is its dealer's fault.
 async fn reshare_digits<C: Channel>(
     session: &mut Session<C>,
     mut sharings: DigitSharings,
     lanes: usize,
     create_requests: impl Fn(&DigitSharings) -> Vec<Request>,
 ) -> Result<Vec<Tensor>, MpcError> {
-    let mut results = deal_in_slices(session, Step::PollDigits, create_requests(&sharings)).await?;
-    let [mask] = take_array(&mut results);
-    let checked = exchange_witnesses(session, &results, Coin(session.get_transcript())).await?;
-    let dealings: Vec<_> = results.iter().flat_map(Reshared::list_dealings).collect();
-    if verify_dealings(session, &dealings, &checked, &mask.combine_all()).await? {
-        return Ok(results.iter().map(Reshared::combine_all).collect());
+    if sharings.has_dealers() {
+        let mut results = deal_in_slices(session, Step::PollDigits, create_requests(&sharings)).await?;
+        let [mask] = take_array(&mut results);
+        let checked = exchange_witnesses(session, &results, Coin(session.get_transcript())).await?;
+        let dealings: Vec<_> = results.iter().flat_map(Reshared::list_dealings).collect();
+        if verify_dealings(session, &dealings, &checked, &mask.combine_all()).await? {
+            return Ok(results.iter().map(Reshared::combine_all).collect());
+        }
     }
-    drop((results, checked, dealings));
 
     sharings.correct_shares(session, lanes).await?;
     let mut dealings = deal_requests(session, Step::PollDigits, create_requests(&sharings)).await?;

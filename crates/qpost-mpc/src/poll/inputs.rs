@@ -8,14 +8,14 @@ use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::poll::DigitLayout;
 
 use super::plan::PollPlan;
-use crate::correction::{ClientSharings, Decoding, correct_sharings, fill_missing_shares};
+use crate::correction::{ClientSharings, Decoding, correct_sharings};
 use crate::error::require_argument;
 use crate::{Channel, MpcError, Session};
 
 /// The digits of a plan's fetches.
 pub struct DigitInputs {
-    /// The participants that deal first. Unless they hold every fetch, the digits need a correction, in which all
-    /// participants deal.
+    /// The participants that deal first. One that lacks a fetch abstains. If there are none, the digits start with a
+    /// correction, in which all participants deal.
     pub dealers: ServerSet,
     /// This server's `FetchShare::digit_shares` of each fetch that it holds. With `None` it deals nothing, but
     /// receives as usual.
@@ -30,7 +30,7 @@ pub(super) struct DigitSharings {
 }
 
 impl DigitSharings {
-    pub fn new<C: Channel>(session: &mut Session<C>, plan: &PollPlan, inputs: DigitInputs) -> Result<Self, MpcError> {
+    pub fn new(plan: &PollPlan, inputs: DigitInputs) -> Result<Self, MpcError> {
         let has_valid_length = inputs.shares.as_ref().is_none_or(|shares| shares.len() == plan.layouts.len());
         require_argument(has_valid_length, "shares must have one entry for each fetch of the plan")?;
         let mut own_shares = inputs.shares.map(Vec::into_iter);
@@ -46,10 +46,16 @@ impl DigitSharings {
             indices.push(group.input_count);
             group.input_count += 1;
             if let Some((shares, own)) = group.shares.as_mut().zip(own_shares.as_mut().and_then(Iterator::next)) {
-                shares.push(fill_missing_shares(session, own, group.row_count)?);
+                shares.push(own);
             }
         }
+        groups.values().try_for_each(ClientSharings::check_lengths)?;
         Ok(Self { groups, indices })
+    }
+
+    /// Returns whether the fetches can be dealt without a correction.
+    pub fn has_dealers(&self) -> bool {
+        self.groups.values().all(|group| !group.holders.is_empty())
     }
 
     /// Returns the dealers of the fetches with `layout`, which some fetch must have.
@@ -59,8 +65,8 @@ impl DigitSharings {
 
     /// Returns a function from the index of a fetch with `layout` to this server's shares, if it deals.
     pub fn select_shares<'a>(&'a self, layout: DigitLayout) -> Option<impl Fn(usize) -> &'a [Fp]> {
-        let shares = self.groups[&layout].shares.as_ref()?;
-        Some(move |fetch: usize| &shares[self.indices[fetch]][..])
+        let shares = self.groups[&layout].get_complete_shares()?;
+        Some(move |fetch: usize| shares[self.indices[fetch]])
     }
 
     /// Corrects the shares of all participants. A fetch that does not decode gets digits of zero.

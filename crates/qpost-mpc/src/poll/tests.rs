@@ -166,8 +166,9 @@ impl Scenario {
             let get_shares =
                 |fetch: &Fetch| (!fetch.lacking.contains(own_id)).then(|| fetch.shares[index].digit_shares.clone());
             let shares = is_dealer.then(|| fetches.iter().map(get_shares).collect());
-            let mut digits =
-                share_digits(session, &plan, DigitInputs { dealers: participants.clone(), shares }).await?;
+            let is_complete = fetches.iter().all(|fetch| fetch.lacking.is_empty());
+            let dealers = if is_complete { participants.clone() } else { ServerSet::default() };
+            let mut digits = share_digits(session, &plan, DigitInputs { dealers, shares }).await?;
             alter_digits(&mut digits);
             let compute_weights = |group| compute_code_weights(parameters.code_lanes, group, get_party_point(own_id.0));
             let weights = Vec::from_iter((0..parameters.get_group_count()).map(compute_weights));

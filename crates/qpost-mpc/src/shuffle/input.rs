@@ -13,9 +13,8 @@ use qpost_protocol::parameters::{CellLayout, get_degree};
 use super::InputGroup;
 use super::first_stage::{Components, get_component_count};
 use super::grid::{Grid, Slot};
+use super::sharings::Sharings;
 use crate::coin::CHALLENGE_COUNT;
-use crate::correction::{ClientSharings, Decoding, correct_sharings, fill_missing_shares};
-use crate::error::require_argument;
 use crate::open::OpenedTensor;
 use crate::reshare::Checks;
 use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, reshare_all};
@@ -27,7 +26,6 @@ struct Group {
     /// `[i, b; w]`.
     layout: Layout,
     slots: Vec<Slot>,
-    sharings: ClientSharings,
 }
 
 impl Group {
@@ -38,11 +36,17 @@ impl Group {
 
     /// Requests that `dealers` turn `[i, b; w]` into `[i, w; b]`, once for the rows that hold each of `components`. The
     /// slots of other groups are zero.
-    fn create_requests(&self, dealers: &ServerSet, components: &Components, lanes: usize) -> Vec<Request> {
+    fn create_requests(
+        &self,
+        dealers: &ServerSet,
+        shares: Option<&[&[Fp]]>,
+        components: &Components,
+        lanes: usize,
+    ) -> Vec<Request> {
         let create_request = |(component, elements): (usize, &Range<usize>)| {
             let rows = self.get_rows(elements);
             let layout = Layout { column_count: rows.len() * self.layout.lanes, ..self.layout };
-            let source = self.sharings.shares.as_ref().map(|shares| {
+            let source = shares.map(|shares| {
                 let mut source = Tensor::zeros(layout);
                 for (share, slot) in shares.iter().zip(&self.slots) {
                     for (tile, &value) in share[rows.clone()].iter().enumerate() {
@@ -64,48 +68,44 @@ pub(super) struct Inputs {
     pub components: Components,
     threshold: usize,
     groups: Vec<Group>,
+    sharings: Sharings,
 }
 
 impl Inputs {
     /// Assigns the submissions of `groups` to slots, in the order that the transcript seeds.
     pub fn new<C: Channel>(
-        session: &mut Session<C>,
+        session: &Session<C>,
         grid: Grid,
         cell_layout: CellLayout,
         groups: Vec<InputGroup>,
-    ) -> Result<Self, MpcError> {
+        sharings: Sharings,
+    ) -> Self {
         let submission_count = groups.iter().map(|group| group.submission_count).sum();
         let mut slots = grid.assign_slots(submission_count, session.get_transcript()).into_iter();
         let shape = [grid.input_plane_count, grid.block_count, cell_layout.get_element_count()];
         let create_group = |group: InputGroup| {
-            let InputGroup { dealers, holders, lanes, threshold, submission_count: input_count, shares } = group;
-            require_argument(lanes > 0, "the lanes of an input group must be positive")?;
-            let has_valid_length = shares.as_ref().is_none_or(|shares| shares.len() == input_count);
-            require_argument(has_valid_length, "shares must have submission_count entries")?;
-            let layout = Layout::new(shape, lanes, get_degree(threshold, lanes));
-            let row_count = layout.get_tile_count();
-            let fill_shares = |share| fill_missing_shares(session, share, row_count);
-            let shares = shares.map(|shares| shares.into_iter().map(fill_shares).collect()).transpose()?;
-            let sharings = ClientSharings { holders, degree: layout.degree, input_count, row_count, shares };
-            Ok(Group { dealers, layout, slots: slots.by_ref().take(input_count).collect(), sharings })
+            let layout = Layout::new(shape, group.lanes, get_degree(group.threshold, group.lanes));
+            Group { dealers: group.dealers, layout, slots: slots.by_ref().take(group.submission_count).collect() }
         };
-        let groups = groups.into_iter().filter(|group| group.submission_count > 0).map(create_group);
-        let groups: Vec<Group> = groups.collect::<Result<_, MpcError>>()?;
+        let groups: Vec<Group> = groups.into_iter().map(create_group).collect();
         // A row of another group may hold elements of two components, and is then dealt for both.
         let input_lanes = groups.iter().max_by_key(|group| group.slots.len()).map_or(1, |group| group.layout.lanes);
         let threshold = session.config.threshold;
         let component_count = get_component_count(grid.lanes, threshold);
         let components = Components::new(component_count, cell_layout.get_element_count(), input_lanes);
-        Ok(Self { grid, cell_layout, components, threshold, groups })
+        Self { grid, cell_layout, components, threshold, groups, sharings }
     }
 
-    /// Returns one request for each group and component. A nonzero syndrome of theirs does not fail the next verification.
+    /// Returns one request for each group and component. Before the correction, a nonzero syndrome of theirs does not
+    /// fail the next verification.
     pub fn create_requests(&self) -> Vec<Request> {
-        let requests = self
-            .groups
-            .iter()
-            .flat_map(|group| group.create_requests(&group.dealers, &self.components, self.grid.lanes));
-        requests.map(|request| request.with_checks(Checks::DegreeAndInputSyndromes)).collect()
+        let is_corrected = self.sharings.invalid.is_some();
+        let checks = if is_corrected { Checks::DegreeAndSyndromes } else { Checks::DegreeAndInputSyndromes };
+        let requests = self.groups.iter().zip(&self.sharings.groups).flat_map(|(group, sharings)| {
+            let dealers = if is_corrected { &sharings.holders } else { &group.dealers };
+            group.create_requests(dealers, sharings.get_complete_shares().as_deref(), &self.components, self.grid.lanes)
+        });
+        requests.map(|request| request.with_checks(checks)).collect()
     }
 
     /// Adds the `results` of all groups to the input planes, `[i, w; b]`. Each row w has its component's lanes.
@@ -127,31 +127,16 @@ impl Inputs {
         cells
     }
 
-    /// Corrects the holders' shares, and reshares them again. Returns the unverified input planes, and the slots of
-    /// the submissions that do not decode, which are zero.
-    pub async fn correct_cells<C: Channel>(
-        &mut self,
-        session: &mut Session<C>,
-    ) -> Result<(Tensor, BTreeSet<Slot>), MpcError> {
-        let (mut invalid_slots, mut rejected_count) = (BTreeSet::new(), 0);
-        for group in &mut self.groups {
-            let correction =
-                correct_sharings(session, &mut group.sharings, Decoding::Verified, self.grid.lanes).await?;
-            invalid_slots.extend(correction.invalid.iter().map(|&index| group.slots[index]));
-            rejected_count += correction.ambiguous_count;
-        }
-        // Each rejection that dealers may have caused shrinks the anonymity set.
-        let limit = (self.iter_slots().count() / 10).max(2);
-        if rejected_count > limit {
-            return Err(MpcError::TooManyRejections { rejected_count, limit });
-        }
-        let requests = self
-            .groups
-            .iter()
-            .flat_map(|group| group.create_requests(&group.sharings.holders, &self.components, self.grid.lanes))
-            .collect();
-        let results = reshare_all(session, Step::Input, requests).await?;
-        Ok((self.combine_cells(results), invalid_slots))
+    /// Corrects the holders' shares, and reshares them again. Returns the unverified input planes.
+    pub async fn correct_cells<C: Channel>(&mut self, session: &mut Session<C>) -> Result<Tensor, MpcError> {
+        self.sharings.correct_groups(session, self.grid.lanes).await?;
+        Ok(self.combine_cells(reshare_all(session, Step::Input, self.create_requests()).await?))
+    }
+
+    /// Returns the slots of the submissions that do not decode, which are zero.
+    pub fn list_invalid_slots(&self) -> BTreeSet<Slot> {
+        let slots = Vec::from_iter(self.iter_slots());
+        self.sharings.invalid.iter().flatten().map(|&index| *slots[index]).collect()
     }
 
     /// Iterates over the slot of each submission.

@@ -7,6 +7,7 @@ mod pad;
 mod permutation;
 mod prepare;
 mod shares;
+mod sharings;
 mod validate;
 
 use qpost_field::Fp;
@@ -21,6 +22,7 @@ pub(crate) use self::permutation::list_power_counts;
 pub use self::prepare::{Preparation, prepare_shuffle};
 use self::prepare::{Verification, run_preparation};
 pub use self::shares::{ShuffledLayout, ShuffledShares};
+use self::sharings::Sharings;
 use self::validate::validate_cells;
 use crate::error::require_argument;
 use crate::reshare::take_array;
@@ -29,7 +31,8 @@ use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare, re
 
 /// The submissions of one epoch. Everything but `shares` is public, and the same on all participants.
 pub struct InputGroup {
-    /// The servers that deal first. Unless they hold every submission, the group needs a correction.
+    /// The servers that deal first. One that lacks a submission abstains. If there are none, the attempt starts with a
+    /// correction.
     pub dealers: ServerSet,
     /// The servers that deal in a correction, which include `dealers`.
     pub holders: ServerSet,
@@ -78,11 +81,19 @@ async fn run_shuffle<C: Channel>(
     session: &mut Session<C>,
     parameters: &Parameters,
     max_lanes: usize,
-    groups: Vec<InputGroup>,
+    mut groups: Vec<InputGroup>,
     preparation: Option<Preparation>,
 ) -> Result<Shuffled, MpcError> {
     let (threshold, cell_layout) = (session.config.threshold, parameters.get_cell_layout());
     let submission_count = groups.iter().map(|group| group.submission_count).sum();
+    groups.retain(|group| group.submission_count > 0);
+    let descriptions: Vec<_> =
+        groups.iter().map(|group| (&group.dealers, &group.holders, group.lanes, group.submission_count)).collect();
+    session.extend_transcript(&("shuffle", cell_layout, descriptions));
+    let mut sharings = Sharings::new(&mut groups, cell_layout)?;
+    if groups.iter().any(|group| group.dealers.is_empty()) {
+        sharings.correct_groups(session, max_lanes).await?;
+    }
     let preparation = match preparation {
         Some(preparation) => {
             let is_usable = preparation.is_usable(parameters, threshold, max_lanes, submission_count);
@@ -96,12 +107,10 @@ async fn run_shuffle<C: Channel>(
     };
     let Preparation { grid, digest, first_permutations, second_permutations, sealed_permutations, padding, .. } =
         preparation;
-    let descriptions: Vec<_> =
-        groups.iter().map(|group| (&group.dealers, group.lanes, group.submission_count)).collect();
-    session.extend_transcript(&("shuffle", cell_layout, digest, descriptions));
+    session.extend_transcript(&digest);
 
     let grid = grid.fit_submissions(submission_count).unwrap_or(grid);
-    let inputs = Inputs::new(session, grid, cell_layout, groups)?;
+    let inputs = Inputs::new(session, grid, cell_layout, groups, sharings);
     let mut requests = inputs.create_requests();
     requests.extend([
         Request::randomize([grid.filler_plane_count, BODY_ELEMENTS, grid.block_count], grid.lanes),

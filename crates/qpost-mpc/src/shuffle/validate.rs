@@ -44,13 +44,13 @@ pub(super) async fn validate_cells<C: Channel>(
     let syndromes = check.input_syndromes.clone();
     let syndromes = check.finish(session, &Vec::from_iter(&syndromes)).await?;
 
-    let mut rejected_slots = BTreeSet::new();
     if !syndromes.iter().all(OpenedTensor::is_zero) {
         // The constraints of a cell that a dealer has altered would reveal its address.
-        (cells, rejected_slots) = inputs.correct_cells(session).await?;
+        cells = inputs.correct_cells(session).await?;
         (block_counts, coin) = count_and_verify(session, &cells).await?;
     }
 
+    let mut rejected_slots = inputs.list_invalid_slots();
     let plane_count = inputs.grid.input_plane_count;
     let masks = build_zero_mask(masks, session.config.threshold, session.get_own_point());
     let mut constraints = compute_constraints(&cells, inputs.cell_layout, coin);

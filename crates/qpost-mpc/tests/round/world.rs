@@ -155,7 +155,9 @@ impl World {
         let preparations = parking_lot::Mutex::new(preparations);
         let (leader, parameters, lanes, threshold) = (self.get_leader(), &self.parameters, self.lanes, self.threshold);
         let create_input = |group: &SharedGroup, own_id| InputGroup {
-            dealers: group.shares.keys().copied().collect(),
+            dealers: (group.shares.keys().copied())
+                .filter(|_| group.shares.values().flatten().all(|share| !share.is_empty()))
+                .collect(),
             holders: group.shares.keys().copied().collect(),
             lanes: group.lanes,
             threshold,

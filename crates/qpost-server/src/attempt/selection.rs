@@ -36,13 +36,17 @@ pub struct Selection {
     pub incomplete: SubmissionSet,
     /// The servers that deal in a correction.
     pub holders: ServerSet,
-    /// The holders that deal first.
+    /// The holders that deal first, which lack no input. Without any, the attempt starts with a correction.
     pub dealers: ServerSet,
 }
 
 /// Returns the inputs that more than half of `holdings` have. Their candidates come from the smaller half, so a
-/// server that reports more than every honest server adds none.
-fn find_majority_inputs(holdings: &[(ServerId, &Holdings)]) -> SubmissionSet {
+/// server that reports more than every honest server adds none. That needs an honest majority, so it returns `None` for
+/// fewer holdings than `quorum`, which exceeds twice the threshold.
+fn find_majority_inputs(holdings: &[(ServerId, &Holdings)], quorum: usize) -> Option<SubmissionSet> {
+    if holdings.len() < quorum {
+        return None;
+    }
     let mut sets: Vec<&SubmissionSet> = holdings.iter().map(|(_, held)| &held.inputs).collect();
     sets.sort_by_cached_key(|held| held.len());
     sets.truncate(holdings.len().div_ceil(2));
@@ -50,7 +54,7 @@ fn find_majority_inputs(holdings: &[(ServerId, &Holdings)]) -> SubmissionSet {
     let candidates = sets.into_iter().fold(SubmissionSet::default(), |candidates, held| candidates.union(held));
     let lacking_counts = count_lacking(holdings.iter().map(|&(_, held)| held), &candidates);
     let minority = lacking_counts.into_iter().filter(|&(_, count)| 2 * count >= holdings.len());
-    candidates.difference(&minority.map(|(id, _)| id).collect())
+    Some(candidates.difference(&minority.map(|(id, _)| id).collect()))
 }
 
 /// Returns how many of `holdings` lack each of `inputs`, unless none does.
@@ -65,7 +69,13 @@ pub(super) fn count_lacking<'a>(
     counts
 }
 
-/// Selects inputs and at least `quorum` dealers. Returns `None` if there are too few of either.
+/// Returns the `complete` holders if they are `min_count` or all `holders`, and no dealer otherwise. They need no
+/// correction, but must survive the loss of as many servers as all holders do.
+pub fn select_dealers(complete: ServerSet, holders: &ServerSet, min_count: usize) -> ServerSet {
+    if complete.len() >= min_count.min(holders.len()) { complete } else { ServerSet::default() }
+}
+
+/// Selects inputs and at least `quorum` holders. Returns `None` if there are too few of either.
 ///
 /// Servers excuse the omission of an input that more than `threshold` holders lack. Cheaters can report differently
 /// to each server, so the leader must select one that up to `2 threshold` lack, unless it is among a few that would
@@ -77,7 +87,7 @@ pub fn select_inputs(
     is_overdue: impl Fn(SubmissionId) -> bool,
 ) -> Option<Selection> {
     let mut holdings = Vec::from_iter(holdings.iter().copied().filter(|(_, held)| !held.inputs.is_empty()));
-    let candidates = find_majority_inputs(&holdings);
+    let candidates = find_majority_inputs(&holdings, quorum)?;
     holdings.retain(|(_, held)| held.is_informative(&candidates));
     let spare_count = holdings.len().checked_sub(quorum)?;
     let lacking_counts = count_lacking(holdings.iter().map(|&(_, held)| held), &candidates);
@@ -96,8 +106,7 @@ pub fn select_inputs(
     let holders: ServerSet = holdings.iter().map(|&(id, _)| id).collect();
     let complete = holdings.iter().filter(|(_, held)| incomplete.difference(&held.inputs).is_empty());
     let complete: ServerSet = complete.map(|&(id, _)| id).collect();
-    // The complete holders need no correction, but must survive the loss of `threshold` like all holders.
-    let dealers = if complete.len() >= quorum + threshold { complete } else { holders.clone() };
+    let dealers = select_dealers(complete, &holders, quorum + threshold);
     (!inputs.is_empty()).then_some(Selection { inputs, incomplete, holders, dealers })
 }
 
@@ -140,7 +149,8 @@ pub(super) mod tests {
             let is_missing = |server, client| client < 90 && (server + client) % 20 < lacking_count;
             let selection = select_from(&create_holdings(20, is_missing), false).unwrap();
             assert_eq!(selection.inputs, create_set(if lacking_count <= 8 { 0..100 } else { 90..100 }));
-            assert_eq!((selection.holders.len(), selection.dealers.len()), (20, 20));
+            let expected_dealer_count = if lacking_count <= 8 { 0 } else { 20 };
+            assert_eq!((selection.holders.len(), selection.dealers.len()), (20, expected_dealer_count));
         }
     }
 
@@ -165,6 +175,16 @@ pub(super) mod tests {
         holdings[1].is_supplied = false;
         let selection = select_from(&holdings, false).unwrap();
         assert_eq!((selection.holders, selection.incomplete), (create_servers(2..20), create_set([])));
+    }
+
+    #[test]
+    fn invented_inputs_of_an_empty_epoch_are_no_candidates() {
+        let mut holdings = create_holdings(20, |_, _| true);
+        for (round, held) in (0..2).zip(&mut holdings) {
+            held.inputs = (0..1000).map(|client| SubmissionId { round, client: ClientId(client) }).collect();
+        }
+        assert_eq!(find_majority_inputs(&Vec::from_iter((0..).map(ServerId).zip(&holdings[..2])), 14), None);
+        assert_eq!(select_from(&holdings, false), None);
     }
 
     #[test]

@@ -10,7 +10,9 @@ use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::{OpenedFetch, OpenedFetches};
-use crate::attempt::{Attempt, AttemptId, Holdings, HoldingsReport, InputComparison, Manifest, select_inputs};
+use crate::attempt::{
+    Attempt, AttemptId, Holdings, HoldingsReport, InputComparison, Manifest, select_dealers, select_inputs,
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct PollReport {
@@ -30,7 +32,7 @@ impl HoldingsReport for PollReport {
 #[derive(Serialize, Deserialize)]
 pub struct PollInputs {
     pub fetches: SubmissionSet,
-    /// The participants that deal digits first.
+    /// The participants that deal digits first. Without any, the attempt starts with a correction.
     pub dealers: ServerSet,
     /// The participant that broadcasts the headers, unless all have reported the same.
     pub source: Option<ServerId>,
@@ -82,7 +84,11 @@ pub fn build_manifest(
         }
     }
     let source = select_source(attempt, &reports, &selection.inputs);
-    let inputs = PollInputs { fetches: selection.inputs, dealers: selection.dealers, source, rows, window_holders };
+    // A server whose headers differ from the source's treats those shares as missing.
+    let digest = reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.digest);
+    let matching: ServerSet = reports.iter().filter(|(_, own)| Some(own.digest) == digest).map(|&(id, _)| id).collect();
+    let dealers = select_dealers(selection.dealers.intersection(&matching), &participants, quorum + threshold);
+    let inputs = PollInputs { fetches: selection.inputs, dealers, source, rows, window_holders };
     Manifest { participants, inputs }
 }
 
@@ -158,6 +164,7 @@ mod tests {
         let manifest = create_manifest(|server| (0..4, server as u8 % 2));
         assert!(manifest.inputs.source.is_some());
         assert_eq!((manifest.participants.len(), manifest.inputs.fetches.len()), (10, 4));
+        assert_eq!(manifest.inputs.dealers, ServerSet::default());
     }
 
     #[test]

@@ -51,7 +51,7 @@ pub fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, report
         if !are_key_holders || !holders.is_subset(&manifest.participants) || !dealers.is_subset(holders) {
             return Err("it names a dealer that is not a participating key holder");
         }
-        if dealers.len() < state.get_input_quorum(epoch) {
+        if (if dealers.is_empty() { holders } else { dealers }).len() < state.get_input_quorum(epoch) {
             return Err("it names too few dealers");
         }
         let is_pending = |id: SubmissionId| {

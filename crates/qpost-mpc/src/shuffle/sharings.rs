@@ -1,0 +1,51 @@
+//! The clients' sharings of all epochs, and their correction.
+
+use qpost_protocol::parameters::{CellLayout, get_degree};
+
+use super::InputGroup;
+use crate::correction::{ClientSharings, Decoding, correct_sharings};
+use crate::error::require_argument;
+use crate::{Channel, MpcError, Session};
+
+/// The sharings of each group that has submissions.
+pub(super) struct Sharings {
+    pub groups: Vec<ClientSharings>,
+    /// The submissions that do not decode, as indices into the concatenated groups. `None` before the correction.
+    pub invalid: Option<Vec<usize>>,
+}
+
+impl Sharings {
+    /// Takes the shares out of `groups`.
+    pub fn new(groups: &mut [InputGroup], cell_layout: CellLayout) -> Result<Self, MpcError> {
+        let take_sharings = |group: &mut InputGroup| {
+            require_argument(group.lanes > 0, "the lanes of an input group must be positive")?;
+            let sharings = ClientSharings {
+                holders: group.holders.clone(),
+                degree: get_degree(group.threshold, group.lanes),
+                input_count: group.submission_count,
+                row_count: cell_layout.get_element_count().div_ceil(group.lanes),
+                shares: group.shares.take(),
+            };
+            sharings.check_lengths().map(|()| sharings)
+        };
+        Ok(Self { groups: groups.iter_mut().map(take_sharings).collect::<Result<_, _>>()?, invalid: None })
+    }
+
+    /// Corrects the holders' shares of every group. Those of an invalid submission become zero.
+    pub async fn correct_groups<C: Channel>(&mut self, session: &mut Session<C>, lanes: usize) -> Result<(), MpcError> {
+        let (mut invalid, mut submission_count, mut rejected_count) = (Vec::new(), 0, 0);
+        for sharings in &mut self.groups {
+            let correction = correct_sharings(session, sharings, Decoding::Verified, lanes).await?;
+            invalid.extend(correction.invalid.iter().map(|index| submission_count + index));
+            submission_count += sharings.input_count;
+            rejected_count += correction.ambiguous_count;
+        }
+        // Each rejection that dealers may have caused shrinks the anonymity set.
+        let limit = (submission_count / 10).max(2);
+        if rejected_count > limit {
+            return Err(MpcError::TooManyRejections { rejected_count, limit });
+        }
+        self.invalid = Some(invalid);
+        Ok(())
+    }
+}
