@@ -40,6 +40,10 @@ pub enum Malformation {
     Replay,
 }
 
+/// The envelopes of an upload, in their wire encoding.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Envelopes(#[serde(with = "qpost_field::dense")] Elements);
+
 struct Crafter<'a> {
     epoch: &'a Epoch,
     id: SubmissionId,
@@ -97,16 +101,16 @@ impl Crafter<'_> {
         // Both uploads have the same nonce.
         let [own, other] = cells.map(|cell| split_submission(self.epoch, self.id, &keys, &cell, &mut self.rng.clone()));
         let Malformation::WrongShares(count) = self.malformation else { return own };
-        let (nonce, mut envelopes): (Nonce, Elements) = decode(&encode(&own)).unwrap();
+        let (nonce, mut envelopes): (Nonce, Envelopes) = decode(&encode(&own)).unwrap();
         let get_envelope =
             |upload: &SubmissionUpload, index| upload.get_part(self.epoch, self.id, index).split_off(nonce.len());
         let pairs = self.iter_holders().map(|index| (get_envelope(&own, index), get_envelope(&other, index)));
-        replace_envelopes(&mut envelopes, pairs, count);
+        replace_envelopes(&mut envelopes.0, pairs, count);
         decode(&encode(&(nonce, envelopes))).unwrap()
     }
 
     fn create_fetch(&mut self, keys: &[LinkKey], first_column: usize) -> FetchUpload {
-        type Fields = (Nonce, [PollTarget; FETCH_CELLS], Elements);
+        type Fields = (Nonce, [PollTarget; FETCH_CELLS], Envelopes);
         let targets = std::array::from_fn(|poll| PollTarget { window: Window::Recent, column: first_column + poll });
         let nonce: Nonce = std::array::from_fn(|_| Fp::random(&mut self.rng));
         let mut digits =
@@ -115,11 +119,11 @@ impl Crafter<'_> {
         let [own, other] = digits.map(|digits| FetchUpload::new(self.epoch, self.id, keys, nonce, targets, &digits));
         let Malformation::WrongShares(count) = self.malformation else { return own };
         let get_envelope = |upload: &FetchUpload, index| {
-            decode::<Fields>(&encode(&upload.get_part(self.epoch, self.id, index))).unwrap().2.0
+            decode::<Fields>(&encode(&upload.get_part(self.epoch, self.id, index))).unwrap().2.0.0
         };
         let mut fields: Fields = decode(&encode(&own)).unwrap();
         let pairs = self.iter_holders().map(|index| (get_envelope(&own, index), get_envelope(&other, index)));
-        replace_envelopes(&mut fields.2, pairs, count);
+        replace_envelopes(&mut fields.2.0, pairs, count);
         decode(&encode(&fields)).unwrap()
     }
 
