@@ -38,7 +38,21 @@ sources in the same way; otherwise a lying source would get an honest decoder ex
 would lose long histories: 27 GB at 2.5 MB per round takes 18 server lifetimes. So the rate rises to cover retention in
 150 rounds, and the 3 MB budget holds only up to about two windows.
 
+**Lower rates.** By Little's law, the members that lack a window are the join rate times W, divided by a newcomer's rate. At
+10% churn an hour with a full window, 2.5 MB per round is therefore the price of 12% lacking it, and no schedule lowers one
+without raising the other. With a partly filled window, that rate bought little. A newcomer now scales it by the fraction
+of the members that lack the window, down to a quarter or to 80 rounds for the window, and sizes its batches to match. Alone at n = 500 with 210 rows, it
+took 10.8 rounds instead of 3.0, and received 0.87 MB per round instead of 2.7. That is 1.24 times its data instead of 1.07,
+with smaller batches and more rounds of the mesh's own traffic. In that run the second newcomer cost the network 2.9 times its
+data instead of 1.07; the cause was not isolated.
+
+Two versions also slowed down a full window, by the holders of the batch's rows and then by those of the window's oldest row.
+Under churn at n = 60, both let the holders fall to 50 instead of 52. The second left the busiest server at 1.32 MB per round
+instead of 1.34, so it spent margin for no gain. A full window is therefore always repaired at the full rate.
+
 ## Measurements
+
+These predate the lower rates.
 
 Seeded simulation over the real mesh, 6 s rounds, 20 to 50 ms one way, one seed, no bandwidth limit. Factors are
 relative to the newcomer's data. "Received" is counted at the newcomer's sockets. "Network" is the repair payload of

@@ -97,7 +97,7 @@ evicted from the page cache; it served a round again within 1.7 s.
 
 Memory is not constant: 5.2 GB of shares cost 105 MB more than none, and 62 MB more than a tenth as much. Right after
 start-up it is 15 MB either way. A repair batch grows with the stored rows up to a limit of 8 MiB, which this run
-reached. That may explain the difference, but it was not isolated. Repair with several code lanes was not run at this size.
+reached. [allocator.md](allocator.md#memory-that-grew-with-the-dropbox) has the cause and the fix. Repair with several code lanes was not run at this size.
 
 ## Sender restores under short retention
 

@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+mod allocator;
 mod error;
 mod files;
 pub mod localnet;
@@ -15,6 +16,7 @@ mod test_support;
 mod token;
 pub mod volunteer;
 
+pub use allocator::limit_allocator_arenas;
 pub use error::AdminError;
 pub use files::{DirectoryLock, OutputFile, lock_directory, open_environment};
 pub use localnet::find_free_ports;

@@ -11,9 +11,10 @@ use futures::StreamExt;
 use qpost_net::{Credentials, Traffic, connect};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::{ChainPosition, SignerSet};
+use qpost_protocol::code::is_code_usable;
 use qpost_protocol::codec::{decode, encode, hash_value};
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, NetworkId, Secret, Signed};
-use qpost_protocol::parameters::{MIN_SERVERS, get_dealer_quorum, get_reply_degree, get_round_quorum, get_threshold};
+use qpost_protocol::parameters::{MIN_SERVERS, get_dealer_quorum, get_round_quorum, get_threshold};
 use qpost_protocol::restart::{Holdings, LedgerSummary, ServerReport, SurveyPermit};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Response};
 use qpost_protocol::{ServerId, ServerSet};
@@ -133,8 +134,8 @@ pub struct RestartPlan {
     pub are_mailboxes_reset: bool,
     /// The dropbox rows that are given up.
     pub discarded_rows: Range<u64>,
-    /// The servers that must join before polls are answered again.
-    pub poll_shortfall: usize,
+    /// Whether the survivors must re-encode the dropbox before they answer polls again.
+    pub is_reencoding_needed: bool,
 }
 
 /// Returns the end of the last row in `rows` that more than `max_gap_count` of `holdings` lack.
@@ -186,14 +187,10 @@ impl Survey {
             let message = format!("a restart needs {MIN_SURVIVORS} servers, but only {survivor_count} answered");
             return Err(AdminError::InvalidState(message));
         }
-        let (min_threshold, code_lanes) = (get_threshold(survivor_count), ledger.code_lanes.clamp(1, survivor_count));
-        let is_feasible =
-            |&threshold: &usize| get_round_quorum(survivor_count, threshold, code_lanes) <= survivor_count;
-        let max_threshold = (min_threshold..survivor_count).take_while(is_feasible).last().ok_or_else(|| {
-            AdminError::InvalidState(format!(
-                "{survivor_count} servers are too few for a dropbox code with {code_lanes} lanes"
-            ))
-        })?;
+        let min_threshold = get_threshold(survivor_count);
+        // The ledger lowers k as far as the survivors need.
+        let is_feasible = |&threshold: &usize| get_round_quorum(survivor_count, threshold, 1) <= survivor_count;
+        let max_threshold = (min_threshold..survivor_count).take_while(is_feasible).last().unwrap_or(min_threshold);
         let threshold = options.min_threshold.unwrap_or(ledger.threshold).max(min_threshold);
         if threshold > max_threshold {
             return Err(AdminError::InvalidInput(format!(
@@ -207,14 +204,20 @@ impl Survey {
             quorum.is_some_and(|quorum| options.is_discarding_shares || holder_count < quorum)
         };
         // Repair verifies a row against k + t shares.
-        let first_row = find_first_recoverable_row(&holdings, &ledger.rows, survivor_count - code_lanes - threshold);
+        let max_gap_count = survivor_count.checked_sub(ledger.code_lanes.saturating_add(threshold));
+        let first_row =
+            max_gap_count.map_or(ledger.rows.end, |count| find_first_recoverable_row(&holdings, &ledger.rows, count));
         Ok(RestartPlan {
             threshold,
             has_consensus_quorum: 3 * self.holdings.len() > 2 * ledger.members.len(),
             is_sealed_round_voided: is_lost(ledger.sealed_degree, |holding| holding.has_sealed_shares),
             are_mailboxes_reset: is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares),
             discarded_rows: ledger.rows.start..first_row,
-            poll_shortfall: (get_reply_degree(threshold, code_lanes) + 1).saturating_sub(survivor_count),
+            is_reencoding_needed: !is_code_usable(
+                survivor_count,
+                threshold,
+                ledger.code_lanes.clamp(1, survivor_count),
+            ),
             survivors,
         })
     }
@@ -260,11 +263,15 @@ mod tests {
     #[test]
     fn threshold_falls_only_on_request() {
         let error = plan_restart(&create_survey(300, 300), None).unwrap_err().to_string();
-        assert!(error.contains("pass --min-threshold with 60 to 79"), "{error}");
+        assert!(error.contains("pass --min-threshold with 60 to 80"), "{error}");
         let plan = plan_restart(&create_survey(400, 400), None).unwrap();
         assert_eq!((plan.threshold, plan.has_consensus_quorum), (100, true));
         let plan = plan_restart(&create_survey(300, 300), Some(1)).unwrap();
-        assert_eq!((plan.threshold, plan.has_consensus_quorum, plan.poll_shortfall), (60, false, 0));
+        assert_eq!((plan.threshold, plan.has_consensus_quorum, plan.is_reencoding_needed), (60, false, false));
+        for (survivor_count, discarded_rows) in [(100, 10..10), (30, 10..90)] {
+            let plan = plan_restart(&create_survey(survivor_count, survivor_count), Some(1)).unwrap();
+            assert_eq!((plan.is_reencoding_needed, plan.discarded_rows), (true, discarded_rows));
+        }
     }
 
     #[test]

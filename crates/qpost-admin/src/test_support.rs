@@ -34,6 +34,8 @@ pub fn create_healthy_status() -> ServerStatus {
         threshold: 2,
         retained_row_count: 9,
         missing_row_count: 0,
+        code_lanes: 1,
+        reencoding: None,
         waiting_reason: None,
         disk_failure: None,
         contacts: ContactSummary { dialed_count: 9, answered_count: 9, ..Default::default() },

@@ -32,14 +32,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let row = Prf::new(&[0; 32], b"").take_elements(parameters.get_group_count() * STORED_CELL_ELEMENTS);
     let rows = vec![row; WINDOW_SIDE];
 
-    let dropbox = Dropbox::open(&environment, &parameters)?;
+    let dropbox = Dropbox::open(&environment, parameters.column_count)?.get_store(parameters.code_lanes)?.clone();
     let mut end_row = 0;
     while end_row < row_count.max(WINDOW_ROWS) {
         dropbox.write_rows(end_row, &rows)?;
         end_row += rows.len() as u64;
     }
     println!("{end_row} rows of {} bytes", size_of_val(rows[0].as_slice()));
-    report_durations("open", || Dropbox::open(&environment, &parameters).map(drop))?;
+    report_durations("open", || Dropbox::open(&environment, parameters.column_count).map(drop))?;
     report_durations("write one row", || {
         end_row += 1;
         dropbox.write_rows(end_row - 1, &rows[..1])
@@ -47,7 +47,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     report_durations("read one window", || dropbox.read_rows(0..WINDOW_ROWS, &mut |_, chunk| _ = black_box(chunk)))?;
 
     let mut buffer = vec![0; 256 << 10];
-    let segment_names = environment.disk.list_files("dropbox/segments")?;
+    let segment_names = environment.disk.list_files(&format!("dropbox/lanes-{}/segments", parameters.code_lanes))?;
     report_durations("read the same bytes without checks", || {
         let mut remaining_bytes = WINDOW_ROWS * size_of_val(rows[0].as_slice()) as u64;
         for name in &segment_names {

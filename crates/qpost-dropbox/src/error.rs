@@ -25,7 +25,7 @@ pub enum DropboxError {
         expected: usize,
     },
     /// The parameters do not describe a code.
-    #[error("invalid parameters: column_count {column_count} is not a positive multiple of code_lanes {code_lanes}")]
+    #[error("code_lanes {code_lanes} and column_count {column_count} must be powers of two, in ascending order")]
     InvalidParameters {
         /// The columns of a row.
         column_count: usize,

@@ -6,4 +6,4 @@ mod store;
 
 pub use error::DropboxError;
 pub use repair::{RepairConfig, RepairHandle, RepairInbox, RepairView, create_repair_channel, run_repair};
-pub use store::Dropbox;
+pub use store::{CodeStore, Dropbox};

@@ -189,7 +189,7 @@ pub enum Order {
     /// Removes a client permanently.
     RevokeClient(ClientId),
     /// Replaces the parameters. Only `min_threshold`, `threshold_serial`, `epoch_rounds`,
-    /// `retention_rounds` and `storage_budget_bytes` may differ, and `serial` must increase.
+    /// `retention_rounds` and `storage_budget_bytes` may differ, `client_capacity` may rise, and `serial` must increase.
     SetParameters(Signed<Parameters>),
     /// Restarts a network that has lost too many servers or shares.
     Restart(Restart),

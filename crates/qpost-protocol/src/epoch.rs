@@ -53,6 +53,8 @@ pub struct Epoch {
     pub threshold: usize,
     /// l_in, the lanes of a client's sharing.
     pub input_lanes: usize,
+    /// The k from which the layout of a client's poll digits is derived.
+    pub code_lanes: usize,
     /// The key holders, in ascending order of identifier.
     pub holders: Vec<KeyHolder>,
     /// The joint coin that orders the key holders into committees.

@@ -4,6 +4,7 @@ pub mod admission;
 pub mod cell;
 pub mod certificate;
 pub mod chain;
+pub mod code;
 pub mod codec;
 pub mod epoch;
 #[cfg(test)]

@@ -9,6 +9,8 @@ use crate::keys::Signable;
 
 /// The smallest network that survives the loss of 20% of its servers.
 pub const MIN_SERVERS: usize = 10;
+/// The most mailboxes of a network.
+pub const MAX_CLIENT_CAPACITY: usize = 1 << 24;
 /// The number of text bytes in one cell.
 pub const CELL_TEXT_BYTES: usize = 4096;
 /// The size limit of one message.
@@ -51,11 +53,11 @@ pub struct Parameters {
     pub min_threshold: usize,
     /// The latest `serial` with which the organizer let the privacy threshold fall to `min_threshold`.
     pub threshold_serial: u32,
-    /// The number of mailboxes. Every `ClientId` is below it.
+    /// The number of mailboxes. Every `ClientId` is below it. It can only rise.
     pub client_capacity: usize,
     /// Z, the columns of the dropbox.
     pub column_count: usize,
-    /// k, the lanes of the dropbox code. It divides `column_count`.
+    /// k, the lanes of the dropbox code, at founding. It divides `column_count`. The ledger has the current value.
     pub code_lanes: usize,
     /// The longest lifetime of an epoch.
     pub epoch_rounds: u64,
@@ -118,6 +120,16 @@ impl Parameters {
         CellLayout::from_capacity(self.client_capacity)
     }
 
+    /// Returns these parameters for a dropbox code with `code_lanes`.
+    pub fn with_code_lanes(&self, code_lanes: usize) -> Self {
+        Self { code_lanes, ..self.clone() }
+    }
+
+    /// Returns the size of one server's share of a dropbox row.
+    pub fn get_row_bytes(&self) -> u64 {
+        (self.get_group_count() * STORED_CELL_ELEMENTS * size_of::<u32>()) as u64
+    }
+
     /// Returns the number of codewords in a dropbox row.
     pub fn get_group_count(&self) -> usize {
         self.column_count / self.code_lanes
@@ -125,7 +137,7 @@ impl Parameters {
 }
 
 /// The element order of a cell: body, keep bit, one-hot high digit u, one-hot low digit v.
-/// The recipient's index is `high_digit * low_digit_base + low_digit`.
+/// [`split_address`](crate::cell::split_address) gives the digits of a recipient.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellLayout {
     /// The length of u.
@@ -149,6 +161,15 @@ impl CellLayout {
     /// Returns the index of the first element of v.
     pub fn get_low_digit_index(&self) -> usize {
         Self::HIGH_DIGIT_INDEX + self.high_digit_base
+    }
+
+    /// Returns the index in a cell of this layout of the element that has `index` in a cell of the `wider` layout, or
+    /// `None` for an element of a digit that this layout lacks.
+    pub fn find_narrow_index(&self, wider: Self, index: usize) -> Option<usize> {
+        match index.checked_sub(wider.get_low_digit_index()) {
+            None => (index < self.get_low_digit_index()).then_some(index),
+            Some(low_digit) => (low_digit < self.low_digit_base).then_some(self.get_low_digit_index() + low_digit),
+        }
     }
 
     /// Returns the number of field elements in a cell.

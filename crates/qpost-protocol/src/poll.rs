@@ -50,7 +50,7 @@ impl DigitLayout {
 
     /// Returns the layout of the fetches of `epoch`.
     pub fn from_epoch(epoch: &Epoch) -> Self {
-        Self::new(epoch.threshold, epoch.parameters.value.code_lanes)
+        Self::new(epoch.threshold, epoch.code_lanes)
     }
 
     /// Returns the rows of one poll.

@@ -42,7 +42,7 @@ pub struct LedgerSummary {
     pub stage: u64,
     /// t, the privacy threshold.
     pub threshold: usize,
-    /// k, the lanes of the dropbox code.
+    /// The most lanes of a stored dropbox code.
     pub code_lanes: usize,
     /// The membership.
     pub members: Vec<(ServerId, Endpoint)>,
@@ -61,7 +61,7 @@ pub struct Holdings {
     pub has_sealed_shares: bool,
     /// Whether it holds its shares of the mailboxes.
     pub has_mailbox_shares: bool,
-    /// The retained rows that it lacks, in ascending order. The first range may cover held rows too.
+    /// The retained rows that it lacks in every code, in ascending order. The first range may cover held rows too.
     pub missing_rows: Vec<Range<u64>>,
     /// Its key for the signer set of a restart at this stage.
     pub chain_key: Option<VerifyingKey>,

@@ -99,9 +99,10 @@ fn verify_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Resul
 /// Stores this server's code shares of the rows that the genesis declares, starting at row 0.
 pub fn prefill_dropbox(environment: &Environment, mut rows: impl Iterator<Item = Vec<Fp>>) -> Result<(), ServerError> {
     let genesis = read_genesis(environment)?.ok_or(ServerError::NoGenesis)?;
-    let dropbox = Dropbox::open(environment, &genesis.parameters.value)?;
+    let parameters = &genesis.parameters.value;
+    let store = Dropbox::open(environment, parameters.column_count)?.get_store(parameters.code_lanes)?.clone();
     for first_row in (0..genesis.row_count).step_by(PREFILL_BATCH_ROWS) {
-        dropbox.write_rows(first_row, &rows.by_ref().take(PREFILL_BATCH_ROWS).collect::<Vec<_>>())?;
+        store.write_rows(first_row, &rows.by_ref().take(PREFILL_BATCH_ROWS).collect::<Vec<_>>())?;
     }
     Ok(())
 }

@@ -24,5 +24,5 @@ pub use error::ServerError;
 pub use guest::GUEST_STEPS;
 pub use identity::{GENESIS_FILE, IDENTITY_FILE, init_server, install_genesis, prefill_dropbox, read_admission};
 pub use monitoring::{ContactSummary, probe_bootstrap};
-pub use observer::{ByteCounts, Observer, Phase, ServerEvent, ServerStatus};
+pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};
 pub use server::{ServerOptions, run_server};

@@ -80,6 +80,17 @@ pub struct ByteCounts {
     pub received: u64,
 }
 
+/// The progress of a change of the dropbox code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReencodingStatus {
+    /// The lanes of the new code.
+    pub target_lanes: usize,
+    /// The retained rows that this server lacks in it.
+    pub missing_row_count: u64,
+    /// The members that have reported that they hold it.
+    pub complete_member_count: usize,
+}
+
 /// A summary of a server's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerStatus {
@@ -117,6 +128,10 @@ pub struct ServerStatus {
     pub retained_row_count: u64,
     /// The rows within retention that this server lacks.
     pub missing_row_count: u64,
+    /// k, the lanes of the dropbox code on which polls are answered.
+    pub code_lanes: usize,
+    /// The change of k that is in progress.
+    pub reencoding: Option<ReencodingStatus>,
     /// Why the latest attempt aborted, unless a round has committed since.
     pub waiting_reason: Option<String>,
     /// The error of the disk, while the server waits for it to accept writes again.

@@ -227,7 +227,7 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
         relay: Default::default(),
         gateway: Default::default(),
         results: ResultStore::new(&environment),
-        dropbox: Dropbox::open(&environment, &parameters)?,
+        dropbox: Dropbox::open(&environment, parameters.column_count)?,
         repair,
         forwarded_pieces: Default::default(),
         requested_pieces: Default::default(),

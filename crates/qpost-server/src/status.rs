@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use crate::monitoring::run_monitoring;
 use crate::node::Node;
 use crate::routing::Topic;
-use crate::{ByteCounts, ServerError, ServerStatus};
+use crate::{ByteCounts, ReencodingStatus, ServerError, ServerStatus};
 
 fn count_sent_bytes_by_step(node: &Node) -> BTreeMap<String, u64> {
     let mut sent_bytes = node.progress.lock().sent_bytes_by_step.clone();
@@ -27,6 +27,8 @@ pub fn report_status(node: &Node) {
 
 pub fn build_status(node: &Node) -> ServerStatus {
     let state = &node.get_view().state;
+    let codes = &state.codes;
+    let count_missing_rows = |lanes| node.dropbox.count_missing_rows(lanes, state.rows.clone());
     let totals = node.traffic.get_totals();
     let sent_bytes_by_step = count_sent_bytes_by_step(node);
     let (rounds_served, waiting_reason, contacts) = {
@@ -58,7 +60,13 @@ pub fn build_status(node: &Node) -> ServerStatus {
         quorum: state.get_round_quorum(),
         threshold: state.threshold,
         retained_row_count: state.rows.end - state.rows.start,
-        missing_row_count: node.dropbox.count_missing_rows(state.rows.clone()),
+        missing_row_count: count_missing_rows(codes.polled_lanes),
+        code_lanes: codes.polled_lanes,
+        reencoding: codes.is_reencoding().then(|| ReencodingStatus {
+            target_lanes: codes.target_lanes,
+            missing_row_count: count_missing_rows(codes.target_lanes),
+            complete_member_count: state.reencoding.complete_members.len(),
+        }),
         waiting_reason,
         disk_failure: None,
         contacts,

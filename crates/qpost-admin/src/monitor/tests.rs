@@ -68,6 +68,7 @@ impl Fleet {
             round_duration: Duration::from_millis(ROUND_MILLIS),
             start_unix_millis: 0,
             client_capacity: 3,
+            min_column_count: 1,
             row_count: 0,
             changes: Default::default(),
         };
@@ -87,6 +88,7 @@ impl Fleet {
             parameters: self.organizer.read_genesis().unwrap().value.parameters,
             threshold: get_threshold(holders.len()),
             input_lanes: 1,
+            code_lanes: 1,
             holders: self.servers.range(holders).map(create_holder).collect(),
             committee_coin: [0; 32],
         }

@@ -115,7 +115,8 @@ impl Registry {
         let free_count = capacity.saturating_sub(self.clients.len());
         if names.len() > free_count {
             return Err(AdminError::InvalidState(format!(
-                "cannot invite {} clients: only {free_count} of the network's {capacity} mailboxes are free",
+                "cannot invite {} clients: only {free_count} of the network's {capacity} mailboxes are free; \
+                 add more with `qpost network set-parameters --client-capacity`",
                 names.len()
             )));
         }

@@ -54,6 +54,12 @@ fn register_status(registry: &mut Registry, status: &ServerStatus) {
         ("privacy_threshold", "The largest coalition that learns nothing", Some(status.threshold as u64)),
         ("retained_rows", "The dropbox rows within retention", Some(status.retained_row_count)),
         ("missing_rows", "The retained rows that this server lacks", Some(status.missing_row_count)),
+        ("code_lanes", "The lanes of the dropbox code", Some(status.code_lanes as u64)),
+        (
+            "rows_to_reencode",
+            "The rows that this server lacks in a new dropbox code",
+            Some(status.reencoding.map_or(0, |progress| progress.missing_row_count)),
+        ),
         ("disk_failed", "1 while the disk is full or failing", Some(status.disk_failure.is_some().into())),
         ("reachable", "1 if other servers dial this one", find_reachability(&status.contacts).map(u64::from)),
         ("other_versions", "The probed servers with another protocol version", Some(other_version_count)),

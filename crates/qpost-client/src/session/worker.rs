@@ -211,7 +211,9 @@ impl Worker {
                 Some((recipient, frame, cargo)) => (recipient, frame, Some(cargo)),
                 None => (self.get_own_contact(), Frame::Dummy, None),
             };
-        let is_kept = cargo.is_some() || idle_round == IdleRound::Cover;
+        // A lagging server can show a new client an epoch from before its mailbox was added.
+        let has_mailbox = (client.0 as usize) < parameters.client_capacity;
+        let is_kept = cargo.is_some() || (idle_round == IdleRound::Cover && has_mailbox);
         let body = self.secret.seal_body(&recipient, round, &frame, &mut rng);
         let cell = build_cell(parameters.get_cell_layout(), &body, is_kept.then_some(recipient.id));
         let committee = view.committees.get_committee(client, choice);

@@ -1,7 +1,7 @@
 //! The assignment of rows to decoders, and each decoder's cache of decoded rows.
 //!
 //! Decoding a row downloads k shares. The cache makes that a one-time cost, after which the share of any server costs
-//! one transfer. Its files can be deleted at any time.
+//! one transfer, in any code. Its files can be deleted at any time.
 
 use std::convert::Infallible;
 use std::io;
@@ -13,7 +13,7 @@ use twox_hash::XxHash3_64;
 
 use super::codeword::Codeword;
 use super::{Context, RepairView};
-use crate::store::{Geometry, list_numbered_files};
+use crate::store::list_numbered_files;
 
 /// The decoders of a row. A later one is asked only when the earlier ones fail.
 const DECODERS_PER_ROW: usize = 4;
@@ -41,10 +41,10 @@ fn get_file_name(row: u64) -> String {
 }
 
 /// Returns the cached codeword of `row`, unless it is absent or corrupt.
-pub(super) fn load_codeword(disk: &dyn Disk, geometry: Geometry, row: u64) -> Option<Codeword> {
+pub(super) fn load_codeword(disk: &dyn Disk, column_count: usize, row: u64) -> Option<Codeword> {
     let record = disk.read_file(&get_file_name(row)).ok()??;
     let (stored_row, codeword): (u64, Codeword) = decode_record(CACHE_VERSION, &record).ok()?;
-    (stored_row == row && codeword.has_shape(geometry.code_lanes, geometry.get_row_elements())).then_some(codeword)
+    (stored_row == row && codeword.has_shape(column_count)).then_some(codeword)
 }
 
 /// Caches the verified `codeword` of `row`.
@@ -75,14 +75,14 @@ fn prune_cache(disk: &dyn Disk, view: &RepairView, own_id: ServerId) -> io::Resu
 #[cfg(test)]
 mod tests {
     use qpost_field::Fp;
+    use qpost_protocol::code::DropboxCodes;
+    use qpost_protocol::parameters::STORED_CELL_ELEMENTS;
     use qpost_runtime::MemoryDisk;
 
     use super::*;
 
-    const GEOMETRY: Geometry = Geometry { column_count: 1, code_lanes: 1 };
-
     fn create_codeword() -> Codeword {
-        Codeword::new(vec![(ServerId(0), vec![Fp::ONE; GEOMETRY.get_row_elements()].into())])
+        Codeword::new(vec![(ServerId(0), vec![Fp::ONE; STORED_CELL_ELEMENTS].into())])
     }
 
     #[test]
@@ -101,17 +101,17 @@ mod tests {
     fn a_corrupt_truncated_or_misnamed_file_is_a_cache_miss() {
         let disk = MemoryDisk::new();
         save_codeword(&disk, 5, &create_codeword()).unwrap();
-        assert!(load_codeword(&disk, GEOMETRY, 5).is_some());
-        assert!(load_codeword(&disk, Geometry { column_count: 2, code_lanes: 2 }, 5).is_none());
+        assert!(load_codeword(&disk, 1, 5).is_some());
+        assert!(load_codeword(&disk, 2, 5).is_none());
         let record = disk.read_file(&get_file_name(5)).unwrap().unwrap();
         disk.replace_file(&get_file_name(6), &record).unwrap();
-        assert!(load_codeword(&disk, GEOMETRY, 6).is_none());
+        assert!(load_codeword(&disk, 1, 6).is_none());
         for offset in (0..record.len()).step_by(37) {
             let mut corrupt = record.clone();
             corrupt[offset] ^= 1;
             for content in [&corrupt, &record[..offset]] {
                 disk.replace_file(&get_file_name(5), content).unwrap();
-                assert!(load_codeword(&disk, GEOMETRY, 5).is_none());
+                assert!(load_codeword(&disk, 1, 5).is_none());
             }
         }
     }
@@ -120,7 +120,12 @@ mod tests {
     fn pruning_keeps_exactly_the_assigned_rows_within_retention() {
         let disk = MemoryDisk::new();
         (0..100).for_each(|row| save_codeword(&disk, row, &create_codeword()).unwrap());
-        let view = RepairView { rows: 40..90, members: (0..20).map(ServerId).collect(), threshold: 4 };
+        let view = RepairView {
+            rows: 40..90,
+            members: (0..20).map(ServerId).collect(),
+            threshold: 4,
+            codes: DropboxCodes::from_lanes(1),
+        };
         prune_cache(&disk, &view, ServerId(3)).unwrap();
         let expected: Vec<u64> =
             (40..100).filter(|&row| select_decoders(&view.members, row).contains(&ServerId(3))).collect();

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Context;
 use super::message::{
-    MAX_BATCH_ROWS, Message, Request, Response, encode_request, encode_response, parse_message, parse_response,
+    MAX_BATCH_ROWS, Message, Query, Request, Response, encode_request, encode_response, parse_message, parse_response,
 };
 
 /// The quota of a peer's queued requests, each weighted by one more than its row count.
@@ -153,6 +153,8 @@ impl Channel {
 /// Requests that are in flight together. Each gets at most one response, and dropping the set cancels them.
 pub(super) struct RequestSet<'a> {
     context: &'a Context,
+    /// The code of the requests.
+    code_lanes: usize,
     keys: Vec<RequestKey>,
     response_count: usize,
     sender: mpsc::UnboundedSender<(usize, ServerId, Bytes)>,
@@ -160,18 +162,19 @@ pub(super) struct RequestSet<'a> {
 }
 
 impl<'a> RequestSet<'a> {
-    pub fn new(context: &'a Context) -> Self {
+    pub fn new(context: &'a Context, code_lanes: usize) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        Self { context, keys: Vec::new(), response_count: 0, sender, receiver }
+        Self { context, code_lanes, keys: Vec::new(), response_count: 0, sender, receiver }
     }
 
-    /// Sends `request` to `peer`. Its response carries `tag`.
-    pub fn send_request(&mut self, tag: usize, peer: ServerId, request: &Request) {
+    /// Sends `query` to `peer`. Its response carries `tag`.
+    pub fn send_request(&mut self, tag: usize, peer: ServerId, query: &Query) {
         let channel = &self.context.channel;
         let key = RequestKey { peer, id: channel.next_id.fetch_add(1, Ordering::Relaxed) };
         self.keys.push(key);
         channel.state.pending.lock().insert(key, PendingRequest { tag, sender: self.sender.clone() });
-        channel.mesh.send(peer, channel.topic, encode_request(key.id, request));
+        let request = Request { code_lanes: self.code_lanes, query: query.clone() };
+        channel.mesh.send(peer, channel.topic, encode_request(key.id, &request));
     }
 
     pub fn count_pending(&self) -> usize {
@@ -183,7 +186,7 @@ impl<'a> RequestSet<'a> {
     pub async fn receive_response(&mut self, deadline: Instant) -> Option<(usize, ServerId, Response)> {
         let (tag, peer, body) = timeout_at(deadline, self.receiver.recv()).await.ok()??;
         self.response_count += 1;
-        let response = parse_response(&body, self.context.dropbox.get_geometry().get_row_bytes());
+        let response = parse_response(&body, self.context.get_geometry(self.code_lanes).get_row_bytes());
         if response.is_none() {
             self.context.exclude_server(peer, "malformed response");
         }
@@ -208,10 +211,16 @@ mod tests {
     fn a_full_queue_affects_only_its_peer() {
         let (handle, inbox) = create_repair_channel();
         for id in 0..10_000 {
-            handle.deliver_message(ServerId(1), encode_request(id, &Request::StoredShare { row: id }));
+            handle.deliver_message(
+                ServerId(1),
+                encode_request(id, &Request { code_lanes: 1, query: Query::StoredShare { row: id } }),
+            );
             handle.deliver_message(ServerId(3), encode_response(id, &Response::Unavailable));
         }
-        handle.deliver_message(ServerId(2), encode_request(0, &Request::StoredShare { row: 0 }));
+        handle.deliver_message(
+            ServerId(2),
+            encode_request(0, &Request { code_lanes: 1, query: Query::StoredShare { row: 0 } }),
+        );
         let lengths: Vec<_> =
             inbox.0.queues.lock().iter().map(|(peer, queue)| (peer.0, queue.requests.len())).collect();
         assert_eq!(lengths, [(1, MAX_QUEUE_WEIGHT / 2), (2, 1)]);

@@ -8,11 +8,11 @@ use tokio::time::Instant;
 
 use super::Context;
 use super::channel::RequestSet;
-use super::message::{Request, Response};
+use super::message::{Query, Response};
 
 /// One share to download.
 pub(super) struct Download {
-    request: Request,
+    query: Query,
     /// The servers that have not been asked yet, in order of preference.
     candidates: std::vec::IntoIter<ServerId>,
     pending_count: usize,
@@ -20,8 +20,8 @@ pub(super) struct Download {
 }
 
 impl Download {
-    pub fn new(request: Request, candidates: Vec<ServerId>) -> Self {
-        Self { request, candidates: candidates.into_iter(), pending_count: 0, result: None }
+    pub fn new(query: Query, candidates: Vec<ServerId>) -> Self {
+        Self { query, candidates: candidates.into_iter(), pending_count: 0, result: None }
     }
 
     fn is_active(&self) -> bool {
@@ -31,7 +31,7 @@ impl Download {
     /// Returns whether a request was sent.
     fn ask_next_candidate(&mut self, tag: usize, requests: &mut RequestSet<'_>) -> bool {
         let Some(server) = self.candidates.next().filter(|_| self.result.is_none()) else { return false };
-        requests.send_request(tag, server, &self.request);
+        requests.send_request(tag, server, &self.query);
         self.pending_count += 1;
         true
     }
@@ -42,12 +42,13 @@ impl Download {
 /// A download moves to its next candidate on a refusal, or after `hedge_delay`; a late share is still accepted.
 pub(super) async fn fetch_shares(
     context: &Context,
+    code_lanes: usize,
     mut downloads: Vec<Download>,
     hedge_delay: Duration,
 ) -> Vec<Option<(ServerId, Elements)>> {
-    let row_elements = context.dropbox.get_geometry().get_row_elements();
+    let row_elements = context.get_geometry(code_lanes).get_row_elements();
     let count_active = |downloads: &[Download]| downloads.iter().filter(|download| download.is_active()).count();
-    let mut requests = RequestSet::new(context);
+    let mut requests = RequestSet::new(context, code_lanes);
     let mut is_last_wait = false;
     while !is_last_wait {
         is_last_wait = true;

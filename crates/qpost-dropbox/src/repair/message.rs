@@ -4,7 +4,7 @@
 //! receiver discard an unsolicited response without parsing it.
 
 use bytes::Bytes;
-use qpost_field::{Elements, Fp};
+use qpost_field::Elements;
 use qpost_protocol::codec::{decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -16,15 +16,22 @@ const MAX_REQUEST_BYTES: usize = 64 + 10 * MAX_BATCH_ROWS;
 const REQUEST_MARKER: u8 = 0;
 const RESPONSE_MARKER: u8 = 1;
 
-/// Random linear forms of one share of a row.
-pub(super) type Fingerprint = [Fp; FINGERPRINT_ELEMENTS];
+/// Random linear forms of one share of a row: [`FINGERPRINT_ELEMENTS`] for each group of a block.
+pub(super) type Fingerprint = Elements;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Request {
+pub(super) struct Request {
+    /// The code that `query` is about.
+    pub code_lanes: usize,
+    pub query: Query,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Query {
     /// Asks which of `rows` the responder holds.
     Inventory { rows: Vec<u64> },
     /// Asks for the fingerprints of the responder's shares under the challenge that `seed` generates.
-    Fingerprints { seed: [u8; 32], rows: Vec<u64> },
+    Fingerprints { seed: [u8; 32], block_columns: usize, rows: Vec<u64> },
     /// Asks for the responder's share of `row`.
     StoredShare { row: u64 },
     /// Asks a decoder of `row` for the requester's share.
@@ -34,9 +41,9 @@ pub(super) enum Request {
 impl Request {
     /// Returns the number of rows that the request names.
     pub fn get_row_count(&self) -> usize {
-        match self {
-            Self::Inventory { rows } | Self::Fingerprints { rows, .. } => rows.len(),
-            Self::StoredShare { .. } | Self::RepairedShare { .. } => 1,
+        match &self.query {
+            Query::Inventory { rows } | Query::Fingerprints { rows, .. } => rows.len(),
+            Query::StoredShare { .. } | Query::RepairedShare { .. } => 1,
         }
     }
 }
@@ -84,7 +91,8 @@ pub(super) fn parse_message(payload: &Bytes) -> Option<Message> {
 
 /// Returns `None` if `body` is malformed, or longer than any response for shares of `row_bytes`.
 pub(super) fn parse_response(body: &[u8], row_bytes: usize) -> Option<Response> {
-    let max_bytes = 16 + row_bytes.max(MAX_BATCH_ROWS * (1 + 5 * FINGERPRINT_ELEMENTS));
+    // The fingerprints of a batch are shorter than one share.
+    let max_bytes = 16 + row_bytes;
     if body.len() <= max_bytes { decode(body).ok() } else { None }
 }
 
@@ -92,14 +100,23 @@ pub(super) fn parse_response(body: &[u8], row_bytes: usize) -> Option<Response> 
 mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
+    use qpost_field::Fp;
 
     use super::*;
 
     #[test]
     fn accepts_the_largest_batch_and_refuses_a_larger_one() {
-        let request = Request::Fingerprints { seed: [7; 32], rows: vec![u64::MAX; MAX_BATCH_ROWS] };
+        let query =
+            Query::Fingerprints { seed: [7; 32], block_columns: usize::MAX, rows: vec![u64::MAX; MAX_BATCH_ROWS] };
+        let request = Request { code_lanes: usize::MAX, query };
         assert_eq!(parse_message(&encode_request(9, &request)), Some(Message::Request { id: 9, request }));
-        assert_eq!(parse_message(&encode_request(9, &Request::Inventory { rows: vec![0; MAX_BATCH_ROWS + 1] })), None);
+        assert_eq!(
+            parse_message(&encode_request(
+                9,
+                &Request { code_lanes: 1, query: Query::Inventory { rows: vec![0; MAX_BATCH_ROWS + 1] } }
+            )),
+            None
+        );
     }
 
     #[test]
@@ -108,7 +125,8 @@ mod tests {
             Some(Message::Response { id: 3, body }) => parse_response(&body, 4000),
             _ => None,
         };
-        let fingerprints = Response::Fingerprints(vec![Some([-Fp::ONE; FINGERPRINT_ELEMENTS]); MAX_BATCH_ROWS]);
+        let fingerprints =
+            Response::Fingerprints(vec![Some(vec![-Fp::ONE; FINGERPRINT_ELEMENTS].into()); MAX_BATCH_ROWS]);
         for response in [fingerprints, Response::Share(vec![Fp::ONE; 1000].into())] {
             assert_eq!(parse(&response), Some(response));
         }
@@ -120,7 +138,7 @@ mod tests {
 
         #[test]
         fn parses_arbitrary_bytes_without_panic(marker in 0..3u8, variant in 0..5u8, rest: Vec<u8>) {
-            let payload = [[marker].as_slice(), &[0; 8], &[variant], &rest].concat();
+            let payload = [[marker].as_slice(), &[0; 8], &[variant; 2], &rest].concat();
             match parse_message(&payload.into()) {
                 Some(Message::Request { request, .. }) => prop_assert!(request.get_row_count() <= MAX_BATCH_ROWS),
                 Some(Message::Response { body, .. }) => drop(parse_response(&body, 4000)),

@@ -1,4 +1,5 @@
-//! Restores this server's missing rows from its peers, and helps them to restore theirs.
+//! Restores this server's missing rows from its peers, and helps them to restore theirs. Re-encoding is the repair
+//! of one code from the shares of another.
 //!
 //! A server has three roles at once: the [`requester`] of its own missing rows, the [`responder`] that serves stored
 //! shares and fingerprints, and the [`decoder`] of about 1 / n of the rows.
@@ -12,6 +13,7 @@ mod limits;
 mod message;
 mod requester;
 mod responder;
+mod schedule;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -23,6 +25,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_net::{Mesh, Topic};
+use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::{ServerId, ServerSet};
 use qpost_runtime::{Environment, Rng};
 use rand::RngExt;
@@ -32,6 +35,7 @@ use tokio::time::Instant;
 use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
 use self::limits::{RateLimiter, get_download_rate};
+use crate::store::Geometry;
 use crate::{Dropbox, DropboxError};
 
 /// The number of rounds for which a server that sent wrong data is not asked again.
@@ -40,7 +44,7 @@ const EXCLUSION_ROUNDS: u32 = 60;
 const MAX_DECODER_REQUESTS: usize = 1024;
 
 /// What the ledger says about the dropbox.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RepairView {
     /// The rows that are committed and within retention.
     pub rows: Range<u64>,
@@ -48,6 +52,8 @@ pub struct RepairView {
     pub members: ServerSet,
     /// The number of members that may send wrong data.
     pub threshold: usize,
+    /// The codes in use.
+    pub codes: DropboxCodes,
 }
 
 /// The fixed settings of repair.
@@ -114,13 +120,13 @@ impl Context {
         self.view.borrow().clone()
     }
 
-    fn get_code_lanes(&self) -> usize {
-        self.dropbox.get_geometry().code_lanes
+    fn get_geometry(&self, code_lanes: usize) -> Geometry {
+        Geometry { column_count: self.dropbox.get_column_count(), code_lanes }
     }
 
     /// Returns k + t, the number of agreeing servers among which k honest ones determine a codeword.
-    fn get_quorum(&self) -> usize {
-        self.get_code_lanes() + self.view.borrow().threshold
+    fn get_quorum(&self, code_lanes: usize) -> usize {
+        code_lanes + self.view.borrow().threshold
     }
 
     /// Returns the connected members that are not excluded.

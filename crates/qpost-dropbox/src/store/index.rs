@@ -10,7 +10,6 @@ use rangemap::RangeSet;
 use super::segment::{Geometry, Segment, get_segment_rows, list_segments};
 use crate::DropboxError;
 
-pub(super) const INDEX_FILE: &str = "dropbox/index";
 const INDEX_VERSION: u8 = 1;
 
 /// The rows that a server holds. Its size depends on the number of gaps, not of rows.
@@ -24,8 +23,8 @@ pub(super) struct Index {
 impl Index {
     /// Reads the index, or rebuilds it from the segments if it is absent or corrupt.
     pub fn load(disk: &dyn Disk, geometry: Geometry) -> Result<Self, DropboxError> {
-        let segment_indices = list_segments(disk)?;
-        let record = disk.read_file(INDEX_FILE)?.unwrap_or_default();
+        let segment_indices = list_segments(disk, geometry)?;
+        let record = disk.read_file(&geometry.get_index_name())?.unwrap_or_default();
         let (stored_geometry, ranges): (Geometry, Vec<Range<u64>>) = match decode_record(INDEX_VERSION, &record) {
             Ok(content) => content,
             Err(error @ DecodeError::UnsupportedVersion { .. }) => return Err(DropboxError::UnsupportedIndex(error)),
@@ -68,7 +67,7 @@ impl Index {
     /// Replaces the index file atomically.
     pub fn save(&self, disk: &dyn Disk, geometry: Geometry) -> io::Result<()> {
         let ranges: Vec<&Range<u64>> = self.held_rows.iter().collect();
-        disk.replace_file(INDEX_FILE, &encode_record(INDEX_VERSION, &(geometry, ranges)))
+        disk.replace_file(&geometry.get_index_name(), &encode_record(INDEX_VERSION, &(geometry, ranges)))
     }
 
     /// Returns the parts of `rows` that are not held, in ascending order.

@@ -1,173 +1,70 @@
 //! This server's shares of the dropbox rows, on disk.
 
+mod code_store;
 mod index;
 mod segment;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use qpost_field::Fp;
-use qpost_protocol::parameters::Parameters;
-use qpost_runtime::{Disk, Environment};
+use qpost_runtime::Environment;
 
-use self::index::Index;
+pub use self::code_store::CodeStore;
 pub(crate) use self::segment::{Geometry, list_numbered_files};
-use self::segment::{SEGMENT_ROWS, Segment, get_segment_name, list_segments, split_by_segment};
 use crate::DropboxError;
 
-/// The largest chunk that [`Dropbox::read_rows`] visits, unless one row is larger. It fits in an L2 cache.
-const CHUNK_BYTES: usize = 256 << 10;
-
-/// This server's shares of the dropbox rows. Clones share their state.
-///
-/// [`Self::count_missing_rows`] never waits for the disk. The other methods block.
+/// One [`CodeStore`] for each possible number of lanes. Most are empty, and have no files. Clones share their state.
 #[derive(Clone)]
-pub struct Dropbox(Arc<Store>);
-
-struct Store {
-    disk: Arc<dyn Disk>,
-    geometry: Geometry,
-    /// Never held during disk I/O.
-    index: Mutex<Index>,
-    /// Serializes changes to the files.
-    write_lock: Mutex<()>,
+pub struct Dropbox {
+    column_count: usize,
+    stores: Arc<[CodeStore]>,
 }
 
 impl Dropbox {
-    /// Opens the dropbox on the environment's disk. It reads no row, unless the index must be rebuilt.
-    pub fn open(environment: &Environment, parameters: &Parameters) -> Result<Self, DropboxError> {
-        let Parameters { column_count, code_lanes, .. } = *parameters;
-        if column_count == 0 || !column_count.is_multiple_of(code_lanes) {
-            return Err(DropboxError::InvalidParameters { column_count, code_lanes });
+    /// Opens the dropbox on the environment's disk. It blocks, but reads no row unless an index must be rebuilt.
+    pub fn open(environment: &Environment, column_count: usize) -> Result<Self, DropboxError> {
+        if !column_count.is_power_of_two() {
+            return Err(DropboxError::InvalidParameters { column_count, code_lanes: 1 });
         }
-        let (disk, geometry) = (environment.disk.clone(), Geometry { column_count, code_lanes });
-        let index = Mutex::new(Index::load(&*disk, geometry)?);
-        Ok(Self(Arc::new(Store { disk, geometry, index, write_lock: Mutex::new(()) })))
+        let open_store = |exponent: u32| {
+            CodeStore::open(environment.disk.clone(), Geometry { column_count, code_lanes: 1 << exponent })
+        };
+        Ok(Self { column_count, stores: (0..=column_count.ilog2()).map(open_store).collect::<Result<_, _>>()? })
     }
 
-    /// Durably stores consecutive committed `rows`, each in group-major order. Skips rows that are already held or
-    /// have left retention.
-    pub fn write_rows(&self, first_row: u64, rows: &[Vec<Fp>]) -> Result<(), DropboxError> {
-        self.write_numbered_rows((first_row..u64::MAX).zip(rows.iter().map(Vec::as_slice)))
+    /// Returns the shares of the code with `code_lanes`.
+    pub fn get_store(&self, code_lanes: usize) -> Result<&CodeStore, DropboxError> {
+        let store = self.stores.iter().find(|store| store.get_geometry().code_lanes == code_lanes);
+        store.ok_or(DropboxError::InvalidParameters { column_count: self.column_count, code_lanes })
     }
 
-    /// Like [`Self::write_rows`], for rows with any numbers below `u64::MAX`.
-    pub(crate) fn write_numbered_rows<'a>(
-        &self,
-        rows: impl Iterator<Item = (u64, &'a [Fp])>,
-    ) -> Result<(), DropboxError> {
-        let Store { disk, geometry, index, write_lock } = &*self.0;
-        let _write_guard = write_lock.lock();
-        let mut updated_index = index.lock().clone();
-        let (mut segments, mut written_rows) = (BTreeMap::new(), Vec::new());
-        for (row, elements) in rows {
-            let (found, expected) = (elements.len(), geometry.get_row_elements());
-            if found != expected {
-                return Err(DropboxError::InvalidRowLength { found, expected });
-            }
-            if row < updated_index.first_row || updated_index.held_rows.contains(&row) {
-                continue;
-            }
-            let segment = match segments.entry(row / SEGMENT_ROWS) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(Segment::open(&**disk, *geometry, row / SEGMENT_ROWS)?),
-            };
-            segment.write_row(row, elements)?;
-            written_rows.push(row..row + 1);
-        }
-        if written_rows.is_empty() {
-            return Ok(());
-        }
-        // The index lists a row only after the row is durable.
-        segments.values().try_for_each(Segment::sync)?;
-        updated_index.held_rows.extend(written_rows.iter().cloned());
-        updated_index.save(&**disk, *geometry)?;
-        // A reader may have marked other rows as missing since the copy was taken.
-        index.lock().held_rows.extend(written_rows);
-        Ok(())
+    /// Returns how many of `rows` this server does not hold with `code_lanes`. It never waits for the disk.
+    pub fn count_missing_rows(&self, code_lanes: usize, rows: Range<u64>) -> u64 {
+        let row_count = rows.end.saturating_sub(rows.start);
+        self.get_store(code_lanes).map_or(row_count, |store| store.count_missing_rows(rows))
     }
 
-    /// Calls `visit(first_row, elements)` for chunks of consecutive whole rows, in ascending order.
-    ///
-    /// If a row is missing, nothing is visited. If a row is corrupt, no later row is visited, and every corrupt row
-    /// of `rows` is marked as missing, so that repair replaces them all at once.
-    pub fn read_rows(&self, rows: Range<u64>, visit: &mut dyn FnMut(u64, &[Fp])) -> Result<(), DropboxError> {
-        let Store { disk, geometry, index, .. } = &*self.0;
-        if let Some(gap) = index.lock().find_gaps(rows.clone()).first() {
-            return Err(DropboxError::MissingRow(gap.start));
-        }
-        let chunk_rows = (CHUNK_BYTES / geometry.get_row_bytes()).max(1);
-        let (mut chunk, mut first_corrupt_row) = (Vec::new(), None);
-        for (segment_index, part) in split_by_segment(rows) {
-            let mut segment = Segment::open(&**disk, *geometry, segment_index)?;
-            for first_row in part.clone().step_by(chunk_rows) {
-                chunk.clear();
-                for row in (first_row..part.end).take(chunk_rows) {
-                    if let Err(error) = segment.read_row(row, &mut chunk) {
-                        index.lock().held_rows.remove(row..row + 1);
-                        if first_corrupt_row.is_none() {
-                            tracing::warn!(row, %error, "a dropbox row is corrupt on disk");
-                            first_corrupt_row = Some(row);
-                        }
-                    }
-                }
-                if first_corrupt_row.is_none() {
-                    visit(first_row, &chunk);
-                }
-            }
-        }
-        first_corrupt_row.map_or(Ok(()), |row| Err(DropboxError::CorruptRow(row)))
+    /// Returns the parts of `rows` that this server holds in none of the codes with `stored_lanes`, in ascending order.
+    pub fn find_absent_rows(&self, stored_lanes: &BTreeSet<usize>, rows: Range<u64>) -> Vec<Range<u64>> {
+        let stores = stored_lanes.iter().filter_map(|&lanes| self.get_store(lanes).ok());
+        stores.fold(vec![rows], |gaps, store| gaps.into_iter().flat_map(|gap| store.find_missing_rows(gap)).collect())
     }
 
-    /// Returns how many of `rows` this server does not hold.
-    pub fn count_missing_rows(&self, rows: Range<u64>) -> u64 {
-        self.0.index.lock().find_gaps(rows).iter().map(|gap| gap.end - gap.start).sum()
-    }
-
-    /// Forgets the rows below `first_row`, and deletes the segment files that hold no other slot. It needs no free
-    /// space, and touches the disk only when `first_row` enters another segment. The rest of a partly retained
-    /// segment can count as held again after a restart.
+    /// Applies [`CodeStore::remove_rows_before`] to every code.
     pub fn remove_rows_before(&self, first_row: u64) -> Result<(), DropboxError> {
-        let Store { disk, index, write_lock, .. } = &*self.0;
-        let _write_guard = write_lock.lock();
-        let previous_first_row = index.lock().first_row;
-        if first_row <= previous_first_row {
-            return Ok(());
-        }
-        index.lock().held_rows.remove(0..first_row);
-        let first_segment = first_row / SEGMENT_ROWS;
-        if first_segment > previous_first_row / SEGMENT_ROWS {
-            for segment_index in list_segments(&**disk)?.into_iter().filter(|&index| index < first_segment) {
-                disk.remove_file(&get_segment_name(segment_index))?;
-            }
-        }
-        index.lock().first_row = first_row;
-        Ok(())
+        self.stores.iter().try_for_each(|store| store.remove_rows_before(first_row))
     }
 
-    /// Returns the elements of `row`, or `None` if it is missing or unreadable.
-    pub(crate) fn read_row(&self, row: u64) -> Option<Vec<Fp>> {
-        let mut elements = Vec::new();
-        self.read_rows(row..row.checked_add(1)?, &mut |_, chunk| elements.extend_from_slice(chunk)).ok()?;
-        Some(elements)
+    /// Deletes the shares of every code but those with `kept_lanes`. It touches the disk only if there are any.
+    pub fn remove_other_codes(&self, kept_lanes: &BTreeSet<usize>) -> Result<(), DropboxError> {
+        let mut obsolete = self.stores.iter().filter(|store| !kept_lanes.contains(&store.get_geometry().code_lanes));
+        obsolete.try_for_each(CodeStore::remove_all_rows)
     }
 
-    /// Returns whether this server holds `row`.
-    pub(crate) fn has_row(&self, row: u64) -> bool {
-        self.0.index.lock().held_rows.contains(&row)
-    }
-
-    /// Returns the missing parts of `rows` that are within retention, in ascending order.
-    pub fn find_missing_rows(&self, rows: Range<u64>) -> Vec<Range<u64>> {
-        self.0.index.lock().find_retained_gaps(rows)
-    }
-
-    pub(crate) fn get_geometry(&self) -> Geometry {
-        self.0.geometry
+    pub(crate) fn get_column_count(&self) -> usize {
+        self.column_count
     }
 }

@@ -15,8 +15,6 @@ use twox_hash::XxHash3_64;
 
 /// The number of slots in a segment.
 pub(super) const SEGMENT_ROWS: u64 = 256;
-/// The start of the name of a segment. It holds the format version.
-const NAME_PREFIX: &str = "dropbox/segments-v1/";
 /// Slots share no page, so a torn write cannot damage another row.
 const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 8;
@@ -37,6 +35,24 @@ impl Geometry {
     /// Returns the encoded size of one server's share of a row.
     pub fn get_row_bytes(self) -> usize {
         self.get_row_elements() * size_of::<Fp>()
+    }
+
+    /// Returns the directory of the code's files, with a final slash.
+    pub(super) fn get_directory(self) -> String {
+        format!("dropbox/lanes-{}/", self.code_lanes)
+    }
+
+    pub(super) fn get_index_name(self) -> String {
+        self.get_directory() + "index"
+    }
+
+    /// The prefix holds the format version.
+    fn get_segment_prefix(self) -> String {
+        self.get_directory() + "segments-v1/"
+    }
+
+    pub(super) fn get_segment_name(self, segment_index: u64) -> String {
+        format!("{}{segment_index:010}", self.get_segment_prefix())
     }
 
     fn get_slot_bytes(self) -> usize {
@@ -63,7 +79,7 @@ pub(super) struct Segment {
 impl Segment {
     /// Opens or creates the segment with `segment_index`.
     pub fn open(disk: &dyn Disk, geometry: Geometry, segment_index: u64) -> io::Result<Self> {
-        Ok(Self { file: disk.open_file(&get_segment_name(segment_index))?, geometry, buffer: Vec::new() })
+        Ok(Self { file: disk.open_file(&geometry.get_segment_name(segment_index))?, geometry, buffer: Vec::new() })
     }
 
     /// Writes the slot of `row`, which is durable only after [`Self::sync`].
@@ -96,11 +112,6 @@ impl Segment {
     }
 }
 
-/// Returns the file name of a segment.
-pub(super) fn get_segment_name(segment_index: u64) -> String {
-    format!("{NAME_PREFIX}{segment_index:010}")
-}
-
 /// Returns the rows that have a slot in a segment.
 pub(super) fn get_segment_rows(segment_index: u64) -> Range<u64> {
     let first_row = segment_index.saturating_mul(SEGMENT_ROWS);
@@ -108,8 +119,8 @@ pub(super) fn get_segment_rows(segment_index: u64) -> Range<u64> {
 }
 
 /// Returns the indices of the segments on `disk`.
-pub(super) fn list_segments(disk: &dyn Disk) -> io::Result<Vec<u64>> {
-    let mut indices = list_numbered_files(disk, NAME_PREFIX)?;
+pub(super) fn list_segments(disk: &dyn Disk, geometry: Geometry) -> io::Result<Vec<u64>> {
+    let mut indices = list_numbered_files(disk, &geometry.get_segment_prefix())?;
     indices.retain(|&index| index < u64::MAX / SEGMENT_ROWS);
     Ok(indices)
 }

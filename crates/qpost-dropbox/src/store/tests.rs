@@ -1,25 +1,21 @@
-use std::collections::BTreeSet;
-use std::time::Duration;
-
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use qpost_field::Prf;
+use qpost_field::{Fp, Prf};
 use qpost_protocol::codec::encode_record;
-use qpost_runtime::{Entropy, MemoryDisk};
+use qpost_runtime::{Disk, Entropy, MemoryDisk};
 
-use super::index::INDEX_FILE;
+use super::segment::{Segment, list_segments};
 use super::*;
 
 const GEOMETRY: Geometry = Geometry { column_count: 4, code_lanes: 4 };
 const SLOT_BYTES: u64 = 8192;
 
-fn open_with_geometry(disk: &MemoryDisk, geometry: Geometry) -> Result<Dropbox, DropboxError> {
-    let Geometry { column_count, code_lanes } = geometry;
-    let defaults = Parameters::derive_defaults(60, 300, Duration::from_secs(60), 0);
-    Dropbox::open(&Environment::from_disk(Arc::new(disk.clone())), &Parameters { column_count, code_lanes, ..defaults })
+fn open_with_geometry(disk: &MemoryDisk, geometry: Geometry) -> Result<CodeStore, DropboxError> {
+    let dropbox = Dropbox::open(&Environment::from_disk(Arc::new(disk.clone())), geometry.column_count)?;
+    dropbox.get_store(geometry.code_lanes).cloned()
 }
 
-fn open_dropbox(disk: &MemoryDisk) -> Dropbox {
+fn open_dropbox(disk: &MemoryDisk) -> CodeStore {
     open_with_geometry(disk, GEOMETRY).unwrap()
 }
 
@@ -27,12 +23,12 @@ fn generate_row(row: u64) -> Vec<Fp> {
     Prf::new(&[1; 32], &row.to_le_bytes()).take_elements(GEOMETRY.get_row_elements())
 }
 
-fn write_range(dropbox: &Dropbox, rows: Range<u64>) -> Result<(), DropboxError> {
+fn write_range(dropbox: &CodeStore, rows: Range<u64>) -> Result<(), DropboxError> {
     dropbox.write_rows(rows.start, &rows.map(generate_row).collect::<Vec<_>>())
 }
 
 /// Reads `rows`, and asserts that everything visited is correct and in order.
-fn check_range(dropbox: &Dropbox, rows: Range<u64>) -> Result<(), DropboxError> {
+fn check_range(dropbox: &CodeStore, rows: Range<u64>) -> Result<(), DropboxError> {
     let mut next_row = rows.start;
     dropbox.read_rows(rows.clone(), &mut |first_row, chunk| {
         assert_eq!(first_row, next_row);
@@ -73,7 +69,7 @@ fn one_read_marks_all_corrupt_misdirected_and_truncated_rows() {
     let disk = MemoryDisk::new();
     let dropbox = open_dropbox(&disk);
     write_range(&dropbox, 0..300).unwrap();
-    let file = disk.open_file(&get_segment_name(0)).unwrap();
+    let file = disk.open_file(&GEOMETRY.get_segment_name(0)).unwrap();
     file.write_at(70 * SLOT_BYTES + 100, &[0xff; 4]).unwrap();
     let mut slot = vec![0; SLOT_BYTES as usize];
     file.read_at(0, &mut slot).unwrap();
@@ -90,7 +86,7 @@ fn one_read_marks_all_corrupt_misdirected_and_truncated_rows() {
 fn the_rows_of_a_deleted_segment_are_missing_after_a_restart() {
     let disk = MemoryDisk::new();
     write_range(&open_dropbox(&disk), 250..260).unwrap();
-    disk.remove_file(&get_segment_name(0)).unwrap();
+    disk.remove_file(&GEOMETRY.get_segment_name(0)).unwrap();
     assert_eq!(open_dropbox(&disk).find_missing_rows(250..262), [250..256, 260..262]);
 }
 
@@ -109,7 +105,7 @@ fn a_full_disk_loses_nothing_and_removal_frees_space() {
     dropbox.remove_rows_before(258).unwrap();
     write_range(&dropbox, 250..265).unwrap();
     assert_eq!(dropbox.count_missing_rows(0..265), 258);
-    assert_eq!(list_segments(&disk).unwrap(), [1]);
+    assert_eq!(list_segments(&disk, GEOMETRY).unwrap(), [1]);
     check_range(&open_dropbox(&disk), 258..265).unwrap();
 }
 
@@ -124,8 +120,28 @@ fn invalid_arguments_and_foreign_formats_are_errors() {
     for (column_count, code_lanes) in [(0, 4), (4, 0), (6, 4)] {
         assert!(matches!(get_error(column_count, code_lanes), Some(DropboxError::InvalidParameters { .. })));
     }
-    disk.replace_file(INDEX_FILE, &encode_record(200, &())).unwrap();
+    disk.replace_file(&GEOMETRY.get_index_name(), &encode_record(200, &())).unwrap();
     assert!(matches!(get_error(4, 4), Some(DropboxError::UnsupportedIndex(_))));
+}
+
+#[test]
+fn removing_a_code_deletes_only_its_files_and_resumes_after_a_crash() {
+    let disk = MemoryDisk::new();
+    let open_codes = || Dropbox::open(&Environment::from_disk(Arc::new(disk.clone())), 4).unwrap();
+    let dropbox = open_codes();
+    write_range(dropbox.get_store(4).unwrap(), 250..260).unwrap();
+    dropbox.get_store(2).unwrap().write_rows(0, &[generate_row(0).repeat(2)]).unwrap();
+    // The state after a crash between two deletions.
+    [GEOMETRY.get_index_name(), GEOMETRY.get_segment_name(0)].iter().for_each(|name| disk.remove_file(name).unwrap());
+    let dropbox = open_codes();
+    assert_eq!(dropbox.count_missing_rows(4, 250..260), 6);
+    check_range(dropbox.get_store(4).unwrap(), 256..260).unwrap();
+
+    assert_eq!(dropbox.find_absent_rows(&[2, 4].into(), 0..262), [1..256, 260..262]);
+
+    dropbox.remove_other_codes(&[2].into()).unwrap();
+    assert_eq!([dropbox.count_missing_rows(4, 250..260), open_codes().count_missing_rows(2, 0..1)], [10, 0]);
+    assert_eq!(disk.list_files("").unwrap(), disk.list_files("dropbox/lanes-2/").unwrap());
 }
 
 proptest! {
@@ -135,7 +151,7 @@ proptest! {
     fn a_corrupt_index_is_rebuilt(content: Vec<u8>) {
         let disk = MemoryDisk::new();
         write_range(&open_dropbox(&disk), 3..9).unwrap();
-        disk.replace_file(INDEX_FILE, &content).unwrap();
+        disk.replace_file(&GEOMETRY.get_index_name(), &content).unwrap();
         prop_assert_eq!(open_dropbox(&disk).find_missing_rows(0..12), [0..3, 9..12]);
     }
 
@@ -159,7 +175,7 @@ proptest! {
             }
             disk.lose_random_unsynced_writes(&mut rng);
             if is_index_lost {
-                disk.remove_file(INDEX_FILE).unwrap();
+                disk.remove_file(&GEOMETRY.get_index_name()).unwrap();
             }
             let dropbox = open_dropbox(&disk);
             for row in (0..50).filter(|&row| stored_rows.contains(&row) || dropbox.has_row(row)) {

@@ -1,6 +1,7 @@
 //! Applies and records the events of a workload.
 
 use anyhow::Result;
+use qpost_admin::ParameterChanges;
 
 use super::{Driver, Fleet};
 use crate::node::client::ClientCommand;
@@ -134,6 +135,9 @@ impl<F: Fleet> Driver<'_, F> {
                 if clients.index != Some(0) {
                     return Ok(());
                 }
+            }
+            Action::NetworkOrder { min_threshold, client_capacity } if clients.index == Some(0) => {
+                self.fleet.order_changes(&ParameterChanges { min_threshold, client_capacity, ..Default::default() })?;
             }
             // The server reports a kill at a phase itself, and the other events change nothing.
             _ => return Ok(()),

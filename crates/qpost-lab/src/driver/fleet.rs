@@ -1,6 +1,7 @@
 //! What the driver needs from real processes and from a simulation.
 
 use anyhow::Result;
+use qpost_admin::ParameterChanges;
 
 use crate::node::client::ClientCommand;
 use crate::node::server::FaultPlan;
@@ -34,6 +35,8 @@ pub(crate) trait Fleet {
     fn command_client(&mut self, client: usize, command: ClientCommand) -> Result<()>;
     /// Adds the newest servers to a client, as its user would with `qpost client add-server`.
     fn update_bootstrap(&mut self, client: usize) -> Result<()>;
+    /// Signs an order, and submits it in the background until it is confirmed.
+    fn order_changes(&mut self, changes: &ParameterChanges) -> Result<()>;
     /// Applies an action on the network, or one for which [`Action::is_simulation_only`] holds.
     fn apply_fault(&mut self, action: &Action) -> Result<()>;
 }

@@ -142,6 +142,7 @@ impl CommitteeNetwork {
         let attempt = network.run_attempt(members, leader, threshold, async |session| {
             let shares = shares.get(&session.get_config().own_id).map(|own| own.iter().cloned().map(Some).collect());
             let group = InputGroup {
+                client_capacity: self.parameters.client_capacity,
                 dealers: members.clone(),
                 holders: members.clone(),
                 lanes: self.sharing.lanes,

@@ -2,6 +2,7 @@
 
 pub(crate) mod client;
 mod corruption;
+pub(crate) mod organizer;
 pub(crate) mod server;
 
 use std::sync::Arc;

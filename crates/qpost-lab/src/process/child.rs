@@ -81,6 +81,7 @@ pub fn run_child(config: &str) -> Result<()> {
     };
     match serde_json::from_str(config).context("the child configuration is invalid")? {
         ChildConfig::Server { root, server, is_on_loopback, admitted_count } => {
+            qpost_admin::limit_allocator_arenas();
             let directory = NetworkLayout::new(&root).get_server_directory(server);
             let manifest = Manifest::read_manifest(&root)?;
             let environment = open_environment(&directory, Dialer::Server(server), manifest.endpoints.clone())?;

@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qpost_admin::{DirectoryLock, NetworkLayout, lock_directory};
+use qpost_admin::{DirectoryLock, NetworkLayout, Organizer, ParameterChanges, lock_directory};
 use qpost_runtime::{Clock, DirectoryDisk, Environment};
 
 use super::RunOptions;
@@ -17,6 +17,7 @@ use super::provision::{Manifest, prepare_directory};
 use crate::disk;
 use crate::driver::{BOOTSTRAP_SERVER_COUNT, Fleet};
 use crate::node::client::ClientCommand;
+use crate::node::organizer::submit_with_retries;
 use crate::node::server::FaultPlan;
 use crate::record::{Shard, TimedObservation};
 use crate::workload::{Action, Partition, Workload};
@@ -197,6 +198,14 @@ impl Fleet for ProcessFleet<'_> {
         let mut endpoints = self.manifest.list_bootstrap(self.admitted_count);
         endpoints.truncate(BOOTSTRAP_SERVER_COUNT);
         Ok(endpoints.iter().try_for_each(|endpoint| qpost_client::add_bootstrap_server(&environment, endpoint))?)
+    }
+
+    fn order_changes(&mut self, changes: &ParameterChanges) -> Result<()> {
+        let environment = Environment::from_directory(&self.layout.get_organizer_directory())?;
+        let order = Organizer::open(&environment)?.set_parameters(changes)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        std::thread::spawn(move || runtime.block_on(submit_with_retries(environment, order)));
+        Ok(())
     }
 
     fn apply_fault(&mut self, action: &Action) -> Result<()> {

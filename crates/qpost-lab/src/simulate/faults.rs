@@ -6,6 +6,7 @@ use qpost_protocol::parameters::{CommitteeSizes, get_threshold};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngExt};
 
+use super::resize::draw_resize;
 use crate::workload::{Action, DiskState, Event, PHASES, Partition, Workload};
 
 /// The longest fault, and the longest interval between the starts of two faults.
@@ -43,6 +44,8 @@ pub enum Fault {
     Delay,
     /// The fleet grows by up to a half.
     Join,
+    /// The fleet grows until the dropbox is re-encoded, and shrinks from round 20 on. The client capacity rises.
+    Resize,
     /// Clients crash and restart.
     ClientCrash,
     /// Clients are restored from an old copy.
@@ -58,8 +61,8 @@ pub enum Fault {
 impl Fault {
     /// Returns whether the fault is drawn repeatedly, with a start and an end.
     fn is_interval(self) -> bool {
-        use Fault::{ClientCrash, ClientRestore, ClockSkew, Join, ShortEpochs, ShortRetention};
-        !matches!(self, Join | ClientCrash | ClientRestore | ShortEpochs | ShortRetention | ClockSkew)
+        use Fault::{ClientCrash, ClientRestore, ClockSkew, Join, Resize, ShortEpochs, ShortRetention};
+        !matches!(self, Join | Resize | ClientCrash | ClientRestore | ShortEpochs | ShortRetention | ClockSkew)
     }
 }
 
@@ -210,6 +213,9 @@ pub(super) fn add_faults(workload: &mut Workload, faults: &[Fault], round_millis
         schedule.draw_client_fault(client, faults, workload.header.rounds);
     }
     workload.insert_events(schedule.events);
+    if faults.contains(&Fault::Resize) && workload.count_servers() == workload.header.servers && rng.random() {
+        workload.insert_events(draw_resize(&workload.header, rng));
+    }
 }
 
 #[cfg(test)]
@@ -236,7 +242,10 @@ mod tests {
             for Event { action, .. } in workload.events {
                 let target = (action.get_server(), action.get_client());
                 match action {
-                    Action::Send { .. } | Action::ServerJoin { .. } | Action::ClientBackup { .. } => {}
+                    Action::Send { .. }
+                    | Action::ServerJoin { .. }
+                    | Action::ClientBackup { .. }
+                    | Action::NetworkOrder { .. } => {}
                     Action::ServerRestart { disk, .. } => {
                         disk_loss_count += usize::from(disk != DiskState::Keep);
                         assert!(active_faults.remove(&target));

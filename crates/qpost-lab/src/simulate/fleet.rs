@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use qpost_admin::{Network, ProvisionOptions, ServerHost, StartTime, format_client_name, provision_network};
+use qpost_admin::{
+    Network, ParameterChanges, ProvisionOptions, ServerHost, StartTime, format_client_name, provision_network,
+};
 use qpost_protocol::admission::Endpoint;
 use qpost_runtime::{Environment, MemoryDisk, Rng};
 use qpost_server::{ServerOptions, run_server};
@@ -21,6 +23,7 @@ use crate::disk;
 use crate::driver::{BOOTSTRAP_SERVER_COUNT, Fleet};
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
+use crate::node::organizer::submit_with_retries;
 use crate::node::server::{FaultPlan, LabObserver};
 use crate::record::{Observation, TimedObservation, Timeline};
 use crate::workload::{Action, Header, Partition};
@@ -275,6 +278,15 @@ impl Fleet for SimulatedFleet {
         let environment = Environment::from_disk(Arc::new(self.simulation.get_disk(self.clients[client].0)));
         let endpoints = Vec::from_iter(self.endpoints.lock().iter().take(BOOTSTRAP_SERVER_COUNT).cloned());
         Ok(endpoints.iter().try_for_each(|endpoint| qpost_client::add_bootstrap_server(&environment, endpoint))?)
+    }
+
+    fn order_changes(&mut self, changes: &ParameterChanges) -> Result<()> {
+        let order = self.network.organizer.set_parameters(changes)?;
+        let serial =
+            self.network.organizer.get_registry().parameters.as_ref().map_or(0, |parameters| parameters.serial);
+        let host = self.simulation.add_host(&format!("order{serial}"));
+        self.simulation.start_program(host, move |environment| submit_with_retries(environment, order.clone()));
+        Ok(())
     }
 
     fn apply_fault(&mut self, action: &Action) -> Result<()> {

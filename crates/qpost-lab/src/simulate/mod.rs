@@ -4,6 +4,7 @@ mod faults;
 mod fleet;
 mod links;
 mod logging;
+mod resize;
 
 use std::num::NonZeroUsize;
 use std::ops::Range;

@@ -117,6 +117,13 @@ pub enum Action {
     NetworkDelay { servers: Vec<usize>, millis: u64 },
     /// Ends every partition and delay.
     NetworkHeal,
+    /// The organizer submits an order that sets `min_threshold` or raises `client_capacity`.
+    NetworkOrder {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        min_threshold: Option<usize>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        client_capacity: Option<usize>,
+    },
 }
 
 impl Action {

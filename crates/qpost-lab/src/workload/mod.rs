@@ -2,6 +2,7 @@
 
 mod event;
 mod generate;
+mod resize;
 mod scenario;
 
 use std::io::{self, Write};

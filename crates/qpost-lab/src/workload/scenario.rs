@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::resize::add_resize_events;
 use super::{Action, Corruption, DiskState, Event, GeneratorOptions, Header, Load, Partition, Workload};
 
 pub(crate) const PHASES: [Phase; 8] = [
@@ -54,6 +55,8 @@ pub enum Scenario {
     Partition,
     /// Churn, crashes, lost disks, a partition and corrupt servers together.
     Combined,
+    /// The fleet grows fourfold and shrinks back, with wiped disks, while mail from round 0 waits for an absent recipient.
+    Resize,
     /// A long run under churn, with short retention.
     Soak,
 }
@@ -90,7 +93,7 @@ pub fn generate_scenario(scenario: Scenario, options: &GeneratorOptions) -> Resu
     workload.header.name = name;
     match scenario {
         Scenario::Soak => workload.header.retention_rounds = Some(SOAK_RETENTION_ROUNDS),
-        Scenario::Turnover | Scenario::CommitteeKill => {
+        Scenario::Turnover | Scenario::Resize | Scenario::CommitteeKill => {
             workload.events.retain(|event| event.action.get_client() != Some(TESTED_CLIENT));
         }
         _ => {}
@@ -110,6 +113,12 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
     let kill_server = |server| Action::ServerKill { server, phase: None };
     let get_pass_time = |index: usize| index as f64 * FLEET_PASS_ROUNDS / server_count as f64;
     let client = TESTED_CLIENT;
+    if matches!(scenario, Scenario::Turnover | Scenario::Resize) {
+        add_event(-FAULT_TIME, Action::ClientOffline { client });
+        for from in (1..client_count).cycle().take(WAITING_MESSAGE_COUNT) {
+            add_event(-FAULT_TIME, Action::Send { from, to: client, bytes: CELL_TEXT_BYTES });
+        }
+    }
     match scenario {
         Scenario::PhaseKills => {
             for (index, (phase, &server)) in PHASES.into_iter().zip(&servers).enumerate() {
@@ -121,11 +130,11 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
                 );
             }
         }
+        Scenario::Resize => {
+            let end_time = add_resize_events(server_count, client_count, &mut add_event);
+            add_event(end_time, Action::ClientOnline { client });
+        }
         Scenario::Turnover => {
-            add_event(-FAULT_TIME, Action::ClientOffline { client });
-            for from in (1..client_count).cycle().take(WAITING_MESSAGE_COUNT) {
-                add_event(-FAULT_TIME, Action::Send { from, to: client, bytes: CELL_TEXT_BYTES });
-            }
             let mut second_generation = Vec::from_iter(server_count..2 * server_count);
             second_generation[..server_count / 2].shuffle(&mut rng);
             for (index, &server) in servers.iter().chain(&second_generation).enumerate() {

@@ -93,6 +93,7 @@ impl Scenario {
         let endpoint = Endpoint { address: String::new(), transport_key: ExchangeKey([0; 32]) };
         let create_holder = |id| KeyHolder { id, endpoint: endpoint.clone(), epoch_key: ExchangeKey([0; 32]) };
         let epoch = Epoch {
+            code_lanes: self.parameters.code_lanes,
             number: threshold as u64,
             first_round: 0,
             parameters: organizer.sign_value(organizer.get_verifying_key(), self.parameters.clone()),

@@ -6,6 +6,7 @@
 
 use qpost_field::{Fp, Matrix};
 use qpost_protocol::ServerSet;
+use qpost_protocol::cell::{join_digits, split_address};
 use qpost_protocol::parameters::{CellLayout, MAILBOX_ELEMENTS};
 
 use super::{MailboxLayout, MailboxShares};
@@ -25,6 +26,7 @@ pub fn get_mailbox_lanes(max_lanes: usize) -> usize {
 /// The arrangement of the mailboxes in rectangles, `[rectangle, e; lane]`.
 #[derive(Clone, Copy)]
 pub(crate) struct Delivery {
+    /// The layout of the sealed cells, which is narrower than the grid if the capacity has risen since.
     cell_layout: CellLayout,
     client_count: usize,
     high_lanes: usize,
@@ -37,10 +39,10 @@ impl Delivery {
     /// Returns the arrangement for which the fewest sharings are dealt. `max_lanes` must be positive.
     pub fn choose(cell_layout: CellLayout, client_count: usize, kept_count: usize, max_lanes: usize) -> Self {
         let mailbox_lanes = get_mailbox_lanes(max_lanes);
-        let high_base = client_count.div_ceil(cell_layout.low_digit_base);
+        let CellLayout { high_digit_base: high_base, low_digit_base } = CellLayout::from_capacity(client_count);
         let create_candidate = |high_limit: usize| {
             let high_lanes = balance_lanes(high_base, high_limit);
-            let low_lanes = balance_lanes(cell_layout.low_digit_base, max_lanes / high_lanes);
+            let low_lanes = balance_lanes(low_digit_base, max_lanes / high_lanes);
             Self { cell_layout, client_count, high_lanes, low_lanes, mailbox_lanes }
         };
         let count_sharings = |candidate: &Self| {
@@ -57,22 +59,22 @@ impl Delivery {
 
     /// Returns the number of rectangles along the high digit and along the low digit.
     pub fn get_rectangle_counts(&self) -> (usize, usize) {
-        let low_base = self.cell_layout.low_digit_base;
-        (self.client_count.div_ceil(low_base).div_ceil(self.high_lanes), low_base.div_ceil(self.low_lanes))
+        let CellLayout { high_digit_base, low_digit_base } = CellLayout::from_capacity(self.client_count);
+        (high_digit_base.div_ceil(self.high_lanes), low_digit_base.div_ceil(self.low_lanes))
     }
 
     /// Returns the client whose mailbox is in `lane` of `rectangle`, which may exceed `client_count`.
-    fn get_client(&self, rectangle: usize, lane: usize) -> Option<usize> {
-        let (low_base, (_, low_count)) = (self.cell_layout.low_digit_base, self.get_rectangle_counts());
+    fn get_client(&self, rectangle: usize, lane: usize) -> usize {
+        let (_, low_count) = self.get_rectangle_counts();
         let high_digit = rectangle / low_count * self.high_lanes + lane / self.low_lanes;
         let low_digit = rectangle % low_count * self.low_lanes + lane % self.low_lanes;
-        (low_digit < low_base).then_some(high_digit * low_base + low_digit)
+        join_digits(high_digit, low_digit)
     }
 
     /// Returns the rectangle and the lane of the mailbox of `client`.
     fn locate_client(&self, client: usize) -> (usize, usize) {
-        let (low_base, (_, low_count)) = (self.cell_layout.low_digit_base, self.get_rectangle_counts());
-        let (high_digit, low_digit) = (client / low_base, client % low_base);
+        let (_, low_count) = self.get_rectangle_counts();
+        let (high_digit, low_digit) = split_address(client);
         let rectangle = high_digit / self.high_lanes * low_count + low_digit / self.low_lanes;
         (rectangle, high_digit % self.high_lanes * self.low_lanes + low_digit % self.low_lanes)
     }
@@ -89,7 +91,7 @@ impl Delivery {
             Layout::new([high_count * low_count, self.get_lanes(), MAILBOX_ELEMENTS], layout.lanes, layout.degree);
         let source = shares.filter(|shares| shares.get_layout() == layout).map(|shares| {
             Tensor::from_fn(source_layout, |tile, rectangle, lane| {
-                let share = self.get_client(rectangle, lane).and_then(|client| shares.get_share_at(client).get(tile));
+                let share = shares.get_share_at(self.get_client(rectangle, lane)).get(tile);
                 share.copied().unwrap_or_default()
             })
         });
@@ -160,7 +162,7 @@ mod tests {
             for client in 0..client_count {
                 let (rectangle, lane) = delivery.locate_client(client);
                 assert!(rectangle < high_count * low_count && lane < delivery.get_lanes());
-                assert_eq!(delivery.get_client(rectangle, lane), Some(client));
+                assert_eq!(delivery.get_client(rectangle, lane), client);
             }
         }
     }

@@ -5,6 +5,8 @@ mod mailbox;
 mod rows;
 mod select;
 
+use std::collections::BTreeMap;
+
 use qpost_field::Fp;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::position::Position;
@@ -48,14 +50,16 @@ pub struct PublishInput {
     pub coin: Digest,
     /// The number of the first new dropbox row.
     pub first_row: u64,
+    /// The lanes of each dropbox code in which the rows are published. There must be at least one.
+    pub code_lanes: Vec<usize>,
     /// Replaces the last element of every body. See [`qpost_protocol::index::encode_stamp`].
     pub stamp: Fp,
 }
 
 /// The verified outcome of [`publish_cells`].
 pub struct Published {
-    /// This server's code shares of each new row: one stored cell for each group in turn.
-    pub rows: Vec<Vec<Fp>>,
+    /// By the lanes of the code, this server's share of each new row: one stored cell for each group in turn.
+    pub rows: BTreeMap<usize, Vec<Vec<Fp>>>,
     /// This server's shares of the updated mailboxes.
     pub mailboxes: MailboxShares,
     /// The hash of the attempt's dealer sets, coins and opened values.
@@ -66,7 +70,7 @@ pub struct Published {
 /// `lanes` lanes. Call it only once the ledger has sealed the round.
 ///
 /// Repeating it gives the same rows and mailbox contents, whatever the participants and `lanes`. It needs
-/// the product quorum of `lanes`, and a dealer quorum of `code_lanes`.
+/// the product quorum of `lanes`, and a dealer quorum of each of `input.code_lanes`.
 pub async fn publish_cells<C: Channel>(
     session: &mut Session<C>,
     parameters: &Parameters,
@@ -85,10 +89,12 @@ async fn run_publish<C: Channel>(
 ) -> Result<Published, MpcError> {
     let PublishInput { shuffled_layout, shuffled_holders: holders, mailbox_layout, mailbox_holders, first_row, .. } =
         input;
-    let Parameters { column_count, code_lanes, client_capacity, .. } = *parameters;
+    let (Parameters { column_count, client_capacity, .. }, code_lanes) = (parameters.clone(), input.code_lanes);
     require_argument(max_lanes > 0, "lanes must be positive")?;
     require_argument(
-        column_count > 0 && column_count.is_multiple_of(code_lanes),
+        column_count > 0
+            && !code_lanes.is_empty()
+            && code_lanes.iter().all(|&lanes| column_count.is_multiple_of(lanes)),
         "code_lanes must divide column_count",
     )?;
     require_argument(shuffled_layout.is_valid(), "shuffled_layout is out of range")?;
@@ -96,7 +102,7 @@ async fn run_publish<C: Channel>(
     session.extend_transcript(&(
         "publish",
         column_count,
-        code_lanes,
+        &code_lanes,
         client_capacity,
         max_lanes,
         input.coin,
@@ -123,10 +129,10 @@ async fn run_publish<C: Channel>(
     let sealed = SealedCells { layout: shuffled_layout, holders, cells, permutations };
     let ([bodies, addresses], slots) = select_kept_cells(session, sealed, &kept, max_lanes).await?;
 
-    let gather_kept = |source: Tensor, row_count: usize| {
+    let gather_kept = |source: &Tensor, row_count: usize| {
         source.gather_rows(kept.len() / row_count, row_count, |plane, row| Some(slots[plane * row_count + row]))
     };
-    let request = Request::transpose(gather_kept(addresses, kept.len()), balance_lanes(kept.len(), max_lanes));
+    let request = Request::transpose(gather_kept(&addresses, kept.len()), balance_lanes(kept.len(), max_lanes));
     let [addresses] = reshare(session, Step::KeptAddresses, [request]).await?;
 
     let delivery = Delivery::choose(shuffled_layout.get_cell_layout(), client_capacity, kept.len(), max_lanes);
@@ -138,14 +144,18 @@ async fn run_publish<C: Channel>(
 
     let [digits] = take_array(&mut results);
     let elements: Vec<Fp> = positions.iter().map(|position| position.to_element(column_count)).collect();
-    let requests = vec![
-        request_codewords(gather_kept(bodies, code_lanes), parameters.get_group_count()),
-        delivery.request_updated(&digits, &elements, results.pop()),
-    ];
-    let [codewords, mailboxes] = take_array(&mut reshare_verified_sources(session, Step::Results, requests).await?);
+    let request_code = |&lanes: &usize| request_codewords(gather_kept(&bodies, lanes), column_count / lanes);
+    let request_mailboxes = delivery.request_updated(&digits, &elements, results.pop());
+    let requests = code_lanes.iter().map(request_code).chain([request_mailboxes]).collect();
+    drop(bodies);
+    let mut codewords = reshare_verified_sources(session, Step::Results, requests).await?;
+    let [mailboxes] = take_array(&mut codewords);
 
+    let encode_rows = |(&lanes, codewords)| {
+        (lanes, build_rows(codewords, &positions, column_count / lanes, session.get_own_point(), input.stamp))
+    };
     Ok(Published {
-        rows: build_rows(&codewords, &positions, parameters.get_group_count(), session.get_own_point(), input.stamp),
+        rows: code_lanes.iter().zip(&codewords).map(encode_rows).collect(),
         mailboxes: delivery.extract_mailboxes(&mailboxes),
         transcript: session.get_transcript(),
     })

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use qpost_field::{Fp, add_assign};
+use qpost_field::Fp;
 use qpost_protocol::ServerSet;
 use qpost_protocol::parameters::{CellLayout, get_degree};
 
@@ -25,13 +25,15 @@ struct Group {
     dealers: ServerSet,
     /// `[i, b; w]`.
     layout: Layout,
+    /// That of the group's epoch.
+    cell_layout: CellLayout,
     slots: Vec<Slot>,
 }
 
 impl Group {
-    /// Returns the rows of a client's sharing that hold `elements`.
+    /// Returns the rows of a client's sharing that hold `elements` of the current layout, whose digits may be longer.
     fn get_rows(&self, elements: &Range<usize>) -> Range<usize> {
-        elements.start / self.layout.lanes..elements.end.div_ceil(self.layout.lanes)
+        elements.start / self.layout.lanes..elements.end.min(self.layout.column_count).div_ceil(self.layout.lanes)
     }
 
     /// Requests that `dealers` turn `[i, b; w]` into `[i, w; b]`, once for the rows that hold each of `components`. The
@@ -82,10 +84,16 @@ impl Inputs {
     ) -> Self {
         let submission_count = groups.iter().map(|group| group.submission_count).sum();
         let mut slots = grid.assign_slots(submission_count, session.get_transcript()).into_iter();
-        let shape = [grid.input_plane_count, grid.block_count, cell_layout.get_element_count()];
         let create_group = |group: InputGroup| {
+            let cell_layout = CellLayout::from_capacity(group.client_capacity);
+            let shape = [grid.input_plane_count, grid.block_count, cell_layout.get_element_count()];
             let layout = Layout::new(shape, group.lanes, get_degree(group.threshold, group.lanes));
-            Group { dealers: group.dealers, layout, slots: slots.by_ref().take(group.submission_count).collect() }
+            Group {
+                dealers: group.dealers,
+                layout,
+                cell_layout,
+                slots: slots.by_ref().take(group.submission_count).collect(),
+            }
         };
         let groups: Vec<Group> = groups.into_iter().map(create_group).collect();
         // A row of another group may hold elements of two components, and is then dealt for both.
@@ -109,18 +117,23 @@ impl Inputs {
     }
 
     /// Adds the `results` of all groups to the input planes, `[i, w; b]`. Each row w has its component's lanes.
+    /// The digits of an epoch with a smaller capacity are padded with zeros.
     pub fn combine_cells(&self, results: Vec<Tensor>) -> Tensor {
         let layout =
             self.grid.get_layout(self.grid.input_plane_count, self.cell_layout.get_element_count(), self.threshold);
         let mut cells = Tensor::zeros(layout);
         for (group, results) in self.groups.iter().zip(results.chunks(self.components.elements.len())) {
             for (result, elements) in results.iter().zip(&self.components.elements) {
-                let first_row = elements.start - group.get_rows(elements).start * group.layout.lanes;
+                let first_element = group.get_rows(elements).start * group.layout.lanes;
+                let find_row = |element| {
+                    Some((element, group.cell_layout.find_narrow_index(self.cell_layout, element)? - first_element))
+                };
+                let rows = Vec::from_iter(elements.clone().filter_map(find_row));
                 for (tile, plane) in (0..layout.get_tile_count())
                     .flat_map(|tile| (0..layout.plane_count).map(move |plane| (tile, plane)))
                 {
-                    let shares = &result.get_plane(tile, plane)[first_row..][..elements.len()];
-                    add_assign(&mut cells.get_plane_mut(tile, plane)[elements.clone()], shares);
+                    let (shares, sums) = (result.get_plane(tile, plane), cells.get_plane_mut(tile, plane));
+                    rows.iter().for_each(|&(element, row)| sums[element] += shares[row]);
                 }
             }
         }

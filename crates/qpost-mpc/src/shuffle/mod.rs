@@ -41,6 +41,8 @@ pub struct InputGroup {
     /// The threshold of the group's epoch, which may differ from the session's. Each client's sharing
     /// has degree `threshold + lanes - 1`.
     pub threshold: usize,
+    /// The `client_capacity` of the group's epoch, which may be below the current one.
+    pub client_capacity: usize,
     /// The number of submissions.
     pub submission_count: usize,
     /// This server's shares of each submission that it holds, or `None` unless it is one of `holders`.
@@ -86,11 +88,13 @@ async fn run_shuffle<C: Channel>(
 ) -> Result<Shuffled, MpcError> {
     let (threshold, cell_layout) = (session.config.threshold, parameters.get_cell_layout());
     let submission_count = groups.iter().map(|group| group.submission_count).sum();
+    let has_valid_capacity = |group: &InputGroup| group.client_capacity <= parameters.client_capacity;
+    require_argument(groups.iter().all(has_valid_capacity), "an input group exceeds client_capacity")?;
     groups.retain(|group| group.submission_count > 0);
     let descriptions: Vec<_> =
         groups.iter().map(|group| (&group.dealers, &group.holders, group.lanes, group.submission_count)).collect();
     session.extend_transcript(&("shuffle", cell_layout, descriptions));
-    let mut sharings = Sharings::new(&mut groups, cell_layout)?;
+    let mut sharings = Sharings::new(&mut groups)?;
     if groups.iter().any(|group| group.dealers.is_empty()) {
         sharings.correct_groups(session, max_lanes).await?;
     }

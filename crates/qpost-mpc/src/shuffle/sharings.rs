@@ -16,14 +16,14 @@ pub(super) struct Sharings {
 
 impl Sharings {
     /// Takes the shares out of `groups`.
-    pub fn new(groups: &mut [InputGroup], cell_layout: CellLayout) -> Result<Self, MpcError> {
+    pub fn new(groups: &mut [InputGroup]) -> Result<Self, MpcError> {
         let take_sharings = |group: &mut InputGroup| {
             require_argument(group.lanes > 0, "the lanes of an input group must be positive")?;
             let sharings = ClientSharings {
                 holders: group.holders.clone(),
                 degree: get_degree(group.threshold, group.lanes),
                 input_count: group.submission_count,
-                row_count: cell_layout.get_element_count().div_ceil(group.lanes),
+                row_count: CellLayout::from_capacity(group.client_capacity).get_element_count().div_ceil(group.lanes),
                 shares: group.shares.take(),
             };
             sharings.check_lengths().map(|()| sharings)

@@ -161,6 +161,7 @@ impl World {
             holders: group.shares.keys().copied().collect(),
             lanes: group.lanes,
             threshold,
+            client_capacity: parameters.client_capacity,
             submission_count: group.shares.values().next().map_or(0, Vec::len),
             shares: (group.shares.get(&own_id))
                 .map(|shares| shares.iter().map(|share| (!share.is_empty()).then(|| share.clone())).collect()),
@@ -192,6 +193,7 @@ impl World {
             mailbox_holders: self.mailboxes.keys().copied().collect(),
             coin: seal.coin,
             first_row: self.row_count,
+            code_lanes: vec![parameters.code_lanes],
             stamp: STAMP,
         };
         (self.network)
@@ -205,7 +207,7 @@ impl World {
     /// Decodes the new rows, and verifies their checksums.
     pub fn decode_rows(&self, published: &BTreeMap<ServerId, Published>) -> Vec<(Position, Vec<Fp>)> {
         let Parameters { column_count, code_lanes, .. } = self.parameters;
-        let shares = published.iter().map(|(&id, own)| (id, own.rows.concat())).collect();
+        let shares = published.iter().map(|(&id, own)| (id, own.rows[&code_lanes].concat())).collect();
         let elements = reconstruct_elements(&shares, code_lanes, code_lanes - 1).expect("code shares are consistent");
         let decode_cell = |index: usize| {
             let group = &elements[index / code_lanes * code_lanes * STORED_CELL_ELEMENTS..];

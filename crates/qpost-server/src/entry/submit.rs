@@ -32,10 +32,6 @@ pub fn find_accepting_epoch(state: &LedgerState, number: u64, round: Round) -> R
     state.find_open_epoch(number).filter(|_| number == current.number || is_overlapping).ok_or(Refusal::WrongEpoch)
 }
 
-fn is_storage_full(state: &LedgerState) -> bool {
-    state.get_dropbox_bytes() >= state.get_parameters().storage_budget_bytes
-}
-
 /// Returns the epoch and the committee of `header`, if this server is a member and accepts its round.
 pub fn check_header(node: &Node, header: SubmissionHeader) -> Result<(Arc<Epoch>, Vec<ServerId>), Refusal> {
     let (view, id) = (node.get_view(), header.id);
@@ -67,7 +63,7 @@ fn check_submission(node: &Node, header: SubmissionHeader, saved: &SavedShare) -
     if !state.is_submission_pending(saved.epoch, id) {
         return Err(Refusal::WrongRound);
     }
-    if is_storage_full(state) {
+    if state.is_storage_full() {
         return Err(Refusal::StorageFull);
     }
     // A share that a seal passed over was never saved by enough members, and must not block its client.

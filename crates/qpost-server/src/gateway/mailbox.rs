@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use qpost_field::Fp;
 use qpost_protocol::Round;
 use qpost_protocol::reply::{ReplyFormat, ReplyKind};
 use tokio::sync::watch;
@@ -26,7 +27,12 @@ fn send_mailboxes(node: &Node, opened: &OpenedFetches, mailboxes: &CommittedMail
     let layout = mailboxes.shares.get_layout();
     let kind = ReplyKind::Mailbox { version: mailboxes.version, first_row: mailboxes.first_row };
     let format = ReplyFormat { kind, degree: layout.degree, lanes: layout.lanes };
-    let shares = opened.fetches.keys().map(|&client| (client, mailboxes.shares.get_share(client).to_vec()));
+    let shares = opened.fetches.keys().map(|&client| {
+        // A mailbox that was added after the commit is empty.
+        let mut share = mailboxes.shares.get_share(client).to_vec();
+        share.resize(layout.get_row_count(), Fp::ZERO);
+        (client, share)
+    });
     send_reply_shares(node, opened, format, shares);
 }
 

@@ -6,6 +6,7 @@ mod mailbox;
 mod poll_manifest;
 mod polls;
 mod replies;
+mod row_reader;
 mod spare_shares;
 
 use std::collections::BTreeMap;

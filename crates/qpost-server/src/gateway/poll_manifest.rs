@@ -37,16 +37,18 @@ pub struct PollInputs {
     /// The participant that broadcasts the headers, unless all have reported the same.
     pub source: Option<ServerId>,
     pub rows: Range<u64>,
+    /// The leader's choice, since servers learn of a change of the polled code at different times.
+    pub code_lanes: usize,
     pub window_holders: BTreeMap<Window, ServerSet>,
 }
 
 pub fn build_report(attempt: &Attempt<'_>, opened: &OpenedFetches, quorum: usize) -> PollReport {
-    let rows = &attempt.state.rows;
+    let (rows, code_lanes) = (&attempt.state.rows, attempt.state.codes.polled_lanes);
     let mut windows: BTreeSet<_> =
         opened.fetches.values().flat_map(|fetch| fetch.share.targets.map(|target| target.window)).collect();
     windows.retain(|window| {
         let window_rows = window.get_rows(rows.start, rows.end);
-        !window_rows.is_empty() && attempt.node.dropbox.count_missing_rows(window_rows) == 0
+        !window_rows.is_empty() && attempt.node.dropbox.count_missing_rows(code_lanes, window_rows) == 0
     });
     let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
     let inputs = opened.fetches.keys().map(|&client| SubmissionId { round: opened.round, client }).collect();
@@ -72,6 +74,7 @@ pub fn build_manifest(
     quorum: usize,
     threshold: usize,
     rows: Range<u64>,
+    code_lanes: usize,
 ) -> Manifest<PollInputs> {
     let holdings: Vec<_> = reports.iter().map(|(&id, report)| (id, &report.fetches)).collect();
     let selection = select_inputs(&holdings, quorum, threshold, |_| false).unwrap_or_default();
@@ -88,7 +91,7 @@ pub fn build_manifest(
     let digest = reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.digest);
     let matching: ServerSet = reports.iter().filter(|(_, own)| Some(own.digest) == digest).map(|&(id, _)| id).collect();
     let dealers = select_dealers(selection.dealers.intersection(&matching), &participants, quorum + threshold);
-    let inputs = PollInputs { fetches: selection.inputs, dealers, source, rows, window_holders };
+    let inputs = PollInputs { fetches: selection.inputs, dealers, source, rows, code_lanes, window_holders };
     Manifest { participants, inputs }
 }
 
@@ -118,6 +121,9 @@ pub fn check_manifest<'a>(
 ) -> Result<Vec<Option<&'a OpenedFetch>>, &'static str> {
     let latest = attempt.node.get_view();
     check_windows(inputs, &attempt.state.rows, &latest.state.rows)?;
+    if ![attempt.state, &latest.state].iter().any(|state| state.codes.stored_lanes.contains(&inputs.code_lanes)) {
+        return Err("it names a dropbox code that is not stored");
+    }
     let find_fetch = |id: SubmissionId| {
         let fetch = opened.fetches.get(&id.client);
         if id.round != opened.round || id.client.0 as usize >= latest.state.get_parameters().client_capacity {
@@ -155,7 +161,7 @@ mod tests {
             windows: BTreeSet::from([Window::Recent, Window::Archive(9)]),
         };
         let reports = (0..10).map(|server| (ServerId(server), create_report(describe_report(server)))).collect();
-        build_manifest(AttemptId::from_round(0, 3), &reports, 5, 2, 0..5)
+        build_manifest(AttemptId::from_round(0, 3), &reports, 5, 2, 0..5, 1)
     }
 
     #[test]

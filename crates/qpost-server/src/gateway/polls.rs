@@ -15,6 +15,7 @@ use super::fetches::{OpenedFetch, OpenedFetches, forward_fetches, open_fetches};
 use super::headers::HeaderCode;
 use super::poll_manifest::{PollInputs, PollReport, build_manifest, build_report, check_manifest, compare_fetches};
 use super::replies::send_reply_shares;
+use super::row_reader::open_row_reader;
 use crate::attempt::{
     Attempt, AttemptError, AttemptId, Manifest, wait_for_accusations, wait_for_due_attempt, wait_if_excluded,
 };
@@ -44,7 +45,7 @@ async fn wait_for_poll_start(node: &Node, round: Round, stored: &mut watch::Rece
 
 /// Returns the fewest servers that can answer a poll.
 fn get_poll_quorum(state: &LedgerState) -> usize {
-    get_reply_degree(state.threshold, state.get_parameters().code_lanes) + 1
+    get_reply_degree(state.threshold, state.codes.polled_lanes) + 1
 }
 
 /// Computes this server's shares of the replies to `fetches`, which has its version of each fetch of `manifest`.
@@ -61,14 +62,14 @@ async fn compute_replies(
         Some(source) => HeaderCode::new(state, inputs).broadcast_headers(&mut session, source, &mut fetches).await?,
         None => fetches.iter().flatten().map(|fetch| fetch.get_header()).collect(),
     };
-    let plan =
-        PollPlan::new(state.get_parameters(), state.threshold, &headers, inputs.rows.clone(), &inputs.window_holders);
+    let parameters = state.get_parameters().with_code_lanes(inputs.code_lanes);
+    let plan = PollPlan::new(&parameters, state.threshold, &headers, inputs.rows.clone(), &inputs.window_holders);
     let shares = Some(fetches.iter().map(|fetch| fetch.map(|fetch| fetch.share.digit_shares.clone())).collect());
     let digits = share_digits(&mut session, &plan, DigitInputs { dealers: inputs.dealers.clone(), shares }).await?;
 
-    let dropbox = node.dropbox.clone();
+    let (reader, _scan_guard) = open_row_reader(&node.dropbox, inputs.code_lanes);
     let scan = move || {
-        let scanned = scan_windows(&plan, &digits, |rows, visit| dropbox.read_rows(rows, visit));
+        let scanned = scan_windows(&plan, &digits, |rows, visit| reader.read_rows(rows, visit));
         (scanned.inspect_err(|error| tracing::warn!(%error, "cannot scan the dropbox")).ok(), plan, digits)
     };
     let (scanned, plan, digits) = node.environment.run_blocking(scan).await;
@@ -79,7 +80,8 @@ async fn answer_polls(attempt: &Attempt<'_>, opened: &OpenedFetches, leader: Ser
     let (node, state, quorum) = (attempt.node, attempt.state, get_poll_quorum(attempt.state));
     let report = build_report(attempt, opened, quorum);
     let build_manifest = |reports: &_| {
-        Ok(build_manifest(attempt.id, reports, quorum, state.threshold, node.get_view().state.rows.clone()))
+        let rows = node.get_view().state.rows.clone();
+        Ok(build_manifest(attempt.id, reports, quorum, state.threshold, rows, state.codes.polled_lanes))
     };
     let manifest = attempt.agree_on_manifest(leader, &report, build_manifest).await?;
     let inputs = &manifest.inputs;

@@ -54,7 +54,7 @@ pub async fn serve_order(node: &Node, order: Signed<Order>, connection: Connecti
 
 async fn build_report(node: &Node) -> ServerReport {
     let state = &node.get_view().state;
-    let mut missing_rows = node.dropbox.find_missing_rows(state.rows.clone());
+    let mut missing_rows = node.dropbox.find_absent_rows(&state.codes.stored_lanes, state.rows.clone());
     if let excess_count @ 1.. = missing_rows.len().saturating_sub(MAX_REPORTED_RANGES) {
         missing_rows[excess_count].start = missing_rows[0].start;
         missing_rows.drain(..excess_count);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::closing::EpochRelease;
 use super::exclusions::Accusation;
+use super::reencoding::EncodingReport;
 
 /// The most transactions in one block.
 pub const MAX_BLOCK_TRANSACTIONS: usize = 128;
@@ -38,6 +39,8 @@ pub enum Transaction {
     Accuse(Signed<Accusation>),
     /// Marks a member as inactive without waiting for it to miss a commit.
     LeaveServer(Signed<Departure>),
+    /// Counts a member towards the end of a re-encoding of the dropbox.
+    ReportEncoding(Signed<EncodingReport>),
     /// Applies an order of the organizer.
     ApplyOrder(Box<Signed<Order>>),
     /// Records that a key holder has no pending submission of a superseded epoch.

@@ -19,7 +19,7 @@ pub fn build_epoch<'a>(
     number: u64,
     first_round: Round,
     parameters: &Signed<Parameters>,
-    threshold: usize,
+    (threshold, code_lanes): (usize, usize),
     members: impl Iterator<Item = &'a Member>,
     committee_coin: Digest,
 ) -> Epoch {
@@ -31,7 +31,16 @@ pub fn build_epoch<'a>(
         })
         .collect();
     let input_lanes = get_input_lanes(holders.len(), threshold);
-    Epoch { number, first_round, parameters: parameters.clone(), threshold, input_lanes, holders, committee_coin }
+    Epoch {
+        number,
+        first_round,
+        parameters: parameters.clone(),
+        threshold,
+        input_lanes,
+        code_lanes,
+        holders,
+        committee_coin,
+    }
 }
 
 impl LedgerState {
@@ -59,6 +68,7 @@ impl LedgerState {
         self.round - epoch.first_round >= self.get_parameters().epoch_rounds
             || 10 * gone_count.max(unused_count) >= epoch.holders.len()
             || epoch.threshold != self.threshold
+            || epoch.code_lanes != self.codes.polled_lanes
             || epoch.parameters != self.parameters
             || epoch.holders.iter().any(|holder| self.revoked_servers.contains(holder.id))
             || self.has_failing_committee()
@@ -72,8 +82,8 @@ impl LedgerState {
             return;
         }
         let holders = self.get_active_members().into_iter().filter_map(|id| self.members.get(&id));
-        let number = self.epoch.number + 1;
-        let epoch = build_epoch(number, self.round, &self.parameters, self.threshold, holders, self.coin);
+        let (number, sharing) = (self.epoch.number + 1, (self.threshold, self.codes.polled_lanes));
+        let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.coin);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
         self.earlier_epochs.push(OpenEpoch::new(previous, self.round));
         self.members.values_mut().for_each(|member| member.is_current_key_lost = false);

@@ -95,6 +95,7 @@ impl LedgerState {
     /// Moves the members that satisfy `predicate` to the departed servers. The threshold stays.
     pub(super) fn remove_members(&mut self, predicate: impl Fn(ServerId, &Member) -> bool) {
         for (id, member) in self.members.extract_if(.., |&id, member| predicate(id, member)) {
+            self.reencoding.complete_members.remove(id);
             let verifying_key = member.admission.keys.value.verifying_key;
             let last_contact = Some((member.get_endpoint().clone(), self.round));
             self.departed_servers.insert(id, DepartedServer { verifying_key, last_contact });

@@ -9,6 +9,7 @@ mod epochs;
 mod exclusions;
 mod members;
 mod proposals;
+mod reencoding;
 mod restart;
 mod state;
 #[cfg(test)]
@@ -33,6 +34,7 @@ pub use self::closing::{EpochRelease, MAX_LEDGER_LAG_ROUNDS};
 pub use self::epochs::EPOCH_OVERLAP_ROUNDS;
 pub use self::exclusions::Accusation;
 use self::proposals::Proposals;
+pub use self::reencoding::EncodingReport;
 pub use self::state::{LedgerState, SealedRound};
 pub use self::transactions::ANNOUNCEMENT_ROUNDS;
 pub use self::view::{LedgerView, SnapshotError};

@@ -27,6 +27,7 @@ enum TransactionKey {
     AnnounceChainKey(ServerId),
     JoinClient(ClientId),
     ReleaseEpoch(u64, ServerId),
+    ReportEncoding(ServerId),
 }
 
 impl TransactionKey {
@@ -40,6 +41,7 @@ impl TransactionKey {
             Transaction::Accuse(accusation) => Self::Accuse(accusation.value.accuser),
             Transaction::LeaveServer(departure) => Self::LeaveServer(departure.value.server),
             Transaction::ReleaseEpoch(release) => Self::ReleaseEpoch(release.value.epoch, release.value.server),
+            Transaction::ReportEncoding(report) => Self::ReportEncoding(report.value.server),
             Transaction::ApplyOrder(order) => match &order.value {
                 Order::RevokeServer(id) => Self::RevokeServer(*id),
                 Order::RevokeClient(id) => Self::RevokeClient(*id),
@@ -75,14 +77,14 @@ impl Proposals {
         self.transactions.values()
     }
 
-    /// Returns whether a transaction needs a block of its own. A routine key change or a release waits for the
-    /// next seal or commit.
+    /// Returns whether a transaction needs a block of its own. A routine key change, a release or an encoding report
+    /// waits for the next seal or commit.
     pub fn has_urgent_transaction(&self, state: &LedgerState, round: Round) -> bool {
         self.iter_transactions().any(|transaction| {
             let is_routine = match transaction {
                 Transaction::AnnounceKey(announcement) => !announcement.value.is_current_key_lost,
                 Transaction::AnnounceChainKey(announcement) => !announcement.value.is_current_key_lost,
-                Transaction::ReleaseEpoch(_) => true,
+                Transaction::ReleaseEpoch(_) | Transaction::ReportEncoding(_) => true,
                 _ => false,
             };
             !is_routine && state.check_transaction(transaction, round).is_ok()

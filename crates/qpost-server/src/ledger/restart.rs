@@ -22,7 +22,7 @@ impl LedgerState {
             id: self.compute_id(),
             stage: self.stage,
             threshold: self.threshold,
-            code_lanes: self.get_parameters().code_lanes,
+            code_lanes: self.codes.stored_lanes.iter().copied().fold(1, usize::max),
             members: self.members.iter().map(|(&id, member)| (id, member.get_endpoint().clone())).collect(),
             rows: self.rows.clone(),
             sealed_degree: self.sealed.as_ref().map(|sealed| sealed.seal.layout.get_degree()),
@@ -31,14 +31,14 @@ impl LedgerState {
     }
 
     /// Refuses a restart of a network that has made progress since the survey, or after which no
-    /// round could commit.
+    /// round could commit with any code.
     pub(super) fn is_restart_allowed(&self, restart: &Restart) -> bool {
         let survivor_count = self.get_member_set().intersection(&restart.survivors).len();
         restart.stage == self.stage
             && restart.signers.value.position == ChainPosition::from_restart_stage(self.stage)
             && restart.signers.value.keys.len() == restart.signer_ids.len()
             && restart.first_row <= self.rows.end
-            && self.are_parameters_allowed(&restart.parameters.value, survivor_count)
+            && self.are_parameters_allowed(&restart.parameters.value, survivor_count, 1)
     }
 
     /// Applies an allowed restart. The changed parameters start a new epoch.
@@ -55,6 +55,7 @@ impl LedgerState {
         }
         self.rows.start = self.rows.start.max(restart.first_row);
         self.chain = ChainState::from_root(&restart.signers, restart.signer_ids.clone(), self.round);
+        self.adapt_codes();
         self.stage += 1;
     }
 

@@ -6,12 +6,11 @@ use std::sync::Arc;
 
 use qpost_mpc::MailboxLayout;
 use qpost_protocol::admission::Genesis;
+use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
-use qpost_protocol::parameters::{
-    Parameters, STORED_CELL_ELEMENTS, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold,
-};
+use qpost_protocol::parameters::{Parameters, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold};
 use qpost_protocol::wire::Outcome;
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
@@ -22,6 +21,7 @@ use super::closing::OpenEpoch;
 use super::directory::Directory;
 use super::exclusions::Exclusions;
 use super::members::{DepartedServer, Member};
+use super::reencoding::Reencoding;
 
 /// A round that is sealed but not committed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -94,6 +94,8 @@ pub struct LedgerState {
     pub rows: Range<u64>,
     /// Pairs of a round and the row count at that time, from which retention is derived.
     pub row_checkpoints: VecDeque<(Round, u64)>,
+    pub codes: DropboxCodes,
+    pub reencoding: Reencoding,
 }
 
 impl LedgerState {
@@ -102,8 +104,9 @@ impl LedgerState {
         let members: BTreeMap<_, _> =
             genesis.servers.iter().map(|server| (server.get_id(), Member::from_admission(server.clone()))).collect();
         let threshold = get_threshold(members.len()).max(genesis.parameters.value.min_threshold);
-        let coin = hash_value("genesis", genesis);
-        let epoch = super::epochs::build_epoch(0, 0, &genesis.parameters, threshold, members.values(), coin);
+        let (coin, code_lanes) = (hash_value("genesis", genesis), genesis.parameters.value.code_lanes);
+        let epoch =
+            super::epochs::build_epoch(0, 0, &genesis.parameters, (threshold, code_lanes), members.values(), coin);
         Self {
             network,
             height: 0,
@@ -131,6 +134,8 @@ impl LedgerState {
             recent_seal_rounds: Vec::new(),
             rows: 0..genesis.row_count,
             row_checkpoints: VecDeque::new(),
+            codes: DropboxCodes::from_lanes(code_lanes),
+            reencoding: Reencoding::default(),
         }
     }
 
@@ -142,9 +147,10 @@ impl LedgerState {
         &self.parameters.value
     }
 
-    /// Returns the size of one server's share of the rows within retention.
+    /// Returns the size of one server's shares of the rows within retention, once it holds every stored code.
     pub fn get_dropbox_bytes(&self) -> u64 {
-        let row_bytes = (self.get_parameters().get_group_count() * STORED_CELL_ELEMENTS * size_of::<u32>()) as u64;
+        let get_row_bytes = |&lanes: &usize| self.get_parameters().with_code_lanes(lanes).get_row_bytes();
+        let row_bytes = self.codes.stored_lanes.iter().map(get_row_bytes).sum();
         self.rows.end.saturating_sub(self.find_first_pollable_row(self.round)).saturating_mul(row_bytes)
     }
 
@@ -171,7 +177,7 @@ impl LedgerState {
 
     /// Returns the fewest servers with which a round can commit.
     pub fn get_round_quorum(&self) -> usize {
-        get_round_quorum(self.members.len(), self.threshold, self.get_parameters().code_lanes)
+        get_round_quorum(self.members.len(), self.threshold, self.codes.get_max_published_lanes())
     }
 
     /// Returns the dealers that a client's sharing of `epoch` needs under the current threshold.

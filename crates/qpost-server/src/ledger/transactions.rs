@@ -5,7 +5,9 @@ use std::sync::Arc;
 use qpost_protocol::Round;
 use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAME_BYTES, Order, ServerAdmission};
 use qpost_protocol::keys::Signed;
-use qpost_protocol::parameters::{Parameters, get_product_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::parameters::{
+    MAX_CLIENT_CAPACITY, Parameters, get_product_quorum, get_round_quorum, get_threshold,
+};
 use qpost_protocol::restart::Restart;
 use qpost_protocol::wire::Refusal;
 
@@ -50,6 +52,8 @@ impl LedgerState {
             Transaction::CertifyStatement(certificate) => {
                 self.chain.get_signers().verify_certificate(self.network, certificate).is_ok()
             }
+            Transaction::ReportEncoding(report) => (self.members.get(&report.value.server))
+                .is_some_and(|member| report.is_signed_by(self.network, &member.admission.keys.value.verifying_key)),
             Transaction::ApplyOrder(order) => {
                 order.is_signed_by(self.network, &self.network)
                     && match &order.value {
@@ -102,6 +106,10 @@ impl LedgerState {
             Transaction::CertifyStatement(certificate) => {
                 require_condition(self.chain.is_awaiting(&certificate.statement), Refusal::Rejected)
             }
+            Transaction::ReportEncoding(Signed { value: report, .. }) => {
+                let is_current = report.start_stage == self.reencoding.start_stage && is_recent(report.round);
+                require_condition(is_current && self.needs_encoding_report(report.server), Refusal::Rejected)
+            }
             Transaction::ApplyOrder(order) => {
                 require_condition(!self.is_order_applied(&order.value), Refusal::Rejected)?;
                 require_condition(self.is_order_allowed(&order.value), Refusal::Rejected)
@@ -133,8 +141,9 @@ impl LedgerState {
         if let Some(known) = self.directory.find_client(id) {
             return require_condition(known.keys.value == client.keys.value, Refusal::InvitationUsed);
         }
-        let has_mailbox = (id.0 as usize) < self.get_parameters().client_capacity;
-        require_condition(has_mailbox, Refusal::Rejected)?;
+        // The organizer may have invited the client before its order for more mailboxes has reached an epoch.
+        let has_mailbox = (id.0 as usize) < self.epoch.parameters.value.client_capacity;
+        require_condition(has_mailbox, Refusal::Unavailable)?;
         self.check_grant(&client.grant.value, round)
     }
 
@@ -157,13 +166,15 @@ impl LedgerState {
 
     /// Refuses an order that changes the shape of stored data, or after which no round could commit.
     fn is_order_allowed(&self, order: &Order) -> bool {
+        let code_lanes = self.codes.get_max_published_lanes();
         match order {
             Order::RevokeServer(id) => {
-                !self.members.contains_key(id)
-                    || self.members.len() > get_product_quorum(self.threshold, self.get_parameters().code_lanes)
+                !self.members.contains_key(id) || self.members.len() > get_product_quorum(self.threshold, code_lanes)
             }
             Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
-            Order::SetParameters(parameters) => self.are_parameters_allowed(&parameters.value, self.members.len()),
+            Order::SetParameters(parameters) => {
+                self.are_parameters_allowed(&parameters.value, self.members.len(), code_lanes)
+            }
             Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
         }
     }
@@ -175,7 +186,7 @@ impl LedgerState {
     }
 
     /// Returns whether the `new` parameters may replace the current ones in a network of `member_count` members.
-    pub(super) fn are_parameters_allowed(&self, new: &Parameters, member_count: usize) -> bool {
+    pub(super) fn are_parameters_allowed(&self, new: &Parameters, member_count: usize, code_lanes: usize) -> bool {
         let old = self.get_parameters();
         let expected = Parameters {
             serial: new.serial,
@@ -184,14 +195,15 @@ impl LedgerState {
             epoch_rounds: new.epoch_rounds,
             retention_rounds: new.retention_rounds,
             storage_budget_bytes: new.storage_budget_bytes,
+            client_capacity: new.client_capacity,
             ..old.clone()
         };
         *new == expected
             && new.serial > old.serial
+            && (old.client_capacity..=MAX_CLIENT_CAPACITY).contains(&new.client_capacity)
             && new.threshold_serial <= new.serial
             && (1..=member_count).contains(&new.min_threshold)
-            && get_round_quorum(member_count, self.get_next_threshold(new, member_count), new.code_lanes)
-                <= member_count
+            && get_round_quorum(member_count, self.get_next_threshold(new, member_count), code_lanes) <= member_count
             && (1..=u64::from(u32::MAX)).contains(&new.epoch_rounds)
             && new.retention_rounds > 0
     }
@@ -219,6 +231,7 @@ impl LedgerState {
                 self.chain.announcements.insert(announcement.server, announcement.clone());
             }
             Transaction::CertifyStatement(certificate) => self.chain.record_certificate(certificate, self.round),
+            Transaction::ReportEncoding(report) => _ = self.reencoding.complete_members.insert(report.value.server),
             Transaction::ApplyOrder(order) => self.apply_order(&order.value),
         }
     }
@@ -228,6 +241,9 @@ impl LedgerState {
             member.epoch_key = announcement.epoch_key;
             member.announcement_round = Some(announcement.round);
             member.is_current_key_lost |= announcement.is_current_key_lost;
+        }
+        if announcement.is_current_key_lost {
+            self.reencoding.complete_members.remove(announcement.server);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The state transition of one block.
 
 use qpost_protocol::Round;
+use qpost_protocol::parameters::Parameters;
 use qpost_protocol::wire::Refusal;
 
 use super::block::{Action, ActionKind, Block, Commit, MAX_BLOCK_TRANSACTIONS, Seal};
@@ -81,6 +82,8 @@ impl LedgerState {
         // An excluded member is not silent: it stays in the membership, and in its disputes.
         self.record_participation(&action.participants.union(&self.exclusions.get_excluded()));
         self.committed_threshold = self.threshold;
+        self.advance_reencoding();
+        self.adapt_codes();
         self.committed = Some(CommittedRound {
             stage: action.stage,
             digest: action.compute_digest(),
@@ -101,6 +104,15 @@ impl LedgerState {
             .take_while(is_expired)
             .map(|&(_, row_count)| row_count)
             .fold(self.rows.start, u64::max)
+    }
+
+    /// Returns whether submissions are refused. Even an empty round adds a row, so a refusal cannot shrink the dropbox
+    /// below one row per retained round. It ends there whatever the budget, which a lower k may have made too small.
+    pub fn is_storage_full(&self) -> bool {
+        let Parameters { retention_rounds, storage_budget_bytes, .. } = *self.get_parameters();
+        let slack_rounds = retention_rounds.div_ceil(RETENTION_CHECKPOINTS) + EXPIRY_GRACE_ROUNDS;
+        let row_count = self.rows.end.saturating_sub(self.find_first_pollable_row(self.round));
+        self.get_dropbox_bytes() >= storage_budget_bytes && row_count > retention_rounds.saturating_add(slack_rounds)
     }
 
     fn expire_rows(&mut self) {

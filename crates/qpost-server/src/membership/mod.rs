@@ -61,7 +61,10 @@ struct Membership<'a> {
 impl Membership<'_> {
     fn update_peers(&mut self, state: &LedgerState) {
         if state.height >= self.peers_height {
-            self.node.mesh.set_limits(derive_limits(state.get_parameters(), state.members.len(), state.threshold));
+            // The code with the fewest lanes has the longest frames.
+            let parameters =
+                state.get_parameters().with_code_lanes(state.codes.stored_lanes.first().copied().unwrap_or(1));
+            self.node.mesh.set_limits(derive_limits(&parameters, state.members.len(), state.threshold));
             let peers = list_peers(self.node, state);
             if peers != self.peers {
                 self.node.mesh.set_peers(peers.clone());

@@ -40,7 +40,7 @@ pub fn build_health_report(node: &Node) -> HealthReport {
         last_committed_round: state.committed.as_ref().map(|committed| committed.round),
         dropbox_bytes: state.get_dropbox_bytes(),
         storage_budget_bytes: parameters.storage_budget_bytes,
-        missing_row_count: node.dropbox.count_missing_rows(state.rows.clone()),
+        missing_row_count: node.dropbox.count_missing_rows(state.codes.polled_lanes, state.rows.clone()),
         first_observed_round,
         commits,
     }

@@ -106,6 +106,7 @@ pub fn build_input_groups(attempt: &Attempt<'_>, inputs: &Inputs, mut held: Held
             holders: holders.clone(),
             lanes: epoch.input_lanes,
             threshold: epoch.threshold,
+            client_capacity: epoch.parameters.value.client_capacity,
             submission_count: inputs.len(),
             shares: held.map(|held| inputs.iter().map(|id| held.remove(&id)).collect()),
         })

@@ -4,6 +4,7 @@
 mod manifest;
 mod prepare;
 mod publish;
+mod reencoding;
 mod results;
 mod settle;
 mod shuffle;

@@ -85,6 +85,7 @@ pub async fn run_publish(
         mailbox_holders,
         coin: seal.coin,
         first_row,
+        code_lanes: state.codes.list_maintained_lanes(),
         stamp: compute_stamp(seal),
     };
     let participant_count = manifest.participants.len();
@@ -96,9 +97,10 @@ pub async fn run_publish(
     node.report_phase(seal.round, Phase::Commit);
     let mailbox_layout = published.mailboxes.get_layout();
     let lanes = mailbox_layout.lanes;
-    let commit = Commit { added_row_count: published.rows.len() as u64, mailbox_layout };
+    let commit = Commit { added_row_count: published.rows.values().next().map_or(0, Vec::len) as u64, mailbox_layout };
     let action = attempt.build_action(manifest.participants, lanes, published.transcript, ActionKind::Commit(commit));
-    let rows = published.rows.into_iter().map(Into::into).collect();
+    let rows =
+        published.rows.into_iter().map(|(lanes, rows)| (lanes, rows.into_iter().map(Into::into).collect())).collect();
     node.results.save_shares(&action, PublishedShares { first_row, rows, mailboxes: published.mailboxes }).await?;
     Ok(action)
 }

@@ -3,6 +3,8 @@
 //! Several attempts can finish before the ledger records one. Looking shares up by the recorded digest
 //! means that a stale disk or a losing attempt can never supply wrong ones.
 
+use std::collections::BTreeMap;
+
 use qpost_field::Elements;
 use qpost_mpc::MailboxShares;
 use qpost_protocol::Digest;
@@ -21,7 +23,8 @@ const RESULT_DIRECTORY: &str = "results/";
 #[derive(Serialize, Deserialize)]
 pub struct PublishedShares {
     pub first_row: u64,
-    pub rows: Vec<Elements>,
+    /// The rows in each published code, by its lanes.
+    pub rows: BTreeMap<usize, Vec<Elements>>,
     pub mailboxes: MailboxShares,
 }
 

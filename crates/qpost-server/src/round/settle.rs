@@ -8,6 +8,7 @@ use qpost_mpc::MailboxShares;
 use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
 
+use super::reencoding::settle_codes;
 use crate::entry::release_epochs;
 use crate::ledger::LedgerState;
 use crate::node::Node;
@@ -25,7 +26,8 @@ pub struct CommittedMailboxes {
 }
 
 pub fn build_repair_view(state: &LedgerState) -> RepairView {
-    RepairView { rows: state.rows.clone(), members: state.get_member_set(), threshold: state.threshold }
+    let (rows, codes) = (state.rows.clone(), state.codes.clone());
+    RepairView { rows, members: state.get_member_set(), threshold: state.threshold, codes }
 }
 
 fn report_commit(node: &Node, state: &LedgerState) {
@@ -50,10 +52,13 @@ async fn store_commit(node: &Node, state: &LedgerState) -> Result<Option<Committ
         return Ok(None);
     };
     let (dropbox, first_retained_row) = (node.dropbox.clone(), state.rows.start);
-    let rows: Vec<_> = published.rows.into_iter().map(|row| row.0).collect();
     let write_rows = move || {
         dropbox.remove_rows_before(first_retained_row)?;
-        dropbox.write_rows(published.first_row, &rows)
+        published.rows.into_iter().try_for_each(|(lanes, rows)| {
+            dropbox
+                .get_store(lanes)?
+                .write_rows(published.first_row, &Vec::from_iter(rows.into_iter().map(|row| row.0)))
+        })
     };
     node.environment.run_blocking(write_rows).await?;
     Ok(Some(CommittedMailboxes {
@@ -93,6 +98,7 @@ pub async fn run_settlement(
         repair_view.send_if_modified(|current| std::mem::replace(current, build_repair_view(state)) != *current);
         node.entry.settle_submissions(state);
         release_epochs(node, state);
+        settle_codes(node).await?;
         node.results.erase_obsolete_shares(state).await?;
         tokio::select! {
             biased;

@@ -39,7 +39,7 @@ fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
 fn assert_only_bad_clients_are_harmed(server_count: usize, bad_count: usize, liar_count: usize) {
     // Many bad clients also make the preparation unusable. Together with a correction, that delays the commit past the
     // clients' choice of polls if a packet takes 50 ms of these 10 s rounds. Without jitter it takes 25 ms.
-    let options = FleetOptions { client_count: 2 + bad_count, has_jitter: bad_count == 1 };
+    let options = FleetOptions { client_count: 2 + bad_count, has_jitter: bad_count == 1, row_count: 0 };
     let mut fleet = Fleet::start_with_options(1, server_count, ParameterChanges::default(), options);
     let current = Arc::new(Mutex::new(Malformation::None));
     let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();

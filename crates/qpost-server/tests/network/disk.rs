@@ -5,7 +5,7 @@ use qpost_runtime::Disk;
 use qpost_server::{IDENTITY_FILE, ServerStatus};
 use rand::RngExt;
 
-use crate::fleet::{Fleet, ROUND};
+use crate::fleet::{Fleet, FleetOptions, ROUND};
 
 fn is_disk_reported(status: &ServerStatus) -> bool {
     status.waiting_reason.as_ref().is_some_and(|reason| reason.contains("the disk is full"))
@@ -70,15 +70,15 @@ fn server_recovers_from_damage_to_each_kind_of_file() {
 
 #[test]
 fn storage_budget_refuses_submissions_until_retention_frees_rows() {
-    // A row takes 72 KB, and every round adds at least one.
-    let changes = ParameterChanges { storage_budget_bytes: Some(600_000), ..Default::default() };
-    let mut fleet = Fleet::start_network(3, 10, changes);
+    // A row takes 72 KB, and the genesis declares 30.
+    let changes =
+        ParameterChanges { storage_budget_bytes: Some(1_000_000), retention_rounds: Some(12), ..Default::default() };
+    let mut fleet =
+        Fleet::start_with_options(3, 10, changes, FleetOptions { client_count: 2, has_jitter: true, row_count: 30 });
     wait_for_client_problem(&mut fleet, "storage budget");
     fleet.send_text(0, 1);
     fleet.run_rounds(3);
     assert_eq!(fleet.clients[0].1.lock().saved_count, 0);
-    let order = fleet.network.organizer.set_parameters(&ParameterChanges { retention_rounds: Some(6), ..changes });
-    fleet.submit_order(order.unwrap()).unwrap();
     fleet.assert_all_read(20);
 }
 

@@ -15,7 +15,9 @@ use qpost_field::Fp;
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionSet};
 use qpost_runtime::{Disk, Environment};
-use qpost_server::{IDENTITY_FILE, Observer, Phase, ServerEvent, ServerOptions, ServerStatus, run_server};
+use qpost_server::{
+    IDENTITY_FILE, Observer, Phase, ServerEvent, ServerOptions, ServerStatus, prefill_dropbox, run_server,
+};
 use qpost_simulation::{HostId, Options, Simulation};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -118,6 +120,8 @@ pub struct FleetOptions {
     pub client_count: usize,
     /// Whether the latency of packets is random.
     pub has_jitter: bool,
+    /// The dropbox rows in the genesis, which are zero.
+    pub row_count: u64,
 }
 
 pub struct Fleet {
@@ -138,7 +142,12 @@ fn add_server_host(simulation: &mut Simulation, index: usize) -> (HostId, Server
 impl Fleet {
     /// Starts `server_count` servers and two clients, and waits for the first commits.
     pub fn start_network(seed: u64, server_count: usize, changes: ParameterChanges) -> Self {
-        Self::start_with_options(seed, server_count, changes, FleetOptions { client_count: 2, has_jitter: true })
+        Self::start_with_options(
+            seed,
+            server_count,
+            changes,
+            FleetOptions { client_count: 2, has_jitter: true, row_count: 0 },
+        )
     }
 
     pub fn start_with_options(
@@ -147,7 +156,7 @@ impl Fleet {
         changes: ParameterChanges,
         options: FleetOptions,
     ) -> Self {
-        let FleetOptions { client_count, has_jitter } = options;
+        let FleetOptions { client_count, has_jitter, row_count } = options;
         let filter = tracing_subscriber::EnvFilter::builder().with_default_directive("off".parse().unwrap());
         _ = tracing_subscriber::fmt()
             .with_env_filter(filter.from_env_lossy())
@@ -166,6 +175,7 @@ impl Fleet {
             start: StartTime::At(simulation.get_unix_millis()),
             client_capacity: Some(client_hosts.len()),
             changes,
+            row_count,
             seed: Some(seed),
             thread_count: 1,
             ..ProvisionOptions::new(ROUND)
@@ -173,6 +183,10 @@ impl Fleet {
         let clients = Vec::from_iter(client_hosts.iter().map(|&host| simulation.get_environment(host)));
         let network =
             provision_network(&simulation.get_environment(organizer_host), &servers, &clients, &options).unwrap();
+        let row = vec![Fp::ZERO; network.genesis.value.parameters.value.get_row_bytes() as usize / size_of::<Fp>()];
+        for server in &servers {
+            prefill_dropbox(&server.environment, std::iter::repeat_n(row.clone(), row_count as usize)).unwrap();
+        }
         let sent_texts = vec![Vec::new(); client_hosts.len()];
         let mut fleet =
             Self { simulation, network, organizer_host, servers: Vec::new(), clients: Vec::new(), sent_texts };

@@ -12,6 +12,7 @@ mod fleet;
 mod malformed;
 mod membership;
 mod replies;
+mod resize;
 mod restart;
 mod timeline;
 mod traffic;

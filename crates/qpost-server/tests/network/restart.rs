@@ -8,7 +8,7 @@ use qpost_server::Phase;
 
 use crate::fleet::{Fleet, ROUND};
 
-fn sign_restart(fleet: &mut Fleet, min_threshold: Option<usize>) -> Result<(OrderFile, RestartPlan), AdminError> {
+pub fn sign_restart(fleet: &mut Fleet, min_threshold: Option<usize>) -> Result<(OrderFile, RestartPlan), AdminError> {
     let request = fleet.network.organizer.request_survey()?;
     let run_survey = |environment| async move { survey_network(&environment, &request).await };
     let survey = fleet.simulation.run_task(fleet.organizer_host, 10 * ROUND, run_survey).unwrap()?;

@@ -112,7 +112,7 @@ struct Outcome {
 /// While client 0 is away, `backlog_count` senders write to it, and the others to client 1. So all runs publish the
 /// same number of texts.
 fn observe_client(backlog_count: usize, is_sending: bool) -> Outcome {
-    let options = FleetOptions { client_count: 2 + SENDER_COUNT, has_jitter: false };
+    let options = FleetOptions { client_count: 2 + SENDER_COUNT, has_jitter: false, row_count: 0 };
     let mut fleet = Fleet::start_with_options(1, 10, ParameterChanges::default(), options);
     (0..2).for_each(|client| fleet.stop_client(client));
     for index in 0..SENDER_COUNT {

@@ -78,6 +78,7 @@ pub fn run_server(command: ServerCommand) -> Result<()> {
             config.listen_address = listen.or(config.listen_address);
             config.metrics_address = metrics.or(config.metrics_address);
             init_logging(config.log_format);
+            qpost_admin::limit_allocator_arenas();
             run_future(run_until_signalled(&directory.dir, config))
         }
         ServerCommand::Status { directory, json } => {
@@ -147,6 +148,10 @@ fn describe_server(diagnosis: &ServerDiagnosis) -> Vec<(&'static str, String)> {
         let repair = match (100 * u128::from(held_count)).checked_div(status.retained_row_count.into()) {
             None | Some(100) => "complete".to_owned(),
             Some(percent) => format!("{percent}%"),
+        };
+        let repair = match status.reencoding {
+            Some(progress) => format!("{repair}; {} rows left to re-encode", progress.missing_row_count),
+            None => repair,
         };
         fields.extend([
             ("reachable", reachability.into()),

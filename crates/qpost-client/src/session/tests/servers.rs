@@ -122,6 +122,7 @@ pub fn create_epoch(number: u64, parameters: Parameters) -> Epoch {
         parameters: get_organizer_key().sign_value(get_network(), parameters),
         threshold: 2,
         input_lanes: get_input_lanes(SERVER_COUNT.into(), 2),
+        code_lanes: 1,
         holders: (0..SERVER_COUNT).map(create_holder).collect(),
         committee_coin: [number as u8; 32],
     }
@@ -344,7 +345,7 @@ impl Servers {
                 [CellLayout::HIGH_DIGIT_INDEX, layout.get_low_digit_index()].map(|start| find_digit(&cell[start..]));
             let column = (id.client.0 as usize + 5 * row as usize) % column_count;
             bodies[column] = cell[..BODY_ELEMENTS].to_vec();
-            let recipient = ClientId((high * layout.low_digit_base + low) as u32);
+            let recipient = ClientId(qpost_protocol::cell::join_digits(high, low) as u32);
             self.kept_cells.push((id, recipient));
             self.mailboxes.entry(recipient).or_default().push(Position { row, column }.to_element(column_count));
         }

@@ -8,18 +8,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, get_lane_points, get_party_point};
+use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, get_party_point};
 use qpost_net::{Credentials, Mesh, Topic, Traffic, TrafficTotals};
 use qpost_protocol::admission::Endpoint;
+use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, Secret, VerifyingKey};
 use qpost_protocol::parameters::{Parameters, STORED_CELL_ELEMENTS};
+use qpost_protocol::position::get_code_points;
 use qpost_protocol::{ServerId, ServerSet};
 use qpost_runtime::{Disk, Environment, MemoryDisk};
 use qpost_simulation::{HostId, Options, Simulation};
 use tokio::sync::watch;
 
-use crate::repair::message::{Message, Response, encode_response, parse_message, parse_response};
-use crate::{Dropbox, RepairConfig, RepairView, create_repair_channel, run_repair};
+use crate::repair::message::{FINGERPRINT_ELEMENTS, Message, Response, encode_response, parse_message, parse_response};
+use crate::{CodeStore, Dropbox, RepairConfig, RepairView, create_repair_channel, run_repair};
 
 pub const TOPIC: Topic = 9;
 
@@ -49,7 +51,10 @@ fn apply_fault(fault: Fault, payload: Bytes) -> Option<Bytes> {
             share[index] += Fp::ONE;
         }
         (Fault::WrongResponses, Response::Inventory(is_held)) => is_held.fill(true),
-        (Fault::WrongResponses, Response::Fingerprints(values)) => values.fill(Some([Fp::from_u64(id); _])),
+        (Fault::WrongResponses, Response::Fingerprints(values)) => {
+            let length = values.iter().flatten().next().map_or(FINGERPRINT_ELEMENTS, |fingerprint| fingerprint.len());
+            values.fill(Some(vec![Fp::from_u64(id); length].into()));
+        }
         _ => {}
     }
     Some(encode_response(id, &response))
@@ -97,7 +102,8 @@ impl Fleet {
     pub fn start_with_parameters(seed: u64, server_count: usize, row_count: u64, parameters: Parameters) -> Self {
         let (min_latency, max_latency) = (Duration::from_millis(20), Duration::from_millis(50));
         let simulation = Simulation::with_options(seed, Options { min_latency, max_latency, ..Options::default() });
-        let view = RepairView { threshold: parameters.min_threshold, ..RepairView::default() };
+        let codes = DropboxCodes::from_lanes(parameters.code_lanes);
+        let view = RepairView { rows: 0..0, members: ServerSet::default(), threshold: parameters.min_threshold, codes };
         let mut fleet = Self { simulation, parameters, view, servers: Vec::new(), state: Arc::default() };
         (0..server_count).for_each(|_| _ = fleet.add_server());
         fleet.run_rounds(3);
@@ -110,7 +116,7 @@ impl Fleet {
         let own_id = ServerId(self.servers.len() as u16);
         let host = self.simulation.add_host(&format!("server{own_id}"));
         let secret = ExchangeSecret(Secret::generate(&mut self.simulation.create_rng()));
-        let (view, traffic) = (watch::Sender::new(RepairView::default()), Traffic::new());
+        let (view, traffic) = (watch::Sender::new(self.view.clone()), Traffic::new());
         self.servers.push(Server {
             view: view.clone(),
             traffic: traffic.clone(),
@@ -171,35 +177,59 @@ impl Fleet {
 
     /// Stores shares of the `variant` of `rows` on `holders`. Variant 0 is the committed one.
     pub fn write_rows(&self, rows: Range<u64>, holders: &ServerSet, variant: u8) {
-        let weights = self.compute_weights(holders);
-        for row in rows {
-            let shares = weights.multiply(&self.generate_lanes(row, variant));
-            for (server, share) in holders.iter().zip(shares.iter_rows()) {
-                self.get_dropbox(server).write_rows(row, &[share.to_vec()]).unwrap();
+        for lanes in self.view.codes.list_maintained_lanes() {
+            for row in rows.clone() {
+                for (server, share) in holders.iter().zip(self.encode_row(holders, lanes, row, variant)) {
+                    self.get_store(server, lanes).write_rows(row, &[share]).unwrap();
+                }
             }
         }
     }
 
-    fn compute_weights(&self, servers: &ServerSet) -> Matrix {
-        let points: Vec<Fp> = servers.iter().map(|server| get_party_point(server.0)).collect();
-        compute_interpolation_matrix(&get_lane_points(self.parameters.code_lanes), &points)
+    /// Starts to re-encode with `target_lanes`.
+    pub fn set_target_lanes(&mut self, target_lanes: usize) {
+        let codes = &mut self.view.codes;
+        (codes.target_lanes, codes.first_target_row) = (target_lanes, self.view.rows.end);
+        codes.stored_lanes.insert(target_lanes);
+        self.publish_view();
     }
 
-    fn generate_lanes(&self, row: u64, variant: u8) -> Matrix {
-        let (lanes, length) = (self.parameters.code_lanes, self.get_row_bytes() as usize / 4);
-        Matrix::from_vec(lanes, length, Prf::new(&[variant; 32], &row.to_le_bytes()).take_elements(lanes * length))
+    /// Deletes all codes but the target.
+    pub fn finish_reencoding(&mut self) {
+        self.view.codes = DropboxCodes::from_lanes(self.view.codes.target_lanes);
+        self.publish_view();
+        let stored_lanes = &self.view.codes.stored_lanes;
+        self.state.lock().processes.values().for_each(|(dropbox, _)| dropbox.remove_other_codes(stored_lanes).unwrap());
+    }
+
+    /// Returns the share of each of `servers`.
+    fn encode_row(&self, servers: &ServerSet, lanes: usize, row: u64, variant: u8) -> Vec<Vec<Fp>> {
+        let points: Vec<Fp> = servers.iter().map(|server| get_party_point(server.0)).collect();
+        let (mut cells, mut shares) = (Prf::new(&[variant; 32], &row.to_le_bytes()), vec![Vec::new(); points.len()]);
+        for group_index in 0..self.parameters.column_count / lanes {
+            let weights = compute_interpolation_matrix(&get_code_points(lanes, group_index), &points);
+            let elements = (0..lanes).flat_map(|_| cells.take_elements(STORED_CELL_ELEMENTS)).collect();
+            let group = weights.multiply(&Matrix::from_vec(lanes, STORED_CELL_ELEMENTS, elements));
+            shares.iter_mut().zip(group.iter_rows()).for_each(|(share, cell)| share.extend(cell));
+        }
+        shares
     }
 
     pub fn get_row_bytes(&self) -> u64 {
-        (4 * self.parameters.get_group_count() * STORED_CELL_ELEMENTS) as u64
+        self.parameters.with_code_lanes(self.view.codes.target_lanes).get_row_bytes()
     }
 
     pub fn set_fault(&self, server: ServerId, fault: Fault) {
         self.state.lock().faults.insert(server, fault);
     }
 
-    pub fn get_dropbox(&self, server: ServerId) -> Dropbox {
-        self.state.lock().processes[&server].0.clone()
+    fn get_store(&self, server: ServerId, lanes: usize) -> CodeStore {
+        self.state.lock().processes[&server].0.get_store(lanes).unwrap().clone()
+    }
+
+    /// Returns the shares of `server` in the target code.
+    pub fn get_dropbox(&self, server: ServerId) -> CodeStore {
+        self.get_store(server, self.view.codes.target_lanes)
     }
 
     pub fn get_mesh(&self, server: ServerId) -> Mesh {
@@ -239,12 +269,13 @@ impl Fleet {
     /// Runs until `servers` hold all rows, checks their shares, and returns the elapsed virtual rounds.
     pub fn wait_for_repair(&mut self, servers: &ServerSet, max_rounds: f64) -> f64 {
         let (state, rows, start_time) = (self.state.clone(), self.view.rows.clone(), self.simulation.get_elapsed());
+        let lanes = self.view.codes.target_lanes;
         let is_complete = |server| {
             state
                 .lock()
                 .processes
                 .get(&server)
-                .is_some_and(|(dropbox, _)| dropbox.count_missing_rows(rows.clone()) == 0)
+                .is_some_and(|(dropbox, _)| dropbox.count_missing_rows(lanes, rows.clone()) == 0)
         };
         let round_duration = self.parameters.get_round_duration();
         self.simulation.run_until(round_duration.mul_f64(max_rounds), || servers.iter().all(is_complete)).unwrap();
@@ -254,10 +285,9 @@ impl Fleet {
 
     /// Asserts that every row that one of `servers` holds is its share of the committed row.
     pub fn check_held_rows(&self, servers: &ServerSet) {
-        let weights = self.compute_weights(servers);
         for row in self.view.rows.clone() {
-            let shares = weights.multiply(&self.generate_lanes(row, 0));
-            for (server, expected) in servers.iter().zip(shares.iter_rows()) {
+            for (server, expected) in servers.iter().zip(self.encode_row(servers, self.view.codes.target_lanes, row, 0))
+            {
                 let dropbox = self.get_dropbox(server);
                 let is_correct = !dropbox.has_row(row) || dropbox.read_row(row).is_some_and(|share| share == expected);
                 assert!(is_correct, "server {server} holds a wrong share of row {row}");
@@ -275,7 +305,7 @@ async fn run_server(
     traffic: Traffic,
     state: Arc<Mutex<SharedState>>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
-    let dropbox = Dropbox::open(&environment, &parameters)?;
+    let dropbox = Dropbox::open(&environment, parameters.column_count)?;
     let ((handle, inbox), weak_state) = (create_repair_channel(), Arc::downgrade(&state));
     let handler = Arc::new(move |from, _topic, payload| {
         let fault = weak_state.upgrade().and_then(|state| state.lock().faults.get(&from).copied());

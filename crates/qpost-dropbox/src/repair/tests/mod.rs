@@ -2,16 +2,18 @@
 
 mod fleet;
 mod measurements;
+mod reencoding;
 
 use std::time::Duration;
 
 use qpost_protocol::ServerId;
+use qpost_protocol::parameters::Parameters;
 use qpost_runtime::{Disk, MemoryDisk};
 use rand::RngExt;
 
 use self::fleet::{Fault, Fleet, TOPIC, create_set, get_host};
 use super::cache::NAME_PREFIX;
-use super::message::{Request, encode_request};
+use super::message::{Query, Request, encode_request};
 use crate::DropboxError;
 
 const ALL_FAULTS: [Fault; 5] = [
@@ -44,6 +46,21 @@ fn a_newcomer_is_rate_limited_and_gets_the_newest_rows_first() {
     fleet.simulation.run_for(Duration::from_millis(1500)).unwrap();
     assert!(fleet.get_dropbox(newcomer).has_row(400));
     fleet.wait_for_repair(&[newcomer].into_iter().collect(), 5.0);
+}
+
+#[test]
+fn a_newcomer_downloads_at_the_full_rate_only_while_many_members_lack_the_rows() {
+    let count_repaired_rows = |crashed_count| {
+        let mut parameters = Parameters::derive_defaults(40, 1, Duration::from_secs(2), 0);
+        parameters.column_count = 8 * parameters.code_lanes;
+        let mut fleet = Fleet::start_with_parameters(13, 40, 330, parameters);
+        create_set(0..crashed_count).iter().for_each(|server| fleet.simulation.crash_host(get_host(server)));
+        let newcomer = fleet.add_server();
+        fleet.run_rounds(4);
+        330 - fleet.count_missing_rows(newcomer)
+    };
+    let (reduced_count, full_count) = (count_repaired_rows(0), count_repaired_rows(5));
+    assert!((70..110).contains(&reduced_count) && full_count > 260, "{reduced_count} and {full_count} rows");
 }
 
 #[test]
@@ -149,7 +166,7 @@ fn corrupt_segments_and_caches_are_replaced() {
         }
     };
     create_set(0..21).iter().for_each(|server| corrupt_files(&fleet, server, NAME_PREFIX, 1));
-    create_set(0..4).iter().for_each(|server| corrupt_files(&fleet, server, "dropbox/segments", 300_000));
+    create_set(0..4).iter().for_each(|server| corrupt_files(&fleet, server, "dropbox/lanes-2/segments", 300_000));
     // Server 0 notices when it reads. The others are asked for their corrupt rows first.
     assert!(matches!(
         fleet.get_dropbox(ServerId(0)).read_rows(0..60, &mut |_, _| {}),
@@ -175,11 +192,12 @@ fn repair_resumes_when_a_full_disk_has_space_again() {
 #[test]
 fn a_flooding_peer_gets_only_its_quota_and_delays_nobody() {
     let mut fleet = Fleet::start(10, 60, 5);
+    let request = Request { code_lanes: fleet.parameters.code_lanes, query: Query::StoredShare { row: 0 } };
     let (flooder, round_count) = (ServerId(59), 4);
     let bytes_before = fleet.get_traffic(ServerId(1)).bytes_sent;
     for _ in 0..round_count {
         for (server, id) in (1..59).flat_map(|server| (0..600).map(move |id| (ServerId(server), id))) {
-            fleet.get_mesh(flooder).send(server, TOPIC, encode_request(id, &Request::StoredShare { row: 0 }));
+            fleet.get_mesh(flooder).send(server, TOPIC, encode_request(id, &request));
         }
         fleet.run_rounds(1);
     }

@@ -3,6 +3,7 @@
 mod chain;
 mod closing;
 mod properties;
+mod reencoding;
 mod rules;
 mod snapshots;
 

@@ -178,9 +178,13 @@ pub struct FoundArgs {
     /// The expected number of clients; the network gets a quarter more mailboxes, and at least 16 more
     #[arg(long, value_name = "M", required_unless_present = "client_capacity", conflicts_with = "client_capacity")]
     pub clients: Option<usize>,
-    /// The exact number of mailboxes, which cannot change later
+    /// The exact number of mailboxes, which `set-parameters` can raise later
     #[arg(long, value_name = "COUNT")]
     pub client_capacity: Option<usize>,
+    /// The fewest columns of the dropbox, a power of two, which cannot change later; for growth, choose a twentieth of
+    /// the most clients that you expect
+    #[arg(long, value_name = "COUNT", default_value = "32")]
+    pub min_columns: usize,
     /// The length of a round, which cannot change later
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     pub round_seconds: Duration,
@@ -218,11 +222,14 @@ pub struct ChangeArgs {
     /// The dropbox size per server at which the network refuses submissions
     #[arg(long, value_name = "BYTES")]
     storage_budget_bytes: Option<u64>,
+    /// The number of mailboxes, which can only rise
+    #[arg(long, value_name = "COUNT")]
+    client_capacity: Option<usize>,
 }
 
 impl From<ChangeArgs> for ParameterChanges {
     fn from(args: ChangeArgs) -> Self {
-        let ChangeArgs { min_threshold, epoch_rounds, retention_rounds, storage_budget_bytes } = args;
-        Self { min_threshold, epoch_rounds, retention_rounds, storage_budget_bytes }
+        let ChangeArgs { min_threshold, epoch_rounds, retention_rounds, storage_budget_bytes, client_capacity } = args;
+        Self { min_threshold, epoch_rounds, retention_rounds, storage_budget_bytes, client_capacity }
     }
 }

@@ -79,8 +79,10 @@ fn describe_plan(survey: &Survey, plan: &RestartPlan) -> String {
         format!("Mailboxes: {}", describe_shares(ledger.mailbox_degree, plan.are_mailboxes_reset, "reset")),
         format!("Dropbox: {row_count} of {} rows discarded", ledger.rows.end.saturating_sub(ledger.rows.start)),
     ];
-    if plan.poll_shortfall > 0 {
-        lines.push(format!("warning: no message can be read until {} more servers join", plan.poll_shortfall));
+    if plan.is_reencoding_needed {
+        lines.push(
+            "warning: messages can be read again only as the survivors re-encode the dropbox, newest first".into(),
+        );
     }
     lines.push(ORDER_REMARK.into());
     lines.join("\n")

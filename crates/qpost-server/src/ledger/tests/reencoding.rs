@@ -1,0 +1,110 @@
+//! The rules by which k follows the membership.
+
+use super::*;
+use crate::ledger::EncodingReport;
+
+impl LedgerState {
+    fn create_report(&self, id: u16) -> Signed<EncodingReport> {
+        sign_value(
+            id,
+            EncodingReport { server: ServerId(id), round: self.round, start_stage: self.reencoding.start_stage },
+        )
+    }
+
+    fn report_encoding(&mut self, ids: Range<u16>) {
+        ids.for_each(|id| self.try_transaction(Transaction::ReportEncoding(self.create_report(id))).unwrap());
+    }
+
+    /// Returns the polled lanes, the target lanes and the stored lanes.
+    fn list_lanes(&self) -> (usize, usize, Vec<usize>) {
+        (self.codes.polled_lanes, self.codes.target_lanes, self.codes.stored_lanes.iter().copied().collect())
+    }
+}
+
+/// Returns a network that has grown from 10 to 14 servers.
+fn create_grown_state() -> LedgerState {
+    let mut state = create_genesis_state(10);
+    (10..14).for_each(|id| state.try_join(id).unwrap());
+    assert!(!state.codes.is_reencoding());
+    state.run_rounds(1, &create_set(0..14));
+    assert_eq!((state.list_lanes(), state.codes.first_target_row), ((1, 2, vec![1, 2]), 1));
+    state
+}
+
+#[test]
+fn polls_switch_and_the_old_code_goes_only_after_a_quorum_of_reports() {
+    let (mut state, all) = (create_grown_state(), create_set(0..14));
+    state.report_encoding(0..9);
+    state.run_rounds(20, &all);
+    assert_eq!(state.list_lanes(), (1, 2, vec![1, 2]));
+    state.report_encoding(9..10);
+    state.run_rounds(2, &all);
+    assert_eq!((state.list_lanes(), state.get_round_quorum()), ((2, 2, vec![1, 2]), 10));
+    state.run_rounds(3, &all);
+    assert_eq!((state.list_lanes(), state.epoch.code_lanes), ((2, 2, vec![2]), 2));
+}
+
+#[test]
+fn reports_of_wiped_and_absent_members_do_not_count() {
+    let mut state = create_grown_state();
+    state.report_encoding(0..11);
+    let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(0, state.round).value };
+    state.try_transaction(Transaction::AnnounceKey(sign_value(0, announcement))).unwrap();
+    state.run_rounds(4, &create_set(0..14).difference(&create_set(1..2)));
+    assert_eq!(state.list_lanes(), (1, 2, vec![1, 2]));
+}
+
+#[test]
+fn forged_repeated_and_outdated_reports_are_invalid() {
+    let mut state = create_grown_state();
+    state.run_rounds(5, &create_set(0..14));
+    state.report_encoding(0..1);
+    let valid = state.create_report(1).value;
+    for report in [
+        state.create_report(0),
+        state.create_report(14),
+        sign_value(2, valid.clone()),
+        sign_value(1, EncodingReport { round: 0, ..valid.clone() }),
+        sign_value(1, EncodingReport { start_stage: valid.start_stage + 2, ..valid }),
+    ] {
+        assert!(state.try_transaction(Transaction::ReportEncoding(report)).is_err());
+    }
+}
+
+#[test]
+fn lanes_fall_with_hysteresis_and_return_with_the_servers() {
+    let mut state = create_genesis_state(60);
+    state.run_rounds(8, &create_set(0..50));
+    assert_eq!((state.members.len(), state.list_lanes()), (50, (4, 2, vec![2, 4])));
+    (50..57).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(1, &create_set(0..57));
+    assert_eq!(state.list_lanes(), (4, 4, vec![2, 4]));
+    state.report_encoding(0..57);
+    state.run_rounds(10, &create_set(0..51));
+    assert_eq!((state.members.len(), state.list_lanes()), (51, (4, 4, vec![4])));
+}
+
+#[test]
+fn restart_leaves_an_unusable_code_at_once_but_keeps_it_as_a_source() {
+    let mut state = create_genesis_state(60);
+    state.run_rounds(3, &create_set(0..60));
+    let mut state = state.force_restart(&state.create_restart(create_set(0..10), 2)).unwrap();
+    state.run_rounds(10, &create_set(0..10));
+    assert_eq!((state.list_lanes(), state.codes.first_target_row), ((1, 1, vec![1, 4]), 3));
+    state.report_encoding(0..7);
+    state.run_rounds(5, &create_set(0..10));
+    assert_eq!(state.list_lanes(), (1, 1, vec![1]));
+}
+
+#[test]
+fn dropbox_that_outgrows_its_budget_with_fewer_lanes_still_accepts_submissions() {
+    let (mut state, survivors) = (create_genesis_state(60), create_set(0..10));
+    // One row per retained round takes 0.9 MB with 4 lanes, and 3.6 MB with one.
+    let parameters = Parameters { storage_budget_bytes: 1_500_000, ..state.sign_next_parameters(None).value };
+    state.try_transaction(create_order(Order::SetParameters(sign_value(ORGANIZER, parameters)))).unwrap();
+    let mut state = state.force_restart(&state.create_restart(survivors.clone(), 2)).unwrap();
+    state.rows.end = 100;
+    assert!(state.is_storage_full());
+    state.run_rounds(60, &survivors);
+    assert!(state.get_dropbox_bytes() > 3_000_000 && !state.is_storage_full());
+}
