@@ -14,17 +14,34 @@ keys cannot stay forever either: with t + 1 of them, recorded traffic reveals re
 | Only releases: 9 members of every committee report that they hold nothing | Rejected on paper. One client keeps 15 honest members from releasing, with an invalid submission. 7 liars in any committee do the same, and a random 20% has them in 1.8% of the 500 committees. |
 | Only attendance: 20 seals with 11 members of every committee | Rejected on paper. Under churn, an epoch ends because a committee has lost 5 members, who may never return. |
 | Members report each submission that they hold | Not built. It does not remove the ambiguous case below, and clients would control the size of transactions. |
-| **Releases, then attendance, then a retention period** | Keys are erased 6 rounds after the next epoch starts, down from 10. A message survived 43 seals without 9 of its members, at 30 servers. |
+| Releases, then attendance, then a retention period | Built, and replaced: see below. Keys are erased 6 rounds after the next epoch starts, down from 10. A message survived 43 seals without 9 of its members, at 30 servers. |
+| Attendance with a stricter test of each seal | Rejected on paper. It leaves the third case below. |
+| **Releases, with the key holders' reports of undeliverable submissions, then a retention period** | No number of seals closes an epoch. With a client whose MACs are wrong, and 2 of 10 servers crashed, the keys are erased within 16 rounds. |
 
-Attendance is a net count, because the leader chooses a seal's participants. A plain count would let the cheating fifth of
-the leaders close any epoch within 100 seals, by listing absent servers. With a consecutive count, 5 liars could keep it
-open by missing one seal in 20.
+## Why attendance failed
+
+A seal was attended if an input quorum took part and no committee lacked more than 4 members, and a net count of 20 closed
+the epoch. A review found three ways to lose a saved submission:
+
+1. The rule spent the committee's whole tolerance on absence. With one wiped member and 4 that are down, 10 shares exist
+   and 6 are reachable, and the epoch closed.
+2. Key holders that took part, but had lost their keys or denied their holdings, counted toward the quorum.
+3. An adversary that stalls honest leaders lets cheaters lead 20 seals in a row.
+
+Each is a seal that says nothing about the submission. A key holder that has the pieces of 11 members and cannot open them
+knows something about it, and so does one that has heard from every member. Among t + 1 such reports one is honest. They go
+to the members and not to the ledger, so clients do not control the size of a transaction.
+
+The price: 7 cheaters in a committee now keep an epoch open by withholding their releases. Before, they also had to miss
+the shuffles.
 
 ## What cannot be decided
 
 If 6 members hold a submission, 4 have nothing and 5 are absent, it is either saved and valid, or the work of a client
 that gave garbage to 6 members. No rule can tell them apart before the 5 return. The ledger keeps the keys, for one
-retention period at most, and the organizer can end the wait by revoking the absent servers.
+retention period at most, and the organizer can end the wait by revoking the absent servers. One absent member is enough, if the
+4 that claim to have nothing may be lying. Keeping only the link keys of the affected clients would confine this to them,
+and is not built.
 
 ## What failed
 
@@ -36,6 +53,8 @@ has stalled for 3 rounds now needs a consensus quorum of peers.
 
 - The limit of 32 open epochs stopped new ones from starting. It is now 1,024, and closes the oldest. Each costs the state
   its list of key holders and about 120 rounds of outcomes. The time per block at that limit was not measured.
+- By calculation, 650 open epochs and 30 days of outcomes take 55 MB, and a snapshot's frame had a limit of 38.7 MB. The
+  limit is now 128 MiB, and the oldest epochs close before the state exceeds it.
 - The ledger kept all outcomes since the oldest open epoch, which would be 27 MB after 30 days. It now keeps those of each
   open epoch's own rounds. That needs a last round, so a member refuses submissions once its ledger is 60 rounds old.
 - Closing used to tell the sender to resend. Now 10 seals do, in any epoch, while the submission stays pending. If both

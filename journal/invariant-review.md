@@ -79,7 +79,7 @@ follows a coin must stay masked if every server has another coin, or must follow
 Open finding 2 is bounded: a client now corrects its clock by at most an hour
 (`servers_cannot_move_the_clock_by_more_than_an_hour`). With a retention of under an hour, the finding still applies.
 
-Open finding 3 is fixed: an epoch now [closes on evidence](closing-epochs.md).
+Open finding 3 is fixed, at the second try: an epoch [closes on its members' releases](closing-epochs.md), and no longer after 20 seals.
 Open finding 7 is bounded by [frame limits per topic and shared pools](memory-limits.md). Open finding 8 is fixed: the
 pickle is opaque, and [all freed memory is wiped](library-review.md).
 

@@ -42,7 +42,7 @@ Computed from the limits, for 100 flooding members of 500, with 5,000 clients. N
 | buffer | at most |
 |---|---|
 | Incomplete frames, two per peer | 0.32 GB |
-| Incomplete snapshots | 0.15 GB |
+| Incomplete snapshots | 0.15 GB, and 0.54 GB since their limit rose to 128 MiB for [open epochs](closing-epochs.md) |
 | Send queues | 0.51 GB |
 | Batches of submissions, pieces and fetches | 0.32 GB |
 | Reports and manifests of both pipelines | 0.49 GB |

@@ -30,7 +30,7 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
             Topic::Consensus | Topic::Transaction => MAX_BLOCK_BYTES,
             Topic::Held | Topic::ChainSignature => 0,
             Topic::Relay => MAX_REQUEST_BYTES,
-            Topic::PieceRequest => MAX_PENDING_SUBMISSIONS * client_capacity,
+            Topic::PieceRequest | Topic::Undeliverable => MAX_PENDING_SUBMISSIONS * client_capacity,
             Topic::Forward | Topic::Pieces | Topic::Fetch => backlog_bytes.min(BATCH_BUDGET_BYTES / member_count),
             // A resharing packs twice. An attempt that locates cheaters has two thirds of the lanes.
             Topic::Round | Topic::Preparation => 3 * backlog_bytes / (lanes * lanes),
@@ -44,8 +44,7 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
     };
     Limits {
         frame_bytes: Topic::ALL.into_iter().map(|topic| (topic as u8, get_limit(topic))).collect(),
-        // A snapshot has under 1 KiB per client. The constant also covers a server whose parameters are outdated.
-        large_frame_bytes: ((32 << 20) + (1 << 10) * client_capacity).min(MAX_SNAPSHOT_BYTES),
+        large_frame_bytes: MAX_SNAPSHOT_BYTES,
         queue_bytes: get_limit(Topic::Round) + get_limit(Topic::Poll),
         queue_pool_bytes: QUEUE_POOL_BYTES,
     }

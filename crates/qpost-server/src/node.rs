@@ -12,7 +12,7 @@ use qpost_runtime::Environment;
 
 use crate::attempt::{AttemptError, AttemptInbox, BatchInbox, EvidenceStore, Timeouts, UnresponsiveServers};
 use crate::chain::{LinkStore, SignaturePool};
-use crate::entry::{EntryStore, PieceRequestQuota, RelayStore};
+use crate::entry::{EntryStore, PieceRequestQuota, RelayStore, UndeliverableTally};
 use crate::gateway::Gateway;
 use crate::identity::Identity;
 use crate::ledger::{Ledger, LedgerView};
@@ -58,6 +58,7 @@ pub struct Node {
     pub forwarded_pieces: BatchInbox,
     pub requested_pieces: BatchInbox,
     pub piece_request_quota: PieceRequestQuota,
+    pub undeliverable: UndeliverableTally,
     pub forwarded_fetches: BatchInbox,
     pub round_inbox: AttemptInbox,
     pub poll_inbox: AttemptInbox,

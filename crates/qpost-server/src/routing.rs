@@ -7,7 +7,7 @@ use qpost_net::Interceptor;
 use qpost_protocol::ServerId;
 
 use crate::Observer;
-use crate::entry::{answer_piece_request, deliver_relayed_share};
+use crate::entry::{answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
 use crate::gateway::deliver_reply_message;
 use crate::node::Node;
 
@@ -40,10 +40,12 @@ pub enum Topic {
     Preparation = 12,
     /// Signatures of epoch statements.
     ChainSignature = 13,
+    /// Key holders' reports of submissions that they can never open, to the members of entry committees.
+    Undeliverable = 14,
 }
 
 impl Topic {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Consensus,
         Self::Transaction,
         Self::Forward,
@@ -58,6 +60,7 @@ impl Topic {
         Self::Pieces,
         Self::Preparation,
         Self::ChainSignature,
+        Self::Undeliverable,
     ];
 }
 
@@ -79,6 +82,7 @@ pub fn route_message(node: &Node, from: ServerId, topic: u8, message: Bytes) {
         Some(Topic::PieceRequest) => answer_piece_request(node, from, &message),
         Some(Topic::Pieces) => node.requested_pieces.deliver_batch(from, message),
         Some(Topic::ChainSignature) => node.chain_signatures.deliver_signature(from, &message),
+        Some(Topic::Undeliverable) => deliver_undeliverable_report(node, from, &message),
         None => {}
     }
 }

@@ -232,6 +232,7 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
         forwarded_pieces: Default::default(),
         requested_pieces: Default::default(),
         piece_request_quota: Default::default(),
+        undeliverable: Default::default(),
         forwarded_fetches: Default::default(),
         round_inbox: Default::default(),
         poll_inbox: Default::default(),

@@ -173,6 +173,6 @@ mod tests {
         }
         assert_eq!(slots.len(), 5000 * FETCH_CELLS);
         let (plane_count, batch_count) = (plan.windows[0].reply_plane_count, plan.get_batch_count());
-        assert!(plane_count < batch_count, "{plane_count} planes for {batch_count} batches");
+        assert!(100 * plane_count < 98 * batch_count, "{plane_count} planes for {batch_count} batches");
     }
 }

@@ -10,6 +10,11 @@ const RECENT_SUBMISSIONS: usize = 2 * MAX_PENDING_SUBMISSIONS;
 /// The rounds between two forwards of an older one.
 const BACKOFF_ROUNDS: Round = 8;
 
+/// Returns whether `id` is due in `round` at every member that holds it, whatever else the member holds.
+pub(super) fn is_forwarded_by_all_members(id: SubmissionId, round: Round) -> bool {
+    id.round % BACKOFF_ROUNDS == round % BACKOFF_ROUNDS
+}
+
 /// Returns those of the `pending` submissions, in ascending order of round for each client, that are due in `round`.
 ///
 /// The rounds of an older submission depend only on its identifier, so members with different shares agree on them.
@@ -17,7 +22,7 @@ pub(super) fn select_due_submissions<T>(pending: Vec<(SubmissionId, T)>, round: 
     let mut counts: BTreeMap<ClientId, usize> = BTreeMap::new();
     let is_due = |(id, _): &(SubmissionId, T)| {
         let count = *counts.entry(id.client).and_modify(|count| *count += 1).or_insert(1);
-        count <= RECENT_SUBMISSIONS || id.round % BACKOFF_ROUNDS == round % BACKOFF_ROUNDS
+        count <= RECENT_SUBMISSIONS || is_forwarded_by_all_members(*id, round)
     };
     pending.into_iter().rev().filter(is_due).collect()
 }

@@ -28,6 +28,8 @@ const MAX_PIECE_REQUESTS: usize = 4;
 /// One member's message to one key holder.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Batch {
+    /// The current epoch in the member's ledger. It cannot list shares of a later one.
+    pub latest_epoch: u64,
     groups: Vec<GroupHeader>,
     /// The concatenated elements of all groups.
     #[serde(with = "qpost_field::dense")]
@@ -113,8 +115,8 @@ impl<'a> HeldGroup<'a> {
     }
 }
 
-fn encode_groups(round: Round, groups: &[HeldGroup<'_>], holder: ServerId) -> Vec<u8> {
-    let mut batch = Batch::default();
+fn encode_groups(view: &LedgerView, round: Round, groups: &[HeldGroup<'_>], holder: ServerId) -> Vec<u8> {
+    let mut batch = Batch { latest_epoch: view.state.epoch.number, ..Batch::default() };
     groups.iter().for_each(|group| group.append_to_batch(&mut batch, holder));
     encode_batch(round, &batch)
 }
@@ -132,7 +134,7 @@ pub fn forward_pieces(node: &Node, view: &LedgerView, round: Round) {
     });
     let groups: Vec<_> = groups.collect();
     for holder in node.mesh.get_connected().iter() {
-        node.send_payload(holder, Topic::Forward, "forward", encode_groups(round, &groups, holder));
+        node.send_payload(holder, Topic::Forward, "forward", encode_groups(view, round, &groups, holder));
     }
 }
 
@@ -162,5 +164,5 @@ pub fn answer_piece_request(node: &Node, holder: ServerId, message: &[u8]) {
         let shares = clients.into_iter().filter_map(find_share).filter(|(_, saved)| saved.epoch == epoch.number);
         Some(HeldGroup::new(node, &view, epoch, round, &shares.collect(), true))
     });
-    node.send_payload(holder, Topic::Pieces, "forward", encode_groups(round, &Vec::from_iter(groups), holder));
+    node.send_payload(holder, Topic::Pieces, "forward", encode_groups(&view, round, &Vec::from_iter(groups), holder));
 }

@@ -24,11 +24,11 @@ pub type HeldShares = BTreeMap<u64, BTreeMap<SubmissionId, Vec<Fp>>>;
 
 /// What the members have sent of one submission. Each member occurs at most once in each list.
 #[derive(Default)]
-struct Received<'a> {
+pub(super) struct Received<'a> {
     /// The members that have saved a share.
-    members: Vec<ServerId>,
+    pub members: Vec<ServerId>,
     parts: Vec<(ServerId, &'a [Fp])>,
-    pieces: Vec<(ServerId, &'a [Fp])>,
+    pub pieces: Vec<(ServerId, &'a [Fp])>,
 }
 
 /// A submission that enough members have saved, and whose gateway has sent no valid part.
@@ -49,7 +49,7 @@ fn push_once<'a>(list: &mut Vec<(ServerId, &'a [Fp])>, member: ServerId, element
 }
 
 /// Groups the content of `batches` by submission, for the pending submissions of `epoch` up to `round`.
-fn collect_submissions<'a>(
+pub(super) fn collect_submissions<'a>(
     view: &LedgerView,
     (epoch, holder_index): (&Arc<Epoch>, usize),
     round: Round,

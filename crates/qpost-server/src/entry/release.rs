@@ -1,25 +1,99 @@
 //! Tells the ledger when this server no longer needs a superseded epoch.
 
-use qpost_protocol::Round;
+use std::collections::BTreeMap;
 
-use crate::ledger::{EPOCH_OVERLAP_ROUNDS, EpochRelease, LedgerState, Transaction, propose_transaction};
+use parking_lot::Mutex;
+use qpost_protocol::codec::decode;
+use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{EPOCH_OVERLAP_ROUNDS, EpochRelease, LedgerState, OpenEpoch, Transaction, propose_transaction};
 use crate::node::Node;
 
 /// The rounds after the overlap in which a late submission may arrive, or a fetch be answered.
 const RELEASE_DELAY_ROUNDS: Round = 3;
 
-/// Proposes the release of each superseded epoch of which this server holds no share, and will accept none.
+/// A key holder's statement to a member that it can never open these submissions.
+#[derive(Serialize, Deserialize)]
+pub(super) struct UndeliverableReport {
+    pub epoch: u64,
+    pub submissions: SubmissionSet,
+}
+
+/// The key holders that have reported each of this server's shares as undeliverable, by epoch.
+#[derive(Default)]
+pub struct UndeliverableTally(Mutex<BTreeMap<u64, BTreeMap<SubmissionId, ServerSet>>>);
+
+impl UndeliverableTally {
+    /// Counts `report` for those of its submissions that are among `held`, which bounds the tally.
+    fn add_report(&self, holder: ServerId, report: &UndeliverableReport, held: &[SubmissionId]) {
+        let mut tallies = self.0.lock();
+        for &id in held.iter().filter(|&&id| report.submissions.contains(id)) {
+            tallies.entry(report.epoch).or_default().entry(id).or_default().insert(holder);
+        }
+    }
+
+    /// Returns whether more than `threshold` key holders, and thus an honest one, have reported each of `held`.
+    fn are_undeliverable(&self, epoch: u64, held: &[SubmissionId], threshold: usize) -> bool {
+        let tallies = self.0.lock();
+        let find_holders = |id| tallies.get(&epoch)?.get(id);
+        held.iter().all(|id| find_holders(id).is_some_and(|holders| holders.len() > threshold))
+    }
+}
+
+/// Iterates over the superseded epochs that accept no submission in `round`.
+pub(super) fn iter_releasable_epochs(state: &LedgerState, round: Round) -> impl Iterator<Item = &OpenEpoch> {
+    let is_releasable =
+        move |open: &&OpenEpoch| round.saturating_sub(open.end_round) >= EPOCH_OVERLAP_ROUNDS + RELEASE_DELAY_ROUNDS;
+    state.earlier_epochs.iter().filter(is_releasable)
+}
+
+/// Counts the [`UndeliverableReport`] in `message`, if `sender` is a key holder of its epoch.
+pub fn deliver_undeliverable_report(node: &Node, sender: ServerId, message: &[u8]) {
+    let (Ok(report), view) = (decode::<UndeliverableReport>(message), node.get_view()) else { return };
+    if view.state.find_open_epoch(report.epoch).is_some_and(|epoch| epoch.find_holder_index(sender).is_some()) {
+        node.undeliverable.add_report(sender, &report, &node.entry.list_submissions(report.epoch));
+    }
+}
+
+/// Proposes the release of each superseded epoch of which this server holds no deliverable share, and will accept none.
 pub fn release_epochs(node: &Node, state: &LedgerState) {
-    let round = state.round.min(node.get_round());
-    for open in &state.earlier_epochs {
-        let release = EpochRelease { server: node.id, epoch: open.epoch.number };
-        if round.saturating_sub(open.end_round) >= EPOCH_OVERLAP_ROUNDS + RELEASE_DELAY_ROUNDS
-            && state.is_release_allowed(&release)
-            && !node.entry.has_shares(release.epoch)
+    node.undeliverable
+        .0
+        .lock()
+        .retain(|&epoch, _| epoch > state.epoch.number || state.find_open_epoch(epoch).is_some());
+    for OpenEpoch { epoch, .. } in iter_releasable_epochs(state, state.round.min(node.get_round())) {
+        let (release, threshold) =
+            (EpochRelease { server: node.id, epoch: epoch.number }, state.threshold.max(epoch.threshold));
+        if state.is_release_allowed(&release)
+            && node.undeliverable.are_undeliverable(epoch.number, &node.entry.list_submissions(epoch.number), threshold)
         {
             let release = node.identity.seed.get_signing_key().sign_value(node.identity.network, release);
             // The ledger refuses it while this server is no member, or once the epoch has closed.
             _ = propose_transaction(node, &Transaction::ReleaseEpoch(release));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::ClientId;
+
+    use super::*;
+
+    #[test]
+    fn each_held_submission_needs_the_reports_of_more_than_t_distinct_holders() {
+        let (tally, ids) =
+            (UndeliverableTally::default(), [1, 2, 3].map(|round| SubmissionId { round, client: ClientId(0) }));
+        let add_report = |holder, epoch, reported: &[SubmissionId]| {
+            let report = UndeliverableReport { epoch, submissions: reported.iter().copied().collect() };
+            tally.add_report(ServerId(holder), &report, &ids[..2]);
+        };
+        [0, 1, 1, 0].into_iter().for_each(|holder| add_report(holder, 5, &ids));
+        add_report(2, 4, &ids);
+        add_report(2, 5, &ids[..1]);
+        assert!(tally.are_undeliverable(5, &ids[..1], 2) && !tally.are_undeliverable(5, &ids[..2], 2));
+        add_report(3, 5, &ids[1..]);
+        assert!(tally.are_undeliverable(5, &ids[..2], 2) && !tally.are_undeliverable(5, &ids, 0));
     }
 }

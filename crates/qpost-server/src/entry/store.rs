@@ -87,9 +87,11 @@ impl EntryStore {
         self.shares.lock().range((client, first_round)..=(client, Round::MAX)).count()
     }
 
-    /// Returns whether this server holds a share of a submission of `epoch`.
-    pub fn has_shares(&self, epoch: u64) -> bool {
-        self.shares.lock().values().any(|share| share.epoch == epoch)
+    /// Returns the submissions of `epoch` of which this server holds a share.
+    pub fn list_submissions(&self, epoch: u64) -> Vec<SubmissionId> {
+        let shares = self.shares.lock();
+        let shares = shares.iter().filter(|(_, share)| share.epoch == epoch);
+        shares.map(|(&(client, round), _)| SubmissionId { round, client }).collect()
     }
 
     pub fn find_share(&self, id: SubmissionId) -> Option<Arc<SavedShare>> {

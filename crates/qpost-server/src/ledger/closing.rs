@@ -1,13 +1,15 @@
 //! When a superseded epoch closes, which erases its keys and makes its remaining submissions final.
 //!
-//! Elapsed time is no evidence: the members that hold a saved submission may be down, and return. Silence is none
-//! either, so an epoch also closes without the consent of members that lie, or that hold an invalid submission.
+//! Seals are no evidence: the members that hold a saved submission may be down, and leaders can omit it. Only its
+//! members' releases, the organizer's revocations or a whole retention period close an epoch.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::Signable;
+use qpost_protocol::wire::MAX_SNAPSHOT_BYTES;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -18,15 +20,17 @@ use super::state::LedgerState;
 pub const MAX_LEDGER_LAG_ROUNDS: Round = 60;
 /// The seals that may pass over a submission before its sender is told to resend. It stays pending.
 pub(super) const RESEND_SEALS: usize = 10;
-/// The excess of attended over unattended seals at which an epoch closes. A leader can misstate the participants of
-/// its seal, or omit a submission, but a fifth of the leaders cannot build up this excess.
-pub(super) const CLOSING_ATTENDANCE: u32 = 20;
 /// The fewest seals, also under a shorter retention, after which absent servers count as gone for good.
 pub(super) const MIN_ABSENCE_SEALS: u64 = 1440;
 /// Bounds the size of the state. It exceeds the 720 epochs of a default retention period.
 const MAX_EARLIER_EPOCHS: usize = 1024;
+/// The newest superseded epochs, which stay open whatever their size.
+pub(super) const MIN_EARLIER_EPOCHS: usize = 32;
+/// The part of a snapshot that is not for open epochs, and the part for each client.
+const RESERVED_SNAPSHOT_BYTES: usize = 32 << 20;
+const RESERVED_CLIENT_BYTES: usize = 1 << 10;
 
-/// A key holder's statement that it has no pending submission of a superseded epoch, and accepts none.
+/// A key holder's statement that it has no deliverable submission of a superseded epoch, and accepts none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochRelease {
     pub server: ServerId,
@@ -45,8 +49,6 @@ pub struct OpenEpoch {
     pub end_round: Round,
     /// The key holders whose [`EpochRelease`] is on the ledger.
     pub released: ServerSet,
-    /// Rises with each attended seal, and falls with each other one.
-    attendance: u32,
     /// All seals since `end_round`.
     seal_count: u64,
 }
@@ -58,41 +60,23 @@ fn get_first_submission_round(epoch: &Epoch) -> Round {
 
 impl OpenEpoch {
     pub(super) fn new(epoch: Arc<Epoch>, end_round: Round) -> Self {
-        Self { epoch, end_round, released: ServerSet::default(), attendance: 0, seal_count: 0 }
+        Self { epoch, end_round, released: ServerSet::default(), seal_count: 0 }
     }
 
     fn get_submission_rounds(&self) -> RangeInclusive<Round> {
         get_first_submission_round(&self.epoch)..=self.end_round.saturating_add(MAX_LEDGER_LAG_ROUNDS)
     }
 
-    fn count_holders(&self, predicate: impl Fn(ServerId) -> bool) -> usize {
-        self.epoch.holders.iter().filter(|holder| predicate(holder.id)).count()
-    }
-
-    /// Returns whether `server` may still hold a share of a pending submission.
-    fn is_awaited(&self, state: &LedgerState, server: ServerId) -> bool {
+    /// Returns whether `server` may still hold a share of a deliverable submission.
+    pub fn is_awaited(&self, state: &LedgerState, server: ServerId) -> bool {
         !self.released.contains(server) && !state.revoked_servers.contains(server)
-    }
-
-    /// Returns whether a seal of `participants` could include every saved, valid submission: they are an input quorum,
-    /// and no committee that can still reconstruct lacks more awaited members than it tolerates.
-    fn is_attended(&self, state: &LedgerState, participants: &ServerSet) -> bool {
-        let sizes = self.epoch.get_committee_sizes();
-        let is_committee_attended = |members: &[ServerId]| {
-            let awaited = members.iter().filter(|&&server| self.is_awaited(state, server));
-            awaited.clone().count() < sizes.reconstruct_count
-                || awaited.filter(|&&server| !participants.contains(server)).count()
-                    <= sizes.save_count - sizes.reconstruct_count
-        };
-        self.count_holders(|server| participants.contains(server)) >= state.get_input_quorum(&self.epoch)
-            && self.epoch.assign_committees().list_committees().iter().all(|members| is_committee_attended(members))
     }
 
     fn is_closable(&self, state: &LedgerState) -> bool {
         let most_awaited_count = self.epoch.assign_committees().count_most_members(|id| self.is_awaited(state, id));
+        let unrevoked_holders = self.epoch.holders.iter().filter(|holder| !state.revoked_servers.contains(holder.id));
         most_awaited_count < self.epoch.get_committee_sizes().reconstruct_count
-            || self.attendance >= CLOSING_ATTENDANCE
-            || self.count_holders(|server| !state.revoked_servers.contains(server)) < self.epoch.get_input_quorum()
+            || unrevoked_holders.count() < self.epoch.get_input_quorum()
             || self.seal_count >= state.get_parameters().retention_rounds.max(MIN_ABSENCE_SEALS)
     }
 }
@@ -125,18 +109,15 @@ impl LedgerState {
         }
     }
 
-    /// Counts a seal of `round` for each superseded epoch, and forgets the outcomes that nothing needs any more.
-    pub(super) fn record_seal(&mut self, round: Round, participants: &ServerSet) {
-        let mut epochs = std::mem::take(&mut self.earlier_epochs);
-        for open in &mut epochs {
-            let change = if open.is_attended(self, participants) { 1 } else { -1 };
-            open.attendance = open.attendance.saturating_add_signed(change);
-            open.seal_count += 1;
-        }
-        self.earlier_epochs = epochs;
+    /// Counts a seal of `round` for each superseded epoch.
+    pub(super) fn record_seal(&mut self, round: Round) {
+        self.earlier_epochs.iter_mut().for_each(|open| open.seal_count += 1);
         self.recent_seal_rounds.drain(..self.recent_seal_rounds.len().saturating_sub(RESEND_SEALS - 1));
         self.recent_seal_rounds.push(round);
+        self.remove_obsolete_outcomes();
+    }
 
+    fn remove_obsolete_outcomes(&mut self) {
         let (mut delivered, mut rejected) = (std::mem::take(&mut self.delivered), std::mem::take(&mut self.rejected));
         let is_recorded = |round| {
             round >= get_first_submission_round(&self.epoch)
@@ -155,5 +136,17 @@ impl LedgerState {
         epochs.retain(|open| !open.is_closable(self));
         epochs.drain(..epochs.len().saturating_sub(MAX_EARLIER_EPOCHS));
         self.earlier_epochs = epochs;
+        let directory_bytes = RESERVED_CLIENT_BYTES.saturating_mul(self.get_parameters().client_capacity);
+        self.limit_open_epochs((MAX_SNAPSHOT_BYTES - RESERVED_SNAPSHOT_BYTES).saturating_sub(directory_bytes));
+    }
+
+    /// Closes the oldest epochs until the superseded ones and all outcomes take at most `max_bytes` of a snapshot.
+    pub(super) fn limit_open_epochs(&mut self, max_bytes: usize) {
+        while self.earlier_epochs.len() > MIN_EARLIER_EPOCHS
+            && encode(&(&self.earlier_epochs, &self.delivered, &self.rejected)).len() > max_bytes
+        {
+            self.earlier_epochs.remove(0);
+            self.remove_obsolete_outcomes();
+        }
     }
 }

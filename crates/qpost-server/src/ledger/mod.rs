@@ -30,7 +30,7 @@ use tokio::sync::watch;
 
 pub use self::application::LedgerApplication;
 pub use self::block::{Action, ActionKind, Commit, Seal, Transaction};
-pub use self::closing::{EpochRelease, MAX_LEDGER_LAG_ROUNDS};
+pub use self::closing::{EpochRelease, MAX_LEDGER_LAG_ROUNDS, OpenEpoch};
 pub use self::epochs::EPOCH_OVERLAP_ROUNDS;
 pub use self::exclusions::Accusation;
 use self::proposals::Proposals;

@@ -69,7 +69,7 @@ impl LedgerState {
     fn apply_seal(&mut self, action: &Action, seal: &Seal) {
         self.coin = seal.coin;
         self.rejected = self.rejected.union(&seal.rejected);
-        self.record_seal(seal.round, &action.participants);
+        self.record_seal(seal.round);
         let (digest, attempt_count) = (action.compute_digest(), action.attempt_count);
         self.sealed = Some(SealedRound { stage: action.stage, digest, attempt_count, seal: seal.clone() });
     }

@@ -16,7 +16,7 @@ use super::chain::hash_validators;
 use super::state::LedgerState;
 use crate::chain::LinkStore;
 
-const SNAPSHOT_VERSION: u8 = 5;
+const SNAPSHOT_VERSION: u8 = 6;
 
 /// The header of a state's last block, and the precommits that decided it.
 #[derive(Clone, Serialize, Deserialize)]

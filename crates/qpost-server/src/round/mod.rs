@@ -18,7 +18,7 @@ use tokio::time::sleep;
 pub use self::results::ResultStore;
 pub use self::settle::{CommittedMailboxes, build_repair_view, run_settlement};
 use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded};
-use crate::entry::forward_pieces;
+use crate::entry::{forward_pieces, report_undeliverable};
 use crate::ledger::{Action, ActionKind, LedgerState, LedgerView, announce_action};
 use crate::node::Node;
 use crate::routing::Topic;
@@ -114,7 +114,11 @@ async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerEr
         if wait_if_excluded(node, id.round).await {
             continue;
         }
-        match run_attempt(node, &view, id, preparation).await {
+        let result = run_attempt(node, &view, id, preparation).await;
+        if !is_sealed {
+            report_undeliverable(node, &view, id.round);
+        }
+        match result {
             Ok(()) => return Ok(()),
             Err(AttemptError::Local(error)) => return Err(error),
             Err(error) => {

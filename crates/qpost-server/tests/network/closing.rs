@@ -1,10 +1,14 @@
 //! Saved submissions outlive long failures of their committee, and epoch keys outlive nothing else.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
 use qpost_protocol::ClientId;
 use qpost_runtime::Disk;
 
-use crate::fleet::Fleet;
+use crate::crafted_client::{Malformation, run_crafted_client};
+use crate::fleet::{Fleet, FleetOptions};
 
 fn count_epoch_keys(fleet: &Fleet, server: usize) -> usize {
     fleet.simulation.get_disk(fleet.servers[server].host).list_files("epoch-keys/").unwrap().len()
@@ -42,4 +46,37 @@ fn keys_of_a_superseded_epoch_are_erased_within_seven_rounds() {
     assert_eq!(count_epoch_keys(&fleet, 4), 3);
     fleet.run_rounds(3);
     assert_eq!(count_epoch_keys(&fleet, 4), 2);
+}
+
+/// Runs a client with `malformation` through the first epoch, which ends in round 30, and then crashes `crashed_count`
+/// of the 10 servers. Asserts that the epoch's keys are erased 16 rounds after its end, and not by the usual 8.
+fn assert_keys_are_erased(malformation: Malformation, crashed_count: usize) {
+    let changes = ParameterChanges { epoch_rounds: Some(30), ..Default::default() };
+    let mut fleet =
+        Fleet::start_with_options(3, 10, changes, FleetOptions { client_count: 3, has_jitter: true, row_count: 0 });
+    let list_keys = |fleet: &Fleet| fleet.simulation.get_disk(fleet.servers[0].host).list_files("epoch-keys/").unwrap();
+    let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();
+    let (host, malformation) = (fleet.remove_last_client(), Arc::new(Mutex::new(malformation)));
+    let run_client =
+        move |environment| run_crafted_client(environment, ClientId(2), bootstrap.clone(), malformation.clone());
+    fleet.simulation.start_program(host, run_client);
+    fleet.run_rounds(20);
+    let (keys, first_round) = (list_keys(&fleet), fleet.get_status(0).round);
+    fleet.run_rounds(31 - first_round as u32);
+    fleet.crash_servers(10 - crashed_count..10);
+    let has_all_keys = |fleet: &Fleet| keys.iter().all(|key| list_keys(fleet).contains(key));
+    fleet.run_rounds(7);
+    assert!(has_all_keys(&fleet), "no submission has stayed pending");
+    fleet.run_rounds(8);
+    assert!(!has_all_keys(&fleet), "the key of epoch 0 is still stored");
+}
+
+#[test]
+fn client_whose_submissions_open_at_too_few_holders_does_not_keep_keys_stored() {
+    assert_keys_are_erased(Malformation::WrongMacs(5), 0);
+}
+
+#[test]
+fn invalid_submissions_are_released_although_members_have_crashed() {
+    assert_keys_are_erased(Malformation::WrongMacs(10), 2);
 }

@@ -33,7 +33,7 @@ static ALLOCATOR: TrackingAllocator = TrackingAllocator;
 const MAX_ALLOCATION_BYTES: usize = 32 << 20;
 const SERVER_COUNT: usize = 10;
 const FAULTY_SERVER: usize = 9;
-const TOPIC_COUNT: u8 = 14;
+const TOPIC_COUNT: u8 = 15;
 
 fn get_seed() -> u64 {
     std::env::var("QPOST_FUZZ_SEED").map_or(1, |seed| seed.parse().unwrap())

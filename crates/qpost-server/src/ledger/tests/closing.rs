@@ -4,7 +4,7 @@ use qpost_protocol::wire::Outcome;
 
 use super::*;
 use crate::ledger::EpochRelease;
-use crate::ledger::closing::{CLOSING_ATTENDANCE, MIN_ABSENCE_SEALS, RESEND_SEALS};
+use crate::ledger::closing::{MIN_ABSENCE_SEALS, MIN_EARLIER_EPOCHS, RESEND_SEALS};
 
 /// A submission of epoch 0 that no seal includes.
 const STUCK_ID: SubmissionId = SubmissionId { round: 2, client: ClientId(7) };
@@ -52,22 +52,37 @@ fn epoch_closes_once_no_committee_can_reconstruct_without_a_released_member() {
     }
 }
 
+/// 11 members saved the submission. One has lost its disk and 4 are down, so 10 shares exist and 6 are reachable.
 #[test]
-fn members_that_never_release_keep_an_epoch_open_only_while_too_many_are_absent() {
-    for (absent_count, expected_rounds) in [(4, Some(CLOSING_ATTENDANCE.into())), (5, None)] {
-        let (mut state, absent) = create_superseded_state(absent_count);
-        assert_eq!(state.count_rounds_until_closed(&get_all_servers().difference(&absent), 100), expected_rounds);
-    }
+fn epoch_stays_open_while_the_awaited_participants_cannot_reconstruct() {
+    let ((mut state, awaited), (_, absent)) = (create_superseded_state(10), create_superseded_state(4));
+    state.release_first_epoch(&get_all_servers().difference(&awaited));
+    assert_eq!(state.count_rounds_until_closed(&get_all_servers().difference(&absent), 100), None);
+}
+
+/// The participants may lack their keys or deny their holdings, and the leaders may omit the epoch.
+#[test]
+fn seals_of_all_servers_that_omit_a_submission_close_no_epoch() {
+    let (mut state, awaited) = create_superseded_state(7);
+    state.release_first_epoch(&get_all_servers().difference(&awaited));
+    assert_eq!(state.count_rounds_until_closed(&get_all_servers(), MIN_ABSENCE_SEALS - 1), None);
 }
 
 #[test]
-fn leaders_that_misstate_the_participants_of_a_third_of_the_seals_close_no_epoch() {
-    let (mut state, absent) = create_superseded_state(9);
-    for _ in 0..100 {
-        state.run_rounds(2, &get_all_servers().difference(&absent));
-        state.run_rounds(1, &get_all_servers());
+fn oldest_epochs_close_when_the_open_ones_exceed_their_part_of_a_snapshot() {
+    let (mut state, _) = create_superseded_state(0);
+    while state.earlier_epochs.len() < MIN_EARLIER_EPOCHS + 8 {
+        state.run_rounds(2, &get_all_servers());
+        state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(None)))).unwrap();
     }
-    assert!(state.is_submission_pending(0, STUCK_ID));
+    state.run_rounds(1, &get_all_servers());
+    let measure_bytes = |state: &LedgerState| encode(&(&state.earlier_epochs, &state.delivered, &state.rejected)).len();
+    let initial_bytes = measure_bytes(&state);
+    for (max_bytes, first_epoch) in [(initial_bytes, 0), (initial_bytes - 1, 1), (0, 8)] {
+        state.limit_open_epochs(max_bytes);
+        assert_eq!(state.earlier_epochs[0].epoch.number, first_epoch);
+    }
+    assert!(!state.delivered.contains(get_submission(1)) && !state.is_submission_pending(0, get_submission(1)));
 }
 
 #[test]
@@ -91,7 +106,13 @@ fn revoked_members_are_not_awaited() {
 fn stuck_epochs_stop_no_later_one_and_close_when_their_members_are_gone_for_good() {
     let (mut state, absent) = create_superseded_state(9);
     let present = get_all_servers().difference(&absent);
-    assert_eq!(state.count_rounds_until_closed(&present, MIN_ABSENCE_SEALS - 1), None);
+    for _ in 1..MIN_ABSENCE_SEALS {
+        assert_eq!(state.count_rounds_until_closed(&present, 1), None);
+        let later = state.earlier_epochs[1..].iter().filter(|open| open.released.is_empty());
+        for epoch in Vec::from_iter(later.map(|open| open.epoch.number)) {
+            present.iter().for_each(|ServerId(id)| state.try_release(id, id, epoch).unwrap());
+        }
+    }
     assert!(state.epoch.number > MIN_ABSENCE_SEALS / state.get_parameters().epoch_rounds);
     // The outcomes of epoch 0 prevent replays, and those of the closed epochs after it are forgotten.
     assert!(!state.is_submission_pending(0, get_submission(1)) && !state.is_submission_pending(0, get_submission(700)));

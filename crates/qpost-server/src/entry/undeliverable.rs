@@ -1,0 +1,130 @@
+//! A key holder tells committee members which submissions of a superseded epoch it can never open.
+//!
+//! The evidence is the members' own batches, so no leader has a part in it. A saved submission has `save_count`
+//! acknowledgements, of which at most `save_count - reconstruct_count` come from members that lie or lose their disks.
+//! Any number of the others may be down.
+
+use std::collections::BTreeMap;
+
+use qpost_field::Fp;
+use qpost_protocol::codec::encode;
+use qpost_protocol::epoch::COMMITTEE_CHOICES;
+use qpost_protocol::parameters::CommitteeSizes;
+use qpost_protocol::submission::join_pieces;
+use qpost_protocol::{Round, ServerId, ServerSet, SubmissionSet};
+use rand::seq::IteratorRandom;
+
+use super::backoff::is_forwarded_by_all_members;
+use super::forward::Batch;
+use super::join::collect_submissions;
+use super::release::{UndeliverableReport, iter_releasable_epochs};
+use crate::ledger::{LedgerView, OpenEpoch};
+use crate::node::Node;
+use crate::routing::Topic;
+
+/// The age in rounds from which no member acknowledges a submission, even if its clock lags by a round.
+const MIN_SUBMISSION_AGE: Round = 3;
+/// The submissions of an epoch that a key holder examines after one attempt. Each can cost a millisecond.
+const MAX_EXAMINED_SUBMISSIONS: usize = 256;
+
+/// Returns whether a committee has not saved a valid submission, of which `piece_count` members have sent pieces.
+/// The `silent_count` others may hold a share, and `can_open` tries to join the pieces.
+fn is_undeliverable(
+    sizes: CommitteeSizes,
+    piece_count: usize,
+    silent_count: usize,
+    can_open: impl FnOnce() -> bool,
+) -> bool {
+    let is_conclusive = silent_count == 0 || piece_count >= sizes.save_count;
+    piece_count + silent_count < sizes.reconstruct_count || (is_conclusive && !can_open())
+}
+
+/// Returns the undeliverable submissions of `open` in the `batches` of `round`, by the members that hold them.
+fn find_undeliverable(
+    node: &Node,
+    view: &LedgerView,
+    open: &OpenEpoch,
+    round: Round,
+    batches: &[(ServerId, Batch)],
+) -> BTreeMap<ServerId, SubmissionSet> {
+    let (epoch, mut undeliverable) = (&open.epoch, BTreeMap::<_, SubmissionSet>::new());
+    let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { return undeliverable };
+    let senders: ServerSet =
+        batches.iter().filter(|(_, batch)| batch.latest_epoch >= epoch.number).map(|&(member, _)| member).collect();
+    let is_silent = |&&member: &&ServerId| !senders.contains(member) && open.is_awaited(&view.state, member);
+
+    let mut submissions = collect_submissions(view, (epoch, holder_index), round, batches);
+    submissions.retain(|&id, _| {
+        round.saturating_sub(id.round) >= MIN_SUBMISSION_AGE && is_forwarded_by_all_members(id, round)
+    });
+    if submissions.is_empty() {
+        return undeliverable;
+    }
+    let mut rng = node.environment.entropy.create_rng();
+    for (id, received) in submissions.into_iter().sample(&mut rng, MAX_EXAMINED_SUBMISSIONS) {
+        let link_key = epoch_key.get_link_key(&view.state, id.client);
+        // Each committee is examined by itself, so that the liars of all four do not add up.
+        let is_undeliverable_by = |choice| {
+            let committee = view.get_committees(epoch).get_committee(id.client, choice);
+            let pieces: Vec<(ServerId, &[Fp])> =
+                received.pieces.iter().copied().filter(|(member, _)| committee.contains(member)).collect();
+            let can_open = || link_key.iter().any(|key| join_pieces(epoch, id, holder_index, key, &pieces).is_some());
+            is_undeliverable(
+                epoch.get_committee_sizes(),
+                pieces.len(),
+                committee.iter().filter(is_silent).count(),
+                can_open,
+            )
+        };
+        if (0..COMMITTEE_CHOICES).all(is_undeliverable_by) {
+            received.members.iter().for_each(|&member| _ = undeliverable.entry(member).or_default().insert(id));
+        }
+    }
+    undeliverable
+}
+
+/// Sends each member an [`UndeliverableReport`] on what it has forwarded at the deadline of `round`, if there is cause.
+pub fn report_undeliverable(node: &Node, view: &LedgerView, round: Round) {
+    let mut batches = None;
+    for open in iter_releasable_epochs(&view.state, round) {
+        let batches = batches.get_or_insert_with(|| node.forwarded_pieces.decode_batches(round));
+        for (member, submissions) in find_undeliverable(node, view, open, round, batches) {
+            let report = UndeliverableReport { epoch: open.epoch.number, submissions };
+            node.send_payload(member, Topic::Undeliverable, "ledger", encode(&report));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn saved_submission_is_never_undeliverable_within_the_tolerance() {
+        for sizes in (7..=15).map(CommitteeSizes::from_holder_count) {
+            let CommitteeSizes { member_count, save_count, reconstruct_count } = sizes;
+            for honest_count in reconstruct_count..=member_count {
+                let max_wrong_count = (save_count - reconstruct_count).min(member_count - honest_count);
+                for (down_count, wrong_count) in (0..=honest_count)
+                    .flat_map(|down_count| (0..=max_wrong_count).map(move |wrong| (down_count, wrong)))
+                {
+                    let right_count = honest_count - down_count;
+                    let can_open = || right_count >= reconstruct_count;
+                    assert!(
+                        !is_undeliverable(sizes, right_count + wrong_count, down_count, can_open),
+                        "{right_count} right, {wrong_count} wrong and {down_count} silent of {member_count} members"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn invalid_submission_is_undeliverable_unless_silent_members_could_complete_it() {
+        let sizes = CommitteeSizes::from_holder_count(500);
+        let cases = [(15, 0, true), (11, 4, true), (7, 0, true), (3, 3, true), (10, 1, false), (6, 1, false)];
+        for (piece_count, silent_count, expected) in cases {
+            assert_eq!(is_undeliverable(sizes, piece_count, silent_count, || false), expected);
+        }
+    }
+}
