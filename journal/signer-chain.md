@@ -43,6 +43,18 @@ restart signs a new root.
 | An unused restart order would move a verifier to a generation that never starts. | A root counts only once its set has signed. Servers erase their key for a restart at the next seal or commit. |
 | Links with an older key of a member that announced none would keep that key alive. | Such a member is left out of the set. |
 
+## Snapshots
+
+At first a statement named only the validators, and a third of their long-term keys attested any later state. A review
+broke that: the handover after the loss of 126 of 500 servers still lists them, so they and 41 members could replace the state
+of every current server. Departed servers' keys also counted toward the proof of a decision.
+
+| option | assessment |
+|---|---|
+| List only active members, and also count by the verifier's own membership | Protects current servers. A lagging one still falls to t cheaters and 25 servers that left after the statement. |
+| Chain keys sign every block's state | One more message between all pairs per block, and the signatures must survive a crash of all servers. |
+| **The statement names the whole state, and the snapshot carries the later blocks** | No rule beyond those of ordinary catch-up remains. By the encoding, 64 blocks add about 1.5 MB and 21,000 signatures at 500 servers. The limit of 64 costs one more statement per hour. |
+
 ## Returning clients
 
 A client whose known servers have all left has nobody to ask. Since answers now verify from its own last set, any address

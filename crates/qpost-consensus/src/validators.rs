@@ -96,6 +96,14 @@ impl ValidatorSet {
     }
 }
 
+impl Validators {
+    /// Returns whether a quorum of these validators has precommitted the value of `certificate` at `height`.
+    pub fn have_decided(self, network: NetworkId, height: u64, certificate: &Certificate) -> bool {
+        let validators = ValidatorSet::new(network, height, self);
+        validators.is_ok_and(|validators| validators.verify_quorum(VoteKind::Precommit, certificate, |_, _| false))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -116,7 +116,7 @@ impl Fleet {
                 height: *number,
                 round: self.round,
                 epoch_digest,
-                validators_digest: [0; 32],
+                state_digest: [0; 32],
                 successor_digest,
             };
             let message = previous.compute_message(self.organizer.get_network(), &statement);

@@ -141,7 +141,8 @@ impl<A: Application> Engine<A> {
             std::cmp::Ordering::Equal => Ok(()),
             std::cmp::Ordering::Greater => {
                 tracing::info!(peer = %from, height, "installed a ledger snapshot");
-                self.store.write_snapshot(height, snapshot).await?;
+                // The application may have ignored parts of `snapshot`, and does not verify what the disk holds.
+                self.store.write_snapshot(height, self.application.export_snapshot().into()).await?;
                 self.start_instance()
             }
         }

@@ -98,8 +98,8 @@ pub struct EpochStatement {
     pub round: Round,
     /// The hash of its current epoch.
     pub epoch_digest: Digest,
-    /// The hash of its members' identifiers and long-term keys.
-    pub validators_digest: Digest,
+    /// The hash of the whole state, before it issued this statement.
+    pub state_digest: Digest,
     /// The hash of the next signer set, if the statement is a handover.
     pub successor_digest: Option<Digest>,
 }

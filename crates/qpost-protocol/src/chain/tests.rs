@@ -47,7 +47,7 @@ fn create_statement(height: u64, epoch: &Epoch) -> EpochStatement {
         height,
         round: 0,
         epoch_digest: epoch.compute_digest(),
-        validators_digest: [0; 32],
+        state_digest: [0; 32],
         successor_digest: None,
     }
 }

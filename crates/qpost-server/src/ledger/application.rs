@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_consensus::{Application, Store, Validators, Verdict};
 use qpost_protocol::certificate::{Certificate, Header};
@@ -13,8 +14,9 @@ use tokio::sync::watch;
 
 use super::block::{Block, MAX_BLOCK_TRANSACTIONS};
 use super::proposals::Proposals;
+use super::snapshot::DecidedBlock;
 use super::state::LedgerState;
-use super::view::{Decision, LedgerView, SnapshotError};
+use super::view::LedgerView;
 use crate::chain::LinkStore;
 
 /// A valid block and its effect.
@@ -98,8 +100,7 @@ impl Application for LedgerApplication {
     }
 
     fn get_validators(&self) -> Validators {
-        let state = &self.get_view().state;
-        Validators { members: state.list_validators(), proposers: state.get_active_members() }
+        self.get_view().state.get_validators()
     }
 
     fn has_work(&self) -> bool {
@@ -141,8 +142,8 @@ impl Application for LedgerApplication {
 
     fn apply_block(&mut self, bytes: &[u8], certificate: &Certificate) {
         let evaluation = self.take_evaluation(bytes).expect("the engine applies only blocks that evaluate as valid");
-        let decision = Decision { header: evaluation.header, certificate: certificate.clone() };
-        self.publish_view(LedgerView::new(evaluation.state, Some(decision)));
+        let block = DecidedBlock { bytes: Bytes::copy_from_slice(bytes), certificate: certificate.clone() };
+        self.publish_view(self.get_view().append_block(Arc::new(block), evaluation.state));
     }
 
     fn export_snapshot(&self) -> Vec<u8> {
@@ -150,26 +151,15 @@ impl Application for LedgerApplication {
     }
 
     fn install_snapshot(&mut self, snapshot: &[u8]) -> Result<(), String> {
-        let current = &self.get_view().state;
+        let current = self.get_view();
+        let (known_height, bound) = (current.state.height, ThresholdBound::from_epoch(&current.state.epoch));
         let view = match self.is_restoring {
-            true => LedgerView::decode_own_snapshot(snapshot, current.network),
-            false => LedgerView::verify_snapshot(snapshot, &self.links, ThresholdBound::from_epoch(&current.epoch)),
+            true => LedgerView::decode_own_snapshot(snapshot, current.state.network),
+            false => LedgerView::verify_snapshot(snapshot, &self.links, Some(&current), bound),
         };
         let view = view.map_err(|error| error.to_string())?;
-        if view.state.chain.get_position() < current.chain.get_position()
-            || view.state.get_parameters().serial < current.get_parameters().serial
-        {
-            return Err(SnapshotError::Outdated.to_string());
-        }
-        if view.state.height < current.height {
-            return Err(format!(
-                "snapshot height {} is below the current height {}",
-                view.state.height, current.height
-            ));
-        }
-        // Anyone who has seen an unused restart order can build its snapshot, which would undo later rounds.
-        if view.decision.is_none() && view.state.stage <= current.stage {
-            return Err(format!("the restart precedes the current stage {}", current.stage));
+        if view.state.height <= known_height {
+            return Err(format!("the snapshot does not exceed the current height {known_height}"));
         }
         self.publish_view(view);
         Ok(())

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use qpost_protocol::chain::{
     ChainKeyAnnouncement, ChainLink, ChainPosition, EpochCertificate, EpochStatement, SignerSet,
 };
-use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{Signed, VerifyingKey};
 use qpost_protocol::parameters::get_product_quorum;
-use qpost_protocol::{Digest, Round, ServerId, ServerSet};
+use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
@@ -18,16 +17,14 @@ use super::state::LedgerState;
 /// The rounds for which a handover waits for the keys of 90% of the active members, from the previous one.
 const KEY_COLLECTION_ROUNDS: Round = 3;
 
-/// A statement, and the data that its hashes stand for.
+/// The blocks after a certified state at which the next statement is issued. A snapshot includes those blocks.
+pub(super) const STATEMENT_INTERVAL_BLOCKS: u64 = 64;
+
+/// A statement, and the number of its epoch.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct IssuedStatement {
     pub statement: EpochStatement,
     pub epoch_number: u64,
-    pub validators: Vec<(ServerId, VerifyingKey)>,
-}
-
-pub fn hash_validators(validators: &[(ServerId, VerifyingKey)]) -> Digest {
-    hash_value("validators", validators)
 }
 
 /// The end of the chain of signer sets.
@@ -105,8 +102,15 @@ impl ChainState {
 }
 
 impl LedgerState {
-    pub fn list_validators(&self) -> Vec<(ServerId, VerifyingKey)> {
-        self.members.iter().map(|(&id, member)| (id, member.admission.keys.value.verifying_key)).collect()
+    /// Returns whether this is the state that issued the authentic `statement`, whose hash precedes the issue.
+    pub(super) fn is_state_of(&self, statement: &EpochStatement) -> bool {
+        let mut state = self.clone();
+        (state.chain.pending, state.chain.successor) = (None, None);
+        if state.compute_digest() != statement.state_digest {
+            return false;
+        }
+        state.issue_statement();
+        state.compute_digest() == self.compute_digest()
     }
 
     /// Returns the epoch of the latest certified statement, if it is still open.
@@ -159,17 +163,17 @@ impl LedgerState {
         let is_epoch_new =
             self.chain.certified.as_ref().is_none_or(|certified| certified.epoch_number != self.epoch.number);
         let successor = self.build_successor(is_epoch_new);
-        if is_epoch_new || successor.is_some() || self.is_statement_overdue(self.round) {
-            let validators = self.list_validators();
+        let is_history_long = (self.chain.certified.as_ref())
+            .is_some_and(|certified| self.height - certified.statement.height >= STATEMENT_INTERVAL_BLOCKS);
+        if is_epoch_new || successor.is_some() || is_history_long || self.is_statement_overdue(self.round) {
             let statement = EpochStatement {
                 height: self.height,
                 round: self.round,
                 epoch_digest: self.epoch.compute_digest(),
-                validators_digest: hash_validators(&validators),
+                state_digest: self.compute_digest(),
                 successor_digest: successor.as_ref().map(|(signers, _)| signers.compute_digest()),
             };
-            self.chain.pending =
-                Some(Arc::new(IssuedStatement { statement, epoch_number: self.epoch.number, validators }));
+            self.chain.pending = Some(Arc::new(IssuedStatement { statement, epoch_number: self.epoch.number }));
             self.chain.successor = successor;
         }
     }

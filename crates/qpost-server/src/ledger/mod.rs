@@ -11,6 +11,7 @@ mod members;
 mod proposals;
 mod reencoding;
 mod restart;
+mod snapshot;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -35,9 +36,10 @@ pub use self::epochs::EPOCH_OVERLAP_ROUNDS;
 pub use self::exclusions::Accusation;
 use self::proposals::Proposals;
 pub use self::reencoding::EncodingReport;
+pub use self::snapshot::SnapshotError;
 pub use self::state::{LedgerState, SealedRound};
 pub use self::transactions::ANNOUNCEMENT_ROUNDS;
-pub use self::view::{LedgerView, SnapshotError};
+pub use self::view::LedgerView;
 use crate::node::Node;
 use crate::routing::Topic;
 

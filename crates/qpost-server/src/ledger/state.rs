@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use qpost_consensus::Validators;
 use qpost_mpc::MailboxLayout;
 use qpost_protocol::admission::Genesis;
 use qpost_protocol::code::DropboxCodes;
@@ -55,8 +56,6 @@ pub struct LedgerState {
     pub height: u64,
     /// The round of the latest block.
     pub round: Round,
-    /// The size of the membership that voted on the latest block.
-    pub voter_count: usize,
     pub parameters: Signed<Parameters>,
     /// t, the privacy threshold.
     pub threshold: usize,
@@ -111,7 +110,6 @@ impl LedgerState {
             network,
             height: 0,
             round: 0,
-            voter_count: 0,
             parameters: genesis.parameters.clone(),
             threshold,
             committed_threshold: threshold,
@@ -163,6 +161,12 @@ impl LedgerState {
         let excluded = self.exclusions.get_excluded();
         let members = self.members.iter().filter(|&(&id, _)| !excluded.contains(id));
         members.filter(|(_, member)| member.is_active()).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the servers that decide the next block.
+    pub fn get_validators(&self) -> Validators {
+        let members = self.members.iter().map(|(&id, member)| (id, member.admission.keys.value.verifying_key));
+        Validators { members: members.collect(), proposers: self.get_active_members() }
     }
 
     /// Returns the latest committed round, or 0 if there is none.

@@ -51,8 +51,7 @@ impl LedgerState {
         if block.round < self.round {
             return Err(InvalidBlock::RoundDecreased);
         }
-        let mut state =
-            Self { height: self.height + 1, round: block.round, voter_count: self.members.len(), ..self.clone() };
+        let mut state = Self { height: self.height + 1, round: block.round, ..self.clone() };
         state.exclusions.remove_expired(block.round);
         if let Some(action) = &block.action {
             match (&action.kind, state.sealed.take()) {

@@ -1,112 +1,65 @@
-//! A decided state with its proof, and snapshots of it.
+//! A decided state, with the history from which another server can verify it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qpost_protocol::admission::{ClientAdmission, Order};
-use qpost_protocol::certificate::{Certificate, Header, VoteKind, encode_vote};
-use qpost_protocol::chain::ChainError;
-use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
+use qpost_protocol::admission::Order;
 use qpost_protocol::epoch::{Committees, Epoch, ThresholdBound};
-use qpost_protocol::keys::{NetworkId, Signed, VerifyingKey};
-use qpost_protocol::{ServerId, ServerSet};
-use serde::{Deserialize, Serialize};
+use qpost_protocol::keys::{NetworkId, Signed};
 
-use super::chain::hash_validators;
+use super::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS, SnapshotError};
 use super::state::LedgerState;
 use crate::chain::LinkStore;
 
-const SNAPSHOT_VERSION: u8 = 6;
-
-/// The header of a state's last block, and the precommits that decided it.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Decision {
-    pub header: Header,
-    pub certificate: Certificate,
-}
-
-/// What makes the state in a snapshot trustworthy.
-#[derive(Serialize, Deserialize)]
-enum Proof {
-    Decision(Decision),
-    /// An order that names the state's hash. The snapshot stands for the state after the order.
-    Restart(Signed<Order>),
-}
-
 /// What the ledger publishes to the server's other tasks after each block.
+#[derive(Clone)]
 pub struct LedgerView {
     pub state: LedgerState,
-    /// The proof of `state`. The genesis has none, nor has the state directly after a restart without a vote.
-    pub decision: Option<Decision>,
+    /// The path to `state` from the latest certified state.
+    pub(super) history: History,
+    /// The state of the pending statement, which becomes the base of `history` once it is certified.
+    pending_base: Option<Arc<LedgerState>>,
     /// The committees of each open epoch.
-    committees: BTreeMap<u64, Committees>,
-}
-
-/// The reason that a snapshot is refused.
-#[derive(Debug, thiserror::Error)]
-pub enum SnapshotError {
-    #[error("the snapshot is unreadable: {0}")]
-    Unreadable(#[from] DecodeError),
-    #[error("the snapshot has no decision or no certified statement")]
-    Unproven,
-    #[error("the snapshot does not follow from the chain of signer sets: {0}")]
-    Chain(#[from] ChainError),
-    #[error("the snapshot has {signer_count} precommits of the certified validators, but needs {required}")]
-    Uncertified { signer_count: usize, required: usize },
-    #[error("the snapshot has {signer_count} valid precommits, but a decision needs {required}")]
-    Undecided { signer_count: usize, required: usize },
-    #[error("the snapshot has older parameters or an older signer set than the known state")]
-    Outdated,
-    #[error("the snapshot's restart order is not the organizer's, or is for another state")]
-    InvalidRestart,
-}
-
-impl Decision {
-    /// Counts the distinct servers whose precommit is valid under the key that `find_key` returns.
-    fn count_signers<'a>(&self, state: &LedgerState, find_key: impl Fn(ServerId) -> Option<&'a VerifyingKey>) -> usize {
-        let (consensus_round, value_id) = (self.certificate.consensus_round, self.header.compute_value_id());
-        let vote = encode_vote(state.network, VoteKind::Precommit, state.height, consensus_round, Some(value_id));
-        let mut signers = ServerSet::default();
-        let precommits = self.certificate.signatures.iter().filter(|(id, _)| signers.insert(*id));
-        precommits.filter(|(id, signature)| find_key(*id).is_some_and(|key| key.verify_bytes(&vote, signature))).count()
-    }
-
-    /// Verifies that an honest server has precommitted `state`: more than t, and more than a third, of the
-    /// validators of a statement that the chain in `links` certifies.
-    fn verify_origin(&self, state: &LedgerState, links: &LinkStore) -> Result<(), SnapshotError> {
-        let chain = &state.chain;
-        let certified = chain.certified.as_ref().ok_or(SnapshotError::Unproven)?;
-        let statement = links.verify_statement(&chain.link, chain.certificate.as_deref())?;
-        if statement != certified.statement
-            || statement.validators_digest != hash_validators(&certified.validators)
-            || self.header.state_digest != state.compute_digest()
-        {
-            return Err(ChainError::DigestMismatch.into());
-        }
-        let validators: BTreeMap<_, _> = certified.validators.iter().copied().collect();
-        let signer_count = self.count_signers(state, |id| validators.get(&id));
-        let required = chain.get_signers().threshold.max(validators.len() / 3) + 1;
-        if signer_count >= required { Ok(()) } else { Err(SnapshotError::Uncertified { signer_count, required }) }
-    }
-
-    /// Verifies that `state`, which an honest server has precommitted, is the only one that the ledger can
-    /// decide at its height: so many honest servers are locked on it that the others are no quorum.
-    fn verify_finality(&self, state: &LedgerState) -> Result<(), SnapshotError> {
-        let signer_count = self.count_signers(state, |id| {
-            let member_key = state.members.get(&id).map(|member| &member.admission.keys.value.verifying_key);
-            member_key.or(state.departed_servers.get(&id).map(|departed| &departed.verifying_key))
-        });
-        // The difference from the quorum allows for signers that the block has revoked.
-        let quorum = state.voter_count - state.voter_count.saturating_sub(1) / 3;
-        let required = quorum.min(state.threshold + state.voter_count.div_ceil(3));
-        if signer_count >= required { Ok(()) } else { Err(SnapshotError::Undecided { signer_count, required }) }
-    }
+    committees: BTreeMap<u64, Arc<Committees>>,
 }
 
 impl LedgerView {
-    pub fn new(state: LedgerState, decision: Option<Decision>) -> Self {
-        let committees = state.iter_open_epochs().map(|epoch| (epoch.number, epoch.assign_committees())).collect();
-        Self { state, decision, committees }
+    /// Returns the view of a state that no other server can verify, such as the genesis.
+    pub fn from_unproven_state(state: LedgerState) -> Self {
+        Self::from_base(state.clone(), History::from_base(Arc::new(state), BaseProof::None))
+    }
+
+    /// Returns the view of `state`, which must be the initial state of `history`, before any of its blocks.
+    fn from_base(state: LedgerState, history: History) -> Self {
+        let history = History::from_base(history.base, history.proof);
+        Self { state: state.clone(), history, pending_base: None, committees: BTreeMap::new() }.with_state(state)
+    }
+
+    fn with_state(mut self, state: LedgerState) -> Self {
+        if state.chain.pending.as_ref().is_some_and(|pending| pending.statement.height == state.height) {
+            self.pending_base = Some(Arc::new(state.clone()));
+        }
+        let mut get_committees = |epoch: &Epoch| {
+            self.committees.remove(&epoch.number).unwrap_or_else(|| Arc::new(epoch.assign_committees()))
+        };
+        let committees = state.iter_open_epochs().map(|epoch| (epoch.number, get_committees(epoch))).collect();
+        Self { state, committees, ..self }
+    }
+
+    /// Returns the view after `block`, whose result is `state`.
+    pub(super) fn append_block(&self, block: Arc<DecidedBlock>, state: LedgerState) -> Self {
+        let (mut view, chain) = (self.clone(), &state.chain);
+        view.history.blocks.push(block);
+        let certified_height = chain.certified.as_ref().map(|certified| certified.statement.height);
+        if let Some(base) = view.pending_base.take_if(|base| Some(base.height) == certified_height) {
+            view.history.blocks.retain(|block| block.certificate.height > base.height);
+            view.history.base = base;
+            view.history.proof = BaseProof::Statement(chain.link.clone(), chain.certificate.clone());
+        }
+        if view.history.blocks.len() > MAX_HISTORY_BLOCKS {
+            return Self::from_unproven_state(state);
+        }
+        view.with_state(state)
     }
 
     /// Returns the committees of `epoch`, which must be an open epoch of `state`.
@@ -114,51 +67,64 @@ impl LedgerView {
         &self.committees[&epoch.number]
     }
 
-    fn encode_state(&self, proof: Option<Proof>) -> Vec<u8> {
-        encode_record(SNAPSHOT_VERSION, &(&self.state, self.state.directory.get_admissions(), proof))
-    }
-
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        self.encode_state(self.decision.clone().map(Proof::Decision))
+        self.history.encode_snapshot()
     }
 
     /// Returns the snapshot of the state after the restart `order`, whose base must be this state.
     pub fn encode_restart_snapshot(&self, order: Signed<Order>) -> Vec<u8> {
-        self.encode_state(Some(Proof::Restart(order)))
+        History::from_base(Arc::new(self.state.clone()), BaseProof::Restart(Arc::new(order))).encode_snapshot()
     }
 
-    /// Decodes a snapshot, and calls `verify` if a decision rather than the organizer's order proves it.
-    fn decode_snapshot(
-        snapshot: &[u8],
-        network: NetworkId,
-        verify: impl FnOnce(&LedgerState, &Decision) -> Result<(), SnapshotError>,
+    /// Returns the view after those of `blocks` that are above its height.
+    fn replay_blocks(
+        self,
+        blocks: &[Arc<DecidedBlock>],
+        apply_block: impl Fn(&DecidedBlock, &LedgerState) -> Result<LedgerState, SnapshotError>,
     ) -> Result<Self, SnapshotError> {
-        let (mut state, clients, proof): (LedgerState, Vec<ClientAdmission>, Option<Proof>) =
-            decode_record(SNAPSHOT_VERSION, snapshot)?;
-        state.directory = Arc::new(clients.into_iter().collect());
-        match proof.filter(|_| state.network == network).ok_or(SnapshotError::Unproven)? {
-            Proof::Decision(decision) => verify(&state, &decision).map(|()| Self::new(state, Some(decision))),
-            Proof::Restart(order) => match &order.value {
-                Order::Restart(restart) if order.is_signed_by(network, &network) => {
-                    Ok(Self::new(state.force_restart(restart).or(Err(SnapshotError::InvalidRestart))?, None))
-                }
-                _ => Err(SnapshotError::InvalidRestart),
-            },
-        }
+        let known_height = self.state.height;
+        let mut new_blocks = blocks.iter().skip_while(|block| block.certificate.height <= known_height);
+        new_blocks.try_fold(self, |view, block| Ok(view.append_block(block.clone(), apply_block(block, &view.state)?)))
     }
 
-    /// Decodes a snapshot that this server has verified or built, and has stored on its own disk.
+    /// Decodes a snapshot that this server has encoded, and has stored on its own disk.
     pub fn decode_own_snapshot(snapshot: &[u8], network: NetworkId) -> Result<Self, SnapshotError> {
-        Self::decode_snapshot(snapshot, network, |_, _| Ok(()))
+        let history = History::decode_snapshot(snapshot, network)?;
+        Self::from_base(history.build_initial_state()?, history.clone())
+            .replay_blocks(&history.blocks, DecidedBlock::apply_to)
     }
 
-    /// Decodes and verifies another server's snapshot. Its signer set must be in `links`, or follow their last.
-    pub fn verify_snapshot(snapshot: &[u8], links: &LinkStore, bound: ThresholdBound) -> Result<Self, SnapshotError> {
-        let network = links.get_network();
-        Self::decode_snapshot(snapshot, network, |state, decision| {
-            decision.verify_origin(state, links)?;
-            decision.verify_finality(state)?;
-            Ok(bound.verify_epoch(network, &state.epoch)?)
-        })
+    /// Verifies another server's snapshot, whose signer set must be in `links` or follow their last.
+    ///
+    /// A `known_view` that has reached the snapshot's base state is never replaced: only the later blocks apply to it.
+    pub fn verify_snapshot(
+        snapshot: &[u8],
+        links: &LinkStore,
+        known_view: Option<&Self>,
+        bound: ThresholdBound,
+    ) -> Result<Self, SnapshotError> {
+        let history = History::decode_snapshot(snapshot, links.get_network())?;
+        let initial_state = history.build_initial_state()?;
+        let view = match known_view {
+            Some(known_view) if known_view.state.height >= initial_state.height => known_view.clone(),
+            _ => {
+                history.verify_base(links)?;
+                if known_view.is_some_and(|known_view| known_view.supersedes(&initial_state, &history.proof)) {
+                    return Err(SnapshotError::Outdated);
+                }
+                Self::from_base(initial_state, history.clone())
+            }
+        };
+        let view = view.replay_blocks(&history.blocks, DecidedBlock::verify_and_apply_to)?;
+        bound.verify_epoch(links.get_network(), &view.state.epoch)?;
+        Ok(view)
+    }
+
+    /// Returns whether installing `state`, which has a greater height, would undo a part of this view.
+    fn supersedes(&self, state: &LedgerState, proof: &BaseProof) -> bool {
+        // Anyone who has seen an unused restart order can build its snapshot, which would undo later rounds.
+        (matches!(proof, BaseProof::Restart(_)) && state.stage <= self.state.stage)
+            || state.chain.get_position() < self.state.chain.get_position()
+            || state.get_parameters().serial < self.state.get_parameters().serial
     }
 }

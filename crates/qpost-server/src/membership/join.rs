@@ -104,6 +104,7 @@ impl Sponsor {
         &mut self,
         environment: &Environment,
         links: &Arc<LinkStore>,
+        known_view: Option<&LedgerView>,
         bound: ThresholdBound,
     ) -> Result<LedgerView, JoinError> {
         self.fetch_links(environment, links).await?;
@@ -111,10 +112,14 @@ impl Sponsor {
         let Response::Snapshot(snapshot) = self.send_request(&Request::GetSnapshot).await? else {
             return Err(JoinError::InvalidResponse("expected a snapshot".to_owned()));
         };
-        let view = LedgerView::verify_snapshot(&snapshot, links, bound).and_then(|view| match view.decision {
-            None => Err(SnapshotError::Unproven),
-            Some(_) if view.state.chain.get_position().get_successor() < next_position => Err(SnapshotError::Outdated),
-            Some(_) => Ok(view),
+        let view = LedgerView::verify_snapshot(&snapshot, links, known_view, bound).and_then(|view| {
+            match view.state.chain.certified {
+                None => Err(SnapshotError::Unproven),
+                Some(_) if view.state.chain.get_position().get_successor() < next_position => {
+                    Err(SnapshotError::Outdated)
+                }
+                Some(_) => Ok(view),
+            }
         });
         view.map_err(|error| JoinError::InvalidResponse(error.to_string()))
     }
@@ -167,7 +172,7 @@ pub fn read_base_view(environment: &Environment, identity: &Identity) -> Result<
         }
         result => result?,
     };
-    Ok(genesis.map(|genesis| LedgerView::new(LedgerState::from_genesis(identity.network, &genesis), None)))
+    Ok(genesis.map(|genesis| LedgerView::from_unproven_state(LedgerState::from_genesis(identity.network, &genesis))))
 }
 
 /// Fails for a founder that has never run and lacks the genesis. No member would ever dial it.
@@ -195,7 +200,7 @@ pub async fn download_base_view(
         let fetch_view = |endpoint| async move {
             let mut sponsor = Sponsor::connect_to(environment, identity, &endpoint, traffic).await?;
             sponsor
-                .fetch_view(environment, links, ThresholdBound { threshold: identity.min_threshold, serial: 0 })
+                .fetch_view(environment, links, None, ThresholdBound { threshold: identity.min_threshold, serial: 0 })
                 .await
         };
         let failures =

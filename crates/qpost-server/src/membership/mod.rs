@@ -20,7 +20,7 @@ pub use self::join::{check_first_start, download_base_view, read_base_view};
 pub use self::leave::leave_network;
 pub use self::presence::{Presence, run_introductions};
 use crate::ServerError;
-use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState, Transaction, propose_transaction};
+use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState, LedgerView, Transaction, propose_transaction};
 use crate::limits::derive_limits;
 use crate::node::Node;
 
@@ -119,8 +119,8 @@ impl Membership<'_> {
 
     /// Asks the members that introduced themselves, and then random known servers, to propose this one.
     /// It learns the current members from the first that answers.
-    async fn contact_sponsor(&mut self, state: &LedgerState) -> Result<(), ServerError> {
-        let node = self.node;
+    async fn contact_sponsor(&mut self, view: &LedgerView) -> Result<(), ServerError> {
+        let (node, state) = (self.node, &view.state);
         let mut known: Vec<_> =
             self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap).cloned().collect();
         known.shuffle(&mut node.environment.entropy.create_rng());
@@ -130,7 +130,9 @@ impl Membership<'_> {
         let contact = |endpoint| async move {
             let mut sponsor = Sponsor::connect_to(&node.environment, &node.identity, &endpoint, &node.traffic).await?;
             sponsor.request_join(announcement.clone()).await?;
-            sponsor.fetch_view(&node.environment, &node.links, ThresholdBound::from_epoch(&state.epoch)).await
+            sponsor
+                .fetch_view(&node.environment, &node.links, Some(view), ThresholdBound::from_epoch(&state.epoch))
+                .await
         };
         let result = tokio::select! {
             biased;
@@ -202,7 +204,7 @@ pub async fn run_membership(node: &Node, bootstrap: Vec<Endpoint>) -> Result<Inf
         let is_cut_off = last_connected_time.elapsed() >= node.timeouts.step;
         if is_cut_off || !state.members.contains_key(&node.id) {
             if Instant::now() >= membership.next_join_time {
-                membership.contact_sponsor(state).await?;
+                membership.contact_sponsor(&view).await?;
             }
         } else {
             if node.ledger.is_caught_up() {

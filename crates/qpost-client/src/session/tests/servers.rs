@@ -133,7 +133,7 @@ pub fn prove_epoch(epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof
     let keys = (0..SERVER_COUNT).map(|id| get_seed(id).get_signing_key().get_verifying_key()).collect();
     let signers = SignerSet { position: ChainPosition::default(), threshold: 2, keys };
     let (height, epoch_digest) = (epoch.number + round, epoch.compute_digest());
-    let statement = EpochStatement { height, round, epoch_digest, validators_digest: [0; 32], successor_digest: None };
+    let statement = EpochStatement { height, round, epoch_digest, state_digest: [0; 32], successor_digest: None };
     let message = signers.compute_message(get_network(), &statement);
     let sign = |id| (id < signer_count).then(|| get_seed(id).get_signing_key().sign_bytes(&message));
     EpochProof {

@@ -12,7 +12,7 @@ pub fn open_links(checkpoint: Option<Checkpoint>) -> LinkStore {
 }
 
 /// Returns the state after the certification of the first epoch.
-pub fn create_certified_state(server_count: u16) -> LedgerState {
+fn create_certified_state(server_count: u16) -> LedgerState {
     let mut state = create_genesis_state(server_count);
     state.run_transactions(Vec::new());
     state.try_certify(usize::MAX).unwrap();
@@ -24,7 +24,7 @@ impl LedgerState {
         *self = self.apply_block(&Block { round: self.round, action: None, transactions }).unwrap();
     }
 
-    fn sign_pending_statement(&self, signer_count: usize) -> EpochCertificate {
+    pub fn sign_pending_statement(&self, signer_count: usize) -> EpochCertificate {
         let (statement, position) = (self.chain.pending.as_ref().unwrap().statement, self.chain.get_position());
         let message = self.chain.get_signers().compute_message(get_network(), &statement);
         let sign = |(index, id)| (index < signer_count).then(|| get_chain_key(id, position).sign_bytes(&message));
@@ -35,7 +35,7 @@ impl LedgerState {
         self.try_transaction(Transaction::CertifyStatement(Box::new(self.sign_pending_statement(signer_count))))
     }
 
-    fn announce_chain_keys(&mut self, servers: &ServerSet, lost: &ServerSet) {
+    pub fn create_chain_announcements(&self, servers: &ServerSet, lost: &ServerSet) -> Vec<Transaction> {
         let (position, round) = (self.chain.get_position(), self.round);
         let create_announcement = |server| {
             let key = get_chain_key(server, position.get_successor()).get_verifying_key();
@@ -43,11 +43,15 @@ impl LedgerState {
                 ChainKeyAnnouncement { server, position, round, key, is_current_key_lost: lost.contains(server) };
             Transaction::AnnounceChainKey(sign_value(server.0, announcement))
         };
-        self.run_transactions(servers.iter().map(create_announcement).collect());
+        servers.iter().map(create_announcement).collect()
+    }
+
+    fn announce_chain_keys(&mut self, servers: &ServerSet, lost: &ServerSet) {
+        self.run_transactions(self.create_chain_announcements(servers, lost));
     }
 
     /// Announces the keys of all members, and certifies every statement that follows.
-    pub fn hand_over_chain(&mut self) {
+    fn hand_over_chain(&mut self) {
         self.announce_chain_keys(&self.get_member_set(), &ServerSet::default());
         while self.chain.pending.is_some() {
             self.try_certify(usize::MAX).unwrap();
@@ -71,8 +75,10 @@ fn create_long_chain(handover_count: usize) -> (LedgerState, Vec<ChainLink>) {
 fn stable_membership_needs_no_handover() {
     let mut state = create_certified_state(20);
     state.hand_over_chain();
-    state.run_rounds(60, &create_set(0..20));
-    state.try_certify(13).unwrap();
+    for round_count in [32, 28] {
+        state.run_rounds(round_count, &create_set(0..20));
+        state.try_certify(13).unwrap();
+    }
     assert_eq!((state.find_certified_epoch().unwrap().number, state.chain.get_position().index), (1, 0));
 }
 
@@ -92,7 +98,9 @@ fn lost_keys_start_a_handover_that_needs_a_quorum() {
 #[test]
 fn certificate_of_an_undecided_statement_is_refused() {
     let mut state = create_certified_state(10);
-    state.run_rounds(59, &create_set(0..10));
+    state.run_rounds(32, &create_set(0..10));
+    state.try_certify(10).unwrap();
+    state.run_rounds(27, &create_set(0..10));
     let mut undecided = state.clone();
     undecided.try_join(10).unwrap();
     [&mut state, &mut undecided].into_iter().for_each(|state| state.run_rounds(1, &create_set(0..11)));

@@ -6,8 +6,7 @@ use proptest::test_runner::RngSeed;
 use qpost_protocol::parameters::get_threshold;
 use qpost_protocol::wire::{Hello, Request};
 
-use super::chain::create_certified_state;
-use super::snapshots::{encode_decided_state, verify_snapshot};
+use super::snapshots::Replica;
 use super::*;
 
 fn create_config() -> ProptestConfig {
@@ -67,14 +66,14 @@ proptest! {
 
     #[test]
     fn altered_snapshot_is_refused_even_with_a_valid_checksum(mutations in generate_mutations()) {
-        let mut state = create_certified_state(10);
-        state.run_rounds(3, &create_set(0..9));
-        let snapshot = encode_decided_state(&state, 0..7);
+        let mut replica = Replica::new(10);
+        replica.run_rounds(3, &create_set(0..9));
+        let (snapshot, state) = (replica.view.encode_snapshot(), &replica.view.state);
         for mutation in mutations {
             let mut altered = mutate_bytes(&snapshot[..snapshot.len() - 8], mutation);
             let checksum = blake3::hash(&altered);
             altered.extend_from_slice(&checksum.as_bytes()[..8]);
-            let view = verify_snapshot(&altered);
+            let view = replica.verify_snapshot(&altered);
             prop_assert!(view.ok().is_none_or(|view| view.state.compute_digest() == state.compute_digest()));
         }
     }

@@ -2,110 +2,245 @@
 
 use qpost_consensus::Application;
 use qpost_protocol::certificate::{Certificate, Header, VoteKind, encode_vote};
-use qpost_protocol::chain::{ChainError, EpochProof};
+use qpost_protocol::chain::ChainError;
 use qpost_protocol::epoch::ThresholdBound;
-use qpost_runtime::Clock;
+use qpost_runtime::{Clock, Environment, MemoryDisk};
 
-use super::chain::{create_certified_state, open_links};
+use super::chain::open_links;
 use super::*;
-use crate::ledger::view::Decision;
+use crate::chain::LinkStore;
+use crate::ledger::chain::STATEMENT_INTERVAL_BLOCKS;
+use crate::ledger::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS};
 use crate::ledger::{LedgerApplication, LedgerView, SnapshotError};
 
-/// Returns the snapshot of `state` with the precommits of `signers`.
-pub fn encode_decided_state(state: &LedgerState, signers: Range<u16>) -> Vec<u8> {
-    let header = Header { block_digest: [0; 32], state_digest: state.compute_digest() };
+/// Returns `block` with the precommits of `signers` for `state`.
+fn sign_block(block: &Block, state: &LedgerState, signers: &ServerSet) -> Arc<DecidedBlock> {
+    let bytes = encode(block);
+    let header = Header { block_digest: blake3::hash(&bytes).into(), state_digest: state.compute_digest() };
     let value_id = header.compute_value_id();
     let vote = encode_vote(get_network(), VoteKind::Precommit, state.height, 0, Some(value_id));
-    let signatures = signers.map(|id| (ServerId(id), get_key(id).sign_bytes(&vote))).collect();
+    let signatures = signers.iter().map(|id| (id, get_key(id.0).sign_bytes(&vote))).collect();
     let certificate = Certificate { height: state.height, consensus_round: 0, value_id, signatures };
-    LedgerView::new(state.clone(), Some(Decision { header, certificate })).encode_snapshot()
+    Arc::new(DecidedBlock { bytes: bytes.into(), certificate })
 }
 
-/// Verifies `snapshot` as a server with an empty disk.
-pub fn verify_snapshot(snapshot: &[u8]) -> Result<LedgerView, SnapshotError> {
-    LedgerView::verify_snapshot(snapshot, &open_links(None), ThresholdBound::default())
+/// A server's view and links.
+#[derive(Clone)]
+pub struct Replica {
+    pub view: LedgerView,
+    links: Arc<LinkStore>,
+}
+
+impl Replica {
+    /// Returns the replica after the certification of the first epoch.
+    pub fn new(server_count: u16) -> Self {
+        let view = LedgerView::from_unproven_state(create_genesis_state(server_count));
+        let mut replica = Self { view, links: Arc::new(open_links(None)) };
+        replica.run_transactions(Vec::new());
+        replica.certify_statements();
+        replica
+    }
+
+    fn run_block(&mut self, block: &Block, signers: &ServerSet) {
+        let state = self.view.state.apply_block(block).unwrap();
+        self.links.store_decided_link(&state.chain.link).unwrap();
+        self.view = self.view.append_block(sign_block(block, &state, signers), state);
+    }
+
+    fn run_transactions(&mut self, transactions: Vec<Transaction>) {
+        let block = Block { round: self.view.state.round, action: None, transactions };
+        self.run_block(&block, &self.view.state.get_member_set());
+    }
+
+    fn certify_statements(&mut self) {
+        while self.view.state.chain.pending.is_some() {
+            let certificate = self.view.state.sign_pending_statement(usize::MAX);
+            self.run_transactions(vec![Transaction::CertifyStatement(Box::new(certificate))]);
+        }
+    }
+
+    fn hand_over_chain(&mut self) {
+        let state = &self.view.state;
+        self.run_transactions(state.create_chain_announcements(&state.get_member_set(), &ServerSet::default()));
+        self.certify_statements();
+    }
+
+    pub fn run_rounds(&mut self, round_count: usize, participants: &ServerSet) {
+        for _ in 0..2 * round_count {
+            self.run_block(&self.view.state.create_action_block(participants), participants);
+            self.certify_statements();
+        }
+    }
+
+    /// Verifies `snapshot` as a server that has all links, but no state.
+    pub fn verify_snapshot(&self, snapshot: &[u8]) -> Result<LedgerView, SnapshotError> {
+        LedgerView::verify_snapshot(snapshot, &self.links, None, ThresholdBound::default())
+    }
+
+    async fn start_application(&self) -> LedgerApplication {
+        let mut application = LedgerApplication::new(Clock::from_system(), self.links.clone(), self.view.clone());
+        application.restore_state(&Environment::from_disk(Arc::new(MemoryDisk::new()))).await.unwrap();
+        application
+    }
+
+    /// Returns the snapshot after the next action, which only `signers` have precommitted.
+    fn encode_next_state(&self, signers: Range<u16>) -> Vec<u8> {
+        let mut next = self.clone();
+        next.run_block(&self.view.state.create_action_block(&self.view.state.get_member_set()), &create_set(signers));
+        next.view.encode_snapshot()
+    }
+}
+
+/// Returns the replicas directly after the handover that follows the silence of 5 of 20 servers, and after their departure.
+fn create_replicas_with_former_servers() -> (Replica, Replica) {
+    let mut replica = Replica::new(20);
+    replica.run_rounds(1, &create_set(5..20));
+    replica.hand_over_chain();
+    let outdated = replica.clone();
+    replica.run_rounds(70, &create_set(5..20));
+    let state = &replica.view.state;
+    assert_eq!((state.members.len(), state.threshold, state.chain.get_position().index), (15, 4, 1));
+    (outdated, replica)
+}
+
+#[tokio::test]
+async fn former_servers_cannot_attest_a_snapshot() {
+    let (outdated, current) = create_replicas_with_former_servers();
+    let block = Block { round: current.view.state.round, action: None, transactions: Vec::new() };
+    let mut snapshots = Vec::new();
+    for history in [&outdated.view.history, &current.view.history] {
+        // The long-term keys of all former and current servers sign a state with threshold 0.
+        let height = current.view.state.height + 1;
+        let forged = LedgerState { height, threshold: 0, ..(*history.base).clone() };
+        let mut extended = history.clone();
+        extended.blocks.push(sign_block(&block, &forged, &create_set(0..20)));
+        snapshots.push(extended.encode_snapshot());
+        for proof in [history.proof.clone(), BaseProof::None] {
+            snapshots.push(History::from_base(Arc::new(forged.clone()), proof).encode_snapshot());
+        }
+    }
+    // The 5 former servers and t = 4 members sign a valid block, also after the statement that lists all 20.
+    snapshots.extend([&outdated, &current].map(|replica| replica.encode_next_state(0..9)));
+    let mut application = current.start_application().await;
+    for snapshot in &snapshots {
+        assert!(current.verify_snapshot(snapshot).is_err());
+        assert!(application.install_snapshot(snapshot).is_err());
+    }
+    assert_eq!(application.watch_view().borrow().state.compute_digest(), current.view.state.compute_digest());
+    assert!(application.install_snapshot(&current.encode_next_state(5..16)).is_ok());
+}
+
+#[tokio::test]
+async fn outdated_and_new_servers_reach_the_current_state() {
+    let (outdated, current) = create_replicas_with_former_servers();
+    let (snapshot, mut application) = (current.view.encode_snapshot(), outdated.start_application().await);
+    application.install_snapshot(&snapshot).unwrap();
+    let installed = current.verify_snapshot(&application.export_snapshot()).unwrap();
+    let restored = LedgerView::decode_own_snapshot(&installed.encode_snapshot(), get_network()).unwrap();
+    assert_eq!(restored.state.compute_digest(), current.view.state.compute_digest());
+}
+
+#[tokio::test]
+async fn unverified_base_state_is_neither_installed_nor_exported() {
+    let replica = Replica::new(10);
+    let mut history = History::decode_snapshot(&replica.encode_next_state(0..7), get_network()).unwrap();
+    Arc::make_mut(&mut history.base).threshold = 0;
+    let mut application = replica.start_application().await;
+    application.install_snapshot(&history.encode_snapshot()).unwrap();
+    assert_eq!(replica.verify_snapshot(&application.export_snapshot()).unwrap().state.threshold, 2);
 }
 
 #[test]
-fn former_servers_cannot_forge_a_snapshot() {
-    let mut state = create_certified_state(20);
-    let links = open_links(None);
-    links.store_decided_link(&state.chain.link).unwrap();
-    state.run_rounds(1, &create_set(5..20));
-    state.hand_over_chain();
-    links.import_page(&EpochProof { links: vec![(*state.chain.link).clone()], ..Default::default() }).unwrap().unwrap();
-    state.run_rounds(6, &create_set(5..20));
-    let verify = |state, signers| {
-        LedgerView::verify_snapshot(&encode_decided_state(state, signers), &links, ThresholdBound::default())
-    };
-    assert!(verify(&state, 5..20).is_ok());
+fn base_state_must_match_its_statement_in_every_field() {
+    let replica = Replica::new(20);
+    let alterations: [fn(&mut LedgerState); 3] = [
+        |state| state.parameters.value.epoch_rounds = u32::MAX.into(),
+        |state| state.chain.pending = None,
+        |state| Arc::make_mut(state.chain.pending.as_mut().unwrap()).epoch_number += 1,
+    ];
+    for alter_state in alterations {
+        let mut history = History { blocks: Vec::new(), ..replica.view.history.clone() };
+        alter_state(Arc::make_mut(&mut history.base));
+        let result = replica.verify_snapshot(&history.encode_snapshot());
+        assert!(matches!(result, Err(SnapshotError::Chain(ChainError::DigestMismatch))));
+    }
+}
 
-    let mut forged = LedgerState { members: create_genesis_state(5).members, voter_count: 5, ..state.clone() };
-    assert!(matches!(verify(&forged, 0..5), Err(SnapshotError::Uncertified { required: 7, .. })));
-    let mut forged_statement = forged.clone();
-    Arc::make_mut(forged_statement.chain.certified.as_mut().unwrap()).validators = forged.list_validators();
-    forged = forged_statement;
-    let result = LedgerView::verify_snapshot(&encode_decided_state(&forged, 0..5), &links, ThresholdBound::default());
-    assert!(matches!(result, Err(SnapshotError::Chain(ChainError::DigestMismatch))));
+#[test]
+fn precommits_of_former_servers_do_not_prove_a_decision() {
+    let mut replica = Replica::new(25);
+    replica.run_rounds(8, &create_set(5..25));
+    assert_eq!(replica.view.state.members.len(), 20);
+    let result = replica.verify_snapshot(&replica.encode_next_state(0..18));
+    assert!(matches!(result, Err(SnapshotError::Undecided { .. })));
+    assert!(replica.verify_snapshot(&replica.encode_next_state(5..19)).is_ok());
+}
+
+#[test]
+fn precommits_that_a_later_round_can_overrule_do_not_prove_a_snapshot() {
+    let replica = Replica::new(20);
+    let result = replica.verify_snapshot(&replica.encode_next_state(0..13));
+    assert!(matches!(result, Err(SnapshotError::Undecided { .. })));
+    assert!(replica.verify_snapshot(&replica.encode_next_state(0..14)).is_ok());
+}
+
+#[test]
+fn history_is_bounded_with_and_without_certificates() {
+    let mut replica = Replica::new(5);
+    for _ in 0..2 * STATEMENT_INTERVAL_BLOCKS {
+        replica.run_transactions(Vec::new());
+        replica.certify_statements();
+        assert!(replica.view.history.blocks.len() as u64 <= STATEMENT_INTERVAL_BLOCKS);
+    }
+    (0..MAX_HISTORY_BLOCKS).for_each(|_| replica.run_transactions(Vec::new()));
+    assert!(matches!(replica.verify_snapshot(&replica.view.encode_snapshot()), Err(SnapshotError::Unproven)));
+    replica.certify_statements();
+    assert_eq!(replica.verify_snapshot(&replica.view.encode_snapshot()).unwrap().history.blocks.len(), 1);
 }
 
 #[test]
 fn snapshot_beyond_the_stored_links_requests_their_download() {
-    let (mut state, links) = (create_certified_state(10), open_links(None));
-    state.run_rounds(1, &create_set(1..10));
-    state.hand_over_chain();
-    let result = LedgerView::verify_snapshot(&encode_decided_state(&state, 0..10), &links, ThresholdBound::default());
+    let (mut replica, links) = (Replica::new(10), open_links(None));
+    replica.run_rounds(3, &create_set(1..10));
+    replica.hand_over_chain();
+    let result = LedgerView::verify_snapshot(&replica.view.encode_snapshot(), &links, None, ThresholdBound::default());
     assert!(matches!(result, Err(SnapshotError::Chain(ChainError::MissingLink(_)))));
     assert!(links.take_download_request());
 }
 
 #[test]
 fn unrelated_parameter_change_does_not_admit_a_lower_threshold() {
-    let mut small = create_certified_state(10);
+    let mut small = Replica::new(10);
     small.run_rounds(2, &create_set(0..10));
     for (min_threshold, is_accepted) in [(None, false), (Some(2), true)] {
-        let mut state = small.clone();
-        state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(min_threshold)))).unwrap();
-        let (snapshot, bound) = (encode_decided_state(&state, 0..7), ThresholdBound { threshold: 3, serial: 0 });
-        assert_eq!(LedgerView::verify_snapshot(&snapshot, &open_links(None), bound).is_ok(), is_accepted);
+        let mut replica = small.clone();
+        let order = create_order(Order::SetParameters(small.view.state.sign_next_parameters(min_threshold)));
+        replica.run_transactions(vec![order]);
+        let (snapshot, bound) = (replica.view.encode_snapshot(), ThresholdBound { threshold: 3, serial: 0 });
+        assert_eq!(LedgerView::verify_snapshot(&snapshot, &replica.links, None, bound).is_ok(), is_accepted);
     }
 }
 
 #[test]
 fn restart_snapshot_needs_the_organizers_order_for_its_state() {
-    let (state, other_state) = (create_genesis_state(10), create_genesis_state(11));
-    let order = Order::Restart(state.create_restart(create_set(4..10), 1));
-    let encode_snapshot = |state: &LedgerState, signer| {
-        LedgerView::new(state.clone(), None).encode_restart_snapshot(sign_value(signer, order.clone()))
-    };
-    let view = verify_snapshot(&encode_snapshot(&state, ORGANIZER)).unwrap();
+    let (replica, other) = (Replica::new(10), Replica::new(11));
+    let order = Order::Restart(replica.view.state.create_restart(create_set(4..10), 1));
+    let encode_snapshot =
+        |replica: &Replica, signer| replica.view.encode_restart_snapshot(sign_value(signer, order.clone()));
+    let view = replica.verify_snapshot(&encode_snapshot(&replica, ORGANIZER)).unwrap();
     assert_eq!((view.state.height, view.state.members.len()), (1 << 32, 6));
-    for snapshot in [encode_snapshot(&state, 3), encode_snapshot(&other_state, ORGANIZER)] {
-        assert!(matches!(verify_snapshot(&snapshot), Err(SnapshotError::InvalidRestart)));
+    for snapshot in [encode_snapshot(&replica, 3), encode_snapshot(&other, ORGANIZER)] {
+        assert!(matches!(replica.verify_snapshot(&snapshot), Err(SnapshotError::InvalidRestart)));
     }
 }
 
-#[test]
-fn unused_restart_order_does_not_undo_later_rounds() {
-    let mut state = create_genesis_state(10);
-    let order = sign_value(ORGANIZER, Order::Restart(state.create_restart(create_set(4..10), 1)));
-    let snapshot = LedgerView::new(state.clone(), None).encode_restart_snapshot(order);
+#[tokio::test]
+async fn unused_restart_order_does_not_undo_later_rounds() {
+    let mut replica = Replica::new(10);
+    let order = sign_value(ORGANIZER, Order::Restart(replica.view.state.create_restart(create_set(4..10), 1)));
+    let snapshot = replica.view.encode_restart_snapshot(order);
     for is_installed in [true, false] {
-        let view = LedgerView::new(state.clone(), None);
-        let mut application = LedgerApplication::new(Clock::from_system(), Arc::new(open_links(None)), view);
-        assert_eq!(application.install_snapshot(&snapshot).is_ok(), is_installed);
-        state.run_action(&create_set(0..10));
+        assert_eq!(replica.start_application().await.install_snapshot(&snapshot).is_ok(), is_installed);
+        replica.run_block(&replica.view.state.create_action_block(&create_set(0..10)), &create_set(0..10));
     }
-}
-
-#[test]
-fn precommits_that_a_later_round_can_overrule_do_not_prove_a_snapshot() {
-    let mut state = create_certified_state(20);
-    state.run_action(&create_set(0..20));
-    assert!(matches!(verify_snapshot(&encode_decided_state(&state, 0..5)), Err(SnapshotError::Uncertified { .. })));
-    // With 4 cheaters among 10 signers, 14 servers are not locked, and can decide another seal.
-    let snapshot = encode_decided_state(&state, 0..10);
-    assert!(matches!(verify_snapshot(&snapshot), Err(SnapshotError::Undecided { required: 11, .. })));
-    let installed = verify_snapshot(&encode_decided_state(&state, 0..11)).unwrap();
-    assert!(verify_snapshot(&installed.encode_snapshot()).is_ok());
 }

@@ -1,0 +1,127 @@
+//! Snapshots: a state that chain keys or the organizer have signed, and the decided blocks after it.
+//!
+//! Long-term keys never authenticate a state. They only decide blocks, as in any other catch-up.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use qpost_protocol::admission::{ClientAdmission, Order};
+use qpost_protocol::certificate::{Certificate, Header};
+use qpost_protocol::chain::{ChainError, ChainLink, EpochCertificate};
+use qpost_protocol::codec::{DecodeError, decode, decode_record, encode_record};
+use qpost_protocol::keys::{NetworkId, Signed};
+use serde::{Deserialize, Serialize};
+
+use super::state::LedgerState;
+use crate::chain::LinkStore;
+
+const SNAPSHOT_VERSION: u8 = 7;
+
+/// The longest history. Only a chain that certifies nothing reaches it, and the history then restarts unproven.
+pub(super) const MAX_HISTORY_BLOCKS: usize = 512;
+
+/// The reason that a snapshot is refused.
+#[derive(Debug, thiserror::Error)]
+pub enum SnapshotError {
+    #[error("the snapshot is unreadable: {0}")]
+    Unreadable(#[from] DecodeError),
+    #[error("the snapshot's base state has no certificate, or belongs to another network")]
+    Unproven,
+    #[error("the snapshot does not follow from the chain of signer sets: {0}")]
+    Chain(#[from] ChainError),
+    #[error("the snapshot's block {height} lacks a quorum of precommits of the members")]
+    Undecided { height: u64 },
+    #[error("the snapshot's block {height} is invalid, or does not match its precommits")]
+    InvalidBlock { height: u64 },
+    #[error("the snapshot has older parameters, an older signer set or an earlier stage than the known state")]
+    Outdated,
+    #[error("the snapshot's restart order is not the organizer's, or is for another state")]
+    InvalidRestart,
+}
+
+/// A block, and the precommits that decided it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct DecidedBlock {
+    pub bytes: Bytes,
+    pub certificate: Certificate,
+}
+
+impl DecidedBlock {
+    /// Returns the state after this block, which this server has already verified.
+    pub fn apply_to(&self, state: &LedgerState) -> Result<LedgerState, SnapshotError> {
+        let next_state = decode(&self.bytes).ok().and_then(|block| state.apply_block(&block).ok());
+        next_state.ok_or(SnapshotError::InvalidBlock { height: self.certificate.height })
+    }
+
+    /// Returns the state after this block, if a quorum of the members of `state` has decided it.
+    pub fn verify_and_apply_to(&self, state: &LedgerState) -> Result<LedgerState, SnapshotError> {
+        let height = state.height + 1;
+        if !state.get_validators().have_decided(state.network, height, &self.certificate) {
+            return Err(SnapshotError::Undecided { height });
+        }
+        let next_state = self.apply_to(state)?;
+        let header =
+            Header { block_digest: blake3::hash(&self.bytes).into(), state_digest: next_state.compute_digest() };
+        let is_decided = header.compute_value_id() == self.certificate.value_id;
+        is_decided.then_some(next_state).ok_or(SnapshotError::InvalidBlock { height })
+    }
+}
+
+/// What authenticates the base state of a history.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum BaseProof {
+    /// The genesis, or the state after `MAX_HISTORY_BLOCKS` blocks without a certificate.
+    None,
+    /// The certificate of the state's pending statement: the second field, or else that of the link.
+    Statement(Arc<ChainLink>, Option<Arc<EpochCertificate>>),
+    /// An order that names the state's hash. The blocks follow the state after the order.
+    Restart(Arc<Signed<Order>>),
+}
+
+/// The content of a snapshot. Decoding does not verify it.
+#[derive(Clone)]
+pub(super) struct History {
+    pub base: Arc<LedgerState>,
+    pub proof: BaseProof,
+    pub blocks: Vec<Arc<DecidedBlock>>,
+}
+
+impl History {
+    pub fn from_base(base: Arc<LedgerState>, proof: BaseProof) -> Self {
+        Self { base, proof, blocks: Vec::new() }
+    }
+
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        encode_record(SNAPSHOT_VERSION, &(&self.base, self.base.directory.get_admissions(), &self.proof, &self.blocks))
+    }
+
+    pub fn decode_snapshot(snapshot: &[u8], network: NetworkId) -> Result<Self, SnapshotError> {
+        let (mut base, clients, proof, blocks): (LedgerState, Vec<ClientAdmission>, _, _) =
+            decode_record(SNAPSHOT_VERSION, snapshot)?;
+        base.directory = Arc::new(clients.into_iter().collect());
+        (base.network == network).then(|| Self { base: Arc::new(base), proof, blocks }).ok_or(SnapshotError::Unproven)
+    }
+
+    /// Returns the state that the first block follows. It verifies a restart order, but no statement.
+    pub fn build_initial_state(&self) -> Result<LedgerState, SnapshotError> {
+        let BaseProof::Restart(order) = &self.proof else { return Ok((*self.base).clone()) };
+        match &order.value {
+            Order::Restart(restart) if order.is_signed_by(self.base.network, &self.base.network) => {
+                self.base.force_restart(restart).or(Err(SnapshotError::InvalidRestart))
+            }
+            _ => Err(SnapshotError::InvalidRestart),
+        }
+    }
+
+    /// Verifies that the chain in `links` certifies the base state, unless a restart order names it.
+    pub fn verify_base(&self, links: &LinkStore) -> Result<(), SnapshotError> {
+        match &self.proof {
+            BaseProof::None => Err(SnapshotError::Unproven),
+            BaseProof::Restart(_) => Ok(()),
+            BaseProof::Statement(link, certificate) => {
+                let statement = links.verify_statement(link, certificate.as_deref())?;
+                self.base.is_state_of(&statement).then_some(()).ok_or(ChainError::DigestMismatch.into())
+            }
+        }
+    }
+}
