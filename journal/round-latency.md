@@ -56,6 +56,41 @@ nothing about it. Even a small exchange took 1 to 2 s. The traced machine was of
 that of the slowest of 125 machines, which was not traced. Clients needed over two minutes of their machines' cores to load the first epoch.
 A further run needs more cores per server, and clients that start several rounds early.
 
+## Recovery from a late commit
+
+The preparation used to follow the previous commit, and was skipped after 0.85 of a round. The unprepared shuffle was then
+late as well. It is now a pipeline of its own, which starts by 0.65 beside whatever is still running. Its exchanges are
+mostly small, so they fill the waits of the others.
+
+Simulated: 10 servers, 10 s rounds, 25 to 50 ms one way plus the listed delay, and all servers paused for 0.6 rounds from a
+deadline. Figures are commit times in rounds, with one seed. "Sequential" is the same build with the preparation
+waiting for the commit.
+
+| links | preparation | before the pause | from the paused round on |
+|---|---|---|---|
+| 6 Mbit/s, 0 ms | Concurrent | 0.61 | Back at 0.61 two rounds later |
+| | Sequential | 0.61 | Back at 0.62 three rounds later |
+| 6 Mbit/s, 15 ms | Concurrent | 0.76 | 1.36, then back at 0.76 three rounds later |
+| | Sequential | 0.75 | 1.35, 1.23, 1.13, and then 0.89 for good |
+| 4 Mbit/s, 15 ms | Concurrent | 0.87 | 1.47, 1.33, 1.20, and then back at 0.87 |
+| | Sequential | 1.00 | 1.61 for good |
+| 4 Mbit/s, 30 ms | Concurrent | 1.00 | 1.60, rising to 2.0: a round has no spare time |
+
+Two further changes come from reading the code after the run with 1,000 servers. Neither was measured at that size.
+
+- **Holders waited only 1 s for requested pieces.** One failed or late gateway makes every holder request them, and members
+  answer only after they have opened their own 50,000 inputs. A small exchange took 1 to 2 s, so this may have caused the
+  correction. The wait is now 4 s, and ends when the shares are joined. With round trips above the old limit, a simulated
+  submission missed its round before, and does not now.
+- **Link keys were derived in one burst, right after the block that recorded the new key**, which is a seal or a commit.
+  That is about 3 s of CPU for 50,000 clients, on a few servers in each round, and all others wait for those. A restarted
+  server derived only its next key's, and those of the current epoch during the shuffle. The open epochs' keys now come
+  first, and the next epoch's are spread over a round.
+
+In a profile of the start of 100 servers and 3,000 clients, 63% of the samples were X25519 and 10% Ed25519. A client's first
+epoch thus costs one key exchange and one signature check per server, and nothing superlinear was found. Each client also
+decoded its directory's index in every round, which it no longer does.
+
 ## What the traces showed
 
 - **Pacing by the receiver's rate first cost about 5 s.** The leader queues its decision, and then its next dealing. Both

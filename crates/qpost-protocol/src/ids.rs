@@ -124,7 +124,10 @@ impl<Id: DenseId> IdSet<Id> {
 
     /// Iterates in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = Id> + Clone + '_ {
-        (0..self.bitmap.len() * 8).filter_map(Id::from_index).filter(|&id| self.contains(id))
+        let nonzero_bytes = self.bitmap.iter().enumerate().filter(|&(_, &byte)| byte != 0);
+        nonzero_bytes
+            .flat_map(|(index, &byte)| (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| 8 * index + bit))
+            .filter_map(Id::from_index)
     }
 
     /// Returns the identifiers in both sets.

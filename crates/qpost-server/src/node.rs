@@ -18,7 +18,7 @@ use crate::identity::Identity;
 use crate::ledger::{Ledger, LedgerView};
 use crate::membership::{EpochKeys, Presence};
 use crate::monitoring::Monitoring;
-use crate::round::ResultStore;
+use crate::round::{PreparationSlot, ResultStore};
 use crate::routing::Topic;
 use crate::{Observer, Phase, ServerEvent};
 
@@ -63,6 +63,7 @@ pub struct Node {
     pub round_inbox: AttemptInbox,
     pub poll_inbox: AttemptInbox,
     pub preparation_inbox: AttemptInbox,
+    pub preparation: PreparationSlot,
     pub evidence: EvidenceStore,
     pub unresponsive: UnresponsiveServers,
     pub progress: Mutex<Progress>,

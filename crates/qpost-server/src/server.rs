@@ -21,11 +21,11 @@ use crate::identity::{Identity, parse_port};
 use crate::ledger::{Ledger, LedgerApplication, LedgerView};
 use crate::membership::{
     EpochKeys, Presence, check_first_start, download_base_view, leave_network, read_base_view, run_introductions,
-    run_link_downloads, run_membership,
+    run_link_downloads, run_link_key_derivation, run_membership,
 };
 use crate::node::Node;
 use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
-use crate::round::{ResultStore, build_repair_view, run_rounds, run_settlement};
+use crate::round::{ResultStore, build_repair_view, run_preparations, run_rounds, run_settlement};
 use crate::routing::{Topic, create_interceptor, route_message};
 use crate::{Observer, ServerError, gateway, guest, status};
 
@@ -237,6 +237,7 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
         round_inbox: Default::default(),
         poll_inbox: Default::default(),
         preparation_inbox: Default::default(),
+        preparation: Default::default(),
         evidence: Default::default(),
         unresponsive: Default::default(),
         progress: Mutex::default(),
@@ -280,12 +281,14 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
         }};
     }
     spawn_task!(|node| run_membership(&node, bootstrap));
+    spawn_task!(|node| run_link_key_derivation(&node));
     spawn_task!(|node| run_introductions(&node));
     spawn_task!(|node| run_signer(&node));
     spawn_task!(|node| run_certification(&node));
     spawn_task!(|node| run_link_downloads(&node));
     spawn_task!(|node| node.entry.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
     spawn_task!(|node| run_settlement(&node, mailbox_sender, repair_view_sender));
+    spawn_task!(|node| run_preparations(&node));
     spawn_task!(|node| run_rounds(&node));
     spawn_task!(|node| run_accusations(&node));
     spawn_task!(|node| gateway::run_polls(&node, fetch_sender, repair_view));

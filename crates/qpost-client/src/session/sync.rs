@@ -39,6 +39,8 @@ struct Synchronizer<'a> {
     session: &'a Session,
     verifier: ChainVerifier,
     views: watch::Sender<Option<Arc<View>>>,
+    /// The admissions and the revocations in the directory file when it was last read. Its index has an entry per client.
+    directory_counts: (usize, usize),
 }
 
 /// Publishes each accepted epoch in `views`. `statuses` carries the entry committee's status after
@@ -55,7 +57,7 @@ pub async fn run_sync(
         Ok((verifier, epoch.map(|(epoch, statement)| View::new(identity, epoch, statement, None))))
     };
     let (verifier, view) = session.context.run_blocking(read_epoch).await?;
-    let mut synchronizer = Synchronizer { session, verifier, views };
+    let mut synchronizer = Synchronizer { session, verifier, views, directory_counts: (0, 0) };
     if let Some(view) = view {
         synchronizer.publish_view(view);
     }
@@ -206,13 +208,20 @@ impl Synchronizer<'_> {
     }
 
     /// Downloads the admissions and revocations that `status` counts and the directory lacks.
-    async fn refresh_directory(&self, view: &View, status: PublicStatus) -> Result<()> {
+    async fn refresh_directory(&mut self, view: &View, status: PublicStatus) -> Result<()> {
         let context = &self.session.context;
-        let directory = context.run_blocking(Context::open_directory).await?;
         let target_length = (status.directory_length as usize).min(view.get_parameters().client_capacity);
+        let is_complete = |(length, revoked_count): (usize, usize)| {
+            length >= target_length && revoked_count >= status.revoked_count as usize
+        };
+        if is_complete(self.directory_counts) {
+            return Ok(());
+        }
+        let directory = context.run_blocking(Context::open_directory).await?;
         let (old_length, mut revoked) = (directory.get_length(), directory.get_revoked().clone());
         let old_revoked_count = revoked.len();
-        if old_length >= target_length && old_revoked_count >= status.revoked_count as usize {
+        self.directory_counts = (old_length, old_revoked_count);
+        if is_complete(self.directory_counts) {
             return Ok(());
         }
         let mut admissions = context.run_blocking(move |_| directory.read_admissions()).await?;

@@ -70,6 +70,9 @@ pub enum AttemptError {
 pub struct Timeouts {
     /// How long a step waits for the slowest servers once it has a quorum.
     pub grace: Duration,
+    /// How long a key holder waits for requested pieces. Members answer only after they have opened their own inputs,
+    /// and an input that many holders lack costs a correction.
+    pub pieces: Duration,
     /// How long a step waits for its quorum or its leader.
     pub step: Duration,
     /// The deadline of a whole attempt.
@@ -79,7 +82,8 @@ pub struct Timeouts {
 impl Timeouts {
     pub fn from_round_duration(round_duration: Duration) -> Self {
         let step = (round_duration / 4).max(Duration::from_secs(1));
-        Self { grace: (round_duration / 30).max(Duration::from_millis(200)), step, attempt: 8 * step }
+        let grace = (round_duration / 30).max(Duration::from_millis(200));
+        Self { grace, pieces: 2 * grace, step, attempt: 8 * step }
     }
 }
 
@@ -172,9 +176,10 @@ impl<'a> Attempt<'a> {
     }
 
     /// Waits a bounded time for the rest of the servers. `count` returns how many have been heard, and
-    /// how many are expected. Each server that is left out costs lanes, so the first 90% get longer.
-    async fn wait_for_stragglers(&self, count: impl Fn(&InboxState) -> (usize, usize)) {
-        for (percent, duration) in [(90, 3 * self.node.timeouts.grace), (100, self.node.timeouts.grace)] {
+    /// how many are expected. Each server that is left out costs lanes, so the first 90% get three
+    /// grace periods. The others get `last_timeout`.
+    async fn wait_for_stragglers(&self, last_timeout: Duration, count: impl Fn(&InboxState) -> (usize, usize)) {
+        for (percent, duration) in [(90, 3 * self.node.timeouts.grace), (100, last_timeout)] {
             let has_enough = |(heard_count, expected_count)| 100 * heard_count >= percent * expected_count;
             _ = timeout(duration, self.wait_for_value(|state| has_enough(count(state)).then_some(()))).await;
         }
@@ -212,7 +217,7 @@ impl<'a> Attempt<'a> {
             let live_count = count_ready(&self.inbox.state.lock());
             return Err(AttemptError::BelowQuorum { live_count, quorum: self.quorum });
         }
-        self.wait_for_stragglers(|state| {
+        self.wait_for_stragglers(self.node.timeouts.grace, |state| {
             let awaited = self.get_candidates().difference(&self.node.unresponsive.get_servers());
             let ready = self.find_ready_servers(state);
             (ready.len(), awaited.union(&ready).len())
@@ -279,7 +284,10 @@ impl<'a> Attempt<'a> {
             |state: &InboxState| state.find_peers(|peer| peer.attempt == self.id && peer.report.is_some());
         let has_quorum = self.wait_for_value(|state| (find_reporters(state).len() >= self.quorum).then_some(()));
         timeout(self.node.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
-        self.wait_for_stragglers(|state| {
+        // A shuffle outwaits the requests for pieces, so that silent members cannot get a key holder left out.
+        let Timeouts { grace, pieces, .. } = self.node.timeouts;
+        let is_shuffle = self.topic == Topic::Round && self.state.sealed.is_none();
+        self.wait_for_stragglers(if is_shuffle { pieces + grace / 2 } else { grace }, |state| {
             let ready = self.find_ready_servers(state);
             (find_reporters(state).intersection(&ready).len(), ready.len())
         })

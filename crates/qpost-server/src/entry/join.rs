@@ -15,9 +15,8 @@ use crate::ledger::LedgerView;
 use crate::node::Node;
 use crate::routing::Topic;
 
-/// How often a key holder looks for the pieces that it has requested, within half of a grace period.
-/// A leader waits a whole one for the last reports, so silent members cannot get a holder left out.
-const ANSWER_CHECK_COUNT: u32 = 16;
+/// How often a key holder looks for the pieces that it has requested, within `Timeouts::pieces`.
+const ANSWER_CHECK_COUNT: u32 = 48;
 
 /// This server's shares of clients' cells, by epoch.
 pub type HeldShares = BTreeMap<u64, BTreeMap<SubmissionId, Vec<Fp>>>;
@@ -157,7 +156,7 @@ pub async fn join_forwarded_pieces(node: &Node, view: &LedgerView, round: Round)
         if missing.is_empty() {
             break;
         }
-        sleep(node.timeouts.grace / (2 * ANSWER_CHECK_COUNT)).await;
+        sleep(node.timeouts.pieces / ANSWER_CHECK_COUNT).await;
         join_answers(node, view, round, &mut held, &mut missing);
     }
     held

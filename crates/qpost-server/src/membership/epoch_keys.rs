@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use qpost_protocol::codec::DecodeError;
@@ -11,7 +12,7 @@ use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 
 use crate::ServerError;
-use crate::ledger::{LedgerState, LedgerView};
+use crate::ledger::LedgerState;
 use crate::storage::{get_file_name, read_record, write_record};
 
 const KEY_DIRECTORY: &str = "epoch-keys/";
@@ -33,14 +34,34 @@ pub struct EpochKey {
     own_id: ServerId,
     secret: ExchangeSecret,
     link_keys: Mutex<BTreeMap<ClientId, LinkKey>>,
+    /// The length of the directory's prefix that [`Self::prepare_link_keys`] has covered.
+    prepared_count: AtomicUsize,
 }
 
 impl EpochKey {
     /// Returns the link key with an admitted client that is not revoked.
     pub fn get_link_key(&self, state: &LedgerState, client: ClientId) -> Option<LinkKey> {
         let admission = state.directory.find_client(client).filter(|_| !state.revoked_clients.contains(client))?;
-        let derive_key = || LinkKey::derive_key(&self.secret, &admission.keys.value.link_key, client, self.own_id);
-        Some(self.link_keys.lock().entry(client).or_insert_with(derive_key).clone())
+        if let Some(key) = self.link_keys.lock().get(&client) {
+            return Some(key.clone());
+        }
+        let key = LinkKey::derive_key(&self.secret, &admission.keys.value.link_key, client, self.own_id);
+        self.link_keys.lock().insert(client, key.clone());
+        Some(key)
+    }
+
+    /// Returns whether [`Self::prepare_link_keys`] has covered the directory of `state`.
+    pub fn is_prepared(&self, state: &LedgerState) -> bool {
+        self.prepared_count.load(Ordering::Relaxed) >= state.directory.get_admissions().len()
+    }
+
+    /// Caches the link keys of the next `client_count` clients of the directory.
+    pub fn prepare_link_keys(&self, state: &LedgerState, client_count: usize) {
+        let admissions = state.directory.get_admissions();
+        for admission in admissions.iter().skip(self.prepared_count.load(Ordering::Relaxed)).take(client_count) {
+            self.get_link_key(state, admission.get_id());
+            self.prepared_count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 }
 
@@ -70,7 +91,8 @@ impl EpochKeys {
 
     fn insert_key(&self, secret: ExchangeSecret) -> ExchangeKey {
         let public_key = secret.get_public_key();
-        let key = EpochKey { own_id: self.own_id, secret, link_keys: Mutex::default() };
+        let key =
+            EpochKey { own_id: self.own_id, secret, link_keys: Mutex::default(), prepared_count: AtomicUsize::new(0) };
         self.keys.lock().insert(public_key, Arc::new(key));
         public_key
     }
@@ -85,22 +107,14 @@ impl EpochKeys {
         self.keys.lock().contains_key(public_key)
     }
 
+    pub fn find_key(&self, public_key: &ExchangeKey) -> Option<Arc<EpochKey>> {
+        self.keys.lock().get(public_key).cloned()
+    }
+
     /// Returns this server's index among the key holders of `epoch` and its key, if it still has it.
     pub fn find_epoch_key(&self, epoch: &Epoch) -> Option<(usize, Arc<EpochKey>)> {
         let holder_index = epoch.find_holder_index(self.own_id)?;
-        Some((holder_index, self.keys.lock().get(&epoch.holders[holder_index].epoch_key)?.clone()))
-    }
-
-    /// Derives the link keys of `public_key` ahead of the round that first needs them.
-    pub async fn prepare_link_keys(&self, public_key: &ExchangeKey, view: Arc<LedgerView>) {
-        let Some(key) = self.keys.lock().get(public_key).cloned() else { return };
-        if key.link_keys.lock().is_empty() {
-            let derive_keys = move || {
-                let clients = view.state.directory.get_admissions();
-                clients.iter().for_each(|client| _ = key.get_link_key(&view.state, client.get_id()));
-            };
-            self.environment.run_blocking(derive_keys).await;
-        }
+        Some((holder_index, self.find_key(&epoch.holders[holder_index].epoch_key)?))
     }
 
     /// Overwrites and removes every key that is not in `needed`.

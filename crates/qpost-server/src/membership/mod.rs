@@ -3,6 +3,7 @@
 mod epoch_keys;
 mod join;
 mod leave;
+mod link_keys;
 mod presence;
 
 use std::convert::Infallible;
@@ -18,6 +19,7 @@ pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
 use self::join::{JoinError, Sponsor, contact_servers};
 pub use self::join::{check_first_start, download_base_view, read_base_view};
 pub use self::leave::leave_network;
+pub use self::link_keys::run_link_key_derivation;
 pub use self::presence::{Presence, run_introductions};
 use crate::ServerError;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState, LedgerView, Transaction, propose_transaction};
@@ -206,12 +208,9 @@ pub async fn run_membership(node: &Node, bootstrap: Vec<Endpoint>) -> Result<Inf
             if Instant::now() >= membership.next_join_time {
                 membership.contact_sponsor(&view).await?;
             }
-        } else {
-            if node.ledger.is_caught_up() {
-                membership.renew_epoch_key(state).await?;
-                membership.erase_unused_keys(state).await?;
-            }
-            node.epoch_keys.prepare_link_keys(&state.members[&node.id].epoch_key, view.clone()).await;
+        } else if node.ledger.is_caught_up() {
+            membership.renew_epoch_key(state).await?;
+            membership.erase_unused_keys(state).await?;
         }
         tokio::select! {
             biased;

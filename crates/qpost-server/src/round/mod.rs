@@ -2,6 +2,7 @@
 //! commits one.
 
 mod manifest;
+mod preparation_slot;
 mod prepare;
 mod publish;
 mod reencoding;
@@ -13,8 +14,10 @@ use std::convert::Infallible;
 
 use qpost_mpc::Preparation;
 use qpost_protocol::{Digest, ServerSet};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+pub use self::preparation_slot::PreparationSlot;
+pub use self::prepare::run_preparations;
 pub use self::results::ResultStore;
 pub use self::settle::{CommittedMailboxes, build_repair_view, run_settlement};
 use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded};
@@ -89,13 +92,12 @@ async fn run_attempt(
 async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerError> {
     let (mut earliest, mut forwarded_round) = (first_attempt, None);
     loop {
-        // Only the next attempt can use it. It is cancelled if more than t servers enter that attempt first.
-        let mut preparation = None;
         let start = async {
-            if earliest.index == 0 && node.get_view().state.sealed.is_none() {
-                preparation = prepare::run_preparation(node, earliest).await;
-            }
             node.sleep_until_round_time(earliest.round, 1.0).await;
+            if earliest.index == 0 && node.get_view().state.sealed.is_none() {
+                // Finishing a preparation takes less time than starting again.
+                _ = timeout(node.timeouts.step, node.preparation.wait_for_result(earliest.round)).await;
+            }
         };
         let id = tokio::select! {
             biased;
@@ -107,6 +109,7 @@ async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerEr
             return Ok(());
         }
         let is_sealed = view.state.sealed.is_some();
+        let preparation = if is_sealed || id.index > 0 { None } else { node.preparation.take_result(id.round) };
         if !is_sealed && forwarded_round.replace(id.round) != Some(id.round) {
             node.report_phase(id.round, Phase::Forward);
             forward_pieces(node, &view, id.round);

@@ -1,13 +1,15 @@
 //! An attempt before the deadline, which computes the randomness of the next shuffle while the links are idle.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::RangeInclusive;
 
 use qpost_mpc::{Preparation, prepare_shuffle};
-use qpost_protocol::{Digest, ServerId};
-use tokio::time::sleep;
+use qpost_protocol::{Digest, Round, ServerId};
 
+use super::get_first_attempt;
 use super::manifest::{Inputs, Report, build_manifest};
+use crate::ServerError;
 use crate::attempt::{Attempt, AttemptError, AttemptId, Holdings, HoldingsReport, Manifest, wait_for_due_attempt};
 use crate::ledger::LedgerState;
 use crate::node::Node;
@@ -15,8 +17,10 @@ use crate::routing::Topic;
 
 /// The fraction of a round at which its shuffle is prepared. Its many small exchanges overlap with the polls.
 const START_FRACTION: f64 = 0.5;
-/// A preparation that started later would mostly follow the deadline.
-const LATEST_START_FRACTION: f64 = 0.85;
+/// The fraction at which it is prepared if the previous round has not committed. See journal/round-latency.md.
+const LATEST_START_FRACTION: f64 = 0.65;
+/// A server that starts or catches up later skips the preparation, which would mostly follow the deadline.
+const LATEST_ENTRY_FRACTION: f64 = 0.85;
 /// A preparation is used only if at most one in this many servers lacks it. Those skip the shuffle.
 const SERVERS_PER_UNPREPARED_SERVER: usize = 50;
 
@@ -48,31 +52,51 @@ async fn compute_preparation(attempt: &Attempt<'_>, leader: ServerId) -> Result<
     Ok(prepare_shuffle(&mut session, state.get_parameters(), lanes, predict_submission_counts(state)).await?)
 }
 
-/// Prepares the shuffle of attempt `id`, in one attempt. After a failure, that shuffle computes its own randomness.
-///
-/// It may run for one step timeout past the deadline, since finishing it takes less time than starting again.
-pub async fn run_preparation(node: &Node, id: AttemptId) -> Option<Preparation> {
-    let start = node.sleep_until_round_time(id.round, START_FRACTION);
-    let due_id = wait_for_due_attempt(node, &node.preparation_inbox, id, start).await;
+/// Waits until the preparation of `round` is due. It follows the previous round's commit unless that is late, since an
+/// unprepared shuffle would make the next commit late as well.
+async fn wait_for_preparation_start(node: &Node, round: Round) {
+    node.sleep_until_round_time(round, START_FRACTION).await;
+    let is_idle = |state: &LedgerState| state.sealed.is_none() && get_first_attempt(state).round >= round;
+    tokio::select! {
+        biased;
+        _ = node.ledger.wait_for_state(is_idle) => {}
+        () = node.sleep_until_round_time(round, LATEST_START_FRACTION) => {}
+    }
+}
+
+/// Prepares the shuffle of `id.round`, in one attempt. After a failure, that shuffle computes its own randomness.
+async fn run_preparation(node: &Node, id: AttemptId) -> Option<Preparation> {
     let (view, round) = (node.get_view(), id.round);
-    let latest_start = node.parameters.get_round_time(round, LATEST_START_FRACTION);
-    let is_late = node.environment.clock.get_unix_millis() > latest_start;
-    if due_id != id || is_late || view.state.exclusions.get_excluded().contains(node.id) {
+    if view.state.exclusions.get_excluded().contains(node.id) {
         return None;
     }
     let attempt = Attempt::new(node, &view.state, Topic::Preparation, id, view.state.get_round_quorum());
-    let wait_for_timeout = async {
-        node.sleep_until_round_time(round, 1.0).await;
-        sleep(node.timeouts.step).await;
-    };
     let result = tokio::select! {
         biased;
+        () = node.preparation.wait_for_shuffle(round) => Err(AttemptError::Superseded),
         result = attempt.run_work(|leader| compute_preparation(&attempt, leader)) => result,
-        () = wait_for_timeout => Err(AttemptError::Timeout("the preparation")),
+        () = node.sleep_until_round_time(round + 1, START_FRACTION) => Err(AttemptError::Timeout("the preparation")),
     };
     let preparation = result.inspect_err(|error| tracing::warn!(round, %error, "preparation aborted")).ok()?;
     tracing::debug!(round, millis_after_deadline = node.get_millis_after_deadline(round), "shuffle prepared");
     Some(preparation)
+}
+
+/// Prepares each round's shuffle, whatever the ledger's stage is.
+pub async fn run_preparations(node: &Node) -> Result<Infallible, ServerError> {
+    let mut earliest_round = 0;
+    loop {
+        node.wait_for_membership().await;
+        let earliest = AttemptId::from_round(0, node.get_round().max(earliest_round));
+        let start = wait_for_preparation_start(node, earliest.round);
+        let round = wait_for_due_attempt(node, &node.preparation_inbox, earliest, start).await.round;
+        earliest_round = round + 1;
+        let latest_entry = node.parameters.get_round_time(round, LATEST_ENTRY_FRACTION);
+        if node.environment.clock.get_unix_millis() <= latest_entry {
+            node.preparation.set_running(round);
+            node.preparation.store_result(run_preparation(node, AttemptId::from_round(0, round)).await);
+        }
+    }
 }
 
 fn count_submissions(manifest: &Manifest<Inputs>) -> usize {

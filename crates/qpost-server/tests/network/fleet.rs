@@ -45,6 +45,8 @@ pub struct ServerLog {
     pub fetch_times: BTreeMap<(Round, ClientId), Vec<Instant>>,
     /// The messages with shares of poll replies that it has sent to other servers.
     pub poll_return_count: usize,
+    /// The fetches whose poll reply it has sent as the gateway.
+    pub answered_polls: BTreeSet<(Round, ClientId)>,
 }
 
 /// An observer whose `intercept_payload` a running server calls.
@@ -79,6 +81,9 @@ impl Observer for LogObserver {
     }
 
     fn observe_response(&self, client: ClientId, response: &Response) {
+        if let &Response::Polls { round, .. } = response {
+            self.0.lock().answered_polls.insert((round, client));
+        }
         if let &Response::Mailbox { round, .. } = response {
             self.0.lock().fetch_times.entry((round, client)).or_default().push(Instant::now());
         }
@@ -127,6 +132,8 @@ pub struct FleetOptions {
 pub struct Fleet {
     pub simulation: Simulation,
     pub network: Network,
+    /// The start of round 0.
+    pub start_unix_millis: u64,
     pub organizer_host: HostId,
     pub servers: Vec<Server>,
     pub clients: Vec<(HostId, Arc<Mutex<ClientLog>>)>,
@@ -171,8 +178,9 @@ impl Fleet {
         let (hosts, servers): (Vec<_>, Vec<_>) = (0..server_count).map(|i| add_server_host(&mut simulation, i)).unzip();
         let client_hosts =
             Vec::from_iter((0..client_count).map(|index| simulation.add_host(&format_client_name(index))));
+        let start_unix_millis = simulation.get_unix_millis();
         let options = ProvisionOptions {
-            start: StartTime::At(simulation.get_unix_millis()),
+            start: StartTime::At(start_unix_millis),
             client_capacity: Some(client_hosts.len()),
             changes,
             row_count,
@@ -188,8 +196,15 @@ impl Fleet {
             prefill_dropbox(&server.environment, std::iter::repeat_n(row.clone(), row_count as usize)).unwrap();
         }
         let sent_texts = vec![Vec::new(); client_hosts.len()];
-        let mut fleet =
-            Self { simulation, network, organizer_host, servers: Vec::new(), clients: Vec::new(), sent_texts };
+        let mut fleet = Self {
+            simulation,
+            network,
+            start_unix_millis,
+            organizer_host,
+            servers: Vec::new(),
+            clients: Vec::new(),
+            sent_texts,
+        };
         hosts.into_iter().for_each(|host| fleet.install_server(host));
         client_hosts.into_iter().for_each(|host| fleet.install_client(host));
         fleet.run_rounds(3);

@@ -1,11 +1,12 @@
 //! What lies between a deadline and its commit.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
-use qpost_protocol::ServerId;
+use qpost_protocol::{ClientId, ServerId};
 use qpost_server::{Observer, Phase};
 
 use crate::fleet::{Fleet, ROUND};
@@ -72,4 +73,65 @@ fn silent_server_delays_only_one_synchronization() {
     fleet.simulation.run_for(ROUND * 55 / 100).unwrap();
     let log = fleet.servers[0].log.clone();
     fleet.simulation.run_until(GRACE, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
+}
+
+/// Returns the time from the deadline to server 0's latest commit, as a fraction of a round.
+fn get_commit_delay(fleet: &Fleet) -> f64 {
+    let log = fleet.servers[0].log.lock();
+    let deadline = fleet.start_unix_millis + (log.commits.last().unwrap().0 + 1) * ROUND.as_millis() as u64;
+    Duration::from_millis(log.last_commit_unix_millis - deadline).div_duration_f64(ROUND)
+}
+
+#[test]
+fn network_with_little_spare_time_recovers_from_a_late_commit_and_answers_all_polls() {
+    let mut fleet = Fleet::start_network(4, 10, ParameterChanges::default());
+    let hosts = Vec::from_iter(fleet.servers.iter().map(|server| server.host));
+    for &host in &hosts {
+        fleet.simulation.set_host_bandwidth(host, NonZeroU64::new(6_000_000));
+        fleet.simulation.set_host_delay(host, Duration::from_millis(15));
+    }
+    fleet.run_rounds(2);
+    let steady_delay = get_commit_delay(&fleet);
+    hosts.iter().for_each(|&host| fleet.simulation.pause_host(host));
+    fleet.simulation.run_for(ROUND * 6 / 10).unwrap();
+    hosts.iter().for_each(|&host| fleet.simulation.resume_host(host));
+    fleet.simulation.run_for(ROUND * 14 / 10).unwrap();
+    assert!(steady_delay < 0.85 && get_commit_delay(&fleet) > 1.0, "steady_delay {steady_delay}");
+
+    fleet.run_rounds(3);
+    assert!(get_commit_delay(&fleet) < steady_delay + 0.05, "{} after {steady_delay}", get_commit_delay(&fleet));
+    for (round, client) in (3..8).flat_map(|round| [(round, ClientId(0)), (round, ClientId(1))]) {
+        let is_answered =
+            fleet.servers.iter().any(|server| server.log.lock().answered_polls.contains(&(round, client)));
+        assert!(is_answered, "round {round}, client {client}");
+    }
+}
+
+/// Discards the batches and the pieces of a member.
+struct ForwardEraser;
+
+impl Observer for ForwardEraser {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if step == "forward" {
+            payload.clear();
+        }
+    }
+}
+
+#[test]
+fn slow_answers_replace_a_failed_gateway_in_the_same_round() {
+    let mut fleet = Fleet::start_network(5, 10, ParameterChanges::default());
+    for host in Vec::from_iter(fleet.servers.iter().map(|server| server.host)) {
+        fleet.simulation.set_host_delay(host, GRACE / 4);
+    }
+    *fleet.servers[3].interceptor.lock() = Some(Box::new(ForwardEraser));
+    let log = fleet.servers[0].log.clone();
+    // Each member of a committee is the gateway in one of these rounds.
+    for _ in 0..10 {
+        let commit_count = log.lock().commits.len();
+        fleet.simulation.run_until(2 * ROUND, || log.lock().commits.len() > commit_count).unwrap();
+        let log = log.lock();
+        let &(round, _) = log.commits.last().unwrap();
+        assert_eq!(log.delivered.iter().filter(|id| id.round == round).count(), 2, "round {round}");
+    }
 }
