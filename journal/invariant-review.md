@@ -37,12 +37,12 @@ Each was confirmed by reading the code, and none has a test.
 | | invariant | finding | fix | test |
 |---|---|---|---|---|
 | A | 1 | **A leader could unmask the degree check.** Servers never compare their coins, and the mask was the same for all coins, so it cancelled in the difference of two openings. A poll leader with t servers could name only its victim's fetch, and solve for the polled rows. | Random dealings enter the check with weights from the coin (`request_coin_mask`). | `leader_that_sends_two_coins_cannot_unmask_the_degree_check`, which fails without the fix |
-| B | 4 | **A snapshot did not prove a decision.** One honest precommit shows a polka, which a later consensus round can overrule. Cheaters could move honest servers to an undecided seal. With 175 of them, two shuffles of the same submissions would be opened. | A snapshot carries all precommits, and needs t + n / 3 or a quorum. | `precommits_that_a_later_round_can_overrule_do_not_prove_a_snapshot` |
+| B | 4 | **A snapshot did not prove a decision.** One honest precommit shows a polka, which a later consensus round can overrule. Cheaters could move honest servers to an undecided seal. With 175 of them, two shuffles of the same submissions would be opened. | Each block of a [snapshot](signer-chain.md#snapshots) needs a quorum of its members. The first fix, t + n / 3 signers, also counted former servers. | `precommits_that_a_later_round_can_overrule_do_not_prove_a_snapshot` |
 | C | 1 | With one lane and 5t + 2 or more servers, two transcripts could both pass a verification. The zero mask of the constraints would then cancel. It affected 12 or 13 servers from a round's third attempt, and networks with t = 1. | A verification needs more than (n + t) / 2 servers. | `verification_fails_among_servers_that_another_transcript_could_match` |
-| D | 6 | **A few clients and servers could stop all rounds unaccused.** The leader preferred the dealers that lacked the fewest inputs, so cheaters' claims removed honest submissions, and all servers refused the manifest. | A second heuristic charges each missing input to the servers that lack it. The better result is used. | `colluding_clients_and_servers_cannot_exclude_other_clients` |
-| E | 6 | One server could exhaust every leader's memory, which held a map entry for each bit of a report of up to 256 MiB. | Only the smallest reports supply candidates. Reports and manifests have at most 8 MiB. | `invented_inputs_of_one_report_are_no_candidates`, `oversized_report_and_manifest_are_not_stored` |
+| D | 6 | **A few clients and servers could stop all rounds unaccused.** The leader preferred the dealers that lacked the fewest inputs, so cheaters' claims removed honest submissions, and all servers refused the manifest. | A second heuristic charges each missing input to the servers that lack it. The better result is used. | Replaced with the heuristic, by `clients_with_wrong_macs_cost_no_dealer_and_no_other_input` |
+| E | 6 | One server could exhaust every leader's memory, which held a map entry for each bit of a report of up to 256 MiB. | Only the smallest reports supply candidates. Reports and manifests have at most 8 MiB. | `invented_inputs_of_an_empty_epoch_are_no_candidates`, `oversized_report_and_manifest_are_not_stored` |
 | F | 6 | An entry committee could keep a client forever, by holding back the clock on which the client noticed an overdue epoch. | The epoch's age also counts on the monotonic clock. | `entry_committee_that_stops_the_clock_cannot_conceal_the_next_epoch`, which fails without the fix |
-| G | none | A proposed block that left no member active underflowed in `is_departure_allowed`, which panics in a debug build. | Saturating subtraction. | None |
+| G | none | A proposed block that left no member active underflowed in `is_departure_allowed`, which panics in a debug build. | Saturating subtraction. | `departure_is_refused_when_the_only_active_member_is_excluded` |
 
 Finding D, measured on `select_inputs`. Each colluding client's share is missing at the same 150 honest servers, and each
 cheater claims to lack other submissions. Servers refuse a manifest that omits over 500.

@@ -41,6 +41,8 @@ restart signs a new root.
 | If all servers crash between two handovers, a link could be lost for good. | A server signs only with all links on its disk. |
 | A key that is announced just before a crash of all servers could be erased as unused, and then enter a set. | A key's file is named by its position, so a restarted server announces the same key. |
 | An unused restart order would move a verifier to a generation that never starts. | A root counts only once its set has signed. Servers erase their key for a restart at the next seal or commit. |
+| A signer that left between signing a handover and its recording kept its key. Erasing on every graceful stop would destroy the quorum in a shutdown. | The signature replaces the key on disk before it is sent. |
+| A tenth of the servers could report lost keys after every handover: 60 links in one round. A fixed spacing would delay the answer to real losses, and ignoring repeated reports would hide them. | A token bucket. Its longest delay, 3 rounds, is one that cheaters already get by withholding their keys. |
 | Links with an older key of a member that announced none would keep that key alive. | Such a member is left out of the set. |
 
 ## Snapshots
@@ -54,6 +56,12 @@ of every current server. Departed servers' keys also counted toward the proof of
 | List only active members, and also count by the verifier's own membership | Protects current servers. A lagging one still falls to t cheaters and 25 servers that left after the statement. |
 | Chain keys sign every block's state | One more message between all pairs per block, and the signatures must survive a crash of all servers. |
 | **The statement names the whole state, and the snapshot carries the later blocks** | No rule beyond those of ordinary catch-up remains. By the encoding, 64 blocks add about 1.5 MB and 21,000 signatures at 500 servers. The limit of 64 costs one more statement per hour. |
+
+## Revoked clients
+
+Clients took the set of revoked clients from 7 equal answers, so 7 servers could block a contact for good, and hide later
+revocations behind the inflated count. They now download the organizer's signed orders. A hash in the statement would have
+delayed each revocation by a certificate.
 
 ## Returning clients
 

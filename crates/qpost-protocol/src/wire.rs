@@ -13,7 +13,7 @@ use crate::poll::FetchUpload;
 use crate::reply::{PaddedReply, ReplyEncoding};
 use crate::restart::{ServerReport, SurveyPermit};
 use crate::submission::{EntryShare, ShareDigest, SubmissionUpload};
-use crate::{ClientId, ClientSet, Round};
+use crate::{ClientId, Round};
 
 /// The size limit of a request.
 pub const MAX_REQUEST_BYTES: usize = 256 << 10;
@@ -94,6 +94,11 @@ pub enum Request {
         /// The index of the first admission, in ledger order.
         start_index: u32,
     },
+    /// The answer is [`Response::Revocations`].
+    GetRevocations {
+        /// The index of the first order, in ledger order.
+        start_index: u32,
+    },
     /// For joining servers only. The answer is [`Response::Snapshot`].
     GetSnapshot,
     /// For joining servers only: proposes the guest for the membership. The answer is
@@ -153,9 +158,9 @@ pub enum Response {
         start_index: u32,
         /// At most [`DIRECTORY_PAGE_ENTRIES`] admissions.
         admissions: Vec<ClientAdmission>,
-        /// Every revoked client.
-        revoked: ClientSet,
     },
+    /// At most [`DIRECTORY_PAGE_ENTRIES`] of the organizer's orders that revoke clients.
+    Revocations(Vec<Signed<Order>>),
     /// The ledger's state.
     Snapshot(Vec<u8>),
     /// The order of the [`Hello`] is in effect.

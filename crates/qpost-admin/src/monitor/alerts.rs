@@ -91,6 +91,12 @@ pub(super) fn list_alerts(health: &NetworkHealth, expiry_unix_millis: u64) -> Ve
             "check this machine's connection; if it works, the network is below its quorum",
         )],
     };
+    if health.is_certificate_expired {
+        let condition = format!("the certificate of epoch {} has expired, so clients send nothing", health.epoch);
+        let action =
+            "check this machine's clock; if too many servers have lost their disks, see `qpost network restart`";
+        alerts.push((Severity::Critical, condition, action));
+    }
     let count_servers =
         |predicate: fn(&ServerState) -> bool| health.servers.iter().filter(|server| predicate(&server.state)).count();
     let total = health.servers.len();

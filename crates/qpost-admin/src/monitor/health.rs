@@ -115,6 +115,8 @@ pub struct NetworkHealth {
     pub round_millis: u64,
     /// The latest attested epoch.
     pub epoch: u64,
+    /// Whether its certificate has expired, by this machine's clock.
+    pub is_certificate_expired: bool,
     /// t, its privacy threshold.
     pub threshold: usize,
     /// The servers that sent a report.
@@ -212,6 +214,7 @@ impl NetworkHealth {
             round,
             round_millis: parameters.round_millis,
             epoch: epoch.number,
+            is_certificate_expired: survey.is_certificate_expired,
             threshold,
             report_count: reports.len(),
             totals: compute_totals(&reports).filter(|_| has_honest_majority),

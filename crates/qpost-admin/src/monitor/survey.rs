@@ -38,6 +38,8 @@ pub(crate) enum Answer {
 /// The latest membership, and the answer of each of its servers in the same order.
 pub(crate) struct Survey {
     pub epoch: Epoch,
+    /// Whether the certificate of `epoch` has expired.
+    pub is_certificate_expired: bool,
     pub answers: Vec<Answer>,
 }
 
@@ -185,5 +187,10 @@ pub(crate) async fn survey_servers(
         .ok_or_else(|| AdminError::Unavailable(answers.describe_failure()))?;
     let get_answer =
         |endpoint| answers.find_answer(endpoint).cloned().unwrap_or(Answer::Failure("it was not asked".into()));
-    Ok(Survey { answers: epoch.holders.iter().map(|holder| get_answer(&holder.endpoint)).collect(), epoch })
+    let is_certificate_expired = credential.membership.is_expired(environment.clock.get_unix_millis());
+    Ok(Survey {
+        is_certificate_expired,
+        answers: epoch.holders.iter().map(|holder| get_answer(&holder.endpoint)).collect(),
+        epoch,
+    })
 }

@@ -201,6 +201,23 @@ async fn coalition_cannot_confirm_an_order_with_a_forged_smaller_network() {
 }
 
 #[tokio::test]
+async fn expired_certificate_raises_an_alert() {
+    for (age_rounds, is_expired) in [(0, false), (71, true)] {
+        let mut fleet = Fleet::create_fleet(10).await;
+        fleet.round -= age_rounds;
+        let membership = fleet.prove_epochs(&[(7, 0..10)], 7);
+        fleet.start_servers(0..10, &membership, true);
+        let order = fleet.organizer.revoke_server(ServerId(0)).unwrap();
+        let crate::order::Confirmers::Membership(mut credential) = order.confirmers else {
+            panic!("expected a credential")
+        };
+        let survey = super::survey::survey_servers(&create_memory_environment(), &mut credential).await.unwrap();
+        let alerts = NetworkHealth::from_survey(&survey, 0, u64::MAX).alerts;
+        assert_eq!(alerts.iter().any(|alert| alert.condition.contains("certificate of epoch 7")), is_expired);
+    }
+}
+
+#[tokio::test]
 async fn servers_of_an_expired_membership_cannot_confirm_an_order() {
     let mut fleet = Fleet::create_fleet(10).await;
     fleet.round -= 71;
@@ -266,7 +283,7 @@ fn summarize_reports(membership: &Epoch, reports: &[HealthReport]) -> NetworkHea
         Some(report) => Answer::Report { clock_offset_millis: report.unix_millis as i64, report },
         None => Answer::Failure("<script>".into()),
     });
-    let survey = Survey { epoch: membership.clone(), answers: answers.collect() };
+    let survey = Survey { epoch: membership.clone(), is_certificate_expired: false, answers: answers.collect() };
     NetworkHealth::from_survey(&survey, CURRENT_ROUND * ROUND_MILLIS, u64::MAX)
 }
 

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_protocol::ClientSet;
-use qpost_protocol::admission::{ClientAdmission, Endpoint};
+use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
 use qpost_protocol::chain::{ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::wire::{PublicStatus, Request, Response};
+use qpost_protocol::keys::{NetworkId, Signed};
+use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, PublicStatus, Request, Response};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -15,7 +16,7 @@ use tokio::time::Instant;
 use super::Session;
 use super::link::Backoff;
 use super::survey::Survey;
-use super::tally::{find_agreed_value, find_median};
+use super::tally::find_median;
 use super::view::{View, verify_proof};
 use crate::client::Context;
 use crate::directory::Directory;
@@ -211,9 +212,9 @@ impl Synchronizer<'_> {
     async fn refresh_directory(&mut self, view: &View, status: PublicStatus) -> Result<()> {
         let context = &self.session.context;
         let target_length = (status.directory_length as usize).min(view.get_parameters().client_capacity);
-        let is_complete = |(length, revoked_count): (usize, usize)| {
-            length >= target_length && revoked_count >= status.revoked_count as usize
-        };
+        let target_revoked_count = (status.revoked_count as usize).min(view.get_parameters().client_capacity);
+        let is_complete =
+            |(length, revoked_count): (usize, usize)| length >= target_length && revoked_count >= target_revoked_count;
         if is_complete(self.directory_counts) {
             return Ok(());
         }
@@ -229,9 +230,7 @@ impl Synchronizer<'_> {
         if self.download_admissions(view, &mut admissions, old_length, target_length).await {
             self.download_admissions(view, &mut admissions, 0, target_length).await;
         }
-        if old_revoked_count < status.revoked_count as usize {
-            revoked = revoked.union(&self.download_revoked(view, admissions.len()).await.unwrap_or_default());
-        }
+        self.download_revocations(view, &mut revoked, target_revoked_count).await;
         if (admissions.len(), revoked.len()) == (old_length, old_revoked_count) {
             return Ok(());
         }
@@ -276,18 +275,33 @@ impl Synchronizer<'_> {
         }
     }
 
-    /// Returns the set of revoked clients, which is unsigned, once enough servers report the same one.
-    async fn download_revoked(&self, view: &View, directory_length: usize) -> Option<ClientSet> {
-        let request = Request::GetDirectory { start_index: directory_length as u32 };
-        let (mut survey, mut sets) = (Survey::new(self.session, Some(view), &[], &request), Vec::new());
-        loop {
-            let Response::Directory { revoked, .. } = survey.receive_response().await?.response else { continue };
-            sets.push(revoked);
-            if let Some(set) = find_agreed_value(sets.iter(), view.epoch.get_committee_sizes().reconstruct_count) {
-                return Some(set.clone());
+    /// Adds the clients that the organizer's orders revoke, until `revoked` has `target_count`. It starts at the
+    /// first page, since a server may have sent the known ones out of order.
+    async fn download_revocations(&self, view: &View, revoked: &mut ClientSet, target_count: usize) {
+        for start_index in (0..target_count).step_by(DIRECTORY_PAGE_ENTRIES) {
+            if revoked.len() >= target_count {
+                return;
+            }
+            let request = Request::GetRevocations { start_index: start_index as u32 };
+            let (mut survey, mut page) = (Survey::new(self.session, Some(view), &[], &request), ClientSet::default());
+            while page.len() < DIRECTORY_PAGE_ENTRIES.min(target_count - start_index) {
+                let Some(exchange) = survey.receive_response().await else { return };
+                let Response::Revocations(orders) = exchange.response else { continue };
+                let verify_page = move |context: &Context| verify_revocations(context.identity.network, &orders);
+                page = page.union(&self.session.context.run_blocking(verify_page).await);
+                *revoked = revoked.union(&page);
             }
         }
     }
+}
+
+/// Returns the clients that `orders` revoke, up to the first order that is not the organizer's revocation of a client.
+fn verify_revocations(network: NetworkId, orders: &[Signed<Order>]) -> ClientSet {
+    let verify_order = |order: &Signed<Order>| match order.value {
+        Order::RevokeClient(id) if order.is_signed_by(network, &network) => Some(id),
+        _ => None,
+    };
+    orders.iter().take(DIRECTORY_PAGE_ENTRIES).map_while(verify_order).collect()
 }
 
 fn read_bootstrap(context: &Context) -> Result<Vec<Endpoint>> {

@@ -2,7 +2,7 @@
 
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::codec::DecodeError;
-use qpost_protocol::keys::{Secret, SigningKey};
+use qpost_protocol::keys::{Secret, Signature, SigningKey};
 use qpost_runtime::Environment;
 
 use super::get_position_name;
@@ -28,6 +28,44 @@ pub fn ensure_chain_key(environment: &Environment, position: ChainPosition) -> R
     let seed = Secret::generate(&mut environment.entropy.create_rng());
     write_record(&*environment.disk, &get_position_name(KEY_DIRECTORY, position), &seed)?;
     Ok(SigningKey::from_seed(&seed))
+}
+
+/// Sorts between the key of `position` and the next one, so it becomes obsolete with that key.
+fn get_signature_name(position: ChainPosition) -> String {
+    get_position_name(KEY_DIRECTORY, position) + "-handover"
+}
+
+fn erase_chain_key(environment: &Environment, position: ChainPosition) -> Result<(), ServerError> {
+    let name = get_position_name(KEY_DIRECTORY, position);
+    if environment.disk.list_files(KEY_DIRECTORY)?.contains(&name) {
+        environment.disk.erase_file(&name)?;
+    }
+    Ok(())
+}
+
+/// Fsyncs the `signature` of the handover at `height`, the last statement of the set at `position`, and erases the key. Blocks.
+pub fn replace_key_with_signature(
+    environment: &Environment,
+    position: ChainPosition,
+    (height, signature): (u64, Signature),
+) -> Result<(), ServerError> {
+    write_record(&*environment.disk, &get_signature_name(position), &(height, signature))?;
+    erase_chain_key(environment, position)
+}
+
+/// Returns what [`replace_key_with_signature`] stored, and completes an interrupted erasure. Blocks.
+pub fn restore_handover_signature(
+    environment: &Environment,
+    position: ChainPosition,
+) -> Result<Option<(u64, Signature)>, ServerError> {
+    let signature = match read_record(&*environment.disk, &get_signature_name(position)) {
+        Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => None,
+        signature => signature?,
+    };
+    if signature.is_some() {
+        erase_chain_key(environment, position)?;
+    }
+    Ok(signature)
 }
 
 /// Overwrites and removes the keys of the sets before that of `state`, and of restarts that it has made void. Blocks.

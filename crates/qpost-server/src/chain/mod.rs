@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use qpost_protocol::chain::{ChainKeyAnnouncement, ChainPosition, EpochProof};
 use qpost_protocol::codec::encode;
-use qpost_protocol::keys::{SigningKey, VerifyingKey};
+use qpost_protocol::keys::{Signature, SigningKey, VerifyingKey};
 use qpost_protocol::wire::Refusal;
 use tokio::time::{Instant, sleep};
 
 pub use self::keys::ensure_chain_key;
-use self::keys::{erase_obsolete_keys, read_chain_key};
+use self::keys::{erase_obsolete_keys, read_chain_key, replace_key_with_signature, restore_handover_signature};
 pub use self::links::LinkStore;
 pub use self::signatures::SignaturePool;
 use crate::ServerError;
@@ -40,23 +40,28 @@ pub async fn read_proof(
 /// This server's keys at one position of the chain.
 struct Signer {
     position: ChainPosition,
+    /// `None` once it has signed the handover.
     current_key: Option<SigningKey>,
     next_key: VerifyingKey,
     /// Peers drop an announcement for a position that they have not reached, so it waits until this time.
     announcement_time: Instant,
     /// Whether the link of `position` and all its predecessors are stored.
     has_links: bool,
-    /// The height of the last signed statement, and the time at which the signature is sent again.
-    last_signature: Option<(u64, Instant)>,
+    /// The height of the last signed statement, and its signature.
+    last_signature: Option<(u64, Signature)>,
+    /// The time at which `last_signature` is sent again.
+    resend_time: Instant,
 }
 
 impl Signer {
     async fn load_keys(node: &Node, state: &LedgerState) -> Result<Self, ServerError> {
         let (environment, position) = (node.environment.clone(), state.chain.get_position());
         let read_keys = move || -> Result<_, ServerError> {
-            Ok((read_chain_key(&environment, position)?, ensure_chain_key(&environment, position.get_successor())?))
+            let signature = restore_handover_signature(&environment, position)?;
+            let next_key = ensure_chain_key(&environment, position.get_successor())?;
+            Ok((signature, read_chain_key(&environment, position)?, next_key))
         };
-        let (current_key, next_key) = node.environment.run_blocking(read_keys).await?;
+        let (last_signature, current_key, next_key) = node.environment.run_blocking(read_keys).await?;
         let is_listed =
             |key: &SigningKey| state.chain.iter_signers().any(|signer| signer == (node.id, &key.get_verifying_key()));
         Ok(Self {
@@ -65,29 +70,39 @@ impl Signer {
             next_key: next_key.get_verifying_key(),
             announcement_time: Instant::now() + node.timeouts.step / 8,
             has_links: false,
-            last_signature: None,
+            last_signature,
+            resend_time: Instant::now(),
         })
     }
 
     /// Signs only with a complete chain on the disk. A quorum thus stores each link before the next exists.
-    fn sign_statement(&mut self, node: &Node, state: &LedgerState) {
-        let (Some(key), Some(pending), true) = (&self.current_key, &state.chain.pending, self.has_links) else {
-            return;
-        };
-        let height = pending.statement.height;
-        if self
-            .last_signature
-            .is_none_or(|(signed_height, resend_time)| signed_height != height || Instant::now() >= resend_time)
-        {
-            let signature =
-                key.sign_bytes(&state.chain.get_signers().compute_message(state.network, &pending.statement));
-            node.broadcast_payload(Topic::ChainSignature, "ledger", &encode(&(height, signature)));
-            self.last_signature = Some((height, Instant::now() + node.timeouts.step / 2));
+    /// The key is erased before its signature of a handover is sent, so no signer of a handover can keep it.
+    async fn sign_statement(&mut self, node: &Node, state: &LedgerState) -> Result<(), ServerError> {
+        let (Some(pending), true) = (&state.chain.pending, self.has_links) else { return Ok(()) };
+        let statement = &pending.statement;
+        if self.last_signature.is_none_or(|(height, _)| height != statement.height) {
+            let Some(key) = &self.current_key else { return Ok(()) };
+            let message = state.chain.get_signers().compute_message(state.network, statement);
+            let signature = (statement.height, key.sign_bytes(&message));
+            if statement.successor_digest.is_some() {
+                let (environment, position) = (node.environment.clone(), self.position);
+                node.environment
+                    .run_blocking(move || replace_key_with_signature(&environment, position, signature))
+                    .await?;
+                self.current_key = None;
+            }
+            (self.last_signature, self.resend_time) = (Some(signature), Instant::now());
         }
+        if let Some(signature) = self.last_signature.filter(|_| Instant::now() >= self.resend_time) {
+            node.broadcast_payload(Topic::ChainSignature, "ledger", &encode(&signature));
+            self.resend_time = Instant::now() + node.timeouts.step / 2;
+        }
+        Ok(())
     }
 
     fn announce_key(&self, node: &Node, state: &LedgerState) {
-        let is_current_key_lost = self.current_key.is_none() && state.chain.signer_ids.contains(node.id);
+        let is_current_key_lost =
+            self.current_key.is_none() && self.last_signature.is_none() && state.chain.signer_ids.contains(node.id);
         let is_announced = (state.chain.announcements.get(&node.id))
             .is_some_and(|latest| (latest.key, latest.is_current_key_lost) == (self.next_key, is_current_key_lost));
         if !is_announced && Instant::now() >= self.announcement_time && node.ledger.is_caught_up() {
@@ -118,7 +133,7 @@ pub async fn run_signer(node: &Node) -> Result<Infallible, ServerError> {
             let store_link = move || links.store_decided_link(&link).map(|()| links.contains_link(&link));
             signer.has_links = node.environment.run_blocking(store_link).await?;
         }
-        signer.sign_statement(node, state);
+        signer.sign_statement(node, state).await?;
         signer.announce_key(node, state);
         tokio::select! {
             biased;

@@ -35,7 +35,11 @@ pub fn find_accepting_epoch(state: &LedgerState, number: u64, round: Round) -> R
 /// Returns the epoch and the committee of `header`, if this server is a member and accepts its round.
 pub fn check_header(node: &Node, header: SubmissionHeader) -> Result<(Arc<Epoch>, Vec<ServerId>), Refusal> {
     let (view, id) = (node.get_view(), header.id);
-    if !node.ledger.is_caught_up() || node.presence.is_leaving() {
+    // Without a current certificate this server joins no attempt, and its ledger may be a fork.
+    if !node.ledger.is_caught_up()
+        || node.presence.is_leaving()
+        || !view.state.has_current_certificate(node.get_round())
+    {
         return Err(Refusal::Unavailable);
     }
     if id.round.abs_diff(node.get_round()) > 1 {

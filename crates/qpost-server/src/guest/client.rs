@@ -9,7 +9,7 @@ use qpost_protocol::submission::ShareDigest;
 use qpost_protocol::wire::{
     DIRECTORY_PAGE_ENTRIES, MAX_OUTCOME_QUERIES, PublicStatus, Refusal, Request, Response, ShareSource,
 };
-use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_protocol::{Round, SubmissionId};
 use qpost_runtime::Clock;
 use tokio::sync::{mpsc, watch};
 
@@ -91,20 +91,17 @@ pub async fn build_epoch_response(
     Ok(Response::Epoch { proof, status: get_public_status(&node.environment.clock, &view.state) })
 }
 
-fn build_directory_response(
+/// Returns the page of `entries` from `start_index`. A client may download all entries once per round.
+fn read_directory_page<T: Clone>(
     node: &Node,
     quotas: &Quotas,
-    client: ClientId,
+    resource: Resource,
+    entries: &[T],
     start_index: u32,
-) -> Result<Response, Refusal> {
-    let state = &node.get_view().state;
-    let all = state.directory.get_admissions();
-    let admissions: Vec<_> = all.iter().skip(start_index as usize).take(DIRECTORY_PAGE_ENTRIES).cloned().collect();
-    // A client may download the whole directory once per round.
-    if !quotas.use_resource(node.get_round(), Resource::Directory(client), admissions.len(), all.len() + 1) {
-        return Err(Refusal::OverQuota);
-    }
-    Ok(Response::Directory { start_index, admissions, revoked: state.revoked_clients.clone() })
+) -> Result<Vec<T>, Refusal> {
+    let page: Vec<_> = entries.iter().skip(start_index as usize).take(DIRECTORY_PAGE_ENTRIES).cloned().collect();
+    let has_quota = quotas.use_resource(node.get_round(), resource, page.len(), entries.len() + 1);
+    has_quota.then_some(page).ok_or(Refusal::OverQuota)
 }
 
 async fn handle_request(
@@ -146,7 +143,16 @@ async fn handle_request(
         (Request::GetEpoch { next_position }, _) => {
             build_epoch_response(node, quotas, (Resource::Epoch(client), MAX_EPOCH_REQUESTS), next_position).await
         }
-        (Request::GetDirectory { start_index }, _) => build_directory_response(node, quotas, client, start_index),
+        (Request::GetDirectory { start_index }, _) => {
+            let directory = &node.get_view().state.directory;
+            read_directory_page(node, quotas, Resource::Directory(client), directory.get_admissions(), start_index)
+                .map(|admissions| Response::Directory { start_index, admissions })
+        }
+        (Request::GetRevocations { start_index }, _) => {
+            let orders = &node.get_view().state.client_revocations;
+            read_directory_page(node, quotas, Resource::Revocations(client), orders, start_index)
+                .map(Response::Revocations)
+        }
         (Request::GetSnapshot | Request::Join(_), _) => Err(Refusal::Malformed),
     };
     Some(result.unwrap_or_else(Response::Refused))

@@ -63,7 +63,7 @@ async fn send_response(
         Response::Mailbox { .. } => mailbox,
         Response::Polls { .. } => polls,
         Response::Epoch { .. } => epoch,
-        Response::Directory { .. } => directory,
+        Response::Directory { .. } | Response::Revocations(_) => directory,
         Response::Snapshot(_) => snapshot,
         _ => answer,
     };

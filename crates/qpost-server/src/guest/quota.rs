@@ -13,6 +13,8 @@ pub enum Resource {
     Epoch(ClientId),
     /// Counted in admissions.
     Directory(ClientId),
+    /// Counted in orders.
+    Revocations(ClientId),
     ServerRequest(ServerId),
     Snapshot(ServerId),
     ChainPage(ServerId),

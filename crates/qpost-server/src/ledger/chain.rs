@@ -17,6 +17,11 @@ use super::state::LedgerState;
 /// The rounds for which a handover waits for the keys of 90% of the active members, from the previous one.
 const KEY_COLLECTION_ROUNDS: Round = 3;
 
+/// The rounds per handover in the long run. Servers can make a handover due at will, and each adds a link.
+const HANDOVER_INTERVAL_ROUNDS: Round = 3;
+/// The handovers that may follow each other without a delay.
+const HANDOVER_BURST: u64 = 10;
+
 /// The blocks after a certified state at which the next statement is issued. A snapshot includes those blocks.
 pub(super) const STATEMENT_INTERVAL_BLOCKS: u64 = 64;
 
@@ -36,6 +41,8 @@ pub struct ChainState {
     pub signer_ids: ServerSet,
     /// The round in which `link` was recorded.
     link_round: Round,
+    /// The round in which the rate limit allows a full burst of handovers again.
+    refill_round: Round,
     /// The members' keys for the next set.
     pub announcements: BTreeMap<ServerId, ChainKeyAnnouncement>,
     /// The statement that awaits its certificate.
@@ -55,6 +62,7 @@ impl ChainState {
             link: Arc::new(ChainLink::Root(root.clone())),
             signer_ids,
             link_round: round,
+            refill_round: round,
             announcements: BTreeMap::new(),
             pending: None,
             successor: None,
@@ -94,6 +102,7 @@ impl ChainState {
             Some((signers, signer_ids)) => {
                 self.link = Arc::new(ChainLink::Handover(signers, certificate.clone()));
                 (self.signer_ids, self.link_round) = (signer_ids, round);
+                self.refill_round = self.refill_round.max(round).saturating_add(HANDOVER_INTERVAL_ROUNDS);
                 self.announcements.clear();
             }
             None => self.certificate = Some(Arc::new(certificate.clone())),
@@ -144,7 +153,10 @@ impl LedgerState {
         let has_key = |id: &ServerId| chain.announcements.get(id).is_none_or(|latest| !latest.is_current_key_lost);
         let usable: ServerSet = chain.signer_ids.intersection(&active).iter().filter(has_key).collect();
         let change_count = (chain.signer_ids.len() - usable.len()).max(candidates.difference(&usable).len());
-        let is_outdated = change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len()
+        let is_within_rate =
+            chain.refill_round.saturating_sub(self.round) <= (HANDOVER_BURST - 1) * HANDOVER_INTERVAL_ROUNDS;
+        let is_outdated = (is_within_rate
+            && change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len())
             || chain.get_signers().threshold != self.threshold;
         let has_enough_keys = candidates.len() >= get_product_quorum(self.threshold, 1)
             && (10 * candidates.len() >= 9 * active.len() || self.round - chain.link_round >= KEY_COLLECTION_ROUNDS);

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::state::LedgerState;
 use crate::chain::LinkStore;
 
-const SNAPSHOT_VERSION: u8 = 7;
+const SNAPSHOT_VERSION: u8 = 8;
 
 /// The longest history. Only a chain that certifies nothing reaches it, and the history then restarts unproven.
 pub(super) const MAX_HISTORY_BLOCKS: usize = 512;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use qpost_consensus::Validators;
 use qpost_mpc::MailboxLayout;
-use qpost_protocol::admission::Genesis;
+use qpost_protocol::admission::{Genesis, Order};
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
@@ -66,6 +66,8 @@ pub struct LedgerState {
     pub departed_servers: BTreeMap<ServerId, DepartedServer>,
     pub revoked_servers: ServerSet,
     pub revoked_clients: ClientSet,
+    /// The order that revoked each of `revoked_clients`, oldest first. Clients verify them.
+    pub client_revocations: Arc<Vec<Signed<Order>>>,
     pub exclusions: Exclusions,
     /// Snapshots carry it separately, and `compute_digest` covers its running hash.
     #[serde(skip)]
@@ -118,6 +120,7 @@ impl LedgerState {
             departed_servers: BTreeMap::new(),
             revoked_servers: ServerSet::default(),
             revoked_clients: ClientSet::default(),
+            client_revocations: Arc::default(),
             exclusions: Exclusions::default(),
             directory: Arc::new(genesis.clients.iter().cloned().collect()),
             earlier_epochs: Vec::new(),

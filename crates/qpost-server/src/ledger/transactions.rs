@@ -232,7 +232,7 @@ impl LedgerState {
             }
             Transaction::CertifyStatement(certificate) => self.chain.record_certificate(certificate, self.round),
             Transaction::ReportEncoding(report) => _ = self.reencoding.complete_members.insert(report.value.server),
-            Transaction::ApplyOrder(order) => self.apply_order(&order.value),
+            Transaction::ApplyOrder(order) => self.apply_order(order),
         }
     }
 
@@ -247,8 +247,8 @@ impl LedgerState {
         }
     }
 
-    fn apply_order(&mut self, order: &Order) {
-        match order {
+    fn apply_order(&mut self, order: &Signed<Order>) {
+        match &order.value {
             Order::RevokeServer(id) => {
                 self.revoked_servers.insert(*id);
                 self.members.remove(id);
@@ -256,6 +256,7 @@ impl LedgerState {
             }
             Order::RevokeClient(id) => {
                 self.revoked_clients.insert(*id);
+                Arc::make_mut(&mut self.client_revocations).push(order.clone());
             }
             Order::SetParameters(parameters) => self.apply_parameters(parameters),
             Order::Restart(restart) => self.apply_restart(restart),

@@ -2,8 +2,15 @@
 
 use qpost_admin::ParameterChanges;
 use qpost_admin::restart::{RestartOptions, survey_network};
+use qpost_client::{Identity, Passphrase};
+use qpost_net::{Traffic, connect};
+use qpost_protocol::ClientId;
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Refusal, Request, Response, ShareSource};
+use qpost_runtime::{Disk, Environment};
 
 use crate::fleet::{Fleet, ROUND};
+use crate::malformed::parse_credentials;
 
 fn start_short_epochs(seed: u64, server_count: usize) -> Fleet {
     Fleet::start_network(seed, server_count, ParameterChanges { epoch_rounds: Some(4), ..Default::default() })
@@ -42,6 +49,50 @@ fn servers_erase_their_keys_of_earlier_sets() {
     let keys = fleet.list_files(9, "chain-keys/");
     assert_eq!((earlier_keys.len(), keys.len(), fleet.list_files(9, "chain/").len()), (2, 2, 3));
     assert!(keys.iter().all(|name| !earlier_keys.contains(name)), "{keys:?}");
+}
+
+#[test]
+fn signers_erase_their_keys_before_a_handover_is_recorded_and_complete_it_after_a_crash() {
+    let mut fleet = start_short_epochs(6, 10);
+    let old_key = fleet.list_files(9, "chain-keys/").remove(0);
+    let disks = Vec::from_iter(fleet.servers[1..].iter().map(|server| fleet.simulation.get_disk(server.host)));
+    fleet.crash_servers(0..1);
+    let count_erased_keys = || disks.iter().filter(|disk| disk.read_file(&old_key).unwrap().is_none()).count();
+    fleet.simulation.run_until(6 * ROUND, || count_erased_keys() >= 4).unwrap();
+    fleet.crash_servers(1..10);
+    assert!((1..10).all(|server| fleet.list_files(server, "chain/").len() == 1), "the handover is already recorded");
+    (1..10).for_each(|server| fleet.restart_server(server));
+    fleet.run_rounds(4);
+    assert_eq!(fleet.list_files(9, "chain/").len(), 2);
+}
+
+#[test]
+fn server_without_a_current_certificate_refuses_submissions() {
+    let mut fleet = start_short_epochs(7, 10);
+    fleet.run_rounds(2);
+    let host = fleet.remove_last_client();
+    let endpoint = fleet.network.genesis.value.servers[9].keys.value.endpoint.clone();
+    let submit_for_wrong_round = |fleet: &mut Fleet| {
+        let endpoint = endpoint.clone();
+        let send_request = |environment: Environment| async move {
+            let identity = Identity::unlock(&environment, Passphrase::refuse_request).unwrap();
+            let (credentials, hello) = (parse_credentials(&encode(&identity)), encode(&Hello::Client(ClientId(1))));
+            let connection = connect(&environment, &credentials, &endpoint, &hello, &Traffic::new()).await.unwrap();
+            let ((mut sender, mut receiver), share) = (connection.split(), ShareSource::Relayed([0; 16]));
+            let request = Request::Submit { epoch: 0, round: 1000, choice: 0, share, queries: Vec::new() };
+            sender.send_frame(&encode(&request)).await.unwrap();
+            match decode(&receiver.receive_frame(MAX_RESPONSE_BYTES).await.unwrap()).unwrap() {
+                Response::Acknowledgement { result, .. } => result,
+                _ => panic!("the response is no acknowledgement"),
+            }
+        };
+        fleet.simulation.run_task(host, ROUND, send_request).unwrap()
+    };
+    assert_eq!(submit_for_wrong_round(&mut fleet), Err(Refusal::WrongRound));
+    (0..4).for_each(|server| fleet.wipe_server(server));
+    fleet.run_rounds(16);
+    assert!(fleet.get_status(9).is_caught_up);
+    assert_eq!(submit_for_wrong_round(&mut fleet), Err(Refusal::Unavailable));
 }
 
 #[test]

@@ -53,7 +53,7 @@ fn assert_unharmed(fleet: &mut Fleet) {
 }
 
 /// Reads the credentials from the first two fields of an encoded client or server identity.
-fn parse_credentials(identity: &[u8]) -> Credentials {
+pub fn parse_credentials(identity: &[u8]) -> Credentials {
     let (network, seed): (NetworkId, IdentitySeed) = postcard::from_bytes(identity).unwrap();
     Credentials { network, secret: seed.get_transport_secret() }
 }
@@ -264,8 +264,11 @@ fn mutated_requests_of_a_client_cause_no_panic() {
     let (host, _) = fleet.clients.pop().unwrap();
     fleet.simulation.remove_programs(host);
     let mut requests = Vec::from_iter(recorder.0.lock().iter().flatten().cloned());
-    requests
-        .extend([Request::GetEpoch { next_position: Default::default() }, Request::GetDirectory { start_index: 1 }]);
+    requests.extend([
+        Request::GetEpoch { next_position: Default::default() },
+        Request::GetDirectory { start_index: 1 },
+        Request::GetRevocations { start_index: 1 },
+    ]);
     let (admissions, parameters) = (list_admissions(&fleet), fleet.network.genesis.value.parameters.value.clone());
     let send_requests = |environment: Environment| async move {
         let identity = qpost_client::Identity::unlock(&environment, qpost_client::Passphrase::refuse_request).unwrap();

@@ -302,6 +302,19 @@ fn a_joining_client_downloads_the_directory_and_is_revoked() {
 }
 
 #[test]
+fn servers_cannot_forge_a_revocation_or_hide_later_ones() {
+    let mut network = Network::new(4);
+    network.servers.lock().forged_revoked = Some([1, 2].map(ClientId).into_iter().collect());
+    network.run_rounds(4.0);
+    network.servers.lock().forged_revoked = None;
+    network.servers.lock().revoked.insert(ClientId(3));
+    network.run_rounds(2.0);
+    assert!(network.call_client(0, async |client| client.queue_message("client1", "text").await).is_ok());
+    let result = network.call_client(0, async |client| client.queue_message("client3", "text").await);
+    assert!(matches!(result, Err(ClientError::RevokedRecipient(_))));
+}
+
+#[test]
 fn resumes_after_the_servers_lose_power() {
     let mut network = Network::new(2);
     network.run_rounds(2.0);

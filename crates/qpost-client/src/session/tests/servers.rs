@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, get_lane_points, get_party_point};
 use qpost_net::{Credentials, Guest, Mesh, Traffic};
-use qpost_protocol::admission::{ClientAdmission, Endpoint};
+use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
 use qpost_protocol::chain::{ChainLink, ChainPosition, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
@@ -75,6 +75,8 @@ pub struct Servers {
     pub epochs: Vec<Epoch>,
     pub directory: Vec<ClientAdmission>,
     pub revoked: ClientSet,
+    /// The clients that servers report as revoked, under their own signatures, instead of `revoked`.
+    pub forged_revoked: Option<ClientSet>,
     pub faults: BTreeMap<Round, Fault>,
     /// The status that acknowledgements carry instead of the true one.
     pub forged_status: Option<PublicStatus>,
@@ -164,6 +166,7 @@ impl Servers {
             directory,
             revoked,
             faults,
+            forged_revoked: None,
             forged_status: None,
             statement_round: None,
             observations,
@@ -224,7 +227,7 @@ impl Servers {
             first_row: 0,
             row_count: self.rows.len() as u64,
             directory_length: self.directory.len() as u32,
-            revoked_count: self.revoked.len() as u32,
+            revoked_count: self.forged_revoked.as_ref().unwrap_or(&self.revoked).len() as u32,
         };
         let response = match request.clone() {
             Request::Relay { round, upload, .. } => {
@@ -285,7 +288,15 @@ impl Servers {
             }
             Request::GetDirectory { start_index } => {
                 let admissions = self.directory.iter().skip(start_index as usize).take(2).cloned().collect();
-                Response::Directory { start_index, admissions, revoked: self.revoked.clone() }
+                Response::Directory { start_index, admissions }
+            }
+            Request::GetRevocations { start_index } => {
+                let (signer, revoked) = match &self.forged_revoked {
+                    Some(forged) => (get_seed(server.0).get_signing_key(), forged),
+                    None => (get_organizer_key(), &self.revoked),
+                };
+                let orders = revoked.iter().map(|id| signer.sign_value(get_network(), Order::RevokeClient(id)));
+                Response::Revocations(orders.skip(start_index as usize).collect())
             }
             _ => panic!("a client sent a server's request"),
         };

@@ -64,6 +64,7 @@ fn create_long_chain(handover_count: usize) -> (LedgerState, Vec<ChainLink>) {
     let mut state = create_certified_state(100);
     let mut links = vec![(*state.chain.link).clone()];
     for _ in 0..handover_count {
+        state.round += 3;
         state.announce_chain_keys(&create_set(0..100), &create_set(0..10));
         state.try_certify(61).unwrap();
         links.push((*state.chain.link).clone());
@@ -93,6 +94,23 @@ fn lost_keys_start_a_handover_that_needs_a_quorum() {
     state.try_certify(13).unwrap();
     assert_eq!((state.chain.get_position().index, &state.chain.signer_ids), (1, &create_set(0..17)));
     assert!(state.chain.announcements.is_empty());
+}
+
+#[test]
+fn reports_of_lost_keys_cause_one_handover_per_three_rounds_after_a_burst() {
+    let mut state = create_certified_state(20);
+    for _ in 0..10 {
+        state.announce_chain_keys(&create_set(0..20), &create_set(0..2));
+        state.try_certify(13).unwrap();
+    }
+    for index in 11..14 {
+        state.announce_chain_keys(&create_set(0..20), &create_set(0..2));
+        state.run_rounds(2, &create_set(0..20));
+        assert!(state.chain.pending.is_none());
+        state.run_rounds(1, &create_set(0..20));
+        state.try_certify(13).unwrap();
+        assert_eq!(state.chain.get_position().index, index);
+    }
 }
 
 #[test]

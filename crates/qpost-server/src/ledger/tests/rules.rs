@@ -20,6 +20,16 @@ fn actions_alternate_and_are_not_replayed() {
 }
 
 #[test]
+fn departure_is_refused_when_the_only_active_member_is_excluded() {
+    let mut state = create_genesis_state(10);
+    let accusation = crate::ledger::Accusation { accuser: ServerId(0), round: 0, accused: create_set(1..4) };
+    state.exclusions.add_accusation(&accusation, 0, state.threshold);
+    state.run_rounds(1, &ServerSet::default());
+    assert!(state.members[&ServerId(0)].is_active() && state.get_active_members().is_empty());
+    assert_eq!(state.try_leave(0), REJECTED);
+}
+
+#[test]
 fn transactions_need_their_signers_signature() {
     let mut state = create_genesis_state(10);
     let forged_admission =
