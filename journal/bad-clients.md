@@ -33,10 +33,18 @@ A correction adds about 23 message delays. With 10 servers, 50 ms per message an
 to 5.5 s after the deadline, and an invalid address moved it by 0.3 s. Discarding invalid cells used to end in a verification
 of its own. The one before the seal covers it, since only the masked count is opened in between.
 
-The end-to-end test failed at first with that latency. When seven of nine clients are bad, the number of submissions jumps, so
-the shuffle's preparation does not fit. With a correction the commit then took 5.8 to 6.0 s, missed the clients' next polls,
-and a message was read one round later. The prediction now counts rejected submissions, but clients can still change it by
-staying away. The test with many bad clients therefore runs at 25 ms per message, and the one with a single client at 50 ms.
+The end-to-end test with seven bad clients of nine failed at that latency. The commit came after 5.7 s, missed the clients' next
+polls, and a message was read one round later. Running it at 25 ms only hid that, so the path was shortened instead:
+
+| change | message delays saved |
+|---|---|
+| After a correction, count the kept cells from the clients' sharings, in the exchange that reshares them | 3 |
+| Discarding invalid cells ends in the padding's reshare | 3 |
+| Decode all inconsistent inputs at once if that takes at most 256 sharings | 0 to 2 |
+| Prepare the shuffle for at least Z submissions, so that a few clients that come and go do not make it unusable | about 18, in those rounds |
+
+At 50 ms, the commit with a correction now takes 5.2 s, and 5.4 s with an invalid address as well (5.4 and 5.7 s before). Starting
+with the correction takes 4.6 s. The slowest case takes 5.7 s: retried submissions exceed the preparation, and need a correction.
 
 ## Missing shares
 
@@ -56,14 +64,29 @@ on the polynomial holds the true share.
 The substitute must still be random. An opened product applies one lane's function to the other lanes outside the lane points, so
 a substitute of zero would give a gateway that withholds a fetch from 100 honest servers 100 more shares.
 
-An input that does not decode with s ≥ 2t has more than t errors, so its client is bad or an honest holder lacks it. A
-leader could exploit the second case by naming a server that has just restarted. Such a server refuses, and it recognizes
+A leader could make inputs undecodable by naming a server that has just restarted. Such a server refuses, and it recognizes
 itself by the forwarded batches that it has. The earlier rule, that it holds under half of the inputs, let a majority of
 bad clients disqualify any server.
 
 With equal bounds for the leader and the verifiers, cheaters deny an input to the leader and report it to the others, who
 then refuse the manifest. The bounds are now t apart. A verifier's query for reports runs beside the computation, because a
 silent server would otherwise delay the asking servers beyond the grace period.
+
+## Ambiguous losses
+
+The limit of 10% on omissions and rejections failed both ways. With one honest holder that lacked the inputs, t cheaters could
+omit or reject any number: a test lost 39 of 40 honest cells, and none counted. And with under 90% of the dealers, 10% of bad
+clients aborted every attempt. The two cases have the same reports and syndromes.
+
+| option | result |
+|---|---|
+| Count every invalid input with erasures (on paper) | 10% of the clients abort all attempts with wrong MACs, even with all dealers. |
+| Raise the limit with each attempt (on paper) | Cheaters abort attempts at will, so the last limit is the only one. |
+| Separate limits of half for omissions and rejections (on paper) | They compound to a quarter, which a third of colluding clients fill. |
+| **Holders refute what an honest client cannot have sent, and one limit of half covers all other losses** | Wrong MACs never count. Cheaters remove at most half of a round, and it takes over half of the clients to stop one. |
+
+No single limit does better on both sides: if a share x may be lost, cheaters remove x, and more than x of bad clients stop rounds.
+Only submissions of the current round count, since a bad client can have 16 older ones.
 
 ## Differing poll targets
 
@@ -84,12 +107,12 @@ most 62 of 19,998 honest polls were displaced, and the batches rose from about 1
 
 ## Not done
 
-- With s < 2t, more than max(2, 10%) of the clients still abort attempts. They can produce exactly the syndromes that t
+- With s < 2t, more than half of the clients still abort all attempts. They can produce exactly the syndromes that t
   cheaters produce on honest cells, so no test on syndromes separates the two, and rejecting the cells would let cheaters
   choose the anonymity set. It needs signed shares, or l_in = 0.6 × holders - 2t for 20% of absent holders, which makes a
   submission half as large again.
 - A submission with wrong MACs for over 2t holders stays pending until its epoch closes, since an honest one whose committee
   is partly down looks the same. A client that always sends those has about 16 forwarded per round instead of one.
-- If its members' shares are also inconsistent, each holder tries up to 330 subsets of the pieces for each. That took
-  0.9 ms in the test profile, which makes 23 s per attempt for 1,667 such clients. It needs a budget per client.
+- If its members' shares are also inconsistent, each holder tries up to 330 subsets of the pieces. That took 0.9 ms in the
+  test profile. A budget of two searches per client lowers the calculated cost of 1,667 such clients from 23 to 3 s per attempt.
 - A client that forces a correction is not penalized, since a cheating dealer could frame it.

@@ -45,9 +45,9 @@ pub enum MpcError {
     /// Jointly random values are unusable. Without a cheater, about one attempt in 5,000 ends so.
     #[error("the values opened in step {0:?} are degenerate: random values collided, or a server misbehaved")]
     DegenerateRandomness(Step),
-    /// Too many sharings do not decode, and the dealers are too few to show that their clients are at fault.
+    /// Too many cells are lost, and nothing shows that their clients are at fault.
     #[error(
-        "{rejected_count} cells have inconsistent shares, above the limit of {limit}: dealers or clients misbehaved"
+        "{rejected_count} cells have missing or inconsistent shares, above the limit of {limit}: servers or clients misbehaved"
     )]
     TooManyRejections {
         /// The number of such cells found so far.

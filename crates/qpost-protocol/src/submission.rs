@@ -183,13 +183,15 @@ pub fn get_piece_length(epoch: &Epoch, id: SubmissionId, holder_index: usize) ->
 ///
 /// It succeeds if at least `reconstruct_count` pieces are right and at most
 /// `save_count - reconstruct_count` are wrong (7 and 4), or if the wrong pieces are at most half of
-/// the surplus. Pieces of a wrong length and repeated members are ignored.
+/// the surplus. The first case needs a search among subsets, which takes about a millisecond and runs only if
+/// `allow_search` returns true. Pieces of a wrong length and repeated members are ignored.
 pub fn join_pieces(
     epoch: &Epoch,
     id: SubmissionId,
     holder_index: usize,
     key: &LinkKey,
     pieces: &[(ServerId, &[Fp])],
+    allow_search: impl FnOnce() -> bool,
 ) -> Option<Vec<Fp>> {
     let layout = Layout::new(epoch, id);
     let (piece_length, required_count) = (layout.get_piece_length(holder_index), layout.message_length);
@@ -203,7 +205,7 @@ pub fn join_pieces(
         consistent => consistent.and_then(|subset| open_pieces(&subset)).or_else(|| {
             // Beyond the decoding radius the MAC identifies the right subset, among at most 330.
             let candidates = &pieces[..pieces.len().min(epoch.get_committee_sizes().save_count)];
-            iter_subsets(candidates, required_count).find_map(|subset| open_pieces(&subset))
+            allow_search().then(|| iter_subsets(candidates, required_count).find_map(|subset| open_pieces(&subset)))?
         }),
     })
 }
@@ -264,7 +266,7 @@ mod tests {
 
         fn join_pieces(&self, holder_index: usize, pieces: &[OwnedPiece]) -> Option<Vec<Fp>> {
             let pieces: Vec<_> = pieces.iter().map(|(member, symbols)| (*member, symbols.as_slice())).collect();
-            join_pieces(&self.fixture.epoch, ID, holder_index, &self.fixture.keys[holder_index], &pieces)
+            join_pieces(&self.fixture.epoch, ID, holder_index, &self.fixture.keys[holder_index], &pieces, || true)
         }
     }
 

@@ -149,8 +149,9 @@ impl CommitteeNetwork {
                 threshold,
                 submission_count: cells.len(),
                 shares,
+                refuted: Default::default(),
             };
-            shuffle_cells(session, &self.parameters, get_lanes(members.len(), threshold), vec![group], None).await
+            shuffle_cells(session, &self.parameters, get_lanes(members.len(), threshold), vec![group], 0, None).await
         });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
         for result in runtime.block_on(attempt).into_values() {

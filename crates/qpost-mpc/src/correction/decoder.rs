@@ -9,6 +9,7 @@ use qpost_field::{
 };
 use qpost_protocol::{ServerId, ServerSet};
 
+use super::erasures::Erasures;
 use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges};
 use crate::locate::select_servers;
 use crate::reshare::Dealings;
@@ -28,7 +29,7 @@ pub(super) struct Decoder {
     input_degree: usize,
     coin: Coin,
     /// The dealers that lack each column. No function of a column uses their values.
-    erasures: Vec<ServerSet>,
+    erasures: Vec<Erasures>,
     lane_weights: Vec<Fp>,
     /// Random combinations of the rows: one row per dealer, and one column per challenge and tile.
     digests: Matrix,
@@ -38,7 +39,7 @@ impl Decoder {
     /// `coin` must have been unpredictable to the dealers.
     pub fn new(
         dealings: Arc<Dealings>,
-        erasures: Vec<ServerSet>,
+        erasures: Vec<Erasures>,
         input_degree: usize,
         own_point: Fp,
         coin: Coin,
@@ -58,9 +59,14 @@ impl Decoder {
         &self.dealings.dealers
     }
 
+    /// Returns the number of dealers that lack `column` and blame its client.
+    pub fn get_refuted_count(&self, column: usize) -> usize {
+        self.erasures[column].refuted_count
+    }
+
     /// Returns the dealers that have not declared an erasure in `column`.
     pub fn get_present_dealers(&self, column: usize) -> ServerSet {
-        self.get_dealers().difference(&self.erasures[column])
+        self.get_dealers().difference(&self.erasures[column].dealers)
     }
 
     /// Assigns to each of `columns` its present dealers among `dealers`, unless they are fewer than `min_count`.
@@ -72,10 +78,15 @@ impl Decoder {
     ) -> Assignment {
         let mut assignment = Assignment::new();
         for &column in columns {
-            assignment.entry(dealers.difference(&self.erasures[column])).or_default().push(column);
+            assignment.entry(dealers.difference(&self.erasures[column].dealers)).or_default().push(column);
         }
         assignment.retain(|dealers, _| dealers.len() >= min_count);
         assignment
+    }
+
+    /// Returns the number of syndromes of a column without erasures.
+    pub fn count_syndromes(&self) -> usize {
+        self.get_dealers().len().saturating_sub(self.input_degree + 1)
     }
 
     fn get_lanes(&self) -> usize {
@@ -129,8 +140,7 @@ impl Decoder {
     /// present dealers. Each erasure makes one of the last syndromes zero.
     pub fn pack_syndromes(&self, columns_by_lane: &[Vec<usize>]) -> Tensor {
         let depth = columns_by_lane.iter().map(Vec::len).max().unwrap_or(0);
-        let syndrome_count = self.get_dealers().len().saturating_sub(self.input_degree + 1);
-        let mut syndromes = Tensor::zeros(self.get_product_layout([depth, syndrome_count, self.get_lanes()]));
+        let mut syndromes = Tensor::zeros(self.get_product_layout([depth, self.count_syndromes(), self.get_lanes()]));
         let indices_by_column: BTreeMap<usize, usize> =
             columns_by_lane.iter().flat_map(|columns| columns.iter().copied().zip(0..)).collect();
         let columns = indices_by_column.keys().copied().collect();

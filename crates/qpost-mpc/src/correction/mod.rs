@@ -21,13 +21,16 @@ use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{ServerId, ServerSet};
 
 use self::decoder::{Assignment, Decoder};
-use self::erasures::{decode_flags, request_flags};
+use self::erasures::{decode_flags, encode_flags, request_flags};
 use crate::coin::{CHALLENGE_COUNT, Coin};
 use crate::error::require_argument;
 use crate::open::{open, open_privately};
 use crate::reshare::{Checks, deal_requests, take_array};
 use crate::verify::{request_coin_mask, verify_dealing_degrees};
 use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes};
+
+/// The most sharings for which decoding every inconsistent input at once is preferred to the exchanges of a sample.
+const MAX_UNSAMPLED_SHARINGS: usize = 256;
 
 /// The sharings of some clients, which have the same degree and number of rows.
 pub(crate) struct ClientSharings {
@@ -37,6 +40,8 @@ pub(crate) struct ClientSharings {
     pub row_count: usize,
     /// This server's shares of each input that it holds, or `None` if it deals nothing.
     pub shares: Option<Vec<Option<Vec<Fp>>>>,
+    /// The inputs that this server lacks because their client has sent it no valid share.
+    pub refuted: BTreeSet<usize>,
 }
 
 impl ClientSharings {
@@ -67,8 +72,8 @@ pub(crate) enum Decoding {
 pub(crate) struct Correction {
     /// The inputs that do not decode, in ascending order. Their shares are now zero.
     pub invalid: Vec<usize>,
-    /// The number of invalid inputs that `threshold` cheating dealers could have caused.
-    pub ambiguous_count: usize,
+    /// The invalid inputs that `threshold` cheating dealers and delayed messages could have caused, in ascending order.
+    pub ambiguous: Vec<usize>,
 }
 
 /// Corrects the shares of `sharings`, and reduces its holders to those that took part, which then lack none.
@@ -114,11 +119,17 @@ pub(crate) async fn correct_sharings<C: Channel>(
     }
     let is_dealer = sharings.holders.contains(session.config.own_id);
     sharings.shares = dealt.filter(|_| is_dealer).map(|shares| shares.into_iter().map(Some).collect());
-    let mut invalid: Vec<usize> = invalid_columns.into_iter().map(|column| inputs[column]).collect();
-    invalid.sort_unstable();
-    let decodes_all_cheaters = sharings.holders.len() >= quorum + threshold;
-    let ambiguous_count = if decodes_all_cheaters { unconfirmed.len() } else { invalid.len() };
-    Ok(Correction { invalid, ambiguous_count })
+    // An honest client's input decodes if a quorum of honest dealers has received it, and none of them refutes it.
+    let is_ambiguous = |&column: &usize| {
+        let refuted_count = decoder.get_refuted_count(column);
+        let informed_count = decoder.get_present_dealers(column).len() + refuted_count;
+        refuted_count <= threshold && (informed_count < quorum + threshold || unconfirmed.contains(&column))
+    };
+    let list_inputs = |columns: BTreeSet<usize>| {
+        Vec::from_iter(BTreeSet::from_iter(columns.into_iter().map(|column| inputs[column])))
+    };
+    let ambiguous = list_inputs(invalid_columns.iter().copied().filter(is_ambiguous).collect());
+    Ok(Correction { invalid: list_inputs(invalid_columns), ambiguous })
 }
 
 /// Has every holder deal `[row, 1; column]`, where a column is an index into `inputs`, and verifies the degrees.
@@ -137,8 +148,7 @@ async fn deal_sharings<C: Channel>(
     let mut draw_elements = || (0..sharings.row_count).map(|_| Fp::random(&mut session.rng)).collect();
     let dealt: Option<Vec<Vec<Fp>>> = (sharings.shares.as_ref())
         .map(|shares| shares.iter().map(|share| share.clone().unwrap_or_else(&mut draw_elements)).collect());
-    let flags =
-        (sharings.shares.as_ref()).map(|shares| inputs.iter().map(|&input| shares[input].is_none().into()).collect());
+    let flags = sharings.shares.as_ref().map(|shares| encode_flags(shares, &sharings.refuted, inputs));
     let arrange_shares = |shares: &Vec<Vec<Fp>>| Tensor::from_fn(layout, |_, row, column| shares[inputs[column]][row]);
     let source = dealt.as_ref().map(arrange_shares);
     let checks = if decoding == Decoding::Verified { Checks::Degree } else { Checks::None };
@@ -188,8 +198,10 @@ async fn assign_dealers<C: Channel>(
     mut columns: BTreeSet<usize>,
     quorum: usize,
 ) -> Result<Assignment, MpcError> {
-    let sample: BTreeSet<usize> =
-        decoder.group_by_lane(&columns).iter().filter_map(|lane| lane.first().copied()).collect();
+    let columns_by_lane = decoder.group_by_lane(&columns);
+    let is_cheap = columns_by_lane.iter().all(|lane| lane.len() * decoder.count_syndromes() <= MAX_UNSAMPLED_SHARINGS);
+    let depth = if is_cheap { columns.len() } else { 1 };
+    let sample: BTreeSet<usize> = columns_by_lane.iter().flat_map(|lane| lane.iter().take(depth)).copied().collect();
     let mut assignment = Assignment::new();
     decode_columns(session, decoder, &sample, &mut assignment).await?;
     columns = &columns - &sample;

@@ -21,6 +21,8 @@ struct Fixture {
     shares: Shares,
     /// The servers that lack each input.
     erasures: BTreeMap<usize, ServerSet>,
+    /// The inputs whose erasures blame the client.
+    refuted: BTreeSet<usize>,
     network: MemoryNetwork,
     rng: ChaCha20Rng,
 }
@@ -34,7 +36,17 @@ impl Fixture {
         let split_inputs = |tensor: Tensor| tensor.get_shares().chunks(ROW_COUNT).map(<[Fp]>::to_vec).collect();
         let shares: Shares = tensors.into_iter().map(|(id, tensor)| (id, split_inputs(tensor))).collect();
         let (expected, erasures) = (shares.clone(), BTreeMap::new());
-        Self { servers, threshold, degree, expected, shares, erasures, network: MemoryNetwork::new(1), rng }
+        Self {
+            servers,
+            threshold,
+            degree,
+            expected,
+            shares,
+            erasures,
+            refuted: BTreeSet::new(),
+            network: MemoryNetwork::new(1),
+            rng,
+        }
     }
 
     /// Alters one random row of `input` at `error_count` random servers among the first `server_count`.
@@ -47,14 +59,21 @@ impl Fixture {
 
     /// Returns each server's outcome and its corrected shares.
     async fn run_correction(&mut self) -> BTreeMap<ServerId, Result<(Correction, Vec<Vec<Fp>>), MpcError>> {
-        let Self { servers, shares, erasures, degree, threshold, network, .. } = self;
+        let Self { servers, shares, erasures, refuted, degree, threshold, network, .. } = self;
         let protocol = async |session: &mut Session<_>| {
             let own_id = session.config.own_id;
             let is_held = |input| erasures.get(&input).is_none_or(|lacking| !lacking.contains(own_id));
             let own =
                 Vec::from_iter((0..).zip(&shares[&own_id]).map(|(input, own)| is_held(input).then(|| own.clone())));
             let (holders, degree, input_count) = (servers.clone(), *degree, own.len());
-            let mut sharings = ClientSharings { holders, degree, input_count, row_count: ROW_COUNT, shares: Some(own) };
+            let mut sharings = ClientSharings {
+                holders,
+                degree,
+                input_count,
+                row_count: ROW_COUNT,
+                shares: Some(own),
+                refuted: refuted.clone(),
+            };
             let correction = correct_sharings(session, &mut sharings, Decoding::Verified, 1).await?;
             Ok((correction, sharings.shares.unwrap().into_iter().flatten().collect()))
         };
@@ -65,7 +84,7 @@ impl Fixture {
     async fn assert_correction(&mut self, invalid: &[usize], ambiguous_count: usize) {
         for (id, result) in self.run_correction().await {
             let ((correction, shares), mut expected) = (result.unwrap(), self.expected[&id].clone());
-            assert_eq!((&correction.invalid[..], correction.ambiguous_count), (invalid, ambiguous_count));
+            assert_eq!((&correction.invalid[..], correction.ambiguous.len()), (invalid, ambiguous_count));
             invalid.iter().for_each(|&input| expected[input].fill(Fp::ZERO));
             assert!(shares == expected, "server {id} has wrong shares");
         }
@@ -79,10 +98,10 @@ impl Fixture {
 #[tokio::test(start_paused = true)]
 async fn each_input_is_decoded_with_its_own_dealers() {
     for server_count in [10, 20, 40] {
-        let (mut fixture, server_count) = (Fixture::new(server_count, 90), usize::from(server_count));
+        let (mut fixture, server_count) = (Fixture::new(server_count, 180), usize::from(server_count));
         let (get_error_count, radius) = (|input: usize| input % (server_count + 1), server_count / 4);
-        (0..90).for_each(|input| fixture.add_errors(input, get_error_count(input), server_count));
-        fixture.assert_correction(&Vec::from_iter((0..90).filter(|&input| get_error_count(input) > radius)), 0).await;
+        (0..180).for_each(|input| fixture.add_errors(input, get_error_count(input), server_count));
+        fixture.assert_correction(&Vec::from_iter((0..180).filter(|&input| get_error_count(input) > radius)), 0).await;
         assert_eq!(fixture.network.take_evidence(), []);
     }
 }
@@ -127,15 +146,38 @@ async fn dealers_that_are_wrong_in_every_input_cause_no_decoding_of_every_input(
 #[tokio::test(start_paused = true)]
 async fn erasure_costs_half_as_many_syndromes_as_an_error() {
     // 20 dealers have 10 syndromes, and 14 are a quorum.
-    let mut fixture = Fixture::new(20, 6 * 12);
-    let get_counts = |input: usize| (input % 6, input / 6);
-    for input in 0..6 * 12 {
+    let mut fixture = Fixture::new(20, 144);
+    let get_counts = |input: usize| (input % 6, input / 6 % 12);
+    for input in 0..144 {
         let (error_count, erasure_count) = get_counts(input);
         fixture.add_errors(input, error_count, 8);
         fixture.erasures.insert(input, (20 - erasure_count as u16..20).map(ServerId).collect());
     }
     let is_invalid = |(errors, erasures): (usize, usize)| 2 * errors + erasures > 10 || errors + erasures > 6;
-    fixture.assert_correction(&Vec::from_iter((0..6 * 12).filter(|&input| is_invalid(get_counts(input)))), 0).await;
+    let invalid = Vec::from_iter((0..144).filter(|&input| is_invalid(get_counts(input))));
+    let ambiguous_count = invalid.iter().filter(|&&input| get_counts(input).1 > 2).count();
+    fixture.assert_correction(&invalid, ambiguous_count).await;
+}
+
+/// Servers 0 to 3 deal wrong values of all inputs but the first, and server 4 lacks those.
+#[tokio::test(start_paused = true)]
+async fn rejections_of_honest_inputs_count_as_ambiguous() {
+    let mut fixture = Fixture::new(20, 40);
+    fixture.servers = (0..18).map(ServerId).collect();
+    (1..40).for_each(|input| fixture.add_errors(input, 4, 4));
+    fixture.erasures = (1..40).map(|input| (input, ServerSet::from_iter([ServerId(4)]))).collect();
+    fixture.assert_correction(&Vec::from_iter(1..40), 39).await;
+    fixture.refuted.extend(1..11);
+    fixture.assert_correction(&Vec::from_iter(1..40), 29).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn input_that_an_honest_dealer_refutes_is_not_ambiguous() {
+    let mut fixture = Fixture::new(20, 2);
+    fixture.servers = (0..16).map(ServerId).collect();
+    fixture.erasures = (0..2).map(|input| (input, (0..4 + input as u16).map(ServerId).collect())).collect();
+    fixture.refuted.extend(0..2);
+    fixture.assert_correction(&[0, 1], 1).await;
 }
 
 /// Servers 0 to 3 cheat, and know the error of server 4, which lacks its share. They add a polynomial that has this
@@ -157,7 +199,7 @@ async fn dealers_cannot_alter_an_input_that_an_honest_holder_lacks() {
             (0..4).for_each(|id| fixture.shares.get_mut(&ServerId(id)).unwrap()[0][row] += scale * evaluate(id));
         }
         let invalid: &[usize] = if holder_count < 19 { &[0] } else { &[] };
-        fixture.assert_correction(invalid, usize::from(holder_count < 18)).await;
+        fixture.assert_correction(invalid, invalid.len()).await;
     }
 }
 
@@ -189,7 +231,14 @@ async fn server_that_receives_other_flags_leaves_the_correction() {
 #[test]
 fn server_that_lacks_an_input_has_no_shares_to_deal() {
     let shares = Some(vec![Some(vec![Fp::ONE]), None]);
-    let sharings = ClientSharings { holders: ServerSet::default(), degree: 0, input_count: 2, row_count: 1, shares };
+    let sharings = ClientSharings {
+        holders: ServerSet::default(),
+        degree: 0,
+        input_count: 2,
+        row_count: 1,
+        shares,
+        refuted: BTreeSet::new(),
+    };
     assert!(sharings.get_complete_shares().is_none());
 }
 

@@ -1,6 +1,6 @@
 //! One server's shares of the clients' digits, before they are reshared.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Fp;
 use qpost_protocol::ServerSet;
@@ -42,6 +42,7 @@ impl DigitSharings {
                 input_count: 0,
                 row_count: FETCH_CELLS * layout.get_rows_per_poll(),
                 shares: own_shares.is_some().then(Vec::new),
+                refuted: BTreeSet::new(),
             });
             indices.push(group.input_count);
             group.input_count += 1;

@@ -14,10 +14,12 @@ use super::InputGroup;
 use super::first_stage::{Components, get_component_count};
 use super::grid::{Grid, Slot};
 use super::sharings::Sharings;
-use crate::coin::CHALLENGE_COUNT;
+use crate::coin::{CHALLENGE_COUNT, Coin};
+use crate::correction::ClientSharings;
 use crate::open::OpenedTensor;
 use crate::reshare::Checks;
-use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, reshare_all};
+use crate::verify::reshare_and_verify_degrees;
+use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor};
 
 /// The submissions of one epoch.
 struct Group {
@@ -61,6 +63,20 @@ impl Group {
         };
         components.elements.iter().enumerate().map(create_request).collect()
     }
+
+    /// Requests `[1, lane; 1]`: the sum of the row of `sharings` that holds the keep bit.
+    fn request_keep_row_sum(&self, sharings: &ClientSharings) -> Request {
+        let Layout { lanes, degree, .. } = self.layout;
+        let layout = Layout::new([1, 1, lanes], lanes, degree);
+        let sum_shares = |shares: Vec<&[Fp]>| shares.iter().map(|share| share[CellLayout::KEEP_INDEX / lanes]).sum();
+        let sum = sharings.get_complete_shares().map(sum_shares);
+        Request::transpose_from(
+            sharings.holders.clone(),
+            layout,
+            sum.map(|sum| Tensor::from_fn(layout, |_, _, _| sum)),
+            1,
+        )
+    }
 }
 
 /// The submissions of all groups.
@@ -70,7 +86,7 @@ pub(super) struct Inputs {
     pub components: Components,
     threshold: usize,
     groups: Vec<Group>,
-    sharings: Sharings,
+    pub sharings: Sharings,
 }
 
 impl Inputs {
@@ -140,10 +156,25 @@ impl Inputs {
         cells
     }
 
-    /// Corrects the holders' shares, and reshares them again. Returns the unverified input planes.
-    pub async fn correct_cells<C: Channel>(&mut self, session: &mut Session<C>) -> Result<Tensor, MpcError> {
+    /// Corrects the holders' shares, reshares them again and verifies that. Returns the input planes, each group's
+    /// number of kept cells, `[1, group; 1]`, and a coin.
+    pub async fn correct_cells<C: Channel>(
+        &mut self,
+        session: &mut Session<C>,
+    ) -> Result<(Tensor, Tensor, Coin), MpcError> {
         self.sharings.correct_groups(session, self.grid.lanes).await?;
-        Ok(self.combine_cells(reshare_all(session, Step::Input, self.create_requests()).await?))
+        let mut requests = self.create_requests();
+        let cell_request_count = requests.len();
+        // Counting from the clients' sharings saves the exchange that would count from the input planes.
+        requests
+            .extend(self.groups.iter().zip(&self.sharings.groups).map(|(group, own)| group.request_keep_row_sum(own)));
+        let (mut results, check) = reshare_and_verify_degrees(session, Step::Input, requests).await?;
+        let (sums, coin) = (results.split_off(cell_request_count), check.coin);
+        check.finish(session, &[]).await?;
+        let get_count =
+            |_, _, group: usize| sums[group].get_share(0, 0, CellLayout::KEEP_INDEX % self.groups[group].layout.lanes);
+        let counts = Tensor::from_fn(Layout::new([1, sums.len(), 1], 1, self.threshold), get_count);
+        Ok((self.combine_cells(results), counts, coin))
     }
 
     /// Returns the slots of the submissions that do not decode, which are zero.

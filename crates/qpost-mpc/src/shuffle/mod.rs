@@ -10,6 +10,8 @@ mod shares;
 mod sharings;
 mod validate;
 
+use std::collections::BTreeSet;
+
 use qpost_field::Fp;
 use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, Parameters};
 use qpost_protocol::{Digest, ServerSet};
@@ -27,9 +29,9 @@ use self::validate::validate_cells;
 use crate::error::require_argument;
 use crate::reshare::take_array;
 use crate::verify::reshare_and_verify_degrees;
-use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare, reshare_all};
+use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare_all};
 
-/// The submissions of one epoch. Everything but `shares` is public, and the same on all participants.
+/// The submissions of one epoch. Everything but `shares` and `refuted` is public, and the same on all participants.
 pub struct InputGroup {
     /// The servers that deal first. One that lacks a submission abstains. If there are none, the attempt starts with a
     /// correction.
@@ -47,12 +49,16 @@ pub struct InputGroup {
     pub submission_count: usize,
     /// This server's shares of each submission that it holds, or `None` unless it is one of `holders`.
     pub shares: Option<Vec<Option<Vec<Fp>>>>,
+    /// The indices of the submissions that this server lacks because their client has sent it no valid share.
+    pub refuted: BTreeSet<usize>,
 }
 
 /// The verified outcome of [`shuffle_cells`]. Servers with the same `transcript` agree on every public field.
 pub struct Shuffled {
     /// The invalid submissions, as ascending indices into the concatenated groups.
     pub rejected: Vec<usize>,
+    /// The rejected submissions whose clients may be honest. Each shrinks the anonymity set.
+    pub ambiguous: Vec<usize>,
     /// The hash of the attempt's dealer sets, coins and opened values.
     pub transcript: Digest,
     /// A public coin, drawn after the shuffle was fixed. The leader can choose among several.
@@ -68,14 +74,16 @@ pub struct Shuffled {
 /// Nothing about a valid cell is opened, nor the number of real cells. The attempt needs the product
 /// quorum of `lanes` throughout, and a dealer quorum of each group. Either all participants pass their
 /// shares of the same `preparation`, or none does and the attempt first computes one.
+/// It aborts if [`Shuffled::ambiguous`] would exceed `max_ambiguous_count`.
 pub async fn shuffle_cells<C: Channel>(
     session: &mut Session<C>,
     parameters: &Parameters,
     lanes: usize,
     groups: Vec<InputGroup>,
+    max_ambiguous_count: usize,
     preparation: Option<Preparation>,
 ) -> Result<Shuffled, MpcError> {
-    let result = run_shuffle(session, parameters, lanes, groups, preparation).await;
+    let result = run_shuffle(session, parameters, lanes, groups, max_ambiguous_count, preparation).await;
     session.abort_on_error(result)
 }
 
@@ -84,6 +92,7 @@ async fn run_shuffle<C: Channel>(
     parameters: &Parameters,
     max_lanes: usize,
     mut groups: Vec<InputGroup>,
+    max_ambiguous_count: usize,
     preparation: Option<Preparation>,
 ) -> Result<Shuffled, MpcError> {
     let (threshold, cell_layout) = (session.config.threshold, parameters.get_cell_layout());
@@ -94,7 +103,7 @@ async fn run_shuffle<C: Channel>(
     let descriptions: Vec<_> =
         groups.iter().map(|group| (&group.dealers, &group.holders, group.lanes, group.submission_count)).collect();
     session.extend_transcript(&("shuffle", cell_layout, descriptions));
-    let mut sharings = Sharings::new(&mut groups)?;
+    let mut sharings = Sharings::new(&mut groups, max_ambiguous_count)?;
     if groups.iter().any(|group| group.dealers.is_empty()) {
         sharings.correct_groups(session, max_lanes).await?;
     }
@@ -127,11 +136,14 @@ async fn run_shuffle<C: Channel>(
     let components = inputs.components.clone();
     let valid = validate_cells(session, inputs, cells, &masks).await?;
     let [masked_count] = open(session, Step::Padding, [&padding.mask_count(valid.kept_count)]).await?;
-    let [filler_bits] = reshare(session, Step::Padding, [padding.request_keep_bits(&masked_count, grid)]).await?;
+    let requests = valid.controls.into_iter().chain([padding.request_keep_bits(&masked_count, grid)]).collect();
+    let mut controls = reshare_all(session, Step::Padding, requests).await?;
+    let [filler_bits] = take_array(&mut controls);
 
     // `[i, w; b]`: element w of the cell at position i of block b.
     let mut cells = Tensor::zeros(grid.get_layout(grid.block_size, cell_layout.get_element_count(), threshold));
     cells.write_block(0, 0, &valid.cells);
+    controls.iter().for_each(|controls| cells.write_block(0, CellLayout::KEEP_INDEX, controls));
     cells.write_block(grid.input_plane_count, 0, &filler_bodies);
     cells.write_block(grid.input_plane_count, CellLayout::KEEP_INDEX, &filler_bits);
     drop(valid.cells);
@@ -148,6 +160,7 @@ async fn run_shuffle<C: Channel>(
     check.finish(session, &[]).await?;
     Ok(Shuffled {
         rejected: valid.rejected,
+        ambiguous: valid.ambiguous,
         transcript: session.get_transcript(),
         coin,
         lanes: layout.get_lanes(),

@@ -39,7 +39,7 @@ impl Preparation {
     }
 
     /// Returns whether it can serve a shuffle of `submission_count` cells with at most `max_lanes` lanes, at no more
-    /// bytes than a new one.
+    /// bytes than a new one for that many, or for as many as there are fillers.
     pub fn is_usable(
         &self,
         parameters: &Parameters,
@@ -54,7 +54,7 @@ impl Preparation {
             && self.grid.lanes <= max_lanes
             && self.grid.fit_submissions(submission_count).is_some()
             && self.grid.get_tile_count()
-                <= Grid::choose(submission_count, self.filler_count, max_lanes).get_tile_count()
+                <= Grid::choose(submission_count.max(self.filler_count), self.filler_count, max_lanes).get_tile_count()
     }
 }
 

@@ -12,11 +12,14 @@ pub(super) struct Sharings {
     pub groups: Vec<ClientSharings>,
     /// The submissions that do not decode, as indices into the concatenated groups. `None` before the correction.
     pub invalid: Option<Vec<usize>>,
+    /// The invalid submissions whose clients may be honest.
+    pub ambiguous: Vec<usize>,
+    max_ambiguous_count: usize,
 }
 
 impl Sharings {
     /// Takes the shares out of `groups`.
-    pub fn new(groups: &mut [InputGroup]) -> Result<Self, MpcError> {
+    pub fn new(groups: &mut [InputGroup], max_ambiguous_count: usize) -> Result<Self, MpcError> {
         let take_sharings = |group: &mut InputGroup| {
             require_argument(group.lanes > 0, "the lanes of an input group must be positive")?;
             let sharings = ClientSharings {
@@ -25,23 +28,29 @@ impl Sharings {
                 input_count: group.submission_count,
                 row_count: CellLayout::from_capacity(group.client_capacity).get_element_count().div_ceil(group.lanes),
                 shares: group.shares.take(),
+                refuted: group.refuted.clone(),
             };
             sharings.check_lengths().map(|()| sharings)
         };
-        Ok(Self { groups: groups.iter_mut().map(take_sharings).collect::<Result<_, _>>()?, invalid: None })
+        Ok(Self {
+            groups: groups.iter_mut().map(take_sharings).collect::<Result<_, _>>()?,
+            invalid: None,
+            ambiguous: Vec::new(),
+            max_ambiguous_count,
+        })
     }
 
     /// Corrects the holders' shares of every group. Those of an invalid submission become zero.
     pub async fn correct_groups<C: Channel>(&mut self, session: &mut Session<C>, lanes: usize) -> Result<(), MpcError> {
-        let (mut invalid, mut submission_count, mut rejected_count) = (Vec::new(), 0, 0);
+        let (mut invalid, mut submission_count) = (Vec::new(), 0);
         for sharings in &mut self.groups {
             let correction = correct_sharings(session, sharings, Decoding::Verified, lanes).await?;
             invalid.extend(correction.invalid.iter().map(|index| submission_count + index));
+            self.ambiguous.extend(correction.ambiguous.iter().map(|index| submission_count + index));
             submission_count += sharings.input_count;
-            rejected_count += correction.ambiguous_count;
         }
         // Each rejection that dealers may have caused shrinks the anonymity set.
-        let limit = (submission_count / 10).max(2);
+        let (rejected_count, limit) = (self.ambiguous.len(), self.max_ambiguous_count);
         if rejected_count > limit {
             return Err(MpcError::TooManyRejections { rejected_count, limit });
         }

@@ -18,11 +18,14 @@ use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_l
 
 /// The validated input planes.
 pub(super) struct ValidCells {
-    /// `[i, w; b]`. The keep bit and the address of a rejected cell are zero.
+    /// `[i, w; b]`. Unless `controls` replaces them, the keep bit and the address of a rejected cell are zero.
     pub cells: Tensor,
+    /// After a failed constraint, requests the rows of `cells` from the keep bit on, with the rejected cells' set to zero.
+    pub controls: Option<Request>,
     /// The sum of the keep bits, `[1, 1; 1]`.
     pub kept_count: Tensor,
     pub rejected: Vec<usize>,
+    pub ambiguous: Vec<usize>,
 }
 
 /// Requests the masks of [`validate_cells`]: one for each input plane, and one for their combination.
@@ -46,8 +49,7 @@ pub(super) async fn validate_cells<C: Channel>(
 
     if !syndromes.iter().all(OpenedTensor::is_zero) {
         // The constraints of a cell that a dealer has altered would reveal its address.
-        cells = inputs.correct_cells(session).await?;
-        (block_counts, coin) = count_and_verify(session, &cells).await?;
+        (cells, block_counts, coin) = inputs.correct_cells(session).await?;
     }
 
     let mut rejected_slots = inputs.list_invalid_slots();
@@ -57,14 +59,22 @@ pub(super) async fn validate_cells<C: Channel>(
     let mut combined = combine_rows(&constraints, coin, "constraint planes");
     combined.add_tensor(&masks.slice_rows(plane_count..plane_count + 1));
     let [combined] = open(session, Step::Validation, [&combined]).await?;
+    let mut controls = None;
     if !combined.is_zero() {
         constraints.add_tensor(&masks.slice_rows(0..plane_count));
         let [constraints] = open(session, Step::Validation, [&constraints]).await?;
         rejected_slots.extend(inputs.find_nonzero_slots(&constraints));
-        block_counts = discard_cells(session, &mut cells, &rejected_slots).await?;
+        let (request, counts) = discard_cells(session, &cells, &rejected_slots).await?;
+        (controls, block_counts) = (Some(request), counts);
     }
     let rejected = inputs.list_submissions(&rejected_slots);
-    Ok(ValidCells { cells, kept_count: block_counts.sum_rows(), rejected })
+    Ok(ValidCells {
+        cells,
+        controls,
+        kept_count: block_counts.sum_rows(),
+        rejected,
+        ambiguous: inputs.sharings.ambiguous,
+    })
 }
 
 /// Requests the number of kept cells of each block, `[1, b; 1]`.
@@ -99,14 +109,15 @@ fn compute_constraints(cells: &Tensor, cell_layout: CellLayout, coin: Coin) -> T
     })
 }
 
-/// Zeroes the keep bits and addresses in `slots`, and returns the new block counts. The bodies stay, since a body
+/// Zeroes the keep bits and addresses in `slots`, and returns their last request and the new block counts.
+/// The bodies stay, since a body
 /// whose keep bit is zero is never opened. The verification before the seal covers these reshares: until then, only the
 /// masked count is opened.
 async fn discard_cells<C: Channel>(
     session: &mut Session<C>,
-    cells: &mut Tensor,
+    cells: &Tensor,
     slots: &BTreeSet<Slot>,
-) -> Result<Tensor, MpcError> {
+) -> Result<(Request, Tensor), MpcError> {
     let controls = cells.slice_rows(CellLayout::KEEP_INDEX..cells.get_layout().row_count);
     let layout @ Layout { lanes, plane_count, row_count, .. } = controls.get_layout();
     let lane_weights = compute_lane_weights(lanes, session.get_own_point());
@@ -121,17 +132,5 @@ async fn discard_cells<C: Channel>(
     let count_request = request_block_counts(&controls, 0);
     let requests = [Request::transpose(controls, balance_lanes(row_count, lanes)), count_request];
     let [controls, block_counts] = reshare(session, Step::Discard, requests).await?;
-    let [controls] = reshare(session, Step::Discard, [Request::transpose(controls, lanes)]).await?;
-    cells.write_block(0, CellLayout::KEEP_INDEX, &controls);
-    Ok(block_counts)
-}
-
-/// Verifies all dealings so far. Returns the block counts of `cells`, and a coin.
-async fn count_and_verify<C: Channel>(session: &mut Session<C>, cells: &Tensor) -> Result<(Tensor, Coin), MpcError> {
-    let (mut results, check) =
-        reshare_and_verify_degrees(session, Step::Count, vec![request_block_counts(cells, CellLayout::KEEP_INDEX)])
-            .await?;
-    let ([block_counts], coin) = (take_array(&mut results), check.coin);
-    check.finish(session, &[]).await?;
-    Ok((block_counts, coin))
+    Ok((Request::transpose(controls, lanes), block_counts))
 }

@@ -72,7 +72,10 @@ async fn time_shuffle(victims: ServerSet, action: Action) -> (Results<qpost_mpc:
     let (leader, parameters) = (get_server(0), world.parameters);
     let results = (world.network)
         .run_attempt(&world.servers, leader, world.threshold, async |session| {
-            Ok((qpost_mpc::shuffle_cells(session, &parameters, world.lanes, Vec::new(), None).await, start.elapsed()))
+            Ok((
+                qpost_mpc::shuffle_cells(session, &parameters, world.lanes, Vec::new(), 0, None).await,
+                start.elapsed(),
+            ))
         })
         .await;
     let results = unwrap_results(results);

@@ -165,12 +165,15 @@ impl World {
             submission_count: group.shares.values().next().map_or(0, Vec::len),
             shares: (group.shares.get(&own_id))
                 .map(|shares| shares.iter().map(|share| (!share.is_empty()).then(|| share.clone())).collect()),
+            refuted: Default::default(),
         };
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {
-                let groups = groups.iter().map(|group| create_input(group, session.get_config().own_id)).collect();
+                let groups =
+                    Vec::from_iter(groups.iter().map(|group| create_input(group, session.get_config().own_id)));
+                let limit = (groups.iter().map(|group| group.submission_count).sum::<usize>() / 10).max(2);
                 let preparation = preparations.lock().remove(&session.get_config().own_id);
-                require_send(shuffle_cells(session, parameters, lanes, groups, preparation)).await
+                require_send(shuffle_cells(session, parameters, lanes, groups, limit, preparation)).await
             })
             .await
     }

@@ -30,6 +30,8 @@ pub struct InputComparison {
     pub quorum: usize,
     /// The expected inputs of which none may be omitted without an excuse.
     pub overdue: SubmissionSet,
+    /// The expected inputs that form the attempt's anonymity set.
+    pub current: SubmissionSet,
     pub selected: SubmissionSet,
     /// The selected inputs that this server lacks although it is a holder.
     pub missing: SubmissionSet,
@@ -40,8 +42,17 @@ impl InputComparison {
         self.expected.difference(&self.selected)
     }
 
+    fn count_lost(&self) -> usize {
+        self.current.difference(&self.selected).len()
+    }
+
     /// Removes the omitted and the missing inputs that the `holdings` of all servers explain.
     fn apply_holdings(&mut self, holdings: &[&Holdings], threshold: usize) {
+        let is_refuted =
+            |&id: &SubmissionId| holdings.iter().filter(|held| held.refuted.contains(id)).count() > threshold;
+        self.current =
+            self.current.difference(&self.current.difference(&self.selected).iter().filter(is_refuted).collect());
+
         let informative = Vec::from_iter(holdings.iter().copied().filter(|held| held.is_informative(&self.expected)));
         let is_excused = |id: SubmissionId, lacking_count: usize| {
             lacking_count > threshold
@@ -77,52 +88,58 @@ fn find_objection(comparisons: &[InputComparison]) -> Option<&'static str> {
 }
 
 impl Attempt<'_> {
+    /// Returns the number of current inputs that are omitted although their clients may be honest.
     async fn compare_inputs<Report: HoldingsReport>(
         &self,
         mut comparisons: Vec<InputComparison>,
-    ) -> Option<&'static str> {
-        find_objection(&comparisons)?;
-        let reports: BTreeMap<ServerId, Report> = self.query_reports().await;
-        for comparison in &mut comparisons {
-            let holdings = Vec::from_iter(reports.values().filter_map(|report| report.find_holdings(comparison.group)));
-            comparison.apply_holdings(&holdings, self.state.threshold);
+    ) -> Result<usize, &'static str> {
+        if find_objection(&comparisons).is_some() {
+            let reports: BTreeMap<ServerId, Report> = self.query_reports().await;
+            for comparison in &mut comparisons {
+                let holdings =
+                    Vec::from_iter(reports.values().filter_map(|report| report.find_holdings(comparison.group)));
+                comparison.apply_holdings(&holdings, self.state.threshold);
+            }
         }
-        find_objection(&comparisons)
+        find_objection(&comparisons).map_or_else(|| Ok(comparisons.iter().map(InputComparison::count_lost).sum()), Err)
     }
 
     /// Runs `work`, unless the manifest of `leader` omits or invents inputs. If it seems to, this server asks the others
-    /// for their reports, concurrently with `work`, which therefore must reveal nothing.
+    /// for their reports, concurrently with `work`, which therefore must reveal nothing. Also returns the number of
+    /// current inputs that are omitted although their clients may be honest.
     pub async fn run_with_comparison<Report: HoldingsReport, T>(
         &self,
         leader: ServerId,
         comparisons: Vec<InputComparison>,
         work: impl Future<Output = Result<T, AttemptError>>,
-    ) -> Result<T, AttemptError> {
+    ) -> Result<(T, usize), AttemptError> {
         // Invented inputs would make `work` allocate memory for each.
         let is_inflated = |each: &InputComparison| 2 * each.missing.len() > each.selected.len();
         let is_sequential = comparisons.iter().any(is_inflated);
         let comparison = async {
-            let objection = self.compare_inputs::<Report>(comparisons).await;
-            objection.map_or(Ok(()), |reason| Err(AttemptError::ManifestRefused { leader, reason }))
+            let verdict = self.compare_inputs::<Report>(comparisons).await;
+            verdict.map_err(|reason| AttemptError::ManifestRefused { leader, reason })
         };
         if is_sequential {
-            comparison.await?;
-            return work.await;
+            let lost_count = comparison.await?;
+            return Ok((work.await?, lost_count));
         }
         let (mut comparison, mut work) = (pin!(comparison), pin!(work));
         let result = tokio::select! {
             biased;
             verdict = &mut comparison => {
-                verdict?;
-                return work.await;
+                let lost_count = verdict?;
+                return Ok((work.await?, lost_count));
             }
             result = &mut work => result,
         };
-        if result.is_ok() {
-            return comparison.await.and(result);
+        match result {
+            Ok(output) => Ok((output, comparison.await?)),
+            // A refusal is the more useful error.
+            Err(error) => {
+                Err(timeout(self.node.timeouts.grace, comparison).await.ok().and_then(Result::err).unwrap_or(error))
+            }
         }
-        // A refusal is the more useful error.
-        timeout(self.node.timeouts.grace, comparison).await.unwrap_or(Ok(())).and(result)
     }
 }
 
@@ -176,6 +193,17 @@ mod tests {
         assert!(is_refused(compare_with(0..40), &holdings));
         holdings[4].is_supplied = true;
         assert!(!is_refused(compare_with(0..40), &holdings));
+    }
+
+    #[test]
+    fn excused_omission_is_a_loss_unless_an_honest_server_refutes_the_input() {
+        // Four cheaters and one honest server lack all inputs but the first.
+        let mut holdings = create_holdings(20, |server, client| server < 5 && client > 0);
+        holdings[..4].iter_mut().for_each(|held| held.refuted = create_set(1..100));
+        holdings[4].refuted = create_set(1..11);
+        let mut comparison = InputComparison { current: create_set(0..100), ..compare_with(0..1) };
+        comparison.apply_holdings(&Vec::from_iter(&holdings), 4);
+        assert_eq!((comparison.count_lost(), find_objection(&[comparison])), (89, None));
     }
 
     #[test]

@@ -33,7 +33,7 @@ use self::inbox::{InboxState, MessageKind, encode_message};
 use self::links::LinkRates;
 pub use self::links::UnresponsiveServers;
 pub use self::schedule::wait_for_due_attempt;
-pub use self::selection::{Holdings, Selection, select_dealers, select_inputs};
+pub use self::selection::{Holdings, MIN_TOLERATED_OMISSIONS, Selection, select_dealers, select_inputs};
 use crate::ServerError;
 use crate::ledger::LedgerState;
 use crate::node::Node;

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
-/// The inputs that a manifest may leave out in any case, since holdings differ slightly.
-pub(super) const MIN_TOLERATED_OMISSIONS: usize = 2;
+/// The inputs that an attempt may leave out in any case, since holdings differ slightly.
+pub const MIN_TOLERATED_OMISSIONS: usize = 2;
 
 /// The inputs of one kind that a server holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Holdings {
     pub inputs: SubmissionSet,
     /// Whether a quorum has forwarded to the server. The inputs that it lacks are then the fault of others.
     pub is_supplied: bool,
+    /// The inputs that it lacks because their client has sent it no valid share.
+    pub refuted: SubmissionSet,
 }
 
 impl Holdings {
@@ -127,7 +129,9 @@ pub(super) mod tests {
     /// Returns the holdings of `server_count` servers that have 100 inputs, except where `is_missing(server, client)`.
     pub fn create_holdings(server_count: u32, is_missing: impl Fn(u32, u32) -> bool) -> Vec<Holdings> {
         let create_inputs = |server| create_set((0..100).filter(|&client| !is_missing(server, client)));
-        (0..server_count).map(|server| Holdings { inputs: create_inputs(server), is_supplied: true }).collect()
+        (0..server_count)
+            .map(|server| Holdings { inputs: create_inputs(server), is_supplied: true, ..Holdings::default() })
+            .collect()
     }
 
     /// Selects with the quorum and threshold of 20 servers.

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use qpost_field::Fp;
 use qpost_protocol::codec::encode;
-use qpost_protocol::epoch::Epoch;
+use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch};
 use qpost_protocol::submission::{get_part_length, get_piece_length, join_pieces, open_part};
-use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
+use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use tokio::time::sleep;
 
+use super::budget::{SearchBudget, rotate_submissions};
 use super::forward::{Batch, PieceRequest};
 use crate::ledger::LedgerView;
 use crate::node::Node;
@@ -20,6 +21,14 @@ const ANSWER_CHECK_COUNT: u32 = 48;
 
 /// This server's shares of clients' cells, by epoch.
 pub type HeldShares = BTreeMap<u64, BTreeMap<SubmissionId, Vec<Fp>>>;
+
+/// What this server has recovered from the forwarded batches.
+#[derive(Default)]
+pub struct JoinedShares {
+    pub held: HeldShares,
+    /// The submissions whose pieces yield no valid share although an honest client's would, by epoch.
+    pub refuted: BTreeMap<u64, SubmissionSet>,
+}
 
 /// What the members have sent of one submission. Each member occurs at most once in each list.
 #[derive(Default)]
@@ -35,6 +44,8 @@ struct MissingShare {
     members: Vec<ServerId>,
     /// The number of pieces from which joining has failed.
     tried_piece_count: usize,
+    /// The number of pieces from which an honest client's share is certain to be joined.
+    conclusive_count: usize,
 }
 
 /// The missing shares by epoch.
@@ -81,29 +92,60 @@ pub(super) fn collect_submissions<'a>(
     submissions
 }
 
+/// Returns the number of pieces from which an honest client's share is certain to be joined. That is `save_count`, or
+/// those of all `member_count` members that list the submission, if `senders` has `save_count` of each possible committee.
+fn get_conclusive_count(
+    view: &LedgerView,
+    epoch: &Arc<Epoch>,
+    client: ClientId,
+    member_count: usize,
+    senders: &ServerSet,
+) -> usize {
+    let (committees, save_count) = (view.get_committees(epoch), epoch.get_committee_sizes().save_count);
+    let count_senders =
+        |choice| committees.get_committee(client, choice).into_iter().filter(|&id| senders.contains(id)).count();
+    let has_enough_senders = (0..COMMITTEE_CHOICES).all(|choice| count_senders(choice) >= save_count);
+    if has_enough_senders { member_count.min(save_count) } else { save_count }
+}
+
 /// Opens the parts and pieces that were forwarded at the deadline of `round`.
 ///
 /// A part counts only if `reconstruct_count` members have saved the submission, so a gateway cannot
 /// bring in one that its committee has refused.
-fn open_batches(node: &Node, view: &LedgerView, round: Round) -> (HeldShares, MissingShares) {
+fn open_batches(node: &Node, view: &LedgerView, round: Round) -> (JoinedShares, MissingShares) {
     let batches = node.forwarded_pieces.decode_batches(round);
-    let (mut held, mut missing) = (HeldShares::new(), MissingShares::new());
+    let senders: ServerSet = batches.iter().map(|&(member, _)| member).collect();
+    let (mut joined, mut missing) = (JoinedShares::default(), MissingShares::new());
     for epoch in view.state.iter_open_epochs() {
         let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { continue };
-        let (shares, sizes) = (held.entry(epoch.number).or_default(), epoch.get_committee_sizes());
-        let submissions = collect_submissions(view, (epoch, holder_index), round, &batches).into_iter();
-        for (id, received) in submissions.filter(|(_, received)| received.members.len() >= sizes.reconstruct_count) {
+        let (shares, sizes) = (joined.held.entry(epoch.number).or_default(), epoch.get_committee_sizes());
+        let mut submissions = Vec::from_iter(collect_submissions(view, (epoch, holder_index), round, &batches));
+        submissions.retain(|(_, received)| received.members.len() >= sizes.reconstruct_count);
+        rotate_submissions(&mut submissions, round);
+        let (mut budget, mut refuted_clients) = (SearchBudget::default(), BTreeSet::new());
+        for (id, Received { members, parts, pieces }) in submissions {
             let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
-            let Received { members, parts, pieces } = received;
+            let mut is_search_skipped = false;
+            let allow_search = || {
+                is_search_skipped = !budget.take_search(id.client);
+                !is_search_skipped
+            };
             let share = parts.iter().find_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part));
-            match share.or_else(|| join_pieces(epoch, id, holder_index, &link_key, &pieces)) {
-                Some(share) => _ = shares.insert(id, share),
-                None if id.round < round => {}
-                None => _ = missing.insert((epoch.number, id), MissingShare { members, tried_piece_count: 0 }),
+            let share = share.or_else(|| join_pieces(epoch, id, holder_index, &link_key, &pieces, allow_search));
+            if let Some(share) = share {
+                shares.insert(id, share);
+                continue;
+            }
+            let conclusive_count = get_conclusive_count(view, epoch, id.client, members.len(), &senders);
+            if id.round == round {
+                missing.insert((epoch.number, id), MissingShare { members, tried_piece_count: 0, conclusive_count });
+            } else if refuted_clients.contains(&id.client) || (!is_search_skipped && pieces.len() >= conclusive_count) {
+                refuted_clients.insert(id.client);
+                joined.refuted.entry(epoch.number).or_default().insert(id);
             }
         }
     }
-    (held, missing)
+    (joined, missing)
 }
 
 fn request_pieces(node: &Node, view: &LedgerView, round: Round, missing: &MissingShares) {
@@ -123,8 +165,16 @@ fn request_pieces(node: &Node, view: &LedgerView, round: Round, missing: &Missin
 }
 
 /// Joins the requested pieces that have arrived. A share stops being missing once it is joined, or once
-/// all members or `save_count` have answered, since `join_pieces` succeeds by then if it can.
-fn join_answers(node: &Node, view: &LedgerView, round: Round, held: &mut HeldShares, missing: &mut MissingShares) {
+/// all members or `save_count` have answered, since `join_pieces` succeeds by then if it can. Only that
+/// try searches subsets, or the one with `is_last`.
+fn join_answers(
+    node: &Node,
+    view: &LedgerView,
+    round: Round,
+    is_last: bool,
+    joined: &mut JoinedShares,
+    missing: &mut MissingShares,
+) {
     let batches = node.requested_pieces.decode_batches(round);
     let numbers: BTreeSet<u64> = missing.keys().map(|&(number, _)| number).collect();
     for epoch in numbers.into_iter().filter_map(|number| view.state.find_open_epoch(number)) {
@@ -132,32 +182,37 @@ fn join_answers(node: &Node, view: &LedgerView, round: Round, held: &mut HeldSha
         for (id, Received { mut pieces, .. }) in collect_submissions(view, (epoch, holder_index), round, &batches) {
             let Some(entry) = missing.get_mut(&(epoch.number, id)) else { continue };
             pieces.retain(|(member, _)| entry.members.contains(member));
-            if std::mem::replace(&mut entry.tried_piece_count, pieces.len()) == pieces.len() {
+            if std::mem::replace(&mut entry.tried_piece_count, pieces.len()) == pieces.len() && !is_last {
                 continue;
             }
-            let link_key = epoch_key.get_link_key(&view.state, id.client);
-            let share = link_key.and_then(|link_key| join_pieces(epoch, id, holder_index, &link_key, &pieces));
-            if share.is_some() || pieces.len() >= entry.members.len().min(epoch.get_committee_sizes().save_count) {
-                missing.remove(&(epoch.number, id));
+            let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
+            let is_complete = pieces.len() >= entry.members.len().min(epoch.get_committee_sizes().save_count);
+            match join_pieces(epoch, id, holder_index, &link_key, &pieces, || is_complete || is_last) {
+                Some(share) => _ = joined.held.entry(epoch.number).or_default().insert(id, share),
+                None if pieces.len() >= entry.conclusive_count => {
+                    _ = joined.refuted.entry(epoch.number).or_default().insert(id)
+                }
+                None if is_complete => {}
+                None => continue,
             }
-            held.entry(epoch.number).or_default().extend(share.map(|share| (id, share)));
+            missing.remove(&(epoch.number, id));
         }
     }
 }
 
 /// Recovers this server's shares of the submissions that were forwarded at the deadline of `round`.
 /// It waits only if a gateway has failed, or a client has sent a wrong MAC.
-pub async fn join_forwarded_pieces(node: &Node, view: &LedgerView, round: Round) -> HeldShares {
-    let (mut held, mut missing) = open_batches(node, view, round);
+pub async fn join_forwarded_pieces(node: &Node, view: &LedgerView, round: Round) -> JoinedShares {
+    let (mut joined, mut missing) = open_batches(node, view, round);
     // An earlier attempt of this round may have requested the pieces.
-    join_answers(node, view, round, &mut held, &mut missing);
+    join_answers(node, view, round, false, &mut joined, &mut missing);
     request_pieces(node, view, round, &missing);
-    for _ in 0..ANSWER_CHECK_COUNT {
+    for check_number in 1..=ANSWER_CHECK_COUNT {
         if missing.is_empty() {
             break;
         }
         sleep(node.timeouts.pieces / ANSWER_CHECK_COUNT).await;
-        join_answers(node, view, round, &mut held, &mut missing);
+        join_answers(node, view, round, check_number == ANSWER_CHECK_COUNT, &mut joined, &mut missing);
     }
-    held
+    joined
 }

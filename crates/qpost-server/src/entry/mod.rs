@@ -1,6 +1,7 @@
 //! This server's work as a member of entry committees, and as a key holder that receives from them.
 
 mod backoff;
+mod budget;
 mod forward;
 mod join;
 mod relay;
@@ -10,7 +11,7 @@ mod submit;
 mod undeliverable;
 
 pub use self::forward::{PieceRequestQuota, answer_piece_request, forward_pieces};
-pub use self::join::{HeldShares, join_forwarded_pieces};
+pub use self::join::{HeldShares, JoinedShares, join_forwarded_pieces};
 pub use self::relay::{RelayStore, deliver_relayed_share, relay_upload};
 pub use self::release::{UndeliverableTally, deliver_undeliverable_report, release_epochs};
 pub use self::store::EntryStore;

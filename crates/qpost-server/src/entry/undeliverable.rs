@@ -68,7 +68,8 @@ fn find_undeliverable(
             let committee = view.get_committees(epoch).get_committee(id.client, choice);
             let pieces: Vec<(ServerId, &[Fp])> =
                 received.pieces.iter().copied().filter(|(member, _)| committee.contains(member)).collect();
-            let can_open = || link_key.iter().any(|key| join_pieces(epoch, id, holder_index, key, &pieces).is_some());
+            let can_open =
+                || link_key.iter().any(|key| join_pieces(epoch, id, holder_index, key, &pieces, || true).is_some());
             is_undeliverable(
                 epoch.get_committee_sizes(),
                 pieces.len(),

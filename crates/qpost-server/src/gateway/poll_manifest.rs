@@ -53,7 +53,11 @@ pub fn build_report(attempt: &Attempt<'_>, opened: &OpenedFetches, quorum: usize
     let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
     let inputs = opened.fetches.keys().map(|&client| SubmissionId { round: opened.round, client }).collect();
     let is_supplied = attempt.node.forwarded_fetches.count_senders(opened.round) >= quorum;
-    PollReport { fetches: Holdings { inputs, is_supplied }, digest: hash_value("fetches", &headers), windows }
+    PollReport {
+        fetches: Holdings { inputs, is_supplied, ..Holdings::default() },
+        digest: hash_value("fetches", &headers),
+        windows,
+    }
 }
 
 /// Returns `None` if all `reports` are equal. Otherwise `attempt` selects one of the half that holds the most of
@@ -156,6 +160,7 @@ mod tests {
             fetches: Holdings {
                 inputs: clients.map(|client| SubmissionId { round: 3, client: ClientId(client) }).collect(),
                 is_supplied: true,
+                ..Holdings::default()
             },
             digest: [digest; 32],
             windows: BTreeSet::from([Window::Recent, Window::Archive(9)]),

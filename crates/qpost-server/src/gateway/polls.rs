@@ -91,7 +91,8 @@ async fn answer_polls(attempt: &Attempt<'_>, opened: &OpenedFetches, leader: Ser
         if fetches.is_empty() { Ok(None) } else { compute_replies(attempt, leader, &manifest, fetches).await.map(Some) }
     };
     let comparisons = vec![compare_fetches(inputs, &report, quorum)];
-    let Some((format, replies)) = attempt.run_with_comparison::<PollReport, _>(leader, comparisons, replies).await?
+    let (Some((format, replies)), _) =
+        attempt.run_with_comparison::<PollReport, _>(leader, comparisons, replies).await?
     else {
         return Ok(());
     };

@@ -6,7 +6,7 @@ use qpost_mpc::InputGroup;
 use qpost_protocol::{ServerId, SubmissionId, SubmissionSet};
 
 use crate::attempt::{Attempt, Holdings, HoldingsReport, InputComparison, Manifest, Selection, select_inputs};
-use crate::entry::HeldShares;
+use crate::entry::{HeldShares, JoinedShares};
 use crate::ledger::LedgerState;
 
 /// The submissions that a server holds, by epoch.
@@ -25,11 +25,13 @@ fn is_overdue(state: &LedgerState, id: SubmissionId) -> bool {
     state.get_last_sealed_round().is_some_and(|round| round > id.round)
 }
 
-pub fn build_report(attempt: &Attempt<'_>, held: &HeldShares) -> Report {
+pub fn build_report(attempt: &Attempt<'_>, joined: &JoinedShares) -> Report {
     let is_supplied = attempt.node.forwarded_pieces.count_senders(attempt.id.round) >= attempt.state.get_round_quorum();
-    let describe_shares =
-        |shares: &BTreeMap<SubmissionId, _>| Holdings { inputs: shares.keys().copied().collect(), is_supplied };
-    held.iter().map(|(&epoch, shares)| (epoch, describe_shares(shares))).collect()
+    let describe_shares = |(&epoch, shares): (&u64, &BTreeMap<SubmissionId, _>)| {
+        let refuted = joined.refuted.get(&epoch).cloned().unwrap_or_default();
+        (epoch, Holdings { inputs: shares.keys().copied().collect(), is_supplied, refuted })
+    };
+    joined.held.iter().map(describe_shares).collect()
 }
 
 pub fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, &Report>) -> Manifest<Inputs> {
@@ -88,19 +90,26 @@ pub fn compare_submissions(
             held.iter().filter(|id| holder_count >= quorum && (expects_older || !is_older(id))).collect();
         let selected = selection.map(|selection| selection.inputs.clone()).unwrap_or_default();
         let is_holder = selection.is_some_and(|selection| selection.holders.contains(attempt.node.id));
-        let (deferrable, overdue) =
-            (expected.iter().filter(is_older).collect(), expected.iter().filter(|&id| is_overdue(state, id)).collect());
+        let current: SubmissionSet = expected.iter().filter(|id| !is_older(id)).collect();
+        let deferrable = if attempt.id.index > 0 { expected.clone() } else { expected.difference(&current) };
+        let overdue = expected.iter().filter(|&id| is_overdue(state, id)).collect();
         let missing = if is_holder { selected.difference(held) } else { SubmissionSet::default() };
-        Some(InputComparison { group: epoch.number, expected, deferrable, quorum, overdue, selected, missing })
+        Some(InputComparison { group: epoch.number, expected, deferrable, quorum, overdue, current, selected, missing })
     });
     comparisons.collect()
 }
 
 /// `inputs` must have passed [`check_manifest`].
-pub fn build_input_groups(attempt: &Attempt<'_>, inputs: &Inputs, mut held: HeldShares) -> Vec<InputGroup> {
+pub fn build_input_groups(
+    attempt: &Attempt<'_>,
+    inputs: &Inputs,
+    report: &Report,
+    mut held: HeldShares,
+) -> Vec<InputGroup> {
     let build_group = |(&number, Selection { inputs, holders, dealers, .. }): (&u64, &Selection)| {
         let epoch = attempt.state.find_open_epoch(number)?;
         let held = held.get_mut(&number).filter(|_| holders.contains(attempt.node.id));
+        let is_refuted = |id| report.get(&number).is_some_and(|held| held.refuted.contains(id));
         Some(InputGroup {
             dealers: dealers.clone(),
             holders: holders.clone(),
@@ -109,6 +118,7 @@ pub fn build_input_groups(attempt: &Attempt<'_>, inputs: &Inputs, mut held: Held
             client_capacity: epoch.parameters.value.client_capacity,
             submission_count: inputs.len(),
             shares: held.map(|held| inputs.iter().map(|id| held.remove(&id)).collect()),
+            refuted: inputs.iter().zip(0..).filter(|&(id, _)| is_refuted(id)).map(|(_, index)| index).collect(),
         })
     };
     inputs.iter().filter_map(build_group).collect()

@@ -1,6 +1,7 @@
 //! The round: attempts to shuffle until the ledger seals one, then attempts to publish until it
 //! commits one.
 
+mod losses;
 mod manifest;
 mod preparation_slot;
 mod prepare;

@@ -34,12 +34,14 @@ impl HoldingsReport for PreparedReport {
 }
 
 /// Returns the likely numbers of submissions of the next shuffle: up to an eighth more than the last one had, and at
-/// most one per client.
+/// most one per client. Room for as many as there are fillers costs little, and keeps a few clients that come and go
+/// from making the preparation unusable.
 fn predict_submission_counts(state: &LedgerState) -> RangeInclusive<usize> {
     let client_count = state.directory.get_admissions().len();
     let last_count = state.committed.as_ref().map_or(client_count, |committed| {
         committed.delivered.len() + state.rejected.iter().filter(|id| id.round == committed.round).count()
     });
+    let last_count = last_count.max(state.get_parameters().column_count);
     last_count.min(client_count)..=(last_count + last_count.div_ceil(8)).min(client_count)
 }
 

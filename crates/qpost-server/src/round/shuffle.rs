@@ -3,6 +3,7 @@
 use qpost_mpc::{Preparation, shuffle_cells};
 use qpost_protocol::{Digest, ServerId};
 
+use super::losses::{check_losses, get_max_ambiguous_count};
 use super::manifest::{build_input_groups, build_report, check_manifest, classify_submissions, compare_submissions};
 use super::prepare::{PreparedReport, build_prepared_manifest, check_preparation};
 use crate::Phase;
@@ -18,10 +19,10 @@ pub async fn run_shuffle(
     preparation: Option<Preparation>,
 ) -> Result<Action, AttemptError> {
     let (node, state, round) = (attempt.node, attempt.state, attempt.id.round);
-    let mut held = join_forwarded_pieces(node, view, round).await;
-    held.values().flatten().for_each(|(&id, share)| node.observer.observe_cell_share(id, share));
-    held.values_mut().flatten().for_each(|(_, share)| node.observer.intercept_input_share(share));
-    let report = build_report(attempt, &held);
+    let mut joined = join_forwarded_pieces(node, view, round).await;
+    joined.held.values().flatten().for_each(|(&id, share)| node.observer.observe_cell_share(id, share));
+    joined.held.values_mut().flatten().for_each(|(_, share)| node.observer.intercept_input_share(share));
+    let report = build_report(attempt, &joined);
     let prepared_report = (report, preparation.as_ref().map(Preparation::get_digest));
     let build_manifest = |reports: &_| Ok(build_prepared_manifest(attempt, reports, preparation.as_ref()));
     let Manifest { participants, inputs: (inputs, preparation_digest) } =
@@ -30,15 +31,20 @@ pub async fn run_shuffle(
     let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
     check_manifest(attempt, &manifest, &report).map_err(refuse)?;
     let preparation = check_preparation(attempt, &manifest, preparation_digest, preparation).map_err(refuse)?;
-    let groups = build_input_groups(attempt, &manifest.inputs, held);
+    let groups = build_input_groups(attempt, &manifest.inputs, &report, joined.held);
+    let limit = get_max_ambiguous_count(&manifest.inputs, attempt.id.index);
 
     tracing::debug!(round, is_prepared = preparation.is_some(), "manifest accepted");
     node.report_phase(round, Phase::Shuffle);
     let lanes = attempt.get_lanes(manifest.participants.len());
     let mut session = attempt.start_session(leader, &manifest, Digest::default());
-    let shuffle = async { Ok(shuffle_cells(&mut session, state.get_parameters(), lanes, groups, preparation).await?) };
+    let shuffle =
+        async { Ok(shuffle_cells(&mut session, state.get_parameters(), lanes, groups, limit, preparation).await?) };
     let comparisons = compare_submissions(attempt, &manifest, &report);
-    let shuffled = attempt.run_with_comparison::<PreparedReport, _>(leader, comparisons, shuffle).await?;
+    let current = comparisons.iter().flat_map(|comparison| comparison.current.iter()).collect();
+    let (shuffled, omitted_count) =
+        attempt.run_with_comparison::<PreparedReport, _>(leader, comparisons, shuffle).await?;
+    check_losses(&current, omitted_count, &manifest.inputs, &shuffled.ambiguous)?;
 
     node.report_phase(round, Phase::Seal);
     let (accepted, rejected) = classify_submissions(state, &manifest.inputs, &shuffled.rejected);

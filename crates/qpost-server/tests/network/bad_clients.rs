@@ -34,21 +34,25 @@ fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
     ]
 }
 
-/// Runs each malformation in turn, with two honest clients and `bad_count` others. The first `liar_count` servers
-/// deal wrong shares of every cell and fetch.
-fn assert_only_bad_clients_are_harmed(server_count: usize, bad_count: usize, liar_count: usize) {
-    // Many bad clients also make the preparation unusable. Together with a correction, that delays the commit past the
-    // clients' choice of polls if a packet takes 50 ms of these 10 s rounds. Without jitter it takes 25 ms.
-    let options = FleetOptions { client_count: 2 + bad_count, has_jitter: bad_count == 1, row_count: 0 };
+/// Starts a fleet whose last `bad_count` clients send the returned malformation.
+fn start_fleet(server_count: usize, honest_count: usize, bad_count: usize) -> (Fleet, Arc<Mutex<Malformation>>) {
+    let options = FleetOptions { client_count: honest_count + bad_count, has_jitter: true, row_count: 0 };
     let mut fleet = Fleet::start_with_options(1, server_count, ParameterChanges::default(), options);
     let current = Arc::new(Mutex::new(Malformation::None));
     let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();
-    for client in (2..2 + bad_count as u32).rev().map(ClientId) {
+    for client in (honest_count..honest_count + bad_count).rev().map(|index| ClientId(index as u32)) {
         let host = fleet.remove_last_client();
         let (bootstrap, current) = (bootstrap.clone(), current.clone());
         let run_client = move |environment| run_crafted_client(environment, client, bootstrap.clone(), current.clone());
         fleet.simulation.start_program(host, run_client);
     }
+    (fleet, current)
+}
+
+/// Runs each malformation in turn, with two honest clients and `bad_count` others. The first `liar_count` servers
+/// deal wrong shares of every cell and fetch.
+fn assert_only_bad_clients_are_harmed(server_count: usize, bad_count: usize, liar_count: usize) {
+    let (mut fleet, current) = start_fleet(server_count, 2, bad_count);
     fleet.servers[..liar_count].iter().for_each(|server| server.log.lock().corrupts_input_shares = true);
     fleet.run_rounds(2);
 
@@ -105,6 +109,24 @@ fn majority_of_bad_clients_harms_only_itself() {
 #[test]
 fn majority_of_bad_clients_and_a_fifth_of_the_dealers_harm_no_other_client() {
     assert_only_bad_clients_are_harmed(10, 7, 2);
+}
+
+/// With 8 of 10 key holders, nothing shows whether the clients or the dealers are at fault.
+#[test]
+fn ambiguous_cells_abort_only_the_first_attempt_unless_they_are_a_majority() {
+    for (honest_count, bad_count, is_sealed) in [(4, 3, true), (2, 5, false)] {
+        let (mut fleet, current) = start_fleet(10, honest_count, bad_count);
+        *current.lock() = Malformation::WrongShares(4);
+        fleet.run_rounds(2);
+        fleet.crash_servers(8..10);
+        let round = fleet.network.genesis.value.parameters.value.get_round_at(fleet.simulation.get_unix_millis());
+        fleet.run_rounds(2);
+        let log = fleet.servers[0].log.lock();
+        let abort_count = log.abort_reasons.iter().filter(|reason| reason.contains("above the limit")).count();
+        assert!(abort_count > usize::from(!is_sealed), "abort_reasons is {:?}", log.abort_reasons);
+        let delivered_count = log.delivered.iter().filter(|id| id.round == round).count();
+        assert_eq!(delivered_count, if is_sealed { honest_count } else { 0 });
+    }
 }
 
 #[test]

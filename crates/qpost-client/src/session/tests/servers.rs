@@ -336,6 +336,7 @@ impl Servers {
                 index,
                 &key,
                 &pieces.iter().map(|(member, piece)| (*member, &piece[..])).collect::<Vec<_>>(),
+                || true,
             )
         };
         let shares = self.derive_link_keys(id.client, epoch.number).into_iter().enumerate().map(join_share);

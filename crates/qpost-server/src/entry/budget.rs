@@ -1,0 +1,48 @@
+//! Bounds the subset searches that one client's inconsistent pieces cause in an attempt.
+
+use std::collections::BTreeSet;
+
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::{ClientId, Round, SubmissionId};
+
+/// Allows one search for the older submissions of each client. A successful search counts too, since a client can make
+/// it succeed on the last subset.
+#[derive(Default)]
+pub(super) struct SearchBudget {
+    exhausted: BTreeSet<ClientId>,
+}
+
+impl SearchBudget {
+    /// Returns whether `client` has a search left, and uses it up.
+    pub fn take_search(&mut self, client: ClientId) -> bool {
+        self.exhausted.insert(client)
+    }
+}
+
+/// Orders `submissions` like every other holder, and differently in each `round`, so that none uses up its client's
+/// budget for good.
+pub(super) fn rotate_submissions<T>(submissions: &mut [(SubmissionId, T)], round: Round) {
+    submissions.sort_by_cached_key(|(id, _)| hash_value("search order", &(round, id)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_client_has_one_search() {
+        let mut budget = SearchBudget::default();
+        let results = [0, 0, 1, 0, 1].map(|client| budget.take_search(ClientId(client)));
+        assert_eq!(results, [true, false, true, false, false]);
+    }
+
+    #[test]
+    fn every_submission_is_first_in_some_round() {
+        let find_first = |round| {
+            let mut submissions = Vec::from_iter((0..4).map(|round| (SubmissionId { round, client: ClientId(0) }, ())));
+            rotate_submissions(&mut submissions, round);
+            submissions[0].0.round
+        };
+        assert_eq!(BTreeSet::from_iter((4..44).map(find_first)).len(), 4);
+    }
+}
