@@ -99,6 +99,25 @@ fn check_used_invitations(root: &Path) {
     wait_for_output(root, "server status --dir first-server", "is helping");
 }
 
+fn check_added_server(root: &Path) {
+    let port = qpost_admin::find_free_ports(1).expect("a port is free");
+    let environment = open_environment(&root.join("net/organizer")).expect("the directory exists");
+    let mut organizer = Organizer::open(&environment).expect("the organizer exists");
+    let invitations = organizer.invite_clients(&["ben".to_owned()], Duration::from_secs(3600));
+    let mut invitation = invitations.expect("a mailbox is free").remove(0);
+    drop((organizer, environment));
+    invitation.bootstrap.iter_mut().for_each(|endpoint| endpoint.address = format!("127.0.0.1:{port}"));
+    run_qpost(root, &format!("client init --dir ben {}", encode_token(&invitation)));
+    let _client = start_daemon(root, "client run --dir ben", "ben.log");
+    wait_for_output(root, "client status --dir ben", "qpost client add-server");
+
+    let status = query_json(root, "server status --dir net/servers/0");
+    let token = status["endpoint"].as_str().expect("the status has an endpoint");
+    assert_failure(root, &format!("client add-server --dir ben {}", &token[..token.len() - 4]), "damaged");
+    run_qpost(root, &format!("client add-server --dir ben {token}"));
+    wait_for_output(root, "client status --dir ben", "last saved round");
+}
+
 fn check_unreachable_server_and_version_mismatch(root: &Path) {
     let address = query_json(root, "server status --dir net/servers/9")["address"].as_str().map(String::from);
     run_qpost(root, "localnet stop --dir net --server 9");
@@ -144,6 +163,7 @@ fn statuses_name_each_fault() {
     check_status_page(root);
     check_clock_offset(root);
     check_used_invitations(root);
+    check_added_server(root);
     check_unreachable_server_and_version_mismatch(root);
 
     run_qpost(root, "network status monitor.txt --members members.txt");
