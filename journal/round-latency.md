@@ -116,5 +116,10 @@ decoded its directory's index in every round, which it no longer does.
 | Open each block's count under a prepared mask, instead of resharing the count | Written, and it passed the tests. It saves one exchange of 0.6 s, and was left out because it changes what is opened and had no review. |
 | Forwarding before the deadline | Written, and dropped. Relaying through the gateway cut the forward to about 0.5 s. |
 
-What remains: 2 to 3 s pass between the seal's shares and the publication's manifest, of which consensus needs about 1 s.
-The publication's synchronization could run during the seal's consensus. Verifications could share coins or exchanges.
+The publication's synchronization now shares a record with the announcement of the seal's shares (`NextReady`). That removes
+one all-to-all exchange from the 2 to 3 s between those shares and the publication's manifest. Its gain was not measured: such
+an exchange takes about 0.3 s at 500 servers with slow links. The reports and the manifest still follow the seal's decision, because
+the same block can change the members and the threshold against which they are checked. The wait for `grace` at the
+deadline occurs only while a connected server is silent, and is unchanged.
+
+What remains: verifications could share coins or exchanges.

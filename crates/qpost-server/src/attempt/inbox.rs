@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 /// The unread bytes that all senders together may have queued. Each sender gets an equal part.
 const QUEUE_BUDGET_BYTES: usize = 1 << 30;
@@ -39,6 +39,8 @@ pub enum MessageKind {
     Computation,
     /// To all, from a server that doubts the manifest: asks for the receiver's report.
     Query,
+    /// To all, from a server that has finished a shuffle: the attempt that it will enter if the ledger records a seal.
+    NextReady,
 }
 
 pub fn encode_message(attempt: AttemptId, kind: MessageKind, payload: &[u8]) -> Vec<u8> {
@@ -54,6 +56,20 @@ pub struct PeerMessages {
     pub report: Option<Bytes>,
     pub manifest: Option<Bytes>,
     pub has_queried: bool,
+    /// The attempt that the sender has announced in advance.
+    next_attempt: Option<AttemptId>,
+}
+
+impl PeerMessages {
+    fn new(attempt: AttemptId, link_bytes_per_second: Option<u64>) -> Self {
+        Self { attempt, link_bytes_per_second, report: None, manifest: None, has_queried: false, next_attempt: None }
+    }
+
+    /// Counts an announcement of `active_attempt` as a `Ready`. Returns whether the sender's attempt has changed.
+    fn apply_announcement(&mut self, active_attempt: Option<AttemptId>) -> bool {
+        let next_attempt = self.next_attempt.filter(|&next| Some(next) == active_attempt && next > self.attempt);
+        next_attempt.inspect(|&next| *self = Self::new(next, self.link_bytes_per_second)).is_some()
+    }
 }
 
 #[derive(Default)]
@@ -97,6 +113,8 @@ pub struct AttemptInbox {
     pub peers_changed: Notify,
     /// Signals a new computation message.
     pub message_queued: Notify,
+    /// The attempt that this server has announced in advance, and the connections as of that time.
+    pub own_announcement: Mutex<Option<(AttemptId, watch::Receiver<ServerSet>)>>,
 }
 
 impl AttemptInbox {
@@ -106,12 +124,12 @@ impl AttemptInbox {
         };
         let payload = message.slice_ref(payload);
         let state = &mut *self.state.lock();
-        let is_new_attempt = state.peers.get(&from).is_none_or(|peer| peer.attempt != attempt);
+        let previous = state.peers.get(&from).map(|peer| (peer.attempt, peer.next_attempt, peer.link_bytes_per_second));
+        let is_new_attempt = previous.is_none_or(|(previous_attempt, ..)| previous_attempt != attempt);
         if is_new_attempt {
-            state.peers.insert(
-                from,
-                PeerMessages { attempt, link_bytes_per_second: None, report: None, manifest: None, has_queried: false },
-            );
+            // No `Ready` with the rate follows an announcement.
+            let rate = previous.filter(|&(_, next, _)| next == Some(attempt)).and_then(|(.., rate)| rate);
+            state.peers.insert(from, PeerMessages::new(attempt, rate));
             state.attempt_change_count += 1;
         }
         match (kind, state.peers.get_mut(&from)) {
@@ -120,6 +138,10 @@ impl AttemptInbox {
             (MessageKind::Report, Some(peer)) => peer.report = Some(payload),
             (MessageKind::Manifest, Some(peer)) => peer.manifest = Some(payload),
             (MessageKind::Query, Some(peer)) => peer.has_queried = true,
+            (MessageKind::NextReady, Some(peer)) => {
+                peer.next_attempt = decode(&payload).ok();
+                state.attempt_change_count += u64::from(peer.apply_announcement(state.active_attempt));
+            }
             (MessageKind::Computation, _) if state.active_attempt == Some(attempt) => {
                 state.push_computation_message(from, payload);
                 self.message_queued.notify_waiters();
@@ -135,6 +157,9 @@ impl AttemptInbox {
     pub fn set_active_attempt(&self, attempt: Option<AttemptId>) {
         let state = &mut *self.state.lock();
         state.active_attempt = attempt;
+        for peer in state.peers.values_mut() {
+            state.attempt_change_count += u64::from(peer.apply_announcement(attempt));
+        }
         state.computation_messages.clear();
         state.queued_bytes.clear();
     }
@@ -164,6 +189,27 @@ impl AttemptInbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn announcement_counts_only_in_its_attempt_and_until_a_retry() {
+        let (shuffle, publication) = (AttemptId::from_round(0, 5), AttemptId::from_round(1, 5));
+        let inbox = AttemptInbox::default();
+        let deliver = |from, attempt, kind, payload: &[u8]| {
+            inbox.deliver_message(ServerId(from), &encode_message(attempt, kind, payload).into());
+        };
+        let list_peers =
+            || Vec::from_iter(inbox.state.lock().peers.values().map(|peer| (peer.attempt, peer.link_bytes_per_second)));
+        inbox.set_active_attempt(Some(shuffle));
+        (0..4).for_each(|from| deliver(from, shuffle, MessageKind::Ready, &encode(&7u64)));
+        (0..3).for_each(|from| deliver(from, shuffle, MessageKind::NextReady, &encode(&publication)));
+        assert_eq!(list_peers(), [(shuffle, Some(7)); 4]);
+        deliver(1, publication, MessageKind::Report, &[]);
+        deliver(2, shuffle.get_successor(), MessageKind::Ready, &encode(&7u64));
+        inbox.set_active_attempt(Some(publication));
+        deliver(3, shuffle, MessageKind::NextReady, &encode(&publication));
+        let expected = [publication, publication, shuffle.get_successor(), publication];
+        assert_eq!(list_peers(), expected.map(|attempt| (attempt, Some(7))));
+    }
 
     #[test]
     fn oversized_report_and_manifest_are_not_stored() {

@@ -189,11 +189,28 @@ impl<'a> Attempt<'a> {
         candidates.iter().min_by_key(|id| hash_value("leader", &(self.topic as u8, self.id, id)))
     }
 
+    /// Announces the first attempt of the next stage in the record that announces this attempt's result, which saves
+    /// the exchange of `Ready` after the ledger's decision.
+    pub fn announce_next_stage(&self) {
+        let next = AttemptId::from_round(self.id.stage + 1, self.id.round.max(self.node.get_round().saturating_sub(1)));
+        let (mut connected, payload) = (self.node.mesh.watch_connected(), encode(&next));
+        let receivers = connected.borrow_and_update().clone();
+        receivers.iter().for_each(|to| self.send_message(to, "ready", MessageKind::NextReady, &payload));
+        *self.inbox.own_announcement.lock() = Some((next, connected));
+    }
+
+    /// Returns the servers that need no `Ready`. After any change of the connections, one may have restarted.
+    fn take_informed_servers(&self) -> ServerSet {
+        let announcement = self.inbox.own_announcement.lock().take().filter(|(next, _)| *next == self.id);
+        let unchanged = announcement.filter(|(_, connected)| matches!(connected.has_changed(), Ok(false)));
+        unchanged.map(|(_, connected)| connected.borrow().clone()).unwrap_or_default()
+    }
+
     /// Waits until the live servers have entered the attempt, and returns its leader.
     async fn synchronize_servers(&self) -> Result<ServerId, AttemptError> {
         let mut connected = self.node.mesh.watch_connected();
         let announce_attempt = async {
-            let (mut informed, link_rate) = (ServerSet::default(), encode(&self.node.link_bytes_per_second));
+            let (mut informed, link_rate) = (self.take_informed_servers(), encode(&self.node.link_bytes_per_second));
             loop {
                 let current = connected.borrow_and_update().clone();
                 current

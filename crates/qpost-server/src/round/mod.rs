@@ -64,6 +64,9 @@ async fn run_attempt(
             None => shuffle::run_shuffle(attempt, view, leader, preparation).await?,
         };
         announce_action(node, action);
+        if state.sealed.is_none() && node.get_view().state.stage == id.stage {
+            attempt.announce_next_stage();
+        }
         let wait_for_ledger = async {
             sleep(node.timeouts.step).await;
             // With enough holders only consensus is left, and a new attempt would not help it.

@@ -54,6 +54,17 @@ fn permutations_and_polls_are_outside_the_time_before_the_commit() {
 }
 
 #[test]
+fn publication_needs_no_exchange_before_its_reports() {
+    let mut fleet = Fleet::start_network(1, 10, ParameterChanges::default());
+    fleet.simulation.run_for(ROUND * 9 / 10).unwrap();
+    let [steps, _] = record_round(&mut fleet);
+    let last_ready_index = steps.iter().rposition(|step| step == "ready").unwrap();
+    assert_eq!(count_step(&steps, "ready"), 2, "{steps:?}");
+    assert_eq!(steps[last_ready_index - 1], "ledger", "{steps:?}");
+    assert_eq!(fleet.servers[0].log.lock().commits.last().unwrap().1, 1, "attempt count");
+}
+
+#[test]
 fn server_that_restarts_after_the_preparation_takes_part_in_an_unprepared_shuffle() {
     let mut fleet = Fleet::start_network(2, 10, ParameterChanges::default());
     fleet.simulation.run_for(ROUND * 88 / 100).unwrap();
