@@ -23,6 +23,22 @@ A row with cells in at most a quarter of the columns is a batch by itself, so su
 A denser row alone would be a coupon collector's problem: 15 of 16 columns take 38 draws. Dense rows are therefore
 joined into batches of 256 cells, within which the order of rows holds only roughly.
 
+Near the end of a backlog, below 512 unplanned cells, only rows with over 13/16 of the columns are joined. Simulation seeds
+210 and 1052 read a last message 9 and 11 rounds after its delivery: their batches needed nearly every column, and the polls
+were dummies until the rare ones were drawn. In a model of the planner with 16 columns, over 1,500 backlogs each:
+
+| rows x cells | joined: polls | last 6 cells take over 24 polls | separate: polls | the same |
+|---|---|---|---|---|
+| 3 x 8 | 34.4 | 11% | 31.7 | 0.0% |
+| 3 x 11 | 52.2 | 30% | 53.0 | 0.3% |
+| 2 x 13 | 47.5 | 33% | 49.7 | 7% |
+| 2 x 15 | 60.3 | 49% | 76.6 | 48% |
+| 6 x 11 | 94.5 | 43% | 105.2 | 0.5% |
+| 32 x 8 | 302.3 | 61% | 339.8 | 0.0% |
+
+The rule depends only on counts of cells, never on their columns. The wait within one nearly full row is inherent in
+independent columns.
+
 ## Cost
 
 Rounds to fetch a backlog (`cargo test -p qpost-client backlogs_drain -- --nocapture`), over 200 backlogs. The figures for

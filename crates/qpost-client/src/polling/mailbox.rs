@@ -20,8 +20,12 @@ const MAX_GAPS: usize = 16;
 /// The cells at which a batch ends with its current row. Larger batches waste fewer polls, and
 /// smaller ones keep closer to the order of rows.
 const BATCH_CELLS: usize = 256;
-/// A row is sparse if at most one column in this many is pending. Polled alone, it wastes under 15% of its polls.
-const SPARSE_ROW_DIVISOR: usize = 4;
+/// A row is sparse if at most this many sixteenths of the columns are pending. Polled alone, it wastes under 15% of its
+/// polls.
+const SPARSE_ROW_SIXTEENTHS: usize = 4;
+/// The same near the end of a backlog. Joining rows of this density saves about a tenth of the polls at best, and the last
+/// cells of such a batch wait for rounds until a rare column is drawn.
+const FINAL_SPARSE_ROW_SIXTEENTHS: usize = 13;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum CellState {
@@ -233,10 +237,13 @@ impl Mailbox {
 
     /// Marks the new cells of the lowest of `rows` as planned, and returns them. A sparse row ends the batch.
     pub(super) fn take_batch(&mut self, rows: Range<u64>, column_count: usize) -> Vec<CellAddress> {
+        let new_cells = self.pending.range(to_addresses(rows.clone())).filter(|(_, state)| **state == CellState::New);
+        let is_backlog_long = new_cells.take(2 * BATCH_CELLS).count() == 2 * BATCH_CELLS;
+        let sixteenths = if is_backlog_long { SPARSE_ROW_SIXTEENTHS } else { FINAL_SPARSE_ROW_SIXTEENTHS };
         let (mut batch, mut row_cell_count): (Vec<CellAddress>, usize) = (Vec::new(), 0);
         for (&address, state) in self.pending.range_mut(to_addresses(rows)) {
             if batch.last().is_some_and(|last| last.0 != address.0) && row_cell_count > 0 {
-                if batch.len() >= BATCH_CELLS || row_cell_count <= column_count / SPARSE_ROW_DIVISOR {
+                if batch.len() >= BATCH_CELLS || row_cell_count <= column_count * sixteenths / 16 {
                     break;
                 }
                 row_cell_count = 0;

@@ -78,6 +78,17 @@ fn backlog_of_one_cell_per_row_drains_in_order_at_six_per_round() {
     assert!(drain_backlog(600, 1, 16, &mut Rng::seed_from_u64(1)).iter().eq(expected.chunks(FETCH_CELLS)));
 }
 
+/// As one batch, such a backlog needs nearly every column, and its last cells wait for rare draws.
+#[test]
+fn last_cells_of_half_full_rows_take_at_most_four_rounds() {
+    let mut rng = Rng::seed_from_u64(4);
+    for _ in 0..200 {
+        let rows_by_round = drain_backlog(6, 8, 16, &mut rng);
+        let final_cell_count = rows_by_round.iter().rev().take(5).flatten().count();
+        assert!(final_cell_count > FETCH_CELLS && rows_by_round.concat().is_sorted(), "{rows_by_round:?}");
+    }
+}
+
 /// Prints the table of `journal/poll-columns.md` under `--nocapture`.
 #[test]
 fn backlogs_drain_at_more_than_half_of_the_poll_rate() {
