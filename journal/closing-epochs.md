@@ -40,8 +40,13 @@ the shuffles.
 If 6 members hold a submission, 4 have nothing and 5 are absent, it is either saved and valid, or the work of a client
 that gave garbage to 6 members. No rule can tell them apart before the 5 return. The ledger keeps the keys, for one
 retention period at most, and the organizer can end the wait by revoking the absent servers. One absent member is enough, if the
-4 that claim to have nothing may be lying. Keeping only the link keys of the affected clients would confine this to them,
-and is not built.
+4 that claim to have nothing may be lying. So a client could keep every epoch open under ordinary churn.
+
+Erasure therefore does not wait for closing. A key holder replaces its epoch key by the link keys of the clients for which
+7 members of a committee are silent or list a pending submission. The 7 honest holders of a saved submission are always
+one or the other. In the test with one bad client among three, only that client's link key remains. Two details: a member
+that does not know the successor counts as silent, since it may still accept submissions, and a batch must name the clients
+whose old submissions it defers.
 
 ## What failed
 

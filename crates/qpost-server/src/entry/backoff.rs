@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::parameters::MAX_PENDING_SUBMISSIONS;
-use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_protocol::{ClientId, ClientSet, Round, SubmissionId};
 
 /// The newest pending submissions of a client, which are forwarded in every round.
 const RECENT_SUBMISSIONS: usize = 2 * MAX_PENDING_SUBMISSIONS;
@@ -15,16 +15,24 @@ pub(super) fn is_forwarded_by_all_members(id: SubmissionId, round: Round) -> boo
     id.round % BACKOFF_ROUNDS == round % BACKOFF_ROUNDS
 }
 
-/// Returns those of the `pending` submissions, in ascending order of round for each client, that are due in `round`.
+/// Returns those of the `pending` submissions, in ascending order of round for each client, that are due in `round`,
+/// and the clients of the others.
 ///
 /// The rounds of an older submission depend only on its identifier, so members with different shares agree on them.
-pub(super) fn select_due_submissions<T>(pending: Vec<(SubmissionId, T)>, round: Round) -> Vec<(SubmissionId, T)> {
+pub(super) fn select_due_submissions<T>(
+    pending: Vec<(SubmissionId, T)>,
+    round: Round,
+) -> (Vec<(SubmissionId, T)>, ClientSet) {
     let mut counts: BTreeMap<ClientId, usize> = BTreeMap::new();
     let is_due = |(id, _): &(SubmissionId, T)| {
+        if id.round > round {
+            return false;
+        }
         let count = *counts.entry(id.client).and_modify(|count| *count += 1).or_insert(1);
         count <= RECENT_SUBMISSIONS || is_forwarded_by_all_members(*id, round)
     };
-    pending.into_iter().rev().filter(is_due).collect()
+    let (due, deferred): (Vec<_>, Vec<_>) = pending.into_iter().rev().partition(is_due);
+    (due, deferred.iter().map(|(id, _)| id.client).collect())
 }
 
 #[cfg(test)]
@@ -36,11 +44,20 @@ mod tests {
         let list_due = |round| {
             let pending = (0..60).map(|round| (round, 0)).chain([(3, 1)]);
             let pending = pending.map(|(round, client)| (SubmissionId { round, client: ClientId(client) }, ()));
-            Vec::from_iter(select_due_submissions(pending.collect(), round).into_iter().map(|(id, ())| id))
+            let (due, deferred_clients) = select_due_submissions(pending.collect(), round);
+            assert_eq!(Vec::from_iter(deferred_clients.iter()), [ClientId(0)]);
+            Vec::from_iter(due.into_iter().map(|(id, ())| id))
         };
         let mut due_counts: BTreeMap<SubmissionId, usize> = BTreeMap::new();
         (60..68).flat_map(list_due).for_each(|id| *due_counts.entry(id).or_default() += 1);
         assert_eq!(due_counts.len(), 61);
         assert!(due_counts.iter().all(|(id, &count)| count == if id.client.0 == 1 || id.round >= 54 { 8 } else { 1 }));
+    }
+
+    #[test]
+    fn submission_of_a_later_round_is_deferred() {
+        let pending = [(7, 0), (8, 1)].map(|(round, client)| (SubmissionId { round, client: ClientId(client) }, ()));
+        let (due, deferred_clients) = select_due_submissions(pending.to_vec(), 7);
+        assert_eq!((due, Vec::from_iter(deferred_clients.iter())), (vec![pending[0]], vec![ClientId(1)]));
     }
 }

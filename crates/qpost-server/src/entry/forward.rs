@@ -12,7 +12,7 @@ use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::decode;
 use qpost_protocol::epoch::{Epoch, ServedClients};
 use qpost_protocol::submission::SubmissionUpload;
-use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use super::backoff::select_due_submissions;
@@ -28,8 +28,10 @@ const MAX_PIECE_REQUESTS: usize = 4;
 /// One member's message to one key holder.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Batch {
-    /// The current epoch in the member's ledger. It cannot list shares of a later one.
+    /// The current epoch in the member's ledger. It may yet accept shares of that and later ones.
     pub latest_epoch: u64,
+    /// The clients of which the member holds pending submissions that are not due, and thus not listed.
+    pub deferred_clients: ClientSet,
     groups: Vec<GroupHeader>,
     /// The concatenated elements of all groups.
     #[serde(with = "qpost_field::dense")]
@@ -115,8 +117,14 @@ impl<'a> HeldGroup<'a> {
     }
 }
 
-fn encode_groups(view: &LedgerView, round: Round, groups: &[HeldGroup<'_>], holder: ServerId) -> Vec<u8> {
-    let mut batch = Batch { latest_epoch: view.state.epoch.number, ..Batch::default() };
+fn encode_groups(
+    view: &LedgerView,
+    deferred_clients: ClientSet,
+    round: Round,
+    groups: &[HeldGroup<'_>],
+    holder: ServerId,
+) -> Vec<u8> {
+    let mut batch = Batch { latest_epoch: view.state.epoch.number, deferred_clients, ..Batch::default() };
     groups.iter().for_each(|group| group.append_to_batch(&mut batch, holder));
     encode_batch(round, &batch)
 }
@@ -125,8 +133,11 @@ fn encode_groups(view: &LedgerView, round: Round, groups: &[HeldGroup<'_>], hold
 pub fn forward_pieces(node: &Node, view: &LedgerView, round: Round) {
     let mut pending: BTreeMap<_, SavedShares> = BTreeMap::new();
     let mut shares = node.entry.list_shares();
-    shares.retain(|(id, saved)| id.round <= round && view.state.is_submission_pending(saved.epoch, *id));
-    for (id, saved) in select_due_submissions(shares, round) {
+    // Key holders must learn of a later round's share only if they may erase the link keys of its epoch.
+    shares.retain(|(id, saved)| id.round <= round || saved.epoch < view.state.epoch.number);
+    shares.retain(|(id, saved)| view.state.is_submission_pending(saved.epoch, *id));
+    let (due, deferred_clients) = select_due_submissions(shares, round);
+    for (id, saved) in due {
         pending.entry((saved.epoch, id.round)).or_default().insert(id.client, saved);
     }
     let groups = pending.iter().filter_map(|(&(number, group_round), shares)| {
@@ -134,7 +145,12 @@ pub fn forward_pieces(node: &Node, view: &LedgerView, round: Round) {
     });
     let groups: Vec<_> = groups.collect();
     for holder in node.mesh.get_connected().iter() {
-        node.send_payload(holder, Topic::Forward, "forward", encode_groups(view, round, &groups, holder));
+        node.send_payload(
+            holder,
+            Topic::Forward,
+            "forward",
+            encode_groups(view, deferred_clients.clone(), round, &groups, holder),
+        );
     }
 }
 
@@ -164,5 +180,10 @@ pub fn answer_piece_request(node: &Node, holder: ServerId, message: &[u8]) {
         let shares = clients.into_iter().filter_map(find_share).filter(|(_, saved)| saved.epoch == epoch.number);
         Some(HeldGroup::new(node, &view, epoch, round, &shares.collect(), true))
     });
-    node.send_payload(holder, Topic::Pieces, "forward", encode_groups(&view, round, &Vec::from_iter(groups), holder));
+    node.send_payload(
+        holder,
+        Topic::Pieces,
+        "forward",
+        encode_groups(&view, ClientSet::default(), round, &Vec::from_iter(groups), holder),
+    );
 }

@@ -6,6 +6,7 @@ mod forward;
 mod join;
 mod relay;
 mod release;
+mod retention;
 mod store;
 mod submit;
 mod undeliverable;
@@ -14,6 +15,7 @@ pub use self::forward::{PieceRequestQuota, answer_piece_request, forward_pieces}
 pub use self::join::{HeldShares, JoinedShares, join_forwarded_pieces};
 pub use self::relay::{RelayStore, deliver_relayed_share, relay_upload};
 pub use self::release::{UndeliverableTally, deliver_undeliverable_report, release_epochs};
+pub use self::retention::restrict_epoch_keys;
 pub use self::store::EntryStore;
 pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, get_outcome, save_submission};
 pub use self::undeliverable::report_undeliverable;

@@ -18,7 +18,7 @@ use super::backoff::is_forwarded_by_all_members;
 use super::forward::Batch;
 use super::join::collect_submissions;
 use super::release::{UndeliverableReport, iter_releasable_epochs};
-use crate::ledger::{LedgerView, OpenEpoch};
+use crate::ledger::{LedgerState, LedgerView, OpenEpoch};
 use crate::node::Node;
 use crate::routing::Topic;
 
@@ -39,6 +39,14 @@ fn is_undeliverable(
     piece_count + silent_count < sizes.reconstruct_count || (is_conclusive && !can_open())
 }
 
+/// Returns the awaited members of `open` that may hold or yet accept shares which they do not name in `batches`.
+pub(super) fn find_silent_members(state: &LedgerState, open: &OpenEpoch, batches: &[(ServerId, Batch)]) -> ServerSet {
+    let senders = batches.iter().filter(|(_, batch)| batch.latest_epoch > open.epoch.number);
+    let senders: ServerSet = senders.map(|&(member, _)| member).collect();
+    let members = open.epoch.holders.iter().map(|holder| holder.id);
+    members.filter(|&member| !senders.contains(member) && open.is_awaited(state, member)).collect()
+}
+
 /// Returns the undeliverable submissions of `open` in the `batches` of `round`, by the members that hold them.
 fn find_undeliverable(
     node: &Node,
@@ -49,9 +57,8 @@ fn find_undeliverable(
 ) -> BTreeMap<ServerId, SubmissionSet> {
     let (epoch, mut undeliverable) = (&open.epoch, BTreeMap::<_, SubmissionSet>::new());
     let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { return undeliverable };
-    let senders: ServerSet =
-        batches.iter().filter(|(_, batch)| batch.latest_epoch >= epoch.number).map(|&(member, _)| member).collect();
-    let is_silent = |&&member: &&ServerId| !senders.contains(member) && open.is_awaited(&view.state, member);
+    let silent = find_silent_members(&view.state, open, batches);
+    let is_silent = |&&member: &&ServerId| silent.contains(member);
 
     let mut submissions = collect_submissions(view, (epoch, holder_index), round, batches);
     submissions.retain(|&id, _| {

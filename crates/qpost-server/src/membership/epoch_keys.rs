@@ -8,14 +8,20 @@ use parking_lot::Mutex;
 use qpost_protocol::codec::DecodeError;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, LinkKey, Secret};
-use qpost_protocol::{ClientId, ServerId};
-use qpost_runtime::Environment;
+use qpost_protocol::{ClientId, ClientSet, ServerId};
+use qpost_runtime::{Disk, Environment};
+use serde::de::DeserializeOwned;
 
 use crate::ServerError;
 use crate::ledger::LedgerState;
 use crate::storage::{get_file_name, read_record, write_record};
 
 const KEY_DIRECTORY: &str = "epoch-keys/";
+/// Each file has a [`LinkKeyRecord`], which replaces an epoch key.
+const LINK_KEY_DIRECTORY: &str = "link-keys/";
+
+/// The public half of an epoch key, and the link keys that remain of it.
+type LinkKeyRecord = (ExchangeKey, BTreeMap<ClientId, Secret>);
 
 /// Generates an epoch key and fsyncs it.
 pub fn store_new_epoch_key(environment: &Environment) -> Result<ExchangeSecret, ServerError> {
@@ -29,23 +35,24 @@ pub fn is_epoch_key_stored(environment: &Environment, public_key: &ExchangeKey) 
     Ok(!environment.disk.list_files(&get_file_name(KEY_DIRECTORY, &public_key.0))?.is_empty())
 }
 
-/// One epoch key, with a cache of its link keys.
+/// One epoch key with a cache of its link keys, or only some link keys once it is restricted.
 pub struct EpochKey {
     own_id: ServerId,
-    secret: ExchangeSecret,
+    file_name: String,
+    secret: Option<ExchangeSecret>,
     link_keys: Mutex<BTreeMap<ClientId, LinkKey>>,
     /// The length of the directory's prefix that [`Self::prepare_link_keys`] has covered.
     prepared_count: AtomicUsize,
 }
 
 impl EpochKey {
-    /// Returns the link key with an admitted client that is not revoked.
+    /// Returns the link key with an admitted client that is not revoked, unless it is erased.
     pub fn get_link_key(&self, state: &LedgerState, client: ClientId) -> Option<LinkKey> {
         let admission = state.directory.find_client(client).filter(|_| !state.revoked_clients.contains(client))?;
         if let Some(key) = self.link_keys.lock().get(&client) {
             return Some(key.clone());
         }
-        let key = LinkKey::derive_key(&self.secret, &admission.keys.value.link_key, client, self.own_id);
+        let key = LinkKey::derive_key(self.secret.as_ref()?, &admission.keys.value.link_key, client, self.own_id);
         self.link_keys.lock().insert(client, key.clone());
         Some(key)
     }
@@ -63,6 +70,22 @@ impl EpochKey {
             self.prepared_count.fetch_add(1, Ordering::Relaxed);
         }
     }
+
+    fn from_link_keys(own_id: ServerId, file_name: String, secrets: BTreeMap<ClientId, Secret>) -> Self {
+        let link_keys = secrets.into_iter().map(|(client, secret)| (client, LinkKey(secret))).collect();
+        Self { own_id, file_name, secret: None, link_keys: Mutex::new(link_keys), prepared_count: AtomicUsize::new(0) }
+    }
+}
+
+/// Reads the key file `name`, and erases it if it is damaged.
+fn read_key_file<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>, ServerError> {
+    match read_record(disk, name) {
+        Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => {
+            tracing::warn!(name, "erasing a damaged epoch key");
+            Ok(disk.erase_file(name).map(|()| None)?)
+        }
+        result => result,
+    }
 }
 
 /// The epoch keys that have not been erased.
@@ -76,23 +99,30 @@ impl EpochKeys {
     /// Loads the stored keys. A damaged key counts as lost, and the server announces a new one.
     pub fn open(environment: &Environment, own_id: ServerId) -> Result<Self, ServerError> {
         let keys = Self { own_id, environment: environment.clone(), keys: Mutex::default() };
-        for name in environment.disk.list_files(KEY_DIRECTORY)? {
-            match read_record(&*environment.disk, &name) {
-                Ok(secret) => secret.into_iter().for_each(|secret| _ = keys.insert_key(secret)),
-                Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => {
-                    tracing::warn!(name, "erasing a damaged epoch key");
-                    environment.disk.erase_file(&name)?;
-                }
-                Err(error) => return Err(error),
-            }
+        let disk = &*environment.disk;
+        for name in disk.list_files(KEY_DIRECTORY)? {
+            read_key_file(disk, &name)?.into_iter().for_each(|secret| _ = keys.insert_key(secret));
+        }
+        for name in disk.list_files(LINK_KEY_DIRECTORY)? {
+            let Some((public_key, secrets)) = read_key_file::<LinkKeyRecord>(disk, &name)? else { continue };
+            // A crash during a restriction leaves two files, of which each has the needed keys.
+            let replaced =
+                keys.keys.lock().insert(public_key, Arc::new(EpochKey::from_link_keys(own_id, name, secrets)));
+            replaced.into_iter().try_for_each(|key| disk.erase_file(&key.file_name))?;
         }
         Ok(keys)
     }
 
     fn insert_key(&self, secret: ExchangeSecret) -> ExchangeKey {
         let public_key = secret.get_public_key();
-        let key =
-            EpochKey { own_id: self.own_id, secret, link_keys: Mutex::default(), prepared_count: AtomicUsize::new(0) };
+        let file_name = get_file_name(KEY_DIRECTORY, &public_key.0);
+        let key = EpochKey {
+            own_id: self.own_id,
+            file_name,
+            secret: Some(secret),
+            link_keys: Mutex::default(),
+            prepared_count: AtomicUsize::new(0),
+        };
         self.keys.lock().insert(public_key, Arc::new(key));
         public_key
     }
@@ -103,8 +133,9 @@ impl EpochKeys {
         Ok(self.insert_key(self.environment.run_blocking(move || store_new_epoch_key(&environment)).await?))
     }
 
+    /// Returns whether this server has the private half of `public_key`.
     pub fn contains_key(&self, public_key: &ExchangeKey) -> bool {
-        self.keys.lock().contains_key(public_key)
+        self.keys.lock().get(public_key).is_some_and(|key| key.secret.is_some())
     }
 
     pub fn find_key(&self, public_key: &ExchangeKey) -> Option<Arc<EpochKey>> {
@@ -117,12 +148,49 @@ impl EpochKeys {
         Some((holder_index, self.find_key(&epoch.holders[holder_index].epoch_key)?))
     }
 
+    /// Returns the clients whose link keys of `public_key` this server has or can derive.
+    pub fn list_clients(&self, public_key: &ExchangeKey, state: &LedgerState) -> Vec<ClientId> {
+        match self.keys.lock().get(public_key) {
+            Some(key) if key.secret.is_none() => key.link_keys.lock().keys().copied().collect(),
+            Some(_) => state.directory.get_admissions().iter().map(|client| client.get_id()).collect(),
+            None => Vec::new(),
+        }
+    }
+
+    /// Fsyncs the link keys of `public_key` with `clients`, and then erases its private half and all other link keys.
+    pub async fn restrict_key(
+        &self,
+        public_key: &ExchangeKey,
+        state: &LedgerState,
+        clients: &ClientSet,
+    ) -> Result<(), ServerError> {
+        let Some(key) = self.find_key(public_key) else { return Ok(()) };
+        let secrets = clients.iter().filter_map(|client| Some((client, key.get_link_key(state, client)?.0)));
+        let record: LinkKeyRecord = (*public_key, secrets.collect());
+        if key.secret.is_none() && record.1.len() == key.link_keys.lock().len() {
+            return Ok(());
+        }
+        // The number of keys falls with each restriction, so the new file replaces none that is not overwritten.
+        let name = format!("{}-{}", get_file_name(LINK_KEY_DIRECTORY, &public_key.0), record.1.len());
+        let (disk, own_id) = (self.environment.disk.clone(), self.own_id);
+        let write =
+            move || write_record(&*disk, &name, &record).map(|()| EpochKey::from_link_keys(own_id, name, record.1));
+        let restricted = self.environment.run_blocking(write).await?;
+        // If the epoch has closed meanwhile, the next `erase_other_keys` removes the key again.
+        self.keys.lock().insert(*public_key, Arc::new(restricted));
+        self.erase_key_file(&key).await
+    }
+
+    async fn erase_key_file(&self, key: &EpochKey) -> Result<(), ServerError> {
+        let (disk, name) = (self.environment.disk.clone(), key.file_name.clone());
+        Ok(self.environment.run_blocking(move || disk.erase_file(&name)).await?)
+    }
+
     /// Overwrites and removes every key that is not in `needed`.
     pub async fn erase_other_keys(&self, needed: &[ExchangeKey]) -> Result<(), ServerError> {
         let obsolete: Vec<_> = self.keys.lock().extract_if(.., |key, _| !needed.contains(key)).collect();
-        for (public_key, _) in obsolete {
-            let (disk, name) = (self.environment.disk.clone(), get_file_name(KEY_DIRECTORY, &public_key.0));
-            self.environment.run_blocking(move || disk.erase_file(&name)).await?;
+        for (_, key) in obsolete {
+            self.erase_key_file(&key).await?;
         }
         Ok(())
     }

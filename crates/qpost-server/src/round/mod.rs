@@ -22,7 +22,7 @@ pub use self::prepare::run_preparations;
 pub use self::results::ResultStore;
 pub use self::settle::{CommittedMailboxes, build_repair_view, run_settlement};
 use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded};
-use crate::entry::{forward_pieces, report_undeliverable};
+use crate::entry::{forward_pieces, report_undeliverable, restrict_epoch_keys};
 use crate::ledger::{Action, ActionKind, LedgerState, LedgerView, announce_action};
 use crate::node::Node;
 use crate::routing::Topic;
@@ -124,6 +124,7 @@ async fn run_stage(node: &Node, first_attempt: AttemptId) -> Result<(), ServerEr
         let result = run_attempt(node, &view, id, preparation).await;
         if !is_sealed {
             report_undeliverable(node, &view, id.round);
+            restrict_epoch_keys(node, &view, id.round).await?;
         }
         match result {
             Ok(()) => return Ok(()),

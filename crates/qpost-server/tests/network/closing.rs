@@ -10,8 +10,18 @@ use qpost_runtime::Disk;
 use crate::crafted_client::{Malformation, run_crafted_client};
 use crate::fleet::{Fleet, FleetOptions};
 
+fn list_files(fleet: &Fleet, server: usize, directory: &str) -> Vec<String> {
+    fleet.simulation.get_disk(fleet.servers[server].host).list_files(directory).unwrap()
+}
+
 fn count_epoch_keys(fleet: &Fleet, server: usize) -> usize {
-    fleet.simulation.get_disk(fleet.servers[server].host).list_files("epoch-keys/").unwrap().len()
+    list_files(fleet, server, "epoch-keys/").len()
+}
+
+/// Returns the number of link keys that remain of each restricted epoch key, which ends the name of its file.
+fn count_link_keys(fleet: &Fleet, server: usize) -> Vec<usize> {
+    let names = list_files(fleet, server, "link-keys/");
+    names.iter().map(|name| name.rsplit('-').next().unwrap().parse().unwrap()).collect()
 }
 
 /// Client 0 saves a message and leaves. Returns 9 members of its committee, which crash before they forward it.
@@ -34,7 +44,10 @@ fn saved_message_is_read_when_nine_members_return_after_over_forty_seals() {
     let served_count = fleet.get_status(survivor).rounds_served;
     fleet.wait_for_status(survivor, 60, |status| status.rounds_served > served_count + 42);
     assert!(fleet.clients[1].1.lock().read_texts.is_empty());
-    absent.into_iter().for_each(|server| fleet.restart_server(server));
+    // The message now depends on the stored link keys alone.
+    assert_eq!(count_link_keys(&fleet, survivor).len(), 1);
+    fleet.crash_servers(0..30);
+    (0..30).for_each(|server| fleet.restart_server(server));
     fleet.assert_all_read(10);
 }
 
@@ -49,34 +62,31 @@ fn keys_of_a_superseded_epoch_are_erased_within_seven_rounds() {
 }
 
 /// Runs a client with `malformation` through the first epoch, which ends in round 30, and then crashes `crashed_count`
-/// of the 10 servers. Asserts that the epoch's keys are erased 16 rounds after its end, and not by the usual 8.
-fn assert_keys_are_erased(malformation: Malformation, crashed_count: usize) {
+/// of the 10 servers. Returns in round 41, after asserting that only that client's link key remains of the epoch.
+fn run_bad_epoch(malformation: Malformation, crashed_count: usize) -> Fleet {
     let changes = ParameterChanges { epoch_rounds: Some(30), ..Default::default() };
     let mut fleet =
         Fleet::start_with_options(3, 10, changes, FleetOptions { client_count: 3, has_jitter: true, row_count: 0 });
-    let list_keys = |fleet: &Fleet| fleet.simulation.get_disk(fleet.servers[0].host).list_files("epoch-keys/").unwrap();
     let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();
     let (host, malformation) = (fleet.remove_last_client(), Arc::new(Mutex::new(malformation)));
     let run_client =
         move |environment| run_crafted_client(environment, ClientId(2), bootstrap.clone(), malformation.clone());
     fleet.simulation.start_program(host, run_client);
     fleet.run_rounds(20);
-    let (keys, first_round) = (list_keys(&fleet), fleet.get_status(0).round);
-    fleet.run_rounds(31 - first_round as u32);
+    fleet.run_rounds(31 - fleet.get_status(0).round as u32);
     fleet.crash_servers(10 - crashed_count..10);
-    let has_all_keys = |fleet: &Fleet| keys.iter().all(|key| list_keys(fleet).contains(key));
-    fleet.run_rounds(7);
-    assert!(has_all_keys(&fleet), "no submission has stayed pending");
-    fleet.run_rounds(8);
-    assert!(!has_all_keys(&fleet), "the key of epoch 0 is still stored");
+    fleet.run_rounds(10);
+    assert_eq!(count_link_keys(&fleet, 0), [1]);
+    let first_key = blake3::Hash::from_bytes(fleet.network.genesis.value.servers[0].keys.value.first_epoch_key.0);
+    assert!(list_files(&fleet, 0, &format!("epoch-keys/{first_key}")).is_empty());
+    fleet
 }
 
 #[test]
-fn client_whose_submissions_open_at_too_few_holders_does_not_keep_keys_stored() {
-    assert_keys_are_erased(Malformation::WrongMacs(5), 0);
-}
-
-#[test]
-fn invalid_submissions_are_released_although_members_have_crashed() {
-    assert_keys_are_erased(Malformation::WrongMacs(10), 2);
+fn epoch_closes_although_submissions_open_at_too_few_holders() {
+    for (wrong_count, crashed_count) in [(5, 0), (10, 2)] {
+        let mut fleet = run_bad_epoch(Malformation::WrongMacs(wrong_count), crashed_count);
+        fleet.run_rounds(5);
+        assert!(count_link_keys(&fleet, 0).is_empty(), "{wrong_count} wrong MACs, {crashed_count} crashed servers");
+    }
 }

@@ -1,0 +1,85 @@
+//! While a superseded epoch stays open, a key holder keeps only the link keys that a saved submission can still need.
+//!
+//! So absent members, cheaters and bad clients postpone the erasure only for the clients of their committees. See
+//! journal/closing-epochs.md.
+
+use std::collections::BTreeMap;
+
+use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch};
+use qpost_protocol::keys::ExchangeKey;
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet};
+
+use super::forward::Batch;
+use super::join::collect_submissions;
+use super::release::iter_releasable_epochs;
+use super::undeliverable::find_silent_members;
+use crate::ServerError;
+use crate::ledger::{LedgerView, OpenEpoch};
+use crate::node::Node;
+
+/// The rounds after the first releases in which an epoch usually closes, with all its keys.
+const RESTRICTION_DELAY_ROUNDS: Round = 3;
+/// The rounds between two further restrictions of a key.
+const RESTRICTION_PERIOD_ROUNDS: Round = 8;
+
+/// Returns those of `clients` that have a committee in which `reconstruct_count` members may hold a share of a pending
+/// submission of `open`, according to the `batches` of `round`.
+fn find_needed_clients(
+    view: &LedgerView,
+    (open, holder_index): (&OpenEpoch, usize),
+    round: Round,
+    batches: &[(ServerId, Batch)],
+    clients: &[ClientId],
+) -> ClientSet {
+    let (epoch, silent) = (&open.epoch, find_silent_members(&view.state, open, batches));
+    let mut members_by_client: BTreeMap<ClientId, ServerSet> = BTreeMap::new();
+    for (id, received) in collect_submissions(view, (epoch, holder_index), round, batches) {
+        let members = members_by_client.entry(id.client).or_default();
+        received.members.into_iter().for_each(|member| _ = members.insert(member));
+    }
+    let deferred: BTreeMap<_, _> = batches.iter().map(|(member, batch)| (*member, &batch.deferred_clients)).collect();
+    let (committees, sizes) = (view.get_committees(epoch), epoch.get_committee_sizes());
+    let is_needed = |&client: &ClientId| {
+        let may_hold = |&member: &ServerId| {
+            silent.contains(member)
+                || members_by_client.get(&client).is_some_and(|members| members.contains(member))
+                || deferred.get(&member).is_some_and(|clients| clients.contains(client))
+        };
+        let count_holding = |choice| committees.get_committee(client, choice).into_iter().filter(may_hold).count();
+        (0..COMMITTEE_CHOICES).any(|choice| count_holding(choice) >= sizes.reconstruct_count)
+    };
+    clients.iter().copied().filter(is_needed).collect()
+}
+
+/// Replaces each epoch key that only long superseded epochs use by the link keys that they need. `round` is that of
+/// the latest forwarded batches.
+pub async fn restrict_epoch_keys(node: &Node, view: &LedgerView, round: Round) -> Result<(), ServerError> {
+    let state = &view.state;
+    let find_own_key = |epoch: &Epoch| {
+        let holder_index = epoch.find_holder_index(node.id)?;
+        Some((holder_index, epoch.holders[holder_index].epoch_key))
+    };
+    let mut epochs_by_key: BTreeMap<ExchangeKey, Vec<_>> = BTreeMap::new();
+    let mut old_count = 0;
+    for open in iter_releasable_epochs(state, round.min(state.round).saturating_sub(RESTRICTION_DELAY_ROUNDS)) {
+        old_count += 1;
+        if let Some((holder_index, public_key)) = find_own_key(&open.epoch) {
+            epochs_by_key.entry(public_key).or_default().push((open, holder_index));
+        }
+    }
+    let recent_keys = state.iter_open_epochs().skip(old_count).filter_map(|epoch| Some(find_own_key(epoch)?.1));
+    let announced_key = state.members.get(&node.id).map(|member| member.epoch_key);
+    recent_keys.chain(announced_key).for_each(|public_key| _ = epochs_by_key.remove(&public_key));
+
+    let mut batches = None;
+    for (public_key, epochs) in epochs_by_key {
+        if node.epoch_keys.contains_key(&public_key) || round.is_multiple_of(RESTRICTION_PERIOD_ROUNDS) {
+            let batches = batches.get_or_insert_with(|| node.forwarded_pieces.decode_batches(round));
+            let clients = node.epoch_keys.list_clients(&public_key, state);
+            let needed = epochs.into_iter().map(|epoch| find_needed_clients(view, epoch, round, batches, &clients));
+            let needed = needed.fold(ClientSet::default(), |all, needed| all.union(&needed));
+            node.epoch_keys.restrict_key(&public_key, state, &needed).await?;
+        }
+    }
+    Ok(())
+}
