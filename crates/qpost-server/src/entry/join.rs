@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::budget::{SearchBudget, rotate_submissions};
 use super::forward::{Batch, PieceRequest};
+use super::listings::{Listings, Outcome};
 use crate::ledger::LedgerView;
 use crate::node::Node;
 use crate::routing::Topic;
@@ -41,11 +42,10 @@ pub(super) struct Received<'a> {
 
 /// A submission that enough members have saved, and whose gateway has sent no valid part.
 struct MissingShare {
-    members: Vec<ServerId>,
+    listings: Listings,
     /// The number of pieces from which joining has failed.
     tried_piece_count: usize,
-    /// The number of pieces from which an honest client's share is certain to be joined.
-    conclusive_count: usize,
+    has_searched: bool,
 }
 
 /// The missing shares by epoch.
@@ -92,26 +92,10 @@ pub(super) fn collect_submissions<'a>(
     submissions
 }
 
-/// Returns the number of pieces from which an honest client's share is certain to be joined. That is `save_count`, or
-/// those of all `member_count` members that list the submission, if `senders` has `save_count` of each possible committee.
-fn get_conclusive_count(
-    view: &LedgerView,
-    epoch: &Arc<Epoch>,
-    client: ClientId,
-    member_count: usize,
-    senders: &ServerSet,
-) -> usize {
-    let (committees, save_count) = (view.get_committees(epoch), epoch.get_committee_sizes().save_count);
-    let count_senders =
-        |choice| committees.get_committee(client, choice).into_iter().filter(|&id| senders.contains(id)).count();
-    let has_enough_senders = (0..COMMITTEE_CHOICES).all(|choice| count_senders(choice) >= save_count);
-    if has_enough_senders { member_count.min(save_count) } else { save_count }
-}
-
 /// Opens the parts and pieces that were forwarded at the deadline of `round`.
 ///
-/// A part counts only if `reconstruct_count` members have saved the submission, so a gateway cannot
-/// bring in one that its committee has refused.
+/// A part counts only if `reconstruct_count` members of one committee have saved the submission, so a gateway
+/// cannot bring in one that its committee has refused.
 fn open_batches(node: &Node, view: &LedgerView, round: Round) -> (JoinedShares, MissingShares) {
     let batches = node.forwarded_pieces.decode_batches(round);
     let senders: ServerSet = batches.iter().map(|&(member, _)| member).collect();
@@ -120,26 +104,31 @@ fn open_batches(node: &Node, view: &LedgerView, round: Round) -> (JoinedShares, 
         let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { continue };
         let (shares, sizes) = (joined.held.entry(epoch.number).or_default(), epoch.get_committee_sizes());
         let mut submissions = Vec::from_iter(collect_submissions(view, (epoch, holder_index), round, &batches));
-        submissions.retain(|(_, received)| received.members.len() >= sizes.reconstruct_count);
+        let assignment = view.get_committees(epoch);
         rotate_submissions(&mut submissions, round);
         let (mut budget, mut refuted_clients) = (SearchBudget::default(), BTreeSet::new());
         for (id, Received { members, parts, pieces }) in submissions {
-            let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
-            let mut is_search_skipped = false;
-            let allow_search = || {
-                is_search_skipped = !budget.take_search(id.client);
-                !is_search_skipped
-            };
-            let share = parts.iter().find_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part));
-            let share = share.or_else(|| join_pieces(epoch, id, holder_index, &link_key, &pieces, allow_search));
-            if let Some(share) = share {
-                shares.insert(id, share);
+            let get_committee = |choice| assignment.get_committee(id.client, choice).into_iter().collect();
+            let committees = Vec::from_iter((0..COMMITTEE_CHOICES).map(get_committee));
+            let Some(listings) = Listings::new(&committees, &members.into_iter().collect(), &senders, sizes) else {
                 continue;
-            }
-            let conclusive_count = get_conclusive_count(view, epoch, id.client, members.len(), &senders);
-            if id.round == round {
-                missing.insert((epoch.number, id), MissingShare { members, tried_piece_count: 0, conclusive_count });
-            } else if refuted_clients.contains(&id.client) || (!is_search_skipped && pieces.len() >= conclusive_count) {
+            };
+            let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
+            let outcome = match parts.iter().find_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part)) {
+                Some(share) => Outcome::Joined(share),
+                None => listings.join_pieces(
+                    &pieces,
+                    true,
+                    || budget.take_search(id.client),
+                    |pieces, allow_search| join_pieces(epoch, id, holder_index, &link_key, pieces, allow_search),
+                ),
+            };
+            if let Outcome::Joined(share) = outcome {
+                shares.insert(id, share);
+            } else if id.round == round {
+                missing
+                    .insert((epoch.number, id), MissingShare { listings, tried_piece_count: 0, has_searched: false });
+            } else if outcome == Outcome::Refuted || refuted_clients.contains(&id.client) {
                 refuted_clients.insert(id.client);
                 joined.refuted.entry(epoch.number).or_default().insert(id);
             }
@@ -150,10 +139,11 @@ fn open_batches(node: &Node, view: &LedgerView, round: Round) -> (JoinedShares, 
 
 fn request_pieces(node: &Node, view: &LedgerView, round: Round, missing: &MissingShares) {
     let mut requests: BTreeMap<ServerId, BTreeMap<u64, Vec<ClientId>>> = BTreeMap::new();
-    for (&(epoch, id), MissingShare { members, .. }) in missing {
-        members
+    for (&(epoch, id), MissingShare { listings, .. }) in missing {
+        listings
+            .get_members()
             .iter()
-            .for_each(|&member| requests.entry(member).or_default().entry(epoch).or_default().push(id.client));
+            .for_each(|member| requests.entry(member).or_default().entry(epoch).or_default().push(id.client));
     }
     for (member, clients_by_epoch) in requests {
         let requested = clients_by_epoch.into_iter().filter_map(|(number, clients)| {
@@ -165,8 +155,7 @@ fn request_pieces(node: &Node, view: &LedgerView, round: Round, missing: &Missin
 }
 
 /// Joins the requested pieces that have arrived. A share stops being missing once it is joined, or once
-/// all members or `save_count` have answered, since `join_pieces` succeeds by then if it can. Only that
-/// try searches subsets, or the one with `is_last`.
+/// no further piece can help.
 fn join_answers(
     node: &Node,
     view: &LedgerView,
@@ -179,21 +168,21 @@ fn join_answers(
     let numbers: BTreeSet<u64> = missing.keys().map(|&(number, _)| number).collect();
     for epoch in numbers.into_iter().filter_map(|number| view.state.find_open_epoch(number)) {
         let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { continue };
-        for (id, Received { mut pieces, .. }) in collect_submissions(view, (epoch, holder_index), round, &batches) {
+        for (id, Received { pieces, .. }) in collect_submissions(view, (epoch, holder_index), round, &batches) {
             let Some(entry) = missing.get_mut(&(epoch.number, id)) else { continue };
-            pieces.retain(|(member, _)| entry.members.contains(member));
             if std::mem::replace(&mut entry.tried_piece_count, pieces.len()) == pieces.len() && !is_last {
                 continue;
             }
             let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
-            let is_complete = pieces.len() >= entry.members.len().min(epoch.get_committee_sizes().save_count);
-            match join_pieces(epoch, id, holder_index, &link_key, &pieces, || is_complete || is_last) {
-                Some(share) => _ = joined.held.entry(epoch.number).or_default().insert(id, share),
-                None if pieces.len() >= entry.conclusive_count => {
-                    _ = joined.refuted.entry(epoch.number).or_default().insert(id)
-                }
-                None if is_complete => {}
-                None => continue,
+            let allow_search = || !std::mem::replace(&mut entry.has_searched, true);
+            let outcome = entry.listings.join_pieces(&pieces, is_last, allow_search, |pieces, allow_search| {
+                join_pieces(epoch, id, holder_index, &link_key, pieces, allow_search)
+            });
+            match outcome {
+                Outcome::Joined(share) => _ = joined.held.entry(epoch.number).or_default().insert(id, share),
+                Outcome::Refuted => _ = joined.refuted.entry(epoch.number).or_default().insert(id),
+                Outcome::Failed => {}
+                Outcome::Incomplete => continue,
             }
             missing.remove(&(epoch.number, id));
         }

@@ -4,6 +4,7 @@ mod backoff;
 mod budget;
 mod forward;
 mod join;
+mod listings;
 mod relay;
 mod release;
 mod retention;

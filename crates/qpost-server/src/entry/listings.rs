@@ -1,0 +1,142 @@
+//! Joins a submission's pieces within each of its client's committees, so that the cheaters of all four do not add up.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use qpost_field::Fp;
+use qpost_protocol::parameters::CommitteeSizes;
+use qpost_protocol::{ServerId, ServerSet};
+
+type Piece<'a> = (ServerId, &'a [Fp]);
+
+/// The result of [`Listings::join_pieces`].
+#[derive(PartialEq, Eq)]
+pub(super) enum Outcome {
+    Joined(Vec<Fp>),
+    /// The pieces would have yielded an honest client's share.
+    Refuted,
+    /// No further piece can help, but the client may be honest.
+    Failed,
+    /// Pieces are outstanding.
+    Incomplete,
+}
+
+/// The members that list one submission as saved, for each committee that has `reconstruct_count` of them.
+pub(super) struct Listings {
+    committees: Vec<ServerSet>,
+    save_count: usize,
+    /// Whether `save_count` members of every committee have forwarded, so that enough honest ones could list it.
+    has_enough_senders: bool,
+}
+
+impl Listings {
+    /// Returns `None` if none of `committees` has enough `members`. `senders` have forwarded a batch.
+    pub fn new(
+        committees: &[ServerSet],
+        members: &ServerSet,
+        senders: &ServerSet,
+        sizes: CommitteeSizes,
+    ) -> Option<Self> {
+        let save_count = sizes.save_count;
+        let has_enough_senders = committees.iter().all(|committee| committee.intersection(senders).len() >= save_count);
+        let listings = BTreeSet::from_iter(committees.iter().map(|committee| committee.intersection(members)));
+        let committees = Vec::from_iter(listings.into_iter().filter(|listed| listed.len() >= sizes.reconstruct_count));
+        (!committees.is_empty()).then_some(Self { committees, save_count, has_enough_senders })
+    }
+
+    pub fn get_members(&self) -> ServerSet {
+        self.committees.iter().fold(ServerSet::default(), |members, listed| members.union(listed))
+    }
+
+    /// Passes each committee's `pieces` to `join`, the most first. Its second argument tells whether it may search subsets.
+    ///
+    /// At most one committee searches, and only if `allow_search` returns true. Unless `is_last`, its pieces must be
+    /// complete: those of all listing members, or `save_count`.
+    pub fn join_pieces(
+        &self,
+        pieces: &[Piece<'_>],
+        is_last: bool,
+        allow_search: impl FnOnce() -> bool,
+        join: impl Fn(&[Piece<'_>], &mut dyn FnMut() -> bool) -> Option<Vec<Fp>>,
+    ) -> Outcome {
+        let select_pieces = |listed: &ServerSet| {
+            let own = Vec::from_iter(pieces.iter().copied().filter(|&(member, _)| listed.contains(member)));
+            (own.len() >= listed.len().min(self.save_count), own)
+        };
+        let mut groups = Vec::from_iter(self.committees.iter().map(select_pieces));
+        groups.sort_by_key(|(_, own)| Reverse(own.len()));
+        let (mut allow_search, mut is_search_denied) = (Some(allow_search), false);
+        for (is_complete, own) in &groups {
+            let mut request_search = || {
+                let Some(allow_search) = allow_search.take_if(|_| *is_complete || is_last) else { return false };
+                is_search_denied = !allow_search();
+                !is_search_denied
+            };
+            if let Some(share) = join(own, &mut request_search) {
+                return Outcome::Joined(share);
+            }
+        }
+        if !groups.iter().all(|&(is_complete, _)| is_complete) {
+            return Outcome::Incomplete;
+        }
+        let is_conclusive = self.has_enough_senders || groups.iter().all(|(_, own)| own.len() >= self.save_count);
+        if is_conclusive && !is_search_denied { Outcome::Refuted } else { Outcome::Failed }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const SIZES: CommitteeSizes = CommitteeSizes { member_count: 15, save_count: 11, reconstruct_count: 7 };
+
+    fn create_servers(ids: impl IntoIterator<Item = u16>) -> ServerSet {
+        ids.into_iter().map(ServerId).collect()
+    }
+
+    /// Joins the pieces of `answering` for a client of the committee 45..60, whose `listing` members have saved its
+    /// submission. Three cheaters of each other committee list it too. Only the pieces of `right` are right.
+    fn join_from(
+        listing: Range<u16>,
+        answering: Range<u16>,
+        right: Range<u16>,
+        senders: Range<u16>,
+        may_search: bool,
+    ) -> Outcome {
+        let committees = [0, 15, 30, 45].map(|first| create_servers(first..first + 15));
+        let cheaters = (0..45).filter(|id| id % 15 < 3);
+        let members = create_servers(cheaters.clone().chain(listing));
+        let pieces = Vec::from_iter(cheaters.chain(answering).map(|id| (ServerId(id), &[][..])));
+        // The conditions under which `join_pieces` of the protocol succeeds.
+        let join = |pieces: &[Piece<'_>], allow_search: &mut dyn FnMut() -> bool| {
+            let count_right = |pieces: &[Piece<'_>]| pieces.iter().filter(|(id, _)| right.contains(&id.0)).count();
+            let is_decodable = 2 * count_right(pieces) >= pieces.len() + 7;
+            (is_decodable || (allow_search() && count_right(&pieces[..pieces.len().min(11)]) >= 7)).then(Vec::new)
+        };
+        let listings = Listings::new(&committees, &members, &create_servers(senders), SIZES).unwrap();
+        listings.join_pieces(&pieces, false, || may_search, join)
+    }
+
+    #[test]
+    fn cheaters_of_other_committees_cannot_prevent_the_join() {
+        assert!(join_from(45..60, 45..60, 45..60, 0..60, false) == Outcome::Joined(Vec::new()));
+        assert!(join_from(45..56, 45..56, 49..56, 0..60, true) == Outcome::Joined(Vec::new()));
+    }
+
+    #[test]
+    fn submission_is_refuted_only_by_pieces_that_would_join_an_honest_share() {
+        assert!(join_from(45..60, 45..56, 0..0, 45..60, true) == Outcome::Refuted);
+        assert!(join_from(45..53, 45..53, 0..0, 0..60, true) == Outcome::Refuted);
+        assert!(join_from(45..60, 45..55, 49..60, 0..60, true) == Outcome::Incomplete);
+        assert!(join_from(45..53, 45..53, 47..53, 0..53, true) == Outcome::Failed);
+        assert!(join_from(45..56, 45..56, 49..56, 0..60, false) == Outcome::Failed);
+    }
+
+    #[test]
+    fn members_of_different_committees_do_not_add_up_to_a_listing() {
+        let committees = [0, 15].map(|first| create_servers(first..first + 15));
+        assert!(Listings::new(&committees, &create_servers(9..21), &create_servers(0..30), SIZES).is_none());
+    }
+}
