@@ -68,7 +68,7 @@ messages unread. The third read all. No run at 500 servers has measured these ch
 A holder takes the first valid part from any member. A review by a language model found that a committee could move a client's
 clock forward and back, obtain two sharings of one round, and mix them, so that the syndromes open their difference. Fetches
 always had that flaw, and the relay lowered the members that it takes for a cell from 7 to 1. A client now stores the rounds that
-it has used. A restored or copied client is still exposed: the members' lists would have to fix the nonce, which is not built.
+it has used. For a restored or copied client, the servers [agree on one nonce](copied-clients.md).
 
 ## The length of the MACs
 

@@ -210,18 +210,19 @@ pub(crate) fn request_coin_mask(participant_count: usize, lanes: usize) -> Reque
 }
 
 /// Verifies that `dealings`, which include a [coin mask](request_coin_mask), have the degree of `mask`. Unlike a
-/// whole verification, it needs no product quorum. Returns its coin and the opened `extra_tensors`.
+/// whole verification, it needs no product quorum. Returns its coin, and the opened result of `compute_extra_tensors`.
 pub(crate) async fn verify_dealing_degrees<C: Channel>(
     session: &mut Session<C>,
     dealings: &[Arc<Dealings>],
-    extra_tensors: &[&Tensor],
+    compute_extra_tensors: impl FnOnce(Coin) -> Vec<Tensor>,
     mask: &Tensor,
 ) -> Result<(Coin, Vec<OpenedTensor>), MpcError> {
     let (participants, layout) = (session.config.participants.clone(), mask.get_layout());
     let quorum = Quorum::from_count(&participants, get_dealer_quorum(session.config.threshold, layout.degree));
     let coin = draw_coin(session, &quorum).await?;
     let sums = CheckSums::from_dealings(dealings, layout, session.get_own_point(), coin);
-    Ok((coin, verify_degrees(session, &sums, mask, extra_tensors).await?))
+    let extra_tensors = compute_extra_tensors(coin);
+    Ok((coin, verify_degrees(session, &sums, mask, &Vec::from_iter(&extra_tensors)).await?))
 }
 
 /// Returns the number of participants such that any two sets of that size have an honest server in common.

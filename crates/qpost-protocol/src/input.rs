@@ -16,7 +16,7 @@ use crate::epoch::Epoch;
 use crate::keys::LinkKey;
 
 /// 62 bits. A nonce only has to differ among the sharings of one client in one round, and only a copied
-/// or restored client creates more than one.
+/// or restored client creates more than one. Servers compare nonces, so that they never combine two sharings.
 pub const NONCE_ELEMENTS: usize = 2;
 
 /// The random value that makes the PRF streams of one sharing unique.

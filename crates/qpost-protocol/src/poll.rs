@@ -16,8 +16,8 @@ use crate::window::{HIGH_DIGIT_BASE, get_row_digits};
 
 /// The elements of a poll: the one-hot high digit of the row, then the one-hot low digit.
 pub const DIGIT_ELEMENTS: usize = HIGH_DIGIT_BASE + WINDOW_SIDE;
-/// 31 bits. A gateway has one guess per holder. A right guess gives that holder a wrong share, which any
-/// client can do to its own fetch, and whose effect does not depend on the polled row.
+/// 31 bits. A holder verifies one part per client, serving member and attempt. A right guess gives that holder a
+/// wrong share, which any client can do to its own fetch, and whose effect does not depend on the polled row.
 pub const FETCH_MAC_ELEMENTS: usize = 1;
 
 /// The public part of a poll.

@@ -42,6 +42,16 @@ pub struct EntryShare {
     symbols: Elements,
 }
 
+/// A key holder's authenticated share of a cell.
+#[derive(Clone, PartialEq, Eq)]
+#[cfg_attr(test, derive(Debug))]
+pub struct CellShare {
+    /// Identifies the sharing.
+    pub nonce: Nonce,
+    /// One element per row.
+    pub elements: Vec<Fp>,
+}
+
 /// The public dimensions of a submission.
 struct Layout<'a> {
     packing: Packing,
@@ -78,14 +88,21 @@ impl<'a> Layout<'a> {
         self.nonce_codeword_count + self.get_codeword_range(holder_index).len()
     }
 
+    fn open_envelope(&self, holder_index: usize, key: &LinkKey, nonce: &Nonce, envelope: &[Fp]) -> Option<CellShare> {
+        Some(CellShare {
+            nonce: *nonce,
+            elements: self.sharing.open_envelope(holder_index, key, nonce, &(), envelope)?,
+        })
+    }
+
     /// Interpolates exactly `message_length` pieces, and opens the holder's envelope.
-    fn open_pieces(&self, holder_index: usize, key: &LinkKey, pieces: &[Piece<'_>]) -> Option<Vec<Fp>> {
+    fn open_pieces(&self, holder_index: usize, key: &LinkKey, pieces: &[Piece<'_>]) -> Option<CellShare> {
         let (points, symbols) = stack_pieces(pieces);
         let decoder = compute_interpolation_matrix(&points, &get_lane_points(self.message_length));
         let messages = decoder.multiply(&symbols).transpose().into_vec();
         let range = self.sharing.get_envelope_range(holder_index);
         let offset = self.nonce_codeword_count * self.message_length + range.start % self.message_length;
-        self.sharing.open_envelope(holder_index, key, messages.first_chunk()?, &(), &messages[offset..][..range.len()])
+        self.open_envelope(holder_index, key, messages.first_chunk()?, &messages[offset..][..range.len()])
     }
 }
 
@@ -148,10 +165,16 @@ pub fn get_part_length(epoch: &Epoch, id: SubmissionId, holder_index: usize) -> 
     NONCE_ELEMENTS + Layout::new(epoch, id).sharing.get_envelope_range(holder_index).len()
 }
 
-/// Returns the holder's share of the cell, one element per row, if `part` has a valid MAC.
-pub fn open_part(epoch: &Epoch, id: SubmissionId, holder_index: usize, key: &LinkKey, part: &[Fp]) -> Option<Vec<Fp>> {
+/// Returns the holder's share of the cell if `part` has a valid MAC.
+pub fn open_part(
+    epoch: &Epoch,
+    id: SubmissionId,
+    holder_index: usize,
+    key: &LinkKey,
+    part: &[Fp],
+) -> Option<CellShare> {
     let (nonce, envelope) = part.split_first_chunk()?;
-    Layout::new(epoch, id).sharing.open_envelope(holder_index, key, nonce, &(), envelope)
+    Layout::new(epoch, id).open_envelope(holder_index, key, nonce, envelope)
 }
 
 impl EntryShare {
@@ -179,7 +202,7 @@ pub fn get_piece_length(epoch: &Epoch, id: SubmissionId, holder_index: usize) ->
     Layout::new(epoch, id).get_piece_length(holder_index)
 }
 
-/// Returns the holder's share of the cell, one element per row, if `pieces` yield a valid MAC.
+/// Returns the holder's share of the cell if `pieces` yield a valid MAC.
 ///
 /// It succeeds if at least `reconstruct_count` pieces are right and at most
 /// `save_count - reconstruct_count` are wrong (7 and 4), or if the wrong pieces are at most half of
@@ -192,7 +215,7 @@ pub fn join_pieces(
     key: &LinkKey,
     pieces: &[(ServerId, &[Fp])],
     allow_search: impl FnOnce() -> bool,
-) -> Option<Vec<Fp>> {
+) -> Option<CellShare> {
     let layout = Layout::new(epoch, id);
     let (piece_length, required_count) = (layout.get_piece_length(holder_index), layout.message_length);
     let mut members = ServerSet::default();
@@ -267,6 +290,7 @@ mod tests {
         fn join_pieces(&self, holder_index: usize, pieces: &[OwnedPiece]) -> Option<Vec<Fp>> {
             let pieces: Vec<_> = pieces.iter().map(|(member, symbols)| (*member, symbols.as_slice())).collect();
             join_pieces(&self.fixture.epoch, ID, holder_index, &self.fixture.keys[holder_index], &pieces, || true)
+                .map(|share| share.elements)
         }
     }
 
@@ -332,6 +356,7 @@ mod tests {
             let part = submission.upload.get_part(epoch, ID, index);
             assert_eq!(part.len(), get_part_length(epoch, ID, index));
             let expected = submission.join_pieces(index, &submission.get_pieces(index)).unwrap();
+            let expected = CellShare { nonce: submission.upload.nonce, elements: expected };
             assert_eq!(open_part(epoch, ID, index, key, &part), Some(expected));
             for altered_index in 0..part.len() {
                 let mut altered = part.clone();

@@ -150,6 +150,7 @@ impl CommitteeNetwork {
                 submission_count: cells.len(),
                 shares,
                 refuted: Default::default(),
+                nonces: Vec::new(),
             };
             shuffle_cells(session, &self.parameters, get_lanes(members.len(), threshold), vec![group], 0, None).await
         });

@@ -10,6 +10,7 @@
 
 mod decoder;
 mod erasures;
+mod nonces;
 #[cfg(test)]
 mod tests;
 
@@ -18,16 +19,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Fp;
 use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::poll::Nonce;
 use qpost_protocol::{ServerId, ServerSet};
 
 use self::decoder::{Assignment, Decoder};
 use self::erasures::{decode_flags, encode_flags, request_flags};
+use self::nonces::{combine_nonce_syndromes, erase_conflicting_shares, share_nonces};
 use crate::coin::{CHALLENGE_COUNT, Coin};
 use crate::error::require_argument;
 use crate::open::{open, open_privately};
 use crate::reshare::{Checks, deal_requests, take_array};
 use crate::verify::{request_coin_mask, verify_dealing_degrees};
-use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor, balance_lanes};
+use crate::{Channel, Layout, MpcError, OpenedTensor, Request, Session, Step, Tensor, balance_lanes};
 
 /// The most sharings for which decoding every inconsistent input at once is preferred to the exchanges of a sample.
 const MAX_UNSAMPLED_SHARINGS: usize = 256;
@@ -76,24 +79,52 @@ pub(crate) struct Correction {
     pub ambiguous: Vec<usize>,
 }
 
+/// The verified dealings of some sharings.
+struct Dealt {
+    decoder: Decoder,
+    /// What this server has dealt for each input.
+    values: Option<Vec<Vec<Fp>>>,
+}
+
 /// Corrects the shares of `sharings`, and reduces its holders to those that took part, which then lack none.
+///
+/// `nonces` has the nonce of each share, and any value for a missing one. All servers may pass `None` instead only if
+/// the honest holders are known to have equal nonces.
 ///
 /// It needs `2 threshold + 2 lanes - 1` servers, and uses more than `min_lanes` lanes only if `threshold` further
 /// servers are live.
 pub(crate) async fn correct_sharings<C: Channel>(
     session: &mut Session<C>,
     sharings: &mut ClientSharings,
+    nonces: Option<&[Nonce]>,
     decoding: Decoding,
     min_lanes: usize,
 ) -> Result<Correction, MpcError> {
     // The degree check discards the unverified dealings.
     let is_verified = session.unverified.is_empty() && session.unwitnessed.is_empty();
     require_argument(is_verified, "every dealing before a correction must be verified")?;
-    let threshold = session.config.threshold;
     // The bytes of decoding depend on the fullest lane, which the clients must not choose.
     let mut inputs = Vec::from_iter(0..sharings.input_count);
     Coin(session.get_transcript()).shuffle_items("correction order", &mut inputs);
-    let (decoder, mut dealt) = deal_sharings(session, sharings, &inputs, decoding, min_lanes).await?;
+    let nonces = nonces.map(|nonces| share_nonces(sharings, nonces)).transpose()?;
+    let (mut dealt, conflicting_nonces) =
+        deal_sharings(session, sharings, nonces.as_ref(), &inputs, decoding, min_lanes).await?;
+    if let Some((nonces, dealt_nonces)) = nonces.zip(conflicting_nonces) {
+        erase_conflicting_shares(session, sharings, nonces, dealt_nonces, &inputs).await?;
+        (dealt, _) = deal_sharings(session, sharings, None, &inputs, decoding, min_lanes).await?;
+    }
+    decode_sharings(session, sharings, dealt, &inputs, decoding).await
+}
+
+/// Decodes each column of the dealings, and replaces the shares of `sharings` by the corrected ones.
+async fn decode_sharings<C: Channel>(
+    session: &mut Session<C>,
+    sharings: &mut ClientSharings,
+    Dealt { decoder, values: mut dealt }: Dealt,
+    inputs: &[usize],
+    decoding: Decoding,
+) -> Result<Correction, MpcError> {
+    let threshold = session.config.threshold;
     sharings.holders = decoder.get_dealers().clone();
     let quorum = get_dealer_quorum(threshold, sharings.degree);
     let min_dealer_count = if decoding == Decoding::Verified { quorum } else { sharings.degree + 1 };
@@ -133,39 +164,58 @@ pub(crate) async fn correct_sharings<C: Channel>(
 }
 
 /// Has every holder deal `[row, 1; column]`, where a column is an index into `inputs`, and verifies the degrees.
-/// Also returns the values that this server has dealt for each input.
+/// The same messages carry `nonces`, which therefore have the same dealers and erasures. Their dealings are returned
+/// if the present dealers of some input have different nonces, and those of the shares must then be discarded.
 async fn deal_sharings<C: Channel>(
     session: &mut Session<C>,
     sharings: &ClientSharings,
+    nonces: Option<&ClientSharings>,
     inputs: &[usize],
     decoding: Decoding,
     min_lanes: usize,
-) -> Result<(Decoder, Option<Vec<Vec<Fp>>>), MpcError> {
+) -> Result<(Dealt, Option<Dealt>), MpcError> {
     let max_lanes = session.latest_dealers.len().saturating_sub(3 * session.config.threshold) / 2;
     let lanes = balance_lanes(inputs.len(), max_lanes.max(min_lanes));
-    let layout = Layout::new([sharings.row_count, inputs.len(), 1], 1, sharings.degree);
-    // An opened polynomial mixes the columns of a tile outside its lanes, so a known value would reveal the true share.
-    let mut draw_elements = || (0..sharings.row_count).map(|_| Fp::random(&mut session.rng)).collect();
-    let dealt: Option<Vec<Vec<Fp>>> = (sharings.shares.as_ref())
-        .map(|shares| shares.iter().map(|share| share.clone().unwrap_or_else(&mut draw_elements)).collect());
-    let flags = sharings.shares.as_ref().map(|shares| encode_flags(shares, &sharings.refuted, inputs));
-    let arrange_shares = |shares: &Vec<Vec<Fp>>| Tensor::from_fn(layout, |_, row, column| shares[inputs[column]][row]);
-    let source = dealt.as_ref().map(arrange_shares);
     let checks = if decoding == Decoding::Verified { Checks::Degree } else { Checks::None };
-    let requests = vec![
-        Request::transpose_from(sharings.holders.clone(), layout, source, lanes).with_checks(checks),
+    let mut request_shares = |sharings: &ClientSharings| {
+        let layout = Layout::new([sharings.row_count, inputs.len(), 1], 1, sharings.degree);
+        // An opened polynomial mixes the columns of a tile outside its lanes, so a known value would reveal the true share.
+        let mut draw_elements = || (0..sharings.row_count).map(|_| Fp::random(&mut session.rng)).collect();
+        let values: Option<Vec<Vec<Fp>>> = (sharings.shares.as_ref())
+            .map(|shares| shares.iter().map(|share| share.clone().unwrap_or_else(&mut draw_elements)).collect());
+        let arrange_shares =
+            |shares: &Vec<Vec<Fp>>| Tensor::from_fn(layout, |_, row, column| shares[inputs[column]][row]);
+        let source = values.as_ref().map(arrange_shares);
+        (Request::transpose_from(sharings.holders.clone(), layout, source, lanes).with_checks(checks), values)
+    };
+    let (request, values) = request_shares(sharings);
+    let (nonce_request, nonce_values) = nonces.map(request_shares).unzip();
+    let flags = sharings.shares.as_ref().map(|shares| encode_flags(shares, &sharings.refuted, inputs));
+    let requests = nonce_request.into_iter().chain([
+        request,
         request_flags(&sharings.holders, inputs.len(), flags),
         request_coin_mask(session.config.participants.len(), lanes),
         Request::randomize([1, CHALLENGE_COUNT, lanes], lanes).without_checks(),
-    ];
-    let [dealings, flags, coin_mask, degree_mask] =
-        take_array(&mut deal_requests(session, Step::InputShares, requests).await?);
-    let checked = [dealings.clone(), flags.clone(), coin_mask];
-    let (coin, _) = verify_dealing_degrees(session, &checked, &[], &degree_mask.combine_all()).await?;
-    let erasures = decode_flags(&flags, inputs.len());
+    ]);
+    let mut results = deal_requests(session, Step::InputShares, requests.collect()).await?;
+    let [dealings, flags, coin_mask, degree_mask] = take_array(&mut results);
+    let nonce_dealings = results.pop();
+    let checked =
+        Vec::from_iter([dealings.clone(), flags.clone(), coin_mask].into_iter().chain(nonce_dealings.clone()));
+    let (erasures, own_point) = (decode_flags(&flags, inputs.len()), session.get_own_point());
+    // Nonces are public, so their test need not wait for the degree check.
+    let mut nonce_decoder = None;
+    let test_nonces = |coin| {
+        nonce_decoder = nonce_dealings.map(|dealings| Decoder::new(dealings, erasures.clone(), 0, own_point, coin));
+        Vec::from_iter(nonce_decoder.as_ref().map(|decoder| combine_nonce_syndromes(decoder, inputs.len())))
+    };
+    let (coin, nonce_syndromes) =
+        verify_dealing_degrees(session, &checked, test_nonces, &degree_mask.combine_all()).await?;
     // Servers that have received different flags would open different functions.
     session.extend_transcript(&erasures);
-    Ok((Decoder::new(dealings, erasures, sharings.degree, session.get_own_point(), coin), dealt))
+    let conflicting = nonce_decoder.filter(|_| !nonce_syndromes.iter().all(OpenedTensor::is_zero));
+    let dealt = Dealt { decoder: Decoder::new(dealings, erasures, sharings.degree, own_point, coin), values };
+    Ok((dealt, conflicting.map(|decoder| Dealt { decoder, values: nonce_values.flatten() })))
 }
 
 fn merge_assignments(assignment: &mut Assignment, other: Assignment) {

@@ -74,7 +74,7 @@ impl Fixture {
                 shares: Some(own),
                 refuted: refuted.clone(),
             };
-            let correction = correct_sharings(session, &mut sharings, Decoding::Verified, 1).await?;
+            let correction = correct_sharings(session, &mut sharings, None, Decoding::Verified, 1).await?;
             Ok((correction, sharings.shares.unwrap().into_iter().flatten().collect()))
         };
         network.run_attempt(servers, ServerId(0), *threshold, protocol).await
@@ -226,6 +226,60 @@ async fn server_that_receives_other_flags_leaves_the_correction() {
         assert!(result.map(|(_, shares)| shares) == expected, "server {id} has a wrong outcome");
     }
     assert!(fixture.network.take_evidence().iter().any(|(id, own)| id.0 == 10 && own.accused.contains(ServerId(1))));
+}
+
+/// Input `index` has a second sharing at `index` of the 16 honest servers. Servers 0 to 3 hold the first one, and deal
+/// its nonce or a third one. Returns the invalid inputs, and the number of openings of syndromes after the last dealing.
+async fn correct_mixed_sharings(has_third_nonce: bool) -> (Vec<usize>, usize) {
+    const INPUT_COUNT: usize = 8;
+    let Fixture { servers, mut network, shares, degree, .. } = Fixture::new(20, INPUT_COUNT);
+    let steps = std::sync::Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let recorded_steps = steps.clone();
+    network.set_interceptor(move |envelope| {
+        recorded_steps.lock().extend(((envelope.sender.0, envelope.receiver.0) == (18, 19)).then_some(envelope.step));
+        Action::Deliver
+    });
+    let protocol = async |session: &mut Session<_>| {
+        let own_id = session.config.own_id;
+        let is_second = |input: usize| (4..4 + input).contains(&usize::from(own_id.0));
+        let get_nonce = |input| [Fp::new(if own_id.0 < 4 && has_third_nonce { 2 } else { is_second(input).into() }); 2];
+        let get_share = |input: usize| {
+            let difference = Fp::new(is_second(input).into());
+            Some(Vec::from_iter(shares[&own_id][input].iter().map(|&share| share + difference)))
+        };
+        let (nonces, own) =
+            (Vec::from_iter((0..INPUT_COUNT).map(get_nonce)), (0..INPUT_COUNT).map(get_share).collect());
+        let (holders, refuted) = (servers.clone(), BTreeSet::new());
+        let mut sharings = ClientSharings {
+            holders,
+            degree,
+            input_count: INPUT_COUNT,
+            row_count: ROW_COUNT,
+            shares: Some(own),
+            refuted,
+        };
+        let correction = correct_sharings(session, &mut sharings, Some(&nonces), Decoding::Verified, 1).await?;
+        for (input, share) in sharings.shares.unwrap().into_iter().flatten().enumerate() {
+            assert!(correction.invalid.contains(&input) || share == shares[&own_id][input], "input {input} is altered");
+        }
+        assert_eq!(correction.ambiguous, []);
+        Ok(correction.invalid)
+    };
+    let mut results = network.run_attempt(&servers, ServerId(0), 4, protocol).await.into_values().map(Result::unwrap);
+    let invalid = results.next().unwrap();
+    assert!(results.all(|other| other == invalid));
+    let steps = steps.lock();
+    let last_steps = steps.iter().rev().take_while(|&&step| step != Step::InputShares);
+    (invalid, last_steps.filter(|&&step| step == Step::InputSyndromes).count())
+}
+
+/// A nonzero syndrome of the shares would be followed by the opening that decodes it.
+#[tokio::test(start_paused = true)]
+async fn second_sharing_is_erased_before_any_syndrome_is_opened() {
+    // 14 dealers are a quorum.
+    for (has_third_nonce, expected_invalid) in [(false, 7..8), (true, 3..8)] {
+        assert_eq!(correct_mixed_sharings(has_third_nonce).await, (Vec::from_iter(expected_invalid), 1));
+    }
 }
 
 #[test]

@@ -136,6 +136,6 @@ async fn verify_dealings<C: Channel>(
     mask: &Tensor,
 ) -> Result<bool, MpcError> {
     let syndromes: Vec<Tensor> = checked.iter().filter_map(|each| Syndromes::compute_combination(each)).collect();
-    let (_, syndromes) = verify_dealing_degrees(session, dealings, &Vec::from_iter(&syndromes), mask).await?;
+    let (_, syndromes) = verify_dealing_degrees(session, dealings, |_| syndromes, mask).await?;
     Ok(syndromes.iter().all(OpenedTensor::is_zero))
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qpost_field::Fp;
 use qpost_protocol::ServerSet;
 use qpost_protocol::parameters::FETCH_CELLS;
-use qpost_protocol::poll::DigitLayout;
+use qpost_protocol::poll::{DigitLayout, Nonce};
 
 use super::plan::PollPlan;
 use crate::correction::{ClientSharings, Decoding, correct_sharings};
@@ -15,16 +15,20 @@ use crate::{Channel, MpcError, Session};
 /// The digits of a plan's fetches.
 pub struct DigitInputs {
     /// The participants that deal first. One that lacks a fetch abstains. If there are none, the digits start with a
-    /// correction, in which all participants deal.
+    /// correction, in which all participants deal. The caller must ensure that the honest ones have the same nonce
+    /// for each fetch.
     pub dealers: ServerSet,
     /// This server's `FetchShare::digit_shares` of each fetch that it holds. With `None` it deals nothing, but
     /// receives as usual.
     pub shares: Option<Vec<Option<Vec<Fp>>>>,
+    /// The nonce of each of `shares`, and any value for a missing one. It is unused if all participants are dealers.
+    pub nonces: Vec<Nonce>,
 }
 
 /// The fetches of a plan, grouped by their layout.
 pub(super) struct DigitSharings {
     groups: BTreeMap<DigitLayout, ClientSharings>,
+    nonces: BTreeMap<DigitLayout, Vec<Nonce>>,
     /// The index of each fetch in its group.
     indices: Vec<usize>,
 }
@@ -51,7 +55,12 @@ impl DigitSharings {
             }
         }
         groups.values().try_for_each(ClientSharings::check_lengths)?;
-        Ok(Self { groups, indices })
+        let mut nonces: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        plan.layouts
+            .iter()
+            .zip(inputs.nonces)
+            .for_each(|(&layout, nonce)| nonces.entry(layout).or_default().push(nonce));
+        Ok(Self { groups, nonces, indices })
     }
 
     /// Returns whether the fetches can be dealt without a correction.
@@ -72,9 +81,12 @@ impl DigitSharings {
 
     /// Corrects the shares of all participants. A fetch that does not decode gets digits of zero.
     pub async fn correct_shares<C: Channel>(&mut self, session: &mut Session<C>, lanes: usize) -> Result<(), MpcError> {
-        for group in self.groups.values_mut() {
+        for (layout, group) in &mut self.groups {
+            // Only the dealers are known to have equal nonces.
+            let nonces =
+                (group.holders != session.config.participants).then(|| self.nonces.remove(layout).unwrap_or_default());
             group.holders = session.config.participants.clone();
-            correct_sharings(session, group, Decoding::Nearest, lanes).await?;
+            correct_sharings(session, group, nonces.as_deref(), Decoding::Nearest, lanes).await?;
         }
         Ok(())
     }

@@ -169,7 +169,8 @@ impl Scenario {
             let shares = is_dealer.then(|| fetches.iter().map(get_shares).collect());
             let is_complete = fetches.iter().all(|fetch| fetch.lacking.is_empty());
             let dealers = if is_complete { participants.clone() } else { ServerSet::default() };
-            let mut digits = share_digits(session, &plan, DigitInputs { dealers, shares }).await?;
+            let nonces = vec![Default::default(); shares.as_ref().map_or(0, Vec::len)];
+            let mut digits = share_digits(session, &plan, DigitInputs { dealers, shares, nonces }).await?;
             alter_digits(&mut digits);
             let compute_weights = |group| compute_code_weights(parameters.code_lanes, group, get_party_point(own_id.0));
             let weights = Vec::from_iter((0..parameters.get_group_count()).map(compute_weights));
@@ -591,7 +592,11 @@ async fn leader_that_sends_two_coins_cannot_unmask_the_degree_check() {
     });
     let zeros = vec![Fp::ZERO; scenario.fetches[0].shares[0].digit_shares.len()];
     let dealers = scenario.participants.clone();
-    let create_inputs = || DigitInputs { dealers: dealers.clone(), shares: Some(vec![Some(zeros.clone())]) };
+    let create_inputs = || DigitInputs {
+        dealers: dealers.clone(),
+        shares: Some(vec![Some(zeros.clone())]),
+        nonces: vec![Default::default()],
+    };
     let protocol = async |session: &mut _| share_digits(session, &plan, create_inputs()).await;
     scenario.network.run_attempt(&scenario.participants, ServerId(0), min_threshold, protocol).await;
 

@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 
 use qpost_field::Fp;
 use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, Parameters};
+use qpost_protocol::poll::Nonce;
 use qpost_protocol::{Digest, ServerSet};
 
 use self::first_stage::run_first_stage;
@@ -31,10 +32,10 @@ use crate::reshare::take_array;
 use crate::verify::reshare_and_verify_degrees;
 use crate::{Channel, MpcError, Request, Session, Step, Tensor, open, reshare_all};
 
-/// The submissions of one epoch. Everything but `shares` and `refuted` is public, and the same on all participants.
+/// The submissions of one epoch. Everything but `shares`, `refuted` and `nonces` is the same on all participants.
 pub struct InputGroup {
     /// The servers that deal first. One that lacks a submission abstains. If there are none, the attempt starts with a
-    /// correction.
+    /// correction. The caller must ensure that the honest ones have the same nonce for each submission.
     pub dealers: ServerSet,
     /// The servers that deal in a correction, which include `dealers`.
     pub holders: ServerSet,
@@ -51,6 +52,8 @@ pub struct InputGroup {
     pub shares: Option<Vec<Option<Vec<Fp>>>>,
     /// The indices of the submissions that this server lacks because their client has sent it no valid share.
     pub refuted: BTreeSet<usize>,
+    /// The nonce of each of `shares`, and any value for a missing one. It is unused if all holders are dealers.
+    pub nonces: Vec<Nonce>,
 }
 
 /// The verified outcome of [`shuffle_cells`]. Servers with the same `transcript` agree on every public field.

@@ -1,6 +1,9 @@
 //! The clients' sharings of all epochs, and their correction.
 
+use std::mem::take;
+
 use qpost_protocol::parameters::{CellLayout, get_degree};
+use qpost_protocol::poll::Nonce;
 
 use super::InputGroup;
 use crate::correction::{ClientSharings, Decoding, correct_sharings};
@@ -10,6 +13,8 @@ use crate::{Channel, MpcError, Session};
 /// The sharings of each group that has submissions.
 pub(super) struct Sharings {
     pub groups: Vec<ClientSharings>,
+    /// This server's nonces of each group, unless all of its holders are dealers, whose nonces are equal.
+    nonces: Vec<Option<Vec<Nonce>>>,
     /// The submissions that do not decode, as indices into the concatenated groups. `None` before the correction.
     pub invalid: Option<Vec<usize>>,
     /// The invalid submissions whose clients may be honest.
@@ -32,7 +37,9 @@ impl Sharings {
             };
             sharings.check_lengths().map(|()| sharings)
         };
+        let take_nonces = |group: &mut InputGroup| (group.dealers != group.holders).then(|| take(&mut group.nonces));
         Ok(Self {
+            nonces: groups.iter_mut().map(take_nonces).collect(),
             groups: groups.iter_mut().map(take_sharings).collect::<Result<_, _>>()?,
             invalid: None,
             ambiguous: Vec::new(),
@@ -43,8 +50,8 @@ impl Sharings {
     /// Corrects the holders' shares of every group. Those of an invalid submission become zero.
     pub async fn correct_groups<C: Channel>(&mut self, session: &mut Session<C>, lanes: usize) -> Result<(), MpcError> {
         let (mut invalid, mut submission_count) = (Vec::new(), 0);
-        for sharings in &mut self.groups {
-            let correction = correct_sharings(session, sharings, Decoding::Verified, lanes).await?;
+        for (sharings, nonces) in self.groups.iter_mut().zip(&self.nonces) {
+            let correction = correct_sharings(session, sharings, nonces.as_deref(), Decoding::Verified, lanes).await?;
             invalid.extend(correction.invalid.iter().map(|index| submission_count + index));
             self.ambiguous.extend(correction.ambiguous.iter().map(|index| submission_count + index));
             submission_count += sharings.input_count;

@@ -166,6 +166,7 @@ impl World {
             shares: (group.shares.get(&own_id))
                 .map(|shares| shares.iter().map(|share| (!share.is_empty()).then(|| share.clone())).collect()),
             refuted: Default::default(),
+            nonces: vec![Default::default(); group.shares.get(&own_id).map_or(0, Vec::len)],
         };
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::poll::Nonce;
+use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 /// The inputs that an attempt may leave out in any case, since holdings differ slightly.
@@ -19,9 +21,31 @@ pub struct Holdings {
     pub is_supplied: bool,
     /// The inputs that it lacks because their client has sent it no valid share.
     pub refuted: SubmissionSet,
+    /// The hash of `inputs` and their nonces. Servers with the same hash hold the same sharing of each input.
+    pub nonce_digest: Digest,
 }
 
 impl Holdings {
+    /// `nonces` must be in ascending order of submission.
+    pub fn new(nonces: &[(SubmissionId, Nonce)], is_supplied: bool, refuted: SubmissionSet) -> Self {
+        let inputs = nonces.iter().map(|&(id, _)| id).collect();
+        Self { inputs, is_supplied, refuted, nonce_digest: hash_value("input nonces", &nonces) }
+    }
+
+    /// Refuses a manifest that names `own_id` among `dealers` with another `nonce_digest`. The first reshare opens
+    /// syndromes, which would reveal the difference of two sharings of one input.
+    pub fn check_dealers(
+        &self,
+        own_id: ServerId,
+        dealers: &ServerSet,
+        nonce_digest: Digest,
+    ) -> Result<(), &'static str> {
+        if dealers.contains(own_id) && self.nonce_digest != nonce_digest {
+            return Err("it names this server as dealer of sharings with other nonces");
+        }
+        Ok(())
+    }
+
     /// Returns whether it means anything that the server lacks one of `inputs`. A server that has just restarted
     /// lacks most inputs.
     pub fn is_informative(&self, inputs: &SubmissionSet) -> bool {
@@ -40,6 +64,8 @@ pub struct Selection {
     pub holders: ServerSet,
     /// The holders that deal first, which lack no input. Without any, the attempt starts with a correction.
     pub dealers: ServerSet,
+    /// The [`Holdings::nonce_digest`] of every dealer.
+    pub nonce_digest: Digest,
 }
 
 /// Returns the inputs that more than half of `holdings` have. Their candidates come from the smaller half, so a
@@ -81,7 +107,7 @@ pub fn select_dealers(complete: ServerSet, holders: &ServerSet, min_count: usize
 ///
 /// Servers excuse the omission of an input that more than `threshold` holders lack. Cheaters can report differently
 /// to each server, so the leader must select one that up to `2 threshold` lack, unless it is among a few that would
-/// only cost a correction. An input for which `is_overdue` holds is selected in any case, which settles it.
+/// add erasures to a correction. An input for which `is_overdue` holds is selected in any case, which settles it.
 pub fn select_inputs(
     holdings: &[(ServerId, &Holdings)],
     quorum: usize,
@@ -107,9 +133,11 @@ pub fn select_inputs(
 
     let holders: ServerSet = holdings.iter().map(|&(id, _)| id).collect();
     let complete = holdings.iter().filter(|(_, held)| incomplete.difference(&held.inputs).is_empty());
-    let complete: ServerSet = complete.map(|&(id, _)| id).collect();
+    let mut complete_by_digest: BTreeMap<Digest, ServerSet> = BTreeMap::new();
+    complete.for_each(|&(id, held)| _ = complete_by_digest.entry(held.nonce_digest).or_default().insert(id));
+    let (nonce_digest, complete) = complete_by_digest.into_iter().max_by_key(|(_, ids)| ids.len()).unwrap_or_default();
     let dealers = select_dealers(complete, &holders, quorum + threshold);
-    (!inputs.is_empty()).then_some(Selection { inputs, incomplete, holders, dealers })
+    (!inputs.is_empty()).then_some(Selection { inputs, incomplete, holders, dealers, nonce_digest })
 }
 
 #[cfg(test)]
@@ -144,7 +172,26 @@ pub(super) mod tests {
         let selection = select_from(&create_holdings(20, |server, client| server < 2 && client == 5), false);
         let (inputs, incomplete) = (create_set(0..100), create_set([5]));
         let (holders, dealers) = (create_servers(0..20), create_servers(2..20));
-        assert_eq!(selection, Some(Selection { inputs, incomplete, holders, dealers }));
+        assert_eq!(selection, Some(Selection { inputs, incomplete, holders, dealers, nonce_digest: [0; 32] }));
+    }
+
+    #[test]
+    fn dealers_have_equal_nonces_and_refuse_others() {
+        let create_report = |nonce| {
+            let nonces = create_set(0..100)
+                .iter()
+                .map(|id| (id, [qpost_field::Fp::new(nonce * id.client.0); 2]))
+                .collect::<Vec<_>>();
+            Holdings::new(&nonces, true, SubmissionSet::default())
+        };
+        for (minority_count, expected_dealers) in [(2, 2..20), (3, 0..0)] {
+            let holdings = Vec::from_iter((0..20).map(|server| create_report(u32::from(server < minority_count))));
+            let Selection { inputs, holders, dealers, nonce_digest, .. } = select_from(&holdings, false).unwrap();
+            assert_eq!((inputs.len(), holders.len(), &dealers), (100, 20, &create_servers(expected_dealers)));
+            assert!(holdings[0].check_dealers(ServerId(0), &dealers, nonce_digest).is_ok());
+            assert!(holdings[19].check_dealers(ServerId(19), &holders, nonce_digest).is_ok());
+            assert!(holdings[0].check_dealers(ServerId(0), &holders, nonce_digest).is_err());
+        }
     }
 
     #[test]

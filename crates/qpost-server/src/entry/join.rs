@@ -6,7 +6,7 @@ use std::sync::Arc;
 use qpost_field::Fp;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch};
-use qpost_protocol::submission::{get_part_length, get_piece_length, join_pieces, open_part};
+use qpost_protocol::submission::{CellShare, get_part_length, get_piece_length, join_pieces, open_part};
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use tokio::time::sleep;
 
@@ -21,7 +21,7 @@ use crate::routing::Topic;
 const ANSWER_CHECK_COUNT: u32 = 48;
 
 /// This server's shares of clients' cells, by epoch.
-pub type HeldShares = BTreeMap<u64, BTreeMap<SubmissionId, Vec<Fp>>>;
+pub type HeldShares = BTreeMap<u64, BTreeMap<SubmissionId, CellShare>>;
 
 /// What this server has recovered from the forwarded batches.
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! Gateways forward each fetch to the key holders, which open their parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_mpc::poll::FetchHeader;
 use qpost_protocol::keys::LinkKey;
@@ -59,6 +59,12 @@ pub fn forward_fetches(node: &Node, state: &LedgerState, round: Round) {
     }
 }
 
+/// Returns the first of `parts` for each client, since each further one would be another guess of its MAC.
+fn select_first_parts<T>(parts: Vec<(ClientId, u64, T)>) -> impl Iterator<Item = (ClientId, u64, T)> {
+    let mut clients = BTreeSet::new();
+    parts.into_iter().filter(move |&(client, ..)| clients.insert(client))
+}
+
 /// Opens the parts that were forwarded at the deadline of `round`, at most one per client.
 pub fn open_fetches(node: &Node, view: &LedgerView, round: Round) -> OpenedFetches {
     let state = &view.state;
@@ -68,7 +74,7 @@ pub fn open_fetches(node: &Node, view: &LedgerView, round: Round) -> OpenedFetch
         .collect();
     let mut fetches = BTreeMap::new();
     for (gateway, parts) in node.forwarded_fetches.decode_batches::<Vec<ForwardedPart>>(round) {
-        for (client, number, part) in parts {
+        for (client, number, part) in select_first_parts(parts) {
             let open_part = || {
                 let (epoch, (holder_index, epoch_key)) = epochs.get(&number)?;
                 view.get_committees(epoch).is_serving(gateway, client).then_some(())?;
@@ -84,4 +90,15 @@ pub fn open_fetches(node: &Node, view: &LedgerView, round: Round) -> OpenedFetch
         }
     }
     OpenedFetches { round, fetches }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_has_one_guess_per_client_across_epochs() {
+        let parts = vec![(ClientId(1), 4, 'a'), (ClientId(0), 4, 'b'), (ClientId(1), 5, 'c'), (ClientId(0), 4, 'd')];
+        assert_eq!(Vec::from_iter(select_first_parts(parts.clone())), parts[..2]);
+    }
 }

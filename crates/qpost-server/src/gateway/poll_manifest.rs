@@ -34,6 +34,8 @@ pub struct PollInputs {
     pub fetches: SubmissionSet,
     /// The participants that deal digits first. Without any, the attempt starts with a correction.
     pub dealers: ServerSet,
+    /// The [`Holdings::nonce_digest`] of every dealer.
+    pub nonce_digest: Digest,
     /// The participant that broadcasts the headers, unless all have reported the same.
     pub source: Option<ServerId>,
     pub rows: Range<u64>,
@@ -51,10 +53,11 @@ pub fn build_report(attempt: &Attempt<'_>, opened: &OpenedFetches, quorum: usize
         !window_rows.is_empty() && attempt.node.dropbox.count_missing_rows(code_lanes, window_rows) == 0
     });
     let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
-    let inputs = opened.fetches.keys().map(|&client| SubmissionId { round: opened.round, client }).collect();
+    let nonces =
+        opened.fetches.iter().map(|(&client, fetch)| (SubmissionId { round: opened.round, client }, fetch.share.nonce));
     let is_supplied = attempt.node.forwarded_fetches.count_senders(opened.round) >= quorum;
     PollReport {
-        fetches: Holdings { inputs, is_supplied, ..Holdings::default() },
+        fetches: Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default()),
         digest: hash_value("fetches", &headers),
         windows,
     }
@@ -95,7 +98,9 @@ pub fn build_manifest(
     let digest = reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.digest);
     let matching: ServerSet = reports.iter().filter(|(_, own)| Some(own.digest) == digest).map(|&(id, _)| id).collect();
     let dealers = select_dealers(selection.dealers.intersection(&matching), &participants, quorum + threshold);
-    let inputs = PollInputs { fetches: selection.inputs, dealers, source, rows, code_lanes, window_holders };
+    let nonce_digest = selection.nonce_digest;
+    let inputs =
+        PollInputs { fetches: selection.inputs, dealers, nonce_digest, source, rows, code_lanes, window_holders };
     Manifest { participants, inputs }
 }
 
@@ -122,12 +127,14 @@ pub fn check_manifest<'a>(
     attempt: &Attempt<'_>,
     inputs: &PollInputs,
     opened: &'a OpenedFetches,
+    report: &PollReport,
 ) -> Result<Vec<Option<&'a OpenedFetch>>, &'static str> {
     let latest = attempt.node.get_view();
     check_windows(inputs, &attempt.state.rows, &latest.state.rows)?;
     if ![attempt.state, &latest.state].iter().any(|state| state.codes.stored_lanes.contains(&inputs.code_lanes)) {
         return Err("it names a dropbox code that is not stored");
     }
+    report.fetches.check_dealers(attempt.node.id, &inputs.dealers, inputs.nonce_digest)?;
     let find_fetch = |id: SubmissionId| {
         let fetch = opened.fetches.get(&id.client);
         if id.round != opened.round || id.client.0 as usize >= latest.state.get_parameters().client_capacity {

@@ -65,7 +65,9 @@ async fn compute_replies(
     let parameters = state.get_parameters().with_code_lanes(inputs.code_lanes);
     let plan = PollPlan::new(&parameters, state.threshold, &headers, inputs.rows.clone(), &inputs.window_holders);
     let shares = Some(fetches.iter().map(|fetch| fetch.map(|fetch| fetch.share.digit_shares.clone())).collect());
-    let digits = share_digits(&mut session, &plan, DigitInputs { dealers: inputs.dealers.clone(), shares }).await?;
+    let nonces = fetches.iter().map(|fetch| fetch.map(|fetch| fetch.share.nonce).unwrap_or_default()).collect();
+    let digits =
+        share_digits(&mut session, &plan, DigitInputs { dealers: inputs.dealers.clone(), shares, nonces }).await?;
 
     let (reader, _scan_guard) = open_row_reader(&node.dropbox, inputs.code_lanes);
     let scan = move || {
@@ -85,8 +87,8 @@ async fn answer_polls(attempt: &Attempt<'_>, opened: &OpenedFetches, leader: Ser
     };
     let manifest = attempt.agree_on_manifest(leader, &report, build_manifest).await?;
     let inputs = &manifest.inputs;
-    let fetches =
-        check_manifest(attempt, inputs, opened).map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
+    let fetches = check_manifest(attempt, inputs, opened, &report)
+        .map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
     let replies = async {
         if fetches.is_empty() { Ok(None) } else { compute_replies(attempt, leader, &manifest, fetches).await.map(Some) }
     };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::InputGroup;
+use qpost_protocol::submission::CellShare;
 use qpost_protocol::{ServerId, SubmissionId, SubmissionSet};
 
 use crate::attempt::{Attempt, Holdings, HoldingsReport, InputComparison, Manifest, Selection, select_inputs};
@@ -27,9 +28,10 @@ fn is_overdue(state: &LedgerState, id: SubmissionId) -> bool {
 
 pub fn build_report(attempt: &Attempt<'_>, joined: &JoinedShares) -> Report {
     let is_supplied = attempt.node.forwarded_pieces.count_senders(attempt.id.round) >= attempt.state.get_round_quorum();
-    let describe_shares = |(&epoch, shares): (&u64, &BTreeMap<SubmissionId, _>)| {
+    let describe_shares = |(&epoch, shares): (&u64, &BTreeMap<SubmissionId, CellShare>)| {
         let refuted = joined.refuted.get(&epoch).cloned().unwrap_or_default();
-        (epoch, Holdings { inputs: shares.keys().copied().collect(), is_supplied, refuted })
+        let nonces = Vec::from_iter(shares.iter().map(|(&id, share)| (id, share.nonce)));
+        (epoch, Holdings::new(&nonces, is_supplied, refuted))
     };
     joined.held.iter().map(describe_shares).collect()
 }
@@ -47,7 +49,7 @@ pub fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, &Report>
 /// Refuses a manifest that replays a submission, or whose dealers cannot reshare its submissions.
 pub fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, report: &Report) -> Result<(), &'static str> {
     let state = attempt.state;
-    for (&number, Selection { inputs, holders, dealers, .. }) in &manifest.inputs {
+    for (&number, Selection { inputs, holders, dealers, nonce_digest, .. }) in &manifest.inputs {
         let epoch = state.find_open_epoch(number).ok_or("it names an epoch that is not open")?;
         let are_key_holders = holders.iter().all(|id| epoch.find_holder_index(id).is_some());
         if !are_key_holders || !holders.is_subset(&manifest.participants) || !dealers.is_subset(holders) {
@@ -68,6 +70,7 @@ pub fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, report
         if holders.contains(attempt.node.id) && !report.get(&number).is_some_and(|held| held.is_informative(inputs)) {
             return Err("it names this server as holder of submissions that were not forwarded to it");
         }
+        report.get(&number).map_or(Ok(()), |held| held.check_dealers(attempt.node.id, dealers, *nonce_digest))?;
     }
     Ok(())
 }
@@ -110,6 +113,8 @@ pub fn build_input_groups(
         let epoch = attempt.state.find_open_epoch(number)?;
         let held = held.get_mut(&number).filter(|_| holders.contains(attempt.node.id));
         let is_refuted = |id| report.get(&number).is_some_and(|held| held.refuted.contains(id));
+        let get_nonce = |id| held.as_ref()?.get(&id).map(|share| share.nonce);
+        let nonces = inputs.iter().map(|id| get_nonce(id).unwrap_or_default()).collect();
         Some(InputGroup {
             dealers: dealers.clone(),
             holders: holders.clone(),
@@ -117,7 +122,8 @@ pub fn build_input_groups(
             threshold: epoch.threshold,
             client_capacity: epoch.parameters.value.client_capacity,
             submission_count: inputs.len(),
-            shares: held.map(|held| inputs.iter().map(|id| held.remove(&id)).collect()),
+            shares: held.map(|held| inputs.iter().map(|id| Some(held.remove(&id)?.elements)).collect()),
+            nonces,
             refuted: inputs.iter().zip(0..).filter(|&(id, _)| is_refuted(id)).map(|(_, index)| index).collect(),
         })
     };

@@ -20,8 +20,8 @@ pub async fn run_shuffle(
 ) -> Result<Action, AttemptError> {
     let (node, state, round) = (attempt.node, attempt.state, attempt.id.round);
     let mut joined = join_forwarded_pieces(node, view, round).await;
-    joined.held.values().flatten().for_each(|(&id, share)| node.observer.observe_cell_share(id, share));
-    joined.held.values_mut().flatten().for_each(|(_, share)| node.observer.intercept_input_share(share));
+    joined.held.values().flatten().for_each(|(&id, share)| node.observer.observe_cell_share(id, &share.elements));
+    joined.held.values_mut().flatten().for_each(|(_, share)| node.observer.intercept_input_share(&mut share.elements));
     let report = build_report(attempt, &joined);
     let prepared_report = (report, preparation.as_ref().map(Preparation::get_digest));
     let build_manifest = |reports: &_| Ok(build_prepared_manifest(attempt, reports, preparation.as_ref()));

@@ -29,6 +29,9 @@ fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
         (Malformation::DigitsWithoutKeep, false),
         (Malformation::DifferingTargets(1), true),
         (Malformation::DifferingTargets(5 * threshold / 2), true),
+        (Malformation::TwoSharings(1), true),
+        (Malformation::TwoSharings(threshold + 1), true),
+        (Malformation::TwoSharings(5 * threshold / 2), false),
         (Malformation::RandomDigits, true),
         (Malformation::Replay, false),
     ]

@@ -34,6 +34,10 @@ pub enum Malformation {
     DigitsWithoutKeep,
     /// Two gateways get fetches with different targets, and the second is valid for this many holders only.
     DifferingTargets(usize),
+    /// The first server also gets a second sharing of the cell and of the fetch, which is valid for this many holders.
+    TwoSharings(usize),
+    /// The same, but the second sharings are valid for all holders.
+    Copied,
     /// The digits of the polls are random, and their sharing is consistent.
     RandomDigits,
     /// The previous submission is sent again, under its own round and under the current one.
@@ -127,6 +131,25 @@ impl Crafter<'_> {
         decode(&encode(&fields)).unwrap()
     }
 
+    /// Returns the requests of a second copy of the client, whose fetch has the same targets.
+    fn create_second_requests(&mut self) -> Vec<Request> {
+        let keys = match self.malformation {
+            Malformation::TwoSharings(count) => self.corrupt_keys(self.iter_holders().skip(count)),
+            Malformation::Copied => self.keys.clone(),
+            _ => return Vec::new(),
+        };
+        let (epoch, round, cell) = (self.epoch.number, self.id.round, self.create_cell());
+        let submission = split_submission(self.epoch, self.id, &keys, &cell, &mut self.rng);
+        let targets = *self.create_fetch(&keys, self.id.client.0 as usize % 8).get_targets();
+        let nonce = std::array::from_fn(|_| Fp::random(&mut self.rng));
+        let fetch =
+            FetchUpload::new(self.epoch, self.id, &keys, nonce, targets, &[Fp::ONE; FETCH_CELLS * DIGIT_ELEMENTS]);
+        vec![
+            Request::Relay { epoch, round, choice: 0, upload: submission },
+            Request::Fetch { epoch, round, upload: fetch, encoding: ReplyEncoding::Compact },
+        ]
+    }
+
     /// Returns the requests for each member of the entry committee. `previous` is the last round's submission.
     fn create_requests(
         &mut self,
@@ -154,10 +177,15 @@ impl Crafter<'_> {
             }
             _ => vec![self.select_keys()],
         };
+        // Holders open the parts of the lowest server first.
+        let first_index = (0..committee.len()).min_by_key(|&index| committee[index]).unwrap();
+        let second_requests = self.create_second_requests();
+        let first_gateway = if second_requests.is_empty() { id.client.0 as usize } else { first_index + 1 };
+        requests[first_index].extend(second_requests);
         for (index, keys) in key_sets.iter().enumerate() {
             let (upload, encoding) =
                 (self.create_fetch(keys, id.client.0 as usize % 8 + index), ReplyEncoding::Compact);
-            let gateway = (id.client.0 as usize + index) % committee.len();
+            let gateway = (first_gateway + index) % committee.len();
             requests[gateway].push(Request::Fetch { epoch: epoch.number, round: id.round, upload, encoding });
         }
         let get_endpoint = |&member| epoch.holders[epoch.find_holder_index(member).unwrap()].endpoint.clone();

@@ -6,6 +6,7 @@ mod answers;
 mod bad_clients;
 mod chain;
 mod closing;
+mod copied_clients;
 mod crafted_client;
 mod disk;
 mod fleet;

@@ -338,6 +338,7 @@ impl Servers {
                 &pieces.iter().map(|(member, piece)| (*member, &piece[..])).collect::<Vec<_>>(),
                 || true,
             )
+            .map(|share| share.elements)
         };
         let shares = self.derive_link_keys(id.client, epoch.number).into_iter().enumerate().map(join_share);
         Some(reconstruct_elements(shares.collect::<Option<_>>()?, epoch.input_lanes))

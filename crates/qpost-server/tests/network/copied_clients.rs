@@ -1,0 +1,87 @@
+//! Two copies of a client share a cell and a fetch in the same round, and a member mixes them at the key holders.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_admin::ParameterChanges;
+use qpost_protocol::{ClientId, ServerId};
+use qpost_server::Observer;
+
+use crate::crafted_client::{Malformation, run_crafted_client};
+use crate::fleet::{Fleet, FleetOptions};
+
+const SERVER_COUNT: u16 = 10;
+const COPIED_CLIENT: ClientId = ClientId(2);
+
+/// Makes the member that has the second sharings forward them to this many holders only, including itself.
+struct MixingMember(u16);
+
+impl Observer for MixingMember {
+    fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        match step {
+            _ if to.0 > SERVER_COUNT - self.0 => {}
+            "forward" => payload.clear(),
+            // This batch ends with the MAC of the last client's part, and no other member has the honest fetches.
+            "poll forward" => payload.iter_mut().nth_back(1).into_iter().for_each(|byte| *byte ^= 1),
+            _ => {}
+        }
+    }
+}
+
+/// Records the steps of the messages to server 2 that deal inputs or open their syndromes.
+struct StepRecorder(Arc<Mutex<Vec<String>>>);
+
+impl Observer for StepRecorder {
+    fn intercept_payload(&self, to: ServerId, step: &str, _: &mut Vec<u8>) {
+        let is_recorded = ["input_shares", "input_syndromes", "input", "poll_digits"].contains(&step);
+        self.0.lock().extend((to.0 == 2 && is_recorded).then(|| step.to_owned()));
+    }
+}
+
+/// Runs rounds in which `mixed_count` holders get the second sharings, and an honest message is read in time. Returns
+/// the recorded steps of server 1, and whether a submission of the copied client was delivered.
+fn run_mixed_rounds(mixed_count: u16) -> (Vec<String>, bool) {
+    let options = FleetOptions { client_count: 3, has_jitter: false, row_count: 0 };
+    let mut fleet = Fleet::start_with_options(1, SERVER_COUNT.into(), ParameterChanges::default(), options);
+    let (host, malformation) = (fleet.remove_last_client(), Arc::new(Mutex::new(Malformation::Copied)));
+    fleet.run_rounds(2);
+    let steps = Arc::<Mutex<Vec<String>>>::default();
+    *fleet.servers[0].interceptor.lock() = Some(Box::new(MixingMember(mixed_count)));
+    *fleet.servers[1].interceptor.lock() = Some(Box::new(StepRecorder(steps.clone())));
+    fleet.servers[0].log.lock().delivered = Default::default();
+    let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();
+    let run_client =
+        move |environment| run_crafted_client(environment, COPIED_CLIENT, bootstrap.clone(), malformation.clone());
+    fleet.simulation.start_program(host, run_client);
+    fleet.send_text(0, 1);
+    fleet.assert_all_read(3);
+    fleet.run_rounds(1);
+    assert!(fleet.servers.iter().all(|server| server.log.lock().abort_reasons.is_empty()));
+    let is_delivered = fleet.servers[0].log.lock().delivered.iter().any(|id| id.client == COPIED_CLIENT);
+    (steps.lock().clone(), is_delivered)
+}
+
+/// A correction that opens a nonzero syndrome of the shares opens more of them, and a first reshare that does is
+/// repeated.
+#[test]
+fn member_that_mixes_two_sharings_gets_no_nonzero_syndrome() {
+    // Five mixed holders leave no sharing with a majority.
+    for (mixed_count, expects_delivery) in [(1, true), (3, true), (5, false)] {
+        let (steps, is_delivered) = run_mixed_rounds(mixed_count);
+        let context = format!("mixed_count is {mixed_count}, and steps is {steps:?}");
+        assert_eq!(is_delivered, expects_delivery, "{context}");
+        // With this many mixed holders, the others suffice as dealers.
+        for (reshare_step, spare_count) in [("input", 1), ("poll_digits", 3)] {
+            let corrections = steps.split_inclusive(|step| step == "input" || step == "poll_digits");
+            let corrections = Vec::from_iter(corrections.filter(|steps| steps.ends_with(&[reshare_step.to_owned()])));
+            let count_steps = |steps: &[String], name| steps.iter().filter(|step| *step == name).count();
+            let has_conflict = corrections.iter().any(|steps| count_steps(steps, "input_shares") == 2);
+            assert_eq!(has_conflict, mixed_count > spare_count, "{context}");
+            let last_dealings =
+                corrections.iter().filter_map(|steps| steps.rsplit(|step| step == "input_shares").next());
+            assert!(last_dealings.map(|steps| count_steps(steps, "input_syndromes")).max() <= Some(1), "{context}");
+        }
+        let reshares = Vec::from_iter(steps.iter().filter(|step| !step.starts_with("input_")));
+        assert!(reshares.windows(2).all(|pair| pair[0] != pair[1]), "{context}");
+    }
+}
