@@ -332,7 +332,7 @@ impl RoundLoop {
         if tally.is_committee_failing() {
             self.choice = (self.choice + 1) % COMMITTEE_CHOICES;
         }
-        if let Some(offset) = tally.find_clock_offset() {
+        if let Some(offset) = tally.find_clock_offset(self.session.get_clock_offset()) {
             self.session.set_clock_offset(offset);
         }
         let (status, outcomes) = (tally.find_status(), tally.list_outcomes());

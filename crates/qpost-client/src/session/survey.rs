@@ -15,7 +15,7 @@ use super::tally::estimate_offset;
 use super::view::View;
 
 /// The servers that one survey contacts at most, among the key holders.
-const MAX_CANDIDATES: usize = 16;
+pub const MAX_CANDIDATES: usize = 16;
 /// The refusals after which a survey ends, since the other servers would refuse as well.
 const MAX_REFUSALS: usize = 3;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 
 use super::Session;
 use super::link::Backoff;
-use super::survey::Survey;
-use super::tally::find_median;
+use super::survey::{MAX_CANDIDATES, Survey};
+use super::tally::find_majority_offset;
 use super::view::{View, verify_proof};
 use crate::client::Context;
 use crate::directory::Directory;
@@ -185,23 +185,29 @@ impl Synchronizer<'_> {
         }))
     }
 
-    /// Adopts the median time of several servers, if one server's `suggested_offset` is far from the
+    /// Adopts the time of a majority of a survey's servers, if one server's `suggested_offset` is far from the
     /// current one. Acknowledgements do this too, but a slow clock may not reach its first round for minutes.
     async fn correct_clock(&self, suggested_offset: i64) {
         let Some(view) = self.get_view() else { return };
-        let current_offset = self.session.get_clock_offset();
-        if suggested_offset.abs_diff(current_offset) < view.get_parameters().round_millis / 10 {
+        let (current_offset, tolerance) = (self.session.get_clock_offset(), view.get_parameters().round_millis / 10);
+        if suggested_offset.abs_diff(current_offset) < tolerance {
             return;
         }
-        let required_count = view.epoch.get_committee_sizes().reconstruct_count;
+        let server_count = view.epoch.holders.len().min(MAX_CANDIDATES);
+        let has_agreement = |sorted: &[i64]| {
+            sorted
+                .windows(server_count / 2 + 1)
+                .any(|majority| majority[0].abs_diff(majority[server_count / 2]) < tolerance)
+        };
         let request = Request::GetEpoch { next_position: self.verifier.get_next_position() };
         let (mut survey, mut offsets) = (Survey::new(self.session, Some(&view), &[], &request), Vec::new());
-        while offsets.len() < required_count
+        while !has_agreement(&offsets)
             && let Some(exchange) = survey.receive_response().await
         {
             offsets.extend(exchange.estimate_offset(current_offset));
+            offsets.sort_unstable();
         }
-        if let Some(offset) = find_median(offsets, required_count) {
+        if let Some(offset) = find_majority_offset(current_offset, offsets, server_count) {
             self.session.set_clock_offset(offset);
             // Wakes the round loop, which sleeps by the old offset.
             self.views.send_modify(|_| {});

@@ -18,10 +18,12 @@ pub fn estimate_offset(current_offset: i64, server_millis: u64, sent_millis: u64
     offset.clamp(-MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS)
 }
 
-/// Returns the median of `offsets`, if there are at least `min_count`.
-pub fn find_median(mut offsets: Vec<i64>, min_count: usize) -> Option<i64> {
+/// Moves `current_offset` only as far as the `offsets` of a majority of `server_count` servers all lie on that side.
+/// A minority thus cannot move it by delaying the other answers. Returns `None` without a majority of answers.
+pub fn find_majority_offset(current_offset: i64, mut offsets: Vec<i64>, server_count: usize) -> Option<i64> {
     offsets.sort_unstable();
-    offsets.get(offsets.len() / 2).copied().filter(|_| offsets.len() >= min_count)
+    let (lower_bound, upper_bound) = (offsets.iter().nth_back(server_count / 2)?, offsets.get(server_count / 2)?);
+    Some(current_offset.max(*lower_bound).min(*upper_bound))
 }
 
 /// Returns the most frequent value, and the lowest among equals, if it occurs at least `min_count` times.
@@ -147,8 +149,9 @@ impl Tally {
         values.get(values.len().checked_sub(self.sizes.reconstruct_count)?).copied()
     }
 
-    pub fn find_clock_offset(&self) -> Option<i64> {
-        find_median(self.iter_answers().map(|answer| answer.clock_offset).collect(), self.sizes.reconstruct_count)
+    pub fn find_clock_offset(&self, current_offset: i64) -> Option<i64> {
+        let offsets = self.iter_answers().map(|answer| answer.clock_offset).collect();
+        find_majority_offset(current_offset, offsets, self.sizes.member_count)
     }
 }
 
@@ -185,7 +188,7 @@ mod tests {
     fn six_false_answers_change_no_agreed_value() {
         let tally = create_tally(&[(6, Err(Refusal::Backlog), 999, Outcome::Lost), (9, Ok(()), 5, Outcome::Delivered)]);
         assert_eq!(tally.list_outcomes(), [(8, Outcome::Delivered)]);
-        assert_eq!((tally.find_status().unwrap().row_count, tally.find_clock_offset()), (5, Some(5)));
+        assert_eq!((tally.find_status().unwrap().row_count, tally.find_clock_offset(0)), (5, Some(5)));
         assert!(!tally.is_saved() && tally.is_committee_failing());
     }
 
@@ -196,8 +199,20 @@ mod tests {
         assert!(!create_tally(&[(7, Err(Refusal::StorageFull), 0, Outcome::Pending)]).is_committee_failing());
         let tally = create_tally(&[(6, Ok(()), 0, Outcome::Lost)]);
         assert!(
-            tally.list_outcomes().is_empty() && tally.find_status().is_none() && tally.find_clock_offset().is_none()
+            tally.list_outcomes().is_empty() && tally.find_status().is_none() && tally.find_clock_offset(0).is_none()
         );
+    }
+
+    #[test]
+    fn only_a_majority_of_the_whole_committee_moves_the_clock() {
+        for (false_count, false_offset) in (0..=8).flat_map(|count| [(count, 0), (count, 999)]) {
+            for honest_count in 0..=15 - false_count {
+                let groups = [(false_count, false_offset), (honest_count, 5)];
+                let tally = create_tally(&groups.map(|(count, offset)| (count, Ok(()), offset, Outcome::Pending)));
+                let expected = if false_count == 8 { false_offset as i64 } else { 5 };
+                assert_eq!(tally.find_clock_offset(5).unwrap_or(5), expected, "groups is {groups:?}");
+            }
+        }
     }
 
     #[test]

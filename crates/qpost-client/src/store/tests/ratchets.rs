@@ -96,11 +96,24 @@ fn two_copies_of_a_sender_share_no_ciphertext_block_for_the_same_text() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.send_message(&bob, "first", 0);
     alice.queue_message(&bob, &"x".repeat(1000));
-    let [left, right] = [7, 8]
-        .map(|seed| Party::open(alice.disk.copy_contents(), seed).submit_cell(1, CellResult::Delivered).unwrap().1);
+    let copies = [7, 8].map(|seed| Party::open(alice.disk.copy_contents(), seed));
+    let [left, right] = copies.each_ref().map(|copy| copy.submit_cell(1, CellResult::Delivered).unwrap().1);
     let equal_count = left.iter().zip(&right).filter(|(left, right)| left == right).count();
     // The headers have about 50 bytes.
     assert!(left.len() > 1000 && equal_count < 64, "{equal_count} of {} bytes are equal", left.len());
+    // CBC with a repeated key reveals a relation of two plaintext blocks only if two ciphertext blocks are equal.
+    let blocks = std::collections::BTreeSet::from_iter(left[64..].windows(16));
+    assert!(right[64..].windows(16).all(|block| !blocks.contains(block)));
+
+    // Even for the same frame, the bodies that servers publish agree only in the round's tag.
+    let frame = decode(&left).unwrap();
+    let [left, right] = copies
+        .each_ref()
+        .map(|copy| copy.update(|records| Ok(copy.secret.seal_body(&bob.contact, 1, &frame, &mut records.rng))));
+    assert_eq!(Vec::from_iter((0..left.len()).filter(|&index| left[index] == right[index])), [0]);
+    let distance: u32 = left.iter().zip(&right).map(|(left, right)| (left.value() ^ right.value()).count_ones()).sum();
+    // The standard deviation is 93.
+    assert!(distance.abs_diff(31 * left.len() as u32 / 2) < 500, "distance is {distance}");
 }
 
 #[test]
