@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use qpost_field::Fp;
 use qpost_protocol::parameters::CommitteeSizes;
+use qpost_protocol::submission::CellShare;
 use qpost_protocol::{ServerId, ServerSet};
 
 type Piece<'a> = (ServerId, &'a [Fp]);
@@ -12,7 +13,7 @@ type Piece<'a> = (ServerId, &'a [Fp]);
 /// The result of [`Listings::join_pieces`].
 #[derive(PartialEq, Eq)]
 pub(super) enum Outcome {
-    Joined(Vec<Fp>),
+    Joined(CellShare),
     /// The pieces would have yielded an honest client's share.
     Refuted,
     /// No further piece can help, but the client may be honest.
@@ -57,7 +58,7 @@ impl Listings {
         pieces: &[Piece<'_>],
         is_last: bool,
         allow_search: impl FnOnce() -> bool,
-        join: impl Fn(&[Piece<'_>], &mut dyn FnMut() -> bool) -> Option<Vec<Fp>>,
+        join: impl Fn(&[Piece<'_>], &mut dyn FnMut() -> bool) -> Option<CellShare>,
     ) -> Outcome {
         let select_pieces = |listed: &ServerSet| {
             let own = Vec::from_iter(pieces.iter().copied().filter(|&(member, _)| listed.contains(member)));
@@ -91,6 +92,7 @@ mod tests {
     use super::*;
 
     const SIZES: CommitteeSizes = CommitteeSizes { member_count: 15, save_count: 11, reconstruct_count: 7 };
+    const SHARE: CellShare = CellShare { nonce: [Fp::ZERO; 2], elements: Vec::new() };
 
     fn create_servers(ids: impl IntoIterator<Item = u16>) -> ServerSet {
         ids.into_iter().map(ServerId).collect()
@@ -113,7 +115,7 @@ mod tests {
         let join = |pieces: &[Piece<'_>], allow_search: &mut dyn FnMut() -> bool| {
             let count_right = |pieces: &[Piece<'_>]| pieces.iter().filter(|(id, _)| right.contains(&id.0)).count();
             let is_decodable = 2 * count_right(pieces) >= pieces.len() + 7;
-            (is_decodable || (allow_search() && count_right(&pieces[..pieces.len().min(11)]) >= 7)).then(Vec::new)
+            (is_decodable || (allow_search() && count_right(&pieces[..pieces.len().min(11)]) >= 7)).then_some(SHARE)
         };
         let listings = Listings::new(&committees, &members, &create_servers(senders), SIZES).unwrap();
         listings.join_pieces(&pieces, false, || may_search, join)
@@ -121,8 +123,8 @@ mod tests {
 
     #[test]
     fn cheaters_of_other_committees_cannot_prevent_the_join() {
-        assert!(join_from(45..60, 45..60, 45..60, 0..60, false) == Outcome::Joined(Vec::new()));
-        assert!(join_from(45..56, 45..56, 49..56, 0..60, true) == Outcome::Joined(Vec::new()));
+        assert!(join_from(45..60, 45..60, 45..60, 0..60, false) == Outcome::Joined(SHARE));
+        assert!(join_from(45..56, 45..56, 49..56, 0..60, true) == Outcome::Joined(SHARE));
     }
 
     #[test]
