@@ -115,4 +115,5 @@ most 62 of 19,998 honest polls were displaced, and the batches rose from about 1
   is partly down looks the same. A client that always sends those has about 16 forwarded per round instead of one.
 - If its members' shares are also inconsistent, each holder tries up to 330 subsets of the pieces. That took 0.9 ms in the
   test profile. A budget of two searches per client lowers the calculated cost of 1,667 such clients from 23 to 3 s per attempt.
+  Each of its four committees needs its own search, so a client that saves with all of them costs four times that.
 - A client that forces a correction is not penalized, since a cheating dealer could frame it.

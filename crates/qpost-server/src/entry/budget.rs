@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 
-/// Allows one search for the older submissions of each client. A successful search counts too, since a client can make
+/// Allows the search for one older submission of each client. A successful search counts too, since a client can make
 /// it succeed on the last subset.
 #[derive(Default)]
 pub(super) struct SearchBudget {

@@ -45,7 +45,6 @@ struct MissingShare {
     listings: Listings,
     /// The number of pieces from which joining has failed.
     tried_piece_count: usize,
-    has_searched: bool,
 }
 
 /// The missing shares by epoch.
@@ -126,8 +125,7 @@ fn open_batches(node: &Node, view: &LedgerView, round: Round) -> (JoinedShares, 
             if let Outcome::Joined(share) = outcome {
                 shares.insert(id, share);
             } else if id.round == round {
-                missing
-                    .insert((epoch.number, id), MissingShare { listings, tried_piece_count: 0, has_searched: false });
+                missing.insert((epoch.number, id), MissingShare { listings, tried_piece_count: 0 });
             } else if outcome == Outcome::Refuted || refuted_clients.contains(&id.client) {
                 refuted_clients.insert(id.client);
                 joined.refuted.entry(epoch.number).or_default().insert(id);
@@ -174,10 +172,12 @@ fn join_answers(
                 continue;
             }
             let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
-            let allow_search = || !std::mem::replace(&mut entry.has_searched, true);
-            let outcome = entry.listings.join_pieces(&pieces, is_last, allow_search, |pieces, allow_search| {
-                join_pieces(epoch, id, holder_index, &link_key, pieces, allow_search)
-            });
+            let outcome = entry.listings.join_pieces(
+                &pieces,
+                is_last,
+                || true,
+                |pieces, allow_search| join_pieces(epoch, id, holder_index, &link_key, pieces, allow_search),
+            );
             match outcome {
                 Outcome::Joined(share) => _ = joined.held.entry(epoch.number).or_default().insert(id, share),
                 Outcome::Refuted => _ = joined.refuted.entry(epoch.number).or_default().insert(id),

@@ -51,8 +51,8 @@ impl Listings {
 
     /// Passes each committee's `pieces` to `join`, the most first. Its second argument tells whether it may search subsets.
     ///
-    /// At most one committee searches, and only if `allow_search` returns true. Unless `is_last`, its pieces must be
-    /// complete: those of all listing members, or `save_count`.
+    /// `allow_search` is asked at most once, and its answer holds for every committee. Unless `is_last`, it is asked only
+    /// if each committee's pieces are complete: those of all listing members, or `save_count`.
     pub fn join_pieces(
         &self,
         pieces: &[Piece<'_>],
@@ -66,22 +66,22 @@ impl Listings {
         };
         let mut groups = Vec::from_iter(self.committees.iter().map(select_pieces));
         groups.sort_by_key(|(_, own)| Reverse(own.len()));
-        let (mut allow_search, mut is_search_denied) = (Some(allow_search), false);
-        for (is_complete, own) in &groups {
+        let is_complete = groups.iter().all(|&(is_complete, _)| is_complete);
+        let (mut allow_search, mut is_search_allowed) = (Some(allow_search).filter(|_| is_complete || is_last), None);
+        for (_, own) in &groups {
             let mut request_search = || {
-                let Some(allow_search) = allow_search.take_if(|_| *is_complete || is_last) else { return false };
-                is_search_denied = !allow_search();
-                !is_search_denied
+                is_search_allowed = is_search_allowed.or(allow_search.take().map(|allow_search| allow_search()));
+                is_search_allowed == Some(true)
             };
             if let Some(share) = join(own, &mut request_search) {
                 return Outcome::Joined(share);
             }
         }
-        if !groups.iter().all(|&(is_complete, _)| is_complete) {
+        if !is_complete {
             return Outcome::Incomplete;
         }
         let is_conclusive = self.has_enough_senders || groups.iter().all(|(_, own)| own.len() >= self.save_count);
-        if is_conclusive && !is_search_denied { Outcome::Refuted } else { Outcome::Failed }
+        if is_conclusive && is_search_allowed != Some(false) { Outcome::Refuted } else { Outcome::Failed }
     }
 }
 
@@ -134,6 +134,17 @@ mod tests {
         assert!(join_from(45..60, 45..55, 49..60, 0..60, true) == Outcome::Incomplete);
         assert!(join_from(45..53, 45..53, 47..53, 0..53, true) == Outcome::Failed);
         assert!(join_from(45..56, 45..56, 49..56, 0..60, false) == Outcome::Failed);
+    }
+
+    #[test]
+    fn cheating_committee_does_not_use_up_the_search() {
+        let (committees, members) = ([0, 15].map(|first| create_servers(first..first + 15)), create_servers(0..26));
+        let pieces = Vec::from_iter(members.iter().map(|id| (id, &[][..])));
+        let join = |pieces: &[Piece<'_>], allow_search: &mut dyn FnMut() -> bool| {
+            (allow_search() && pieces[0].0.0 == 15).then(Vec::new)
+        };
+        let listings = Listings::new(&committees, &members, &members, SIZES).unwrap();
+        assert!(listings.join_pieces(&pieces, false, || true, join) == Outcome::Joined(Vec::new()));
     }
 
     #[test]
