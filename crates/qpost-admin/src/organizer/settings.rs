@@ -74,7 +74,7 @@ impl ParameterChanges {
         let capacities = parameters.client_capacity..=MAX_CLIENT_CAPACITY;
         parameters.client_capacity = self.client_capacity.unwrap_or(parameters.client_capacity);
 
-        let code_lanes = select_code_lanes(server_count, get_threshold(server_count), parameters.column_count);
+        let code_lanes = select_code_lanes(server_count, get_threshold(server_count), parameters.column_count.max(1));
         let row_bytes = parameters.with_code_lanes(code_lanes).get_row_bytes();
         let min_budget_bytes = row_bytes.saturating_mul(parameters.retention_rounds);
         let is_storage_changed = self.retention_rounds.or(self.storage_budget_bytes).is_some();

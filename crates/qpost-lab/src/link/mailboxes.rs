@@ -26,7 +26,9 @@ impl StoredMailboxes {
         for file_name in disk.list_files("results/")?.into_iter().rev() {
             let bytes = disk.read_file(&file_name)?.unwrap_or_default();
             let Some(&version) = bytes.first() else { continue };
-            if let Ok((_, _, shares)) = decode_record::<(u64, Vec<Elements>, MailboxShares)>(version, &bytes) {
+            if let Ok((_, _, shares)) =
+                decode_record::<(u64, BTreeMap<usize, Vec<Elements>>, MailboxShares)>(version, &bytes)
+            {
                 return Ok(Some(Self { file_name, shares }));
             }
         }
