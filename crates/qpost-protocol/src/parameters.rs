@@ -127,7 +127,7 @@ impl Parameters {
 
     /// Returns the size of one server's share of a dropbox row.
     pub fn get_row_bytes(&self) -> u64 {
-        (self.get_group_count() * STORED_CELL_ELEMENTS * size_of::<u32>()) as u64
+        self.get_group_count().saturating_mul(STORED_CELL_ELEMENTS * size_of::<u32>()) as u64
     }
 
     /// Returns the number of codewords in a dropbox row.
