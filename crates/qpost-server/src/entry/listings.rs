@@ -141,10 +141,10 @@ mod tests {
         let (committees, members) = ([0, 15].map(|first| create_servers(first..first + 15)), create_servers(0..26));
         let pieces = Vec::from_iter(members.iter().map(|id| (id, &[][..])));
         let join = |pieces: &[Piece<'_>], allow_search: &mut dyn FnMut() -> bool| {
-            (allow_search() && pieces[0].0.0 == 15).then(Vec::new)
+            (allow_search() && pieces[0].0.0 == 15).then_some(SHARE)
         };
         let listings = Listings::new(&committees, &members, &members, SIZES).unwrap();
-        assert!(listings.join_pieces(&pieces, false, || true, join) == Outcome::Joined(Vec::new()));
+        assert!(listings.join_pieces(&pieces, false, || true, join) == Outcome::Joined(SHARE));
     }
 
     #[test]
