@@ -77,6 +77,8 @@ pub(crate) struct Correction {
     pub invalid: Vec<usize>,
     /// The invalid inputs that `threshold` cheating dealers and delayed messages could have caused, in ascending order.
     pub ambiguous: Vec<usize>,
+    /// The invalid inputs that could be valid with more present dealers, refuted or not, in ascending order.
+    pub unproven: Vec<usize>,
 }
 
 /// The verified dealings of some sharings.
@@ -160,7 +162,11 @@ async fn decode_sharings<C: Channel>(
         Vec::from_iter(BTreeSet::from_iter(columns.into_iter().map(|column| inputs[column])))
     };
     let ambiguous = list_inputs(invalid_columns.iter().copied().filter(is_ambiguous).collect());
-    Ok(Correction { invalid: list_inputs(invalid_columns), ambiguous })
+    let is_unproven = |&column: &usize| {
+        decoder.get_present_dealers(column).len() < quorum + threshold || unconfirmed.contains(&column)
+    };
+    let unproven = list_inputs(invalid_columns.iter().copied().filter(is_unproven).collect());
+    Ok(Correction { invalid: list_inputs(invalid_columns), ambiguous, unproven })
 }
 
 /// Has every holder deal `[row, 1; column]`, where a column is an index into `inputs`, and verifies the degrees.

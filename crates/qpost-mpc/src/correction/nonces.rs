@@ -45,7 +45,7 @@ pub(super) async fn erase_conflicting_shares<C: Channel>(
     inputs: &[usize],
 ) -> Result<(), MpcError> {
     let own_nonces = nonces.shares.clone().unwrap_or_default();
-    let Correction { invalid, ambiguous } =
+    let Correction { invalid, ambiguous, .. } =
         decode_sharings(session, &mut nonces, dealt, inputs, Decoding::Verified).await?;
     sharings.holders = nonces.holders;
     sharings.shares = sharings.shares.take().zip(nonces.shares).map(|(mut shares, decoded_nonces)| {

@@ -85,6 +85,9 @@ impl Fixture {
         for (id, result) in self.run_correction().await {
             let ((correction, shares), mut expected) = (result.unwrap(), self.expected[&id].clone());
             assert_eq!((&correction.invalid[..], correction.ambiguous.len()), (invalid, ambiguous_count));
+            assert!(correction.ambiguous.iter().all(|input| correction.unproven.contains(input)));
+            // Among 16 of 20 dealers, t cheaters can make any input fail, whoever refutes it.
+            assert!(self.refuted.is_empty() || correction.unproven == invalid);
             invalid.iter().for_each(|&input| expected[input].fill(Fp::ZERO));
             assert!(shares == expected, "server {id} has wrong shares");
         }

@@ -62,6 +62,8 @@ pub struct Shuffled {
     pub rejected: Vec<usize>,
     /// The rejected submissions whose clients may be honest. Each shrinks the anonymity set.
     pub ambiguous: Vec<usize>,
+    /// The entries of `rejected` that could be valid with more holders, in ascending order. They must stay pending.
+    pub unproven: Vec<usize>,
     /// The hash of the attempt's dealer sets, coins and opened values.
     pub transcript: Digest,
     /// A public coin, drawn after the shuffle was fixed. The leader can choose among several.
@@ -164,6 +166,7 @@ async fn run_shuffle<C: Channel>(
     Ok(Shuffled {
         rejected: valid.rejected,
         ambiguous: valid.ambiguous,
+        unproven: valid.unproven,
         transcript: session.get_transcript(),
         coin,
         lanes: layout.get_lanes(),

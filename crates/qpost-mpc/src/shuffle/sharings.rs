@@ -19,6 +19,8 @@ pub(super) struct Sharings {
     pub invalid: Option<Vec<usize>>,
     /// The invalid submissions whose clients may be honest.
     pub ambiguous: Vec<usize>,
+    /// The invalid submissions that could be valid with more holders.
+    pub unproven: Vec<usize>,
     max_ambiguous_count: usize,
 }
 
@@ -43,6 +45,7 @@ impl Sharings {
             groups: groups.iter_mut().map(take_sharings).collect::<Result<_, _>>()?,
             invalid: None,
             ambiguous: Vec::new(),
+            unproven: Vec::new(),
             max_ambiguous_count,
         })
     }
@@ -54,6 +57,7 @@ impl Sharings {
             let correction = correct_sharings(session, sharings, nonces.as_deref(), Decoding::Verified, lanes).await?;
             invalid.extend(correction.invalid.iter().map(|index| submission_count + index));
             self.ambiguous.extend(correction.ambiguous.iter().map(|index| submission_count + index));
+            self.unproven.extend(correction.unproven.iter().map(|index| submission_count + index));
             submission_count += sharings.input_count;
         }
         // Each rejection that dealers may have caused shrinks the anonymity set.

@@ -26,6 +26,7 @@ pub(super) struct ValidCells {
     pub kept_count: Tensor,
     pub rejected: Vec<usize>,
     pub ambiguous: Vec<usize>,
+    pub unproven: Vec<usize>,
 }
 
 /// Requests the masks of [`validate_cells`]: one for each input plane, and one for their combination.
@@ -74,6 +75,7 @@ pub(super) async fn validate_cells<C: Channel>(
         kept_count: block_counts.sum_rows(),
         rejected,
         ambiguous: inputs.sharings.ambiguous,
+        unproven: inputs.sharings.unproven,
     })
 }
 

@@ -58,8 +58,6 @@ impl Holdings {
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
     pub inputs: SubmissionSet,
-    /// The inputs that one of `holders` lacks.
-    pub incomplete: SubmissionSet,
     /// The servers that deal in a correction.
     pub holders: ServerSet,
     /// The holders that deal first, which lack no input. Without any, the attempt starts with a correction.
@@ -137,7 +135,7 @@ pub fn select_inputs(
     complete.for_each(|&(id, held)| _ = complete_by_digest.entry(held.nonce_digest).or_default().insert(id));
     let (nonce_digest, complete) = complete_by_digest.into_iter().max_by_key(|(_, ids)| ids.len()).unwrap_or_default();
     let dealers = select_dealers(complete, &holders, quorum + threshold);
-    (!inputs.is_empty()).then_some(Selection { inputs, incomplete, holders, dealers, nonce_digest })
+    (!inputs.is_empty()).then_some(Selection { inputs, holders, dealers, nonce_digest })
 }
 
 #[cfg(test)]
@@ -170,9 +168,9 @@ pub(super) mod tests {
     #[test]
     fn few_incomplete_holders_deal_only_in_a_correction() {
         let selection = select_from(&create_holdings(20, |server, client| server < 2 && client == 5), false);
-        let (inputs, incomplete) = (create_set(0..100), create_set([5]));
+        let inputs = create_set(0..100);
         let (holders, dealers) = (create_servers(0..20), create_servers(2..20));
-        assert_eq!(selection, Some(Selection { inputs, incomplete, holders, dealers, nonce_digest: [0; 32] }));
+        assert_eq!(selection, Some(Selection { inputs, holders, dealers, nonce_digest: [0; 32] }));
     }
 
     #[test]
@@ -225,7 +223,7 @@ pub(super) mod tests {
         let mut holdings = create_holdings(20, |server, client| server == 0 || (server == 1 && client > 40));
         holdings[1].is_supplied = false;
         let selection = select_from(&holdings, false).unwrap();
-        assert_eq!((selection.holders, selection.incomplete), (create_servers(2..20), create_set([])));
+        assert_eq!((selection.holders, selection.dealers), (create_servers(2..20), create_servers(2..20)));
     }
 
     #[test]

@@ -132,16 +132,31 @@ pub fn build_input_groups(
 
 /// Returns the accepted and the rejected submissions, from the ascending indices of the invalid ones.
 ///
-/// An invalid submission that some holders lack stays pending until it is overdue, since they may yet receive it.
-pub fn classify_submissions(state: &LedgerState, inputs: &Inputs, invalid: &[usize]) -> (SubmissionSet, SubmissionSet) {
+/// An `unproven` submission is neither, and stays pending: a leader can choose holders among which a saved one fails.
+pub fn classify_submissions(inputs: &Inputs, invalid: &[usize], unproven: &[usize]) -> (SubmissionSet, SubmissionSet) {
     let (mut accepted, mut rejected) = (SubmissionSet::default(), SubmissionSet::default());
-    let submissions = inputs.values().flat_map(|selection| selection.inputs.iter().map(move |id| (id, selection)));
-    for (index, (id, selection)) in submissions.enumerate() {
+    for (index, id) in inputs.values().flat_map(|selection| selection.inputs.iter()).enumerate() {
         if invalid.binary_search(&index).is_err() {
             accepted.insert(id);
-        } else if !selection.incomplete.contains(id) || is_overdue(state, id) {
+        } else if unproven.binary_search(&index).is_err() {
             rejected.insert(id);
         }
     }
     (accepted, rejected)
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::ClientId;
+
+    use super::*;
+
+    #[test]
+    fn unproven_submission_is_neither_accepted_nor_rejected() {
+        let create_set = |clients: &[u32]| -> SubmissionSet {
+            clients.iter().map(|&client| SubmissionId { round: 7, client: ClientId(client) }).collect()
+        };
+        let inputs = Inputs::from([(0, Selection { inputs: create_set(&[0, 1, 2]), ..Selection::default() })]);
+        assert_eq!(classify_submissions(&inputs, &[1, 2], &[1]), (create_set(&[0]), create_set(&[2])));
+    }
 }

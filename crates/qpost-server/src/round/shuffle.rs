@@ -47,7 +47,7 @@ pub async fn run_shuffle(
     check_losses(&current, omitted_count, &manifest.inputs, &shuffled.ambiguous)?;
 
     node.report_phase(round, Phase::Seal);
-    let (accepted, rejected) = classify_submissions(state, &manifest.inputs, &shuffled.rejected);
+    let (accepted, rejected) = classify_submissions(&manifest.inputs, &shuffled.rejected, &shuffled.unproven);
     let seal = Seal { round, accepted, rejected, coin: shuffled.coin, layout: shuffled.shares.get_layout() };
     let action =
         attempt.build_action(manifest.participants, shuffled.lanes, shuffled.transcript, ActionKind::Seal(seal));
