@@ -1,87 +1,166 @@
-# Review of the six invariants
+# Reviews of the six invariants
 
-This is a review by a language model that wrote none of the reviewed code. It is not an audit. It compares the code with
-the [invariants](../docs/threat-model.md#invariants), and with the source of the libraries that they rely on. The same
-model wrote most of the fixes, and nobody else has reviewed those.
+These are reviews by language models that wrote none of the code that they reviewed. **They are no audit**, and the protocol
+has no security proof. They compare the code with the [invariants](../docs/threat-model.md#invariants). The adversary is any t
+servers that cheat actively, former servers, colluding clients, and control of the network. Figures are for 500 servers and 5,000
+clients. A finding without a test was confirmed only by reading.
 
-## What was read
+| review | findings | subject | who wrote the fixes |
+|---|---|---|---|
+| First | A to G, 1 to 8 | The first complete system, and the libraries that it relies on | Mostly the reviewer. The later reviews read them. |
+| Computation | M1 to M7 | The joint computation, after its optimizations | Other models |
+| Ledger | L1 to L8 | The ledger, the chain, entry and the client | Other models |
+| Fixes | R1 to R5 | The fixes of the M and L findings, and the changes made beside them | Other models |
 
-| crate | read | not read |
-|---|---|---|
-| `qpost-mpc` | All protocol code, with slices, witnesses and the kept-only second stage | The in-memory network |
-| `qpost-server` | `attempt`, `round`, `ledger`, `entry`, `gateway`, `guest`, epoch keys | Joining, leaving, monitoring, the supervisor |
-| `qpost-protocol` | All | |
-| `qpost-client` | `session`, `polling`, `conversation`, the envelope, cover cells, and the store's sending, receiving and ratchets | The store's encryption, backups, the local API and the web page |
-| `qpost-net` | Handshake, records, frames | The mesh |
-| `qpost-consensus` | The Malachite adapter, voter, log, store, gate and catch-up | The vote pool |
-
-`qpost-field`, `qpost-dropbox` and `qpost-admin` were not reviewed. Figures are for 500 servers and 5,000 clients.
+Every review found violations, and several were in the fix of an earlier one: M3, M4, L2, L3 and R3. Expect further flaws,
+above all in the newest parts.
 
 ## Open findings
 
-Each was confirmed by reading the code, and none has a test.
+An open finding is a violation of an invariant within its stated tolerance, as opposed to a
+[limit](../docs/threat-model.md#limits) that the threat model states. Some limits do fall short of an invariant under t cheaters:
+five in a committee can lose its submissions, false accusers can stop all commits, and a committee can expose polls of expired mail.
 
-| | invariant | finding | size | remedy |
-|---|---|---|---|---|
-| 1 | 2 | `Attestation::verify_epoch` bounds t by the verifier's last epoch or invitation. After growth, fewer than 20% of the current servers can forge an epoch whose keys they hold, and read the client's recipients. | 51 servers deceive a client that was last online at 250 servers, if it asks one of them first. | Ask several servers and take the highest t, as the monitor does. Or let the organizer's parameters expire. |
-| 2 | 5 | `close_tally` adopts the committee's median clock without a bound. Jumps of one retention period expire the outbox, and two delete the cells that wait to be polled. A jump also postpones a peer's next stand-alone receipt or session request to the false time. | It takes 8 of the 15 members. A random 20% also sets the clock in about 0.7% of the epoch downloads, until the next acknowledgements. Recipients stay hidden. | Count retention and delays on the local clock, and confirm a large correction with more servers. |
-| 3 | 5 | A saved submission can expire. A superseded epoch closes after 10 seals without one of its submissions, or after 40. | 9 committee members, or over 150 key holders, must be down for that long. The sender resends, but only once it is online. | None: this is the price of erasing epoch keys. |
-| 4 | none | A client accepts t + 1 precommits, which do not prove a decision (see fixed finding B). | A cheating proposer can give it a valid but undecided epoch. Its threshold and keys are genuine. Its submissions may fail until the next epoch. | Attest with t + n / 3 signers, 2.7 times the bytes. |
-| 5 | none | One client can harm others. Different poll targets for different servers fail each round's first poll attempt. Wrong MACs leave 20% of the servers out of the polls. | One more attempt per round, or fewer lanes. | Always report fingerprints, at 8 bytes per fetch. |
-| 6 | none | A leader can omit any older submission and any fetch, and nothing accuses it. It can also name unboundedly many windows through `PollInputs::rows`. | One round of delay per turn as leader. An 8 MiB manifest costs about 6e9 comparisons. | Check omissions of all ages, and bound `rows.end`. |
-| 7 | none | Memory is bounded per peer, and not in total. | Each member can hold two incomplete frames of 256 MiB, and as much for each message kind of the current exchange. | A frame limit per topic. |
-| 8 | none | `OlmSession` copies ratchet keys into `serde_json::Value` and growing buffers, which are not wiped. | Old keys can stay in freed memory. | A library interface that takes a random generator. |
+**None is known.** That is the result of reading, and no proof. The fixes of R1 to R5 were read once, by the model that found
+those findings. They have unit tests, but no test runs their attacks against whole servers. M7 and 8 have no test.
 
-## Fixed findings
+These findings ended as limits, wholly or in part. The code does not prevent them, and the threat model gives each size.
+
+| finding | what remains |
+|---|---|
+| R1 | Five cheaters in a client's committee can lose a submission that it has saved. A random fifth of the servers has them in 16% of the committees. Invariant 5 thus tolerates 4 of 15 members, and not any t servers. |
+| 6, M5 | Cheaters can remove half of a round's submissions, and more if they control the network or such committees. That shrinks the anonymity set, and delays the cells. |
+| R4, R5 | A bad client's cells can stay pending, and cost each round a correction or a first attempt. |
+| M2 | Two running copies of a client can poll the same column, which shows that the poll is real. |
+| R3 | Eight cheaters in one of a client's other committees can delay a submission that needs a search of subsets. |
+| 2 | A majority of a committee can shift its client's clock by an hour. |
+| 3, L3, L6 | A saved submission is dropped after a retention period, or after about 35 hours in which cheaters start epochs and release none. |
+| L1 | More than two thirds of an old membership can strand a new or outdated server. |
+| L4 | Servers can withhold a client's revocation, but not forge one. |
+| L5, L7, L8 | Cheaters can lengthen the chain by 17 MB a day, and lower its tolerance of lost disks. An unused restart order stays valid for clients. |
+| M6 | Reading a mailbox needs more servers than polls do. |
+
+## What was read
+
+| crate | read | read by no review |
+|---|---|---|
+| `qpost-mpc` | All protocol code in the first review, and nearly all again in the second. The review of the fixes read the correction, the nonces, the shuffle's inputs and validation, and the polls' digits. | The in-memory network, the cost model. Later changes to `tensor`, `shuffle/shares` and `poll/index_line`. |
+| `qpost-server` | `attempt`, `round`, `ledger`, `chain`, `entry`, `gateway`, `guest`, `limits`, `routing`, `membership` | `monitoring`, `membership/presence`, the supervisor. Later changes to `attempt/evidence`. |
+| `qpost-protocol` | All in the first review. Later `input`, `submission`, `poll`, `reply`, `parameters`, `chain`, `epoch` and `code`. | Most later changes to `admission`, `restart` and `wire` |
+| `qpost-client` | `session`, `polling`, `conversation`, the envelope, cover cells, and the store's sending, receiving and ratchets | The store's encryption, backups, the local API and the web page. Later changes to the ratchet. |
+| `qpost-consensus` | The Malachite adapter, voter, log, store, gate and catch-up | The vote pool, and Malachite's own source |
+| `qpost-field` | The PRF, interpolation, decoding and the 31-bit encoding | Element arithmetic, kernels, roots, matrices |
+| `qpost-dropbox` | The requester, schedule, fingerprints and their verification | The store, the responder, rate limits |
+| `qpost-net` | Handshake, records, frames, limits per topic | The mesh's queues and pools, the listener. Later changes to the frame decoder. |
+| `qpost-admin` | The monitor's membership and survey, and changes to orders and restarts | The rest |
+| `qpost` | | All, including the allocator that wipes freed memory |
+
+## Findings of the first review
 
 | | invariant | finding | fix | test |
 |---|---|---|---|---|
-| A | 1 | **A leader could unmask the degree check.** Servers never compare their coins, and the mask was the same for all coins, so it cancelled in the difference of two openings. A poll leader with t servers could name only its victim's fetch, and solve for the polled rows. | Random dealings enter the check with weights from the coin (`request_coin_mask`). | `leader_that_sends_two_coins_cannot_unmask_the_degree_check`, which fails without the fix |
-| B | 4 | **A snapshot did not prove a decision.** One honest precommit shows a polka, which a later consensus round can overrule. Cheaters could move honest servers to an undecided seal. With 175 of them, two shuffles of the same submissions would be opened. | Each block of a [snapshot](signer-chain.md#snapshots) needs a quorum of its members. The first fix, t + n / 3 signers, also counted former servers. | `precommits_that_a_later_round_can_overrule_do_not_prove_a_snapshot` |
-| C | 1 | With one lane and 5t + 2 or more servers, two transcripts could both pass a verification. The zero mask of the constraints would then cancel. It affected 12 or 13 servers from a round's third attempt, and networks with t = 1. | A verification needs more than (n + t) / 2 servers. | `verification_fails_among_servers_that_another_transcript_could_match` |
-| D | 6 | **A few clients and servers could stop all rounds unaccused.** The leader preferred the dealers that lacked the fewest inputs, so cheaters' claims removed honest submissions, and all servers refused the manifest. | A second heuristic charges each missing input to the servers that lack it. The better result is used. | Replaced with the heuristic, by `clients_with_wrong_macs_cost_no_dealer_and_no_other_input` |
-| E | 6 | One server could exhaust every leader's memory, which held a map entry for each bit of a report of up to 256 MiB. | Only the smallest reports supply candidates. Reports and manifests have at most 8 MiB. | `invented_inputs_of_an_empty_epoch_are_no_candidates`, `oversized_report_and_manifest_are_not_stored` |
-| F | 6 | An entry committee could keep a client forever, by holding back the clock on which the client noticed an overdue epoch. | The epoch's age also counts on the monotonic clock. | `entry_committee_that_stops_the_clock_cannot_conceal_the_next_epoch`, which fails without the fix |
-| G | none | A proposed block that left no member active underflowed in `is_departure_allowed`, which panics in a debug build. | Saturating subtraction. | `departure_is_refused_when_the_only_active_member_is_excluded` |
+| A | 1 | **A leader could unmask the degree check.** The mask was the same for all coins, so it cancelled in the difference of two openings. A poll leader with t servers could solve for a victim's polled rows. | Random dealings enter the check with weights from the coin. See M4. | `leader_that_sends_two_coins_cannot_unmask_the_degree_check` |
+| B | 4 | **A snapshot did not prove a decision.** A later consensus round can overrule a precommit. With 175 honest servers on an undecided seal, two shuffles of the same submissions would be opened. | Each block of a [snapshot](signer-chain.md#snapshots) needs a quorum of its members. The first fix caused L2. | `precommits_that_a_later_round_can_overrule_do_not_prove_a_snapshot` |
+| C | 1 | With one lane and 5t + 2 or more servers, two transcripts could both pass a verification, and the constraints' mask would cancel. | A verification needs more than (n + t) / 2 servers. See M4. | `verification_fails_among_servers_that_another_transcript_could_match` |
+| D | 6 | **A few clients and servers could stop all rounds unaccused.** 10 servers and 53 clients made the leader omit 520 submissions, and all servers refused its manifest. | A second heuristic lowered that to 53. The [correction](bad-clients.md) has replaced both. | `clients_with_wrong_macs_cost_no_dealer_and_no_other_input` |
+| E | 6 | One server could exhaust every leader's memory, which held a map entry for each bit of a report. | Only the smallest reports supply candidates, and a report has at most 8 MiB. See M3. | `oversized_report_and_manifest_are_not_stored` |
+| F | 6 | An entry committee could keep a client forever, by holding back its clock. | The epoch's age also counts on the monotonic clock. | `entry_committee_that_stops_the_clock_cannot_conceal_the_next_epoch` |
+| G | none | A block that left no member active underflowed in `is_departure_allowed`. | Saturating subtraction | `departure_is_refused_when_the_only_active_member_is_excluded` |
+| 1 | 2 | After growth from 250 servers, 51 could forge an epoch for a returning client, and read its recipients. | The [chain of signer sets](signer-chain.md) | `growth_gives_a_fifth_of_the_servers_no_quorum_of_an_earlier_set` |
+| 2 | 5 | A committee could set its client's clock without a bound, which expired the outbox. | At most an hour, and only by a majority of all servers asked. It still applies to a shorter retention. | `servers_cannot_move_the_clock_by_more_than_an_hour`, `only_a_majority_of_the_whole_committee_moves_the_clock` |
+| 3 | 5 | A saved submission expired after 10 to 40 seals. | See L3. | `saved_message_is_read_when_nine_members_return_after_over_forty_seals` |
+| 4 | none | A client accepted an epoch on t + 1 precommits, which prove no decision. | Servers sign only decided statements. | `refuses_older_uncertified_and_weaker_epochs` |
+| 5 | none | One client's differing targets or wrong MACs cost all others an attempt or lanes. | A [broadcast of headers, and the correction](bad-clients.md) | `headers_have_a_source_only_if_the_reports_differ` |
+| 6 | none | A leader could omit any older submission, and name unboundedly many windows. | Windows are bounded, and an overdue omission needs an excuse. See M5. | `overdue_submission_is_omitted_only_with_an_excuse` |
+| 7 | none | Memory was bounded per peer, and not in total. | [Limits per topic, and shared pools](memory-limits.md) | `frame_above_its_topic_limit_needs_a_permit` |
+| 8 | none | Ratchet keys stayed in freed memory. | The pickle is opaque, and [freed memory is wiped](library-review.md). | None |
 
-Finding D, measured on `select_inputs`. Each colluding client's share is missing at the same 150 honest servers, and each
-cheater claims to lack other submissions. Servers refuse a manifest that omits over 500.
+## Findings in the computation
 
-| cheating servers | colluding clients | omitted before | omitted after |
-|---|---|---|---|
-| 10 | 53 | 520 | 53 |
-| 50 | 12 | 550 | 12 |
-| 100 | 7 | 600 | 7 |
+| | invariant | finding | fix | test |
+|---|---|---|---|---|
+| M1 | 1, 4 | **t dealers could alter an honest cell, and the validation then opened its recipient.** An honest holder that lacked a share counted as a correct dealer, although its error had been opened. It needed one delayed holder and at most 450 dealers, and exposed up to 50 cells per attempt. | A missing share is a [declared erasure](../docs/protocol/correction.md), which never counts. | `dealers_cannot_alter_an_input_that_an_honest_holder_lacks` |
+| M2 | 1 | **Two sharings of one input, mixed at the holders, opened their difference**: the polled rows, or the recipient. Four committee members could cause them by shifting the client's clock. A restored or copied client could too. | A client never prepares a round twice. Servers [reduce each input to one nonce](../docs/protocol/copies.md) before they open a syndrome. | `entry_committee_that_moves_the_clock_back_gets_no_second_sharing_of_a_round`, `member_that_mixes_two_sharings_gets_no_nonzero_syndrome`, `second_sharing_is_erased_before_any_syndrome_is_opened` |
+| M3 | 6 | E had returned for an epoch without honest submissions. 60 million reported bits took 3.0 GB and 20 s. | The nonempty reports must be a quorum first. | `invented_inputs_of_an_empty_epoch_are_no_candidates` |
+| M4 | 1, 4 | **Two coins removed the random factor of the syndrome check.** C's majority applied only after the shares were sent. From a round's third attempt, that exposed the input block of each published cell. | Every degree check needs that majority. | `two_coins_cannot_both_open_the_masked_syndromes` |
+| M5 | none | With one honest holder that lacked inputs, cheaters could shrink a round to one honest cell. | Servers refuse a seal that loses over half. Only a refutation by over t holders blames the client. | `rejections_of_honest_inputs_count_as_ambiguous`, `omissions_and_rejections_together_leave_half_of_the_round` |
+| M6 | none | The docs named 294 servers for reading, but a mailbox needs 328. A gateway had about 30,000 guesses of a fetch's MAC, and not one. | The docs. One part per gateway and client is verified. | `batch_has_one_guess_per_client_across_epochs` |
+| M7 | 1 | A publication's failed verification tested a guess of a (t + 1)-th share: one bit per lane and attempt. | Selectors and handed-over cells are verified before their product. | None |
 
-The charges alone did worse than the old rule where many honest servers lack the same half of the inputs, so both stay.
-An attack on both at once was not measured.
+A, C and M4 have one cause: a mask hides one combination, and the leader chooses how many coins there are. Any opening that
+follows a coin must stay masked if every server has another coin, or must follow a degree check.
 
-A and C have one cause: a mask hides one combination, and the leader chooses how many coins there are. Any new opening that
-follows a coin must stay masked if every server has another coin, or must follow a verification.
+## Findings in the ledger and the client
+
+| | invariant | finding | fix | test |
+|---|---|---|---|---|
+| L1 | 1, 2, 5 | **126 former and 41 current servers could replace the state of every current server**, with threshold 0. A third of the long-term keys of any statement attested a snapshot, whose parameters were not verified. | Chain keys [sign the whole state](signer-chain.md#snapshots). A server that has reached it only replays the later blocks. | `former_servers_cannot_attest_a_snapshot`, `base_state_must_match_its_statement_in_every_field` |
+| L2 | 4 | B's fix counted the keys of departed servers. | A block needs a quorum of the previous state's members. | `precommits_of_former_servers_do_not_prove_a_decision` |
+| L3 | 5 | The first fix of 3 closed an epoch after 20 seals with enough participants. One wiped and 4 absent members, or 51 accusers, then lost saved submissions. | An epoch [closes on its members' releases](closing-epochs.md), and never on the participants of seals. | `epoch_stays_open_while_the_awaited_participants_cannot_reconstruct`, `seals_of_all_servers_that_omit_a_submission_close_no_epoch`, `saved_submission_is_never_undeliverable_within_the_tolerance` |
+| L4 | none | Seven servers could mark any client as revoked for good, and so hide real revocations. | Clients verify the organizer's orders. | `servers_cannot_forge_a_revocation_or_hide_later_ones` |
+| L5 | none | 50 servers could add links to the chain without limit. | A token bucket | `reports_of_lost_keys_cause_one_handover_per_three_rounds_after_a_burst` |
+| L6 | none | Cheaters could keep so many epochs open that no snapshot fitted its frame. | The oldest epochs close at a size limit. | `oldest_epochs_close_when_the_open_ones_exceed_their_part_of_a_snapshot` |
+| L7 | none | The chain's tolerance ignored cheaters that refuse to sign. A signer that left before a handover was recorded kept its key. | The docs. A signer erases its key before it sends that signature. | `signers_erase_their_keys_before_a_handover_is_recorded_and_complete_it_after_a_crash` |
+| L8 | none | An unused restart order stays valid for clients. A stranded server still acknowledged submissions. | The docs. A server without a current certificate refuses submissions. | `server_without_a_current_certificate_refuses_submissions` |
+
+## Findings in the fixes
+
+| | invariant | finding | fix | test |
+|---|---|---|---|---|
+| R1 | 5 | **The cheaters of a client's four committees added up.** Holders pooled all pieces, so wrong ones from the three unused committees made a saved submission fail to join, in every round. With a random fifth, that affected 29% of the clients whenever the gateway's part was missing, and 69% if their own committee's cheaters lied too (a model that samples identifiers). M5's fix then blamed the client. | Pieces are joined and refuted within each committee. | `cheaters_of_other_committees_cannot_prevent_the_join`, `submission_is_refuted_only_by_pieces_that_would_join_an_honest_share` |
+| R2 | 5 | A member that returned from a partition did not name its shares of a later round, so key holders could erase the link key of a saved submission. | A batch names those clients. | `submission_of_a_later_round_is_deferred` |
+| R3 | 5 | R1's first fix had one search of subsets for all four committees. Eight cheaters in another committee could take it. | Each committee is searched. | `cheating_committee_does_not_use_up_the_search` |
+| R4 | 5 | **A cheating leader and one dealer could get chosen saved submissions rejected for good.** The leader named exactly 350 holders, and one declared an erasure. Members then deleted their shares, and an absent sender lost its message. The threat model called that a delay. | A submission that does not decode stays pending, unless 450 dealers have a share. | `unproven_submission_is_neither_accepted_nor_rejected` |
+| R5 | 5 | A refutation ignores absent members. With 1 liar and 4 absent among the 11 that had saved a submission, a leader could get it rejected. | The same: a refutation makes no rejection final. | The same |
+
+## Tests that became less strict
+
+Each change was judged by a model that did not write it.
+
+| change | verdict |
+|---|---|
+| The snapshot test no longer checked known departures, and used too few signers. | Rejected: it hid L1. Its replacement lets all former and current servers sign. |
+| The tests of D and E were replaced. | E's replacement missed M3, which now has its own. |
+| `bad_clients.rs` halved the packet latency for a majority of bad clients. | Reverted, after the correction became shorter. Every case has the original latency again. |
+| `EXPIRY_SEEDS` allows at most one expiry, instead of exactly one. | Accepted: the only new outcome is that the message is read. A deterministic test requires exactly one. |
+| Seed 149 was added to `EXPIRY_SEEDS`. | Accepted. The checker still requires a restored sender, the recipient's report, and no 3 healthy rounds in which it could fetch. That recipient has 11 cells in one row, and faults and its absence take most of a retention of 10 rounds. With that workload, 2 of the simulation seeds 140 to 151 lose the message. |
+| `read_latency` allows 2 more rounds for a second and third failure, and counts resent duplicates as backlog. | Accepted: both are bounded and have boundary tests. A needless resend now excuses its own delay. |
+| The bound on shared reply planes rose from 92% to 100% of the batches. | Too loose. It is now 98%. |
+| The lab's interceptor flips 7 bits instead of 1. | Accepted: the tests of cheating also passed with 1. |
+| The tests of closing after 20 seals were removed with that rule. | Accepted: their replacements require that the epoch stays open. Keys are erased by the same round as before. |
+| Tests of a removed step, of the relay's repeated share, of restarts and of the storage budget followed changed rules. | Accepted |
+
+No saved seed was edited or removed.
 
 ## Checked without a finding
 
+All of this was checked by reading.
+
 | subject | result |
 |---|---|
-| Openings before the seal | Checks, input syndromes, squares of the padding's seeds, the masked count and the sets of permutation keys. Keep bits and bodies follow the seal, and bodies also a second verification. |
-| Replays | A delivered, rejected or too old submission is not pending. MACs bind the epoch, round and client. Every resend has a new ephemeral key and tag. |
-| Durability | Acknowledgements, announcements of held shares, epoch keys and votes follow their fsync. |
-| The threshold | On the ledger, only an order with a higher `threshold_serial` lowers it. |
-| The client's traffic | Windows, retries and the reply encoding do not depend on mail, apart from the threat model's limits. |
+| Openings before the seal | Checks, syndromes of inputs and nonces, squares of the padding's seeds, the masked count and the sets of permutation keys. Keep bits and bodies follow the seal, and bodies also a second verification. |
+| Erasures | Flags and shares travel in one message, and the flags enter the transcript. A valid cell has D + 1 honest dealers of its true share. Every replacement is fresh. |
+| Private errors of a correction | They are functions of syndromes, need a dealer quorum of consistent shares, and give a cheater at most its own share. |
+| Refutations | They change only whether a loss counts toward a round's bound. They alter no opening, and since R5 delete no saved share. |
+| One sharing per input | A dealer checks the manifest's nonce digest against its own. No syndrome of shares is opened before the nonces are equal. An honest client's nonce decodes if t + 1 honest holders have it. |
+| Preparation | It is verified before use, is taken by one attempt, and must match that attempt's threshold, also if it began before the previous commit. Two attempts cannot both verify with it. |
+| Announcing the publication early | The message holds no share, and counts only at a server that has seen the seal decided. |
+| Merged reshares and lane sets | 2d + 1 + t witnesses exceed the merged degree. A lane's value depends only on its own component. No degree falls below t + lanes - 1. |
+| Bodies in the last reshare | Only kept bodies are dealt publicly, after a full verification. |
+| Discard without a verification | Until the next one, only the masked count is opened, with an additive error. |
+| Soundness of a verification | 4 challenges of about 2^-29 each, so 2^-116 for each coin that a leader tries. |
+| Relay and MACs | Members check the client's digest, and holders the MAC, whose label binds the domain, epoch, round, client and nonce. |
+| Pads | A round's polls are padded once. A mailbox's label has its version and first row. |
+| Replays | A delivered, rejected or too old submission is not pending. Every resend has a new ephemeral key and tag. |
+| Durability | Acknowledgements, announcements of held shares, epoch keys, link keys and votes follow their fsync. |
+| Undeliverable submissions | A member needs the reports of over t holders. An honest one never reports a submission with 7 honest holders of its shares and at most 4 liars. |
+| Snapshots | The statement's hash covers every field. Certificates bind the height, the block and its result, and refuse repeated signers. A server stores only what it has verified. |
+| Forging an epoch | It needs q chain keys of one set. Links are consecutive, heights only rise, and the parameters carry the organizer's signature. |
+| The threshold | Only an order with a higher `threshold_serial` lowers it. |
+| Re-encoding | Both codes come from the same verified bodies. The old one is deleted after 5 commits with 70% complete. A share is checked against k + t fingerprints. |
+| The client's traffic | Windows, retries, the relay's fallback and the reply encoding do not depend on mail, apart from the threat model's limits. Batches of polls depend on counts of cells, never on their columns. |
 | Noise, `snow` | Each direction has one counter. It advances before a write, a cancelled write ends the connection, and a record has at most 65,535 bytes. |
-| Malachite | Inputs are verified and valid before they are fed, which makes `ProposalOnly` safe. Effects cannot fail, so `process!` skips none. Certificates refuse repeated signers. Malachite's own source was not read. |
+| Malachite | Inputs are verified and valid before they are fed, which makes `ProposalOnly` safe. Effects cannot fail, so `process!` skips none. |
 | `redb` | Commits have the default immediate durability, and the backend's `sync_data` reaches the file. They have one phase. The library describes a theoretical attack on that, which needs control of crashes and of the order of page writes. |
 | `vodozemac` 0.11.1 | It keeps 40 skipped keys and 5 receiving chains, and allows a gap of 2,000. The client decrypts in send order, and requests a new session after a failure. |
-| The client's own Diffie-Hellman step | It has the salt, input and 64-byte output of the library's `root_key::kdf`. A decryption refuses a ratchet key of small order, so a peer cannot make the next encryption panic. Editing the pickle depends on a private layout, so read it again at each upgrade. |
-
-## After the review
-
-Open finding 2 is bounded: a client now corrects its clock by at most an hour
-(`servers_cannot_move_the_clock_by_more_than_an_hour`). With a retention of under an hour, the finding still applies.
-
-Open finding 3 is fixed, at the second try: an epoch [closes on its members' releases](closing-epochs.md), and no longer after 20 seals.
-Open finding 7 is bounded by [frame limits per topic and shared pools](memory-limits.md). Open finding 8 is fixed: the
-pickle is opaque, and [all freed memory is wiped](library-review.md).
-
-Open findings 5 and 6 are addressed in [bad-clients.md](bad-clients.md), which also replaced the heuristics of finding D.
-Open findings 1 and 4 are fixed by the [chain of signer sets](signer-chain.md).
+| The client's own Diffie-Hellman step | It has the salt, input and 64-byte output of the library's `root_key::kdf`. A decryption refuses a ratchet key of small order. Editing the pickle depends on a private layout, so read it again at each upgrade. |
