@@ -24,6 +24,9 @@ five in a committee can lose its submissions, false accusers can stop all commit
 **None is known.** That is the result of reading, and no proof. The fixes of R1 to R5 were read once, by the model that found
 those findings. They have unit tests, but no test runs their attacks against whole servers. M7 and 8 have no test.
 
+R4's fix has a measured cost. A bad client's submission now stays pending, and leaders select it again. With that fix alone, four tests
+of `bad_clients.rs` that had passed read an honest message late: commits took up to 6.0 s of a 10 s round, and missed the polls.
+
 These findings ended as limits, wholly or in part. The code does not prevent them, and the threat model gives each size.
 
 | finding | what remains |
