@@ -27,8 +27,8 @@ const TALLY_TIMEOUT: f64 = 0.25;
 /// A committee with too many unreachable members is replaced.
 const COMMITTEE_CHECK_TIME: f64 = 0.4;
 /// Clients send between this time and `SEND_SPREAD` later, by identifier.
-const FIRST_SEND_TIME: f64 = 0.66;
-const SEND_SPREAD: f64 = 0.14;
+const FIRST_SEND_TIME: f64 = 0.72;
+const SEND_SPREAD: f64 = 0.08;
 /// The time between the start of building the requests and sending them, which hides the work's duration.
 const PREPARATION_TIME: f64 = 0.08;
 /// The time after sending at which the members that have not answered get their shares from the client.

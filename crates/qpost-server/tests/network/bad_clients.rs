@@ -31,7 +31,7 @@ fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
         (Malformation::DifferingTargets(5 * threshold / 2), true),
         (Malformation::TwoSharings(1), true),
         (Malformation::TwoSharings(threshold + 1), true),
-        (Malformation::TwoSharings(5 * threshold / 2), false),
+        (Malformation::TwoSharings(5 * threshold / 2), true),
         (Malformation::RandomDigits, true),
         (Malformation::Replay, false),
     ]

@@ -34,6 +34,6 @@ fn mailbox_that_was_already_sent_is_repeated_only_late_in_the_round() {
         let fetches = log.fetch_times.iter().filter(|((round, _), _)| *round >= first_round);
         delays.extend(fetches.flat_map(|(_, times)| times[1..].iter().map(|&time| time - times[0])));
     }
-    // Clients fetch at 0.66 to 0.8 of a round.
+    // Clients fetch at 0.72 to 0.8 of a round.
     assert!(!delays.is_empty() && delays.iter().all(|&delay| delay > ROUND), "delays is {delays:?}");
 }
