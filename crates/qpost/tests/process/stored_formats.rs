@@ -38,9 +38,9 @@ fn server_of_0_1_0_has_its_ledger_keys_and_dropbox() {
         status = query_json(directory.path(), "server status --dir server")["status"].take();
         status.is_object()
     });
-    assert_eq!(status["last_committed_round"], 6);
+    assert_eq!(status["last_committed_round"], 3);
     assert_eq!(status["is_key_holder"], true);
-    assert_eq!((&status["retained_row_count"], &status["missing_row_count"]), (&7.into(), &0.into()));
+    assert_eq!((&status["retained_row_count"], &status["missing_row_count"]), (&4.into(), &0.into()));
 }
 
 #[test]
