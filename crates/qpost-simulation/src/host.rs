@@ -1,9 +1,9 @@
 //! One run of a host, from its start to its crash.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use qpost_runtime::{Clock, Entropy, Environment, MemoryDisk, Rng};
 use rand::RngExt;
 use tokio::runtime::{Builder, Runtime};
@@ -20,15 +20,16 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub(crate) fn new(network: &Arc<Mutex<Network>>, host: HostId, rng: &mut Rng) -> Self {
+    pub(crate) fn new(network: &Arc<Network>, host: HostId, rng: &mut Rng) -> Self {
         let seed: u64 = rng.random();
         let mut builder = Builder::new_current_thread();
         #[cfg(tokio_unstable)]
         builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
         let runtime = builder.enable_time().start_paused(true).build().expect("a runtime without I/O always builds");
         let sockets = {
-            let (_guard, state) = (runtime.enter(), network.lock());
-            let (clock, crash_count) = (Clock::from_virtual_time(state.now), state.hosts[host.0].crash_count);
+            let _guard = runtime.enter();
+            let clock = Clock::from_virtual_time(network.now.load(Relaxed));
+            let crash_count = network.get_interface(host).crash_count.load(Relaxed);
             SimulatedSockets { network: network.clone(), host, clock, crash_count }
         };
         Self { runtime, is_paused: false, sockets, entropy: Entropy::from_seed(seed) }
@@ -50,10 +51,11 @@ impl Process {
             if let paused_millis @ 1.. = start.saturating_sub(clock.get_unix_millis()) {
                 tokio::time::advance(Duration::from_millis(paused_millis)).await;
             }
-            let get_next_arrival = || network.lock().get_next_arrival(*host).filter(|&arrival| arrival < end);
+            let ingress = &network.get_interface(*host).ingress;
+            let get_next_arrival = || ingress.lock().get_next_arrival().filter(|&arrival| arrival < end);
             while let Some(arrival) = get_next_arrival() {
                 clock.sleep_until(arrival).await;
-                network.lock().deliver_packets(*host, arrival + 1);
+                network.deliver_packets(*host, arrival + 1);
             }
             clock.sleep_until(end).await;
         });

@@ -1,7 +1,9 @@
 #![doc = include_str!("../README.md")]
 
+mod connection;
 mod fuzzing;
 mod host;
+mod interface;
 mod link;
 mod network;
 mod panics;

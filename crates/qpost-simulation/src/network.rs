@@ -1,312 +1,213 @@
-//! The state of all simulated sockets, and the packets between them. Times are Unix milliseconds without skew.
+//! The operations on simulated sockets that involve hosts. Times are Unix milliseconds without skew.
+//!
+//! Each host and each socket has its own locks, so that the hosts of a parallel step rarely contend. No lock is held
+//! while another is acquired. The time, the power state and the crash count change only between steps, so relaxed
+//! ordering suffices.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
 use qpost_runtime::Rng;
-use rand::RngExt;
-use tokio::io::ReadBuf;
+use rand::{RngExt, SeedableRng};
 
 use crate::HostId;
-use crate::link::LinkQueue;
+use crate::connection::{Endpoint, Packet, Segment, Socket, wake_task};
+use crate::interface::{Interface, ListenerState, Sampler};
 
 /// The bytes that a socket may have sent and its peer not yet read.
 const WINDOW_BYTES: usize = 256 << 10;
 const FIRST_EPHEMERAL_PORT: u16 = 49_152;
-
-/// The two ends of a connection differ in the lowest bit.
-pub(crate) type SocketId = u64;
-
-enum Segment {
-    Connect { port: u16 },
-    Accept,
-    Data(Bytes),
-    Finish,
-    Reset,
-}
-
-struct Packet {
-    source: HostId,
-    socket: SocketId,
-    segment: Segment,
-}
-
-impl Packet {
-    fn get_payload_bytes(&self) -> usize {
-        if let Segment::Data(data) = &self.segment { data.len() } else { 0 }
-    }
-}
-
-/// The arrival time and a sequence number.
-type PacketKey = (u64, u64);
-
-#[derive(Default)]
-struct Socket {
-    host: HostId,
-    remote_host: HostId,
-    is_connected: bool,
-    is_reset: bool,
-    has_sent_finish: bool,
-    has_received_finish: bool,
-    received: VecDeque<Bytes>,
-    window_used_bytes: usize,
-    /// Keeps the packets to this socket in order.
-    last_arrival: u64,
-    read_waker: Option<Waker>,
-    write_waker: Option<Waker>,
-}
-
-#[derive(Default)]
-struct ListenerState {
-    backlog: VecDeque<SocketId>,
-    waker: Option<Waker>,
-}
-
-#[derive(Default)]
-pub(crate) struct HostState {
-    pub(crate) name: String,
-    pub(crate) extra_delay: u64,
-    pub(crate) uplink: LinkQueue,
-    pub(crate) downlink: LinkQueue,
-    pub(crate) is_powered_off: bool,
-    /// Invalidates the socket handles of earlier runs of the host.
-    pub(crate) crash_count: u64,
-    listeners: BTreeMap<u16, ListenerState>,
-    in_flight: BTreeMap<PacketKey, Packet>,
-    /// The packets in the queue of `downlink`, with the times at which they leave it.
-    downlink_packets: VecDeque<(PacketKey, Packet)>,
-    /// Packets that a partition or a power loss stopped, with their sequence numbers.
-    held: Vec<(u64, Packet)>,
-}
-
-impl HostState {
-    /// Removes the next packet that has passed the downlink before time `end`.
-    fn pop_packet(&mut self, end: u64) -> Option<(PacketKey, Packet)> {
-        while self.downlink_packets.front().is_none_or(|&((arrival, _), _)| arrival >= end) {
-            let ((arrival, sequence), packet) =
-                self.in_flight.first_entry().filter(|entry| entry.key().0 < end)?.remove_entry();
-            let arrival = self.downlink.transmit_packet(arrival, packet.get_payload_bytes());
-            self.downlink_packets.push_back(((arrival, sequence), packet));
-        }
-        self.downlink_packets.pop_front()
-    }
-}
+const MAX_HOST_COUNT: usize = 1 << 16;
 
 pub(crate) struct Network {
     /// The start of the current step.
-    pub(crate) now: u64,
-    pub(crate) hosts: Vec<HostState>,
-    /// Pairs of source and destination.
-    pub(crate) blocked_paths: BTreeSet<(HostId, HostId)>,
+    pub(crate) now: AtomicU64,
+    /// Has a fixed length, so that a lookup needs no lock.
+    interfaces: Box<[OnceLock<Box<Interface>>]>,
+    hosts_by_name: RwLock<BTreeMap<String, HostId>>,
     latency: RangeInclusive<u64>,
-    rng: Rng,
-    sockets: BTreeMap<SocketId, Socket>,
-    connection_count: u64,
-    packet_count: u64,
-    trace: DefaultHasher,
+    sampler: Mutex<Sampler>,
+    is_parallel: bool,
+    connection_count: AtomicU64,
 }
 
-fn wake_task(waker: &mut Option<Waker>) {
-    if let Some(waker) = waker.take() {
-        waker.wake();
-    }
+fn create_sampler(rng: Rng) -> Mutex<Sampler> {
+    Mutex::new(Sampler { rng, trace: DefaultHasher::new() })
 }
 
 impl Network {
-    pub(crate) fn new(now: u64, latency: RangeInclusive<u64>, rng: Rng) -> Self {
+    pub(crate) fn new(now: u64, latency: RangeInclusive<u64>, rng: Rng, is_parallel: bool) -> Self {
         Self {
-            now,
-            hosts: Vec::new(),
-            blocked_paths: BTreeSet::new(),
+            now: now.into(),
+            interfaces: (0..MAX_HOST_COUNT).map(|_| OnceLock::new()).collect(),
+            hosts_by_name: RwLock::default(),
             latency,
-            rng,
-            sockets: BTreeMap::new(),
-            connection_count: 0,
-            packet_count: 0,
-            trace: DefaultHasher::new(),
+            sampler: create_sampler(rng),
+            is_parallel,
+            connection_count: AtomicU64::default(),
         }
     }
 
-    pub(crate) fn add_host(&mut self, name: &str) -> HostId {
-        assert!(self.hosts.iter().all(|host| host.name != name), "host name {name} is already in use");
-        self.hosts.push(HostState { name: name.to_owned(), ..HostState::default() });
-        HostId(self.hosts.len() - 1)
+    pub(crate) fn add_host(&self, name: &str) -> HostId {
+        let sampler = self.is_parallel.then(|| create_sampler(Rng::from_rng(&mut self.sampler.lock().rng)));
+        let mut hosts_by_name = self.hosts_by_name.write();
+        assert!(!hosts_by_name.contains_key(name), "host name {name} is already in use");
+        let host = HostId(hosts_by_name.len());
+        assert!(host.0 < MAX_HOST_COUNT, "a simulation has at most {MAX_HOST_COUNT} hosts");
+        hosts_by_name.insert(name.to_owned(), host);
+        self.interfaces[host.0]
+            .get_or_init(|| Box::new(Interface { name: name.to_owned(), sampler, ..Interface::default() }));
+        host
+    }
+
+    pub(crate) fn get_interface(&self, host: HostId) -> &Interface {
+        self.interfaces[host.0].get().unwrap_or_else(|| panic!("host {} does not exist", host.0))
+    }
+
+    pub(crate) fn list_interfaces(&self) -> impl Iterator<Item = &Interface> {
+        self.interfaces.iter().map_while(|interface| interface.get().map(Box::as_ref))
     }
 
     pub(crate) fn get_trace_digest(&self) -> u64 {
-        self.trace.finish()
+        let samplers = self.list_interfaces().filter_map(|interface| interface.sampler.as_ref());
+        samplers.chain([&self.sampler]).fold(0, |digest, sampler| digest.wrapping_add(sampler.lock().trace.finish()))
     }
 
-    fn send_packet(&mut self, now: u64, destination: HostId, packet: Packet) {
-        let latency = self.rng.random_range(self.latency.clone()) + self.hosts[packet.source.0].extra_delay;
-        let uplink = &mut self.hosts[packet.source.0].uplink;
-        let mut arrival = uplink.transmit_packet(now.max(self.now), packet.get_payload_bytes()) + latency;
-        if let Some(socket) = self.sockets.get_mut(&packet.socket) {
+    fn send_packet(&self, now: u64, packet: Packet) {
+        let source = self.get_interface(packet.destination.get_remote_host());
+        let sampler = source.sampler.as_ref().unwrap_or(&self.sampler);
+        let mut arrival = sampler.lock().rng.random_range(self.latency.clone());
+        let mut egress = source.egress.lock();
+        arrival += egress.extra_delay;
+        arrival += egress.uplink.transmit_packet(now.max(self.now.load(Relaxed)), packet.get_payload_bytes());
+        drop(egress);
+        if let Ok(mut socket) = packet.destination.lock_socket() {
             arrival = arrival.max(socket.last_arrival);
             socket.last_arrival = arrival;
         }
-        (arrival, packet.socket).hash(&mut self.trace);
+        let mut sampler = sampler.lock();
+        (arrival, packet.destination.get_id()).hash(&mut sampler.trace);
         if let Segment::Data(data) = &packet.segment {
             // An encrypted record ends with a tag of its whole content.
-            (data.len(), &data[data.len().saturating_sub(32)..]).hash(&mut self.trace);
+            (data.len(), &data[data.len().saturating_sub(32)..]).hash(&mut sampler.trace);
         }
-        self.packet_count += 1;
-        self.hosts[destination.0].in_flight.insert((arrival, self.packet_count), packet);
+        drop(sampler);
+        self.get_interface(packet.destination.get_host()).ingress.lock().push_packet(arrival, packet);
     }
 
-    fn send_segment(&mut self, now: u64, id: SocketId, segment: Segment) {
-        if let Some(&Socket { host, remote_host, .. }) = self.sockets.get(&id) {
-            self.send_packet(now, remote_host, Packet { source: host, socket: id ^ 1, segment });
-        }
-    }
-
-    pub(crate) fn get_next_arrival(&self, host: HostId) -> Option<u64> {
-        let HostState { in_flight, downlink_packets, .. } = &self.hosts[host.0];
-        let keys = in_flight.keys().next().into_iter().chain(downlink_packets.front().map(|(key, _)| key));
-        keys.map(|&(arrival, _)| arrival).min()
+    fn send_segment(&self, now: u64, source: &Endpoint, segment: Segment) {
+        self.send_packet(now, Packet { destination: source.get_peer(), segment });
     }
 
     /// Delivers the packets that reach `host` before time `end`.
-    pub(crate) fn deliver_packets(&mut self, host: HostId, end: u64) {
-        while let Some(((arrival, sequence), packet)) = self.hosts[host.0].pop_packet(end) {
-            if self.hosts[host.0].is_powered_off || self.blocked_paths.contains(&(packet.source, host)) {
-                self.hosts[host.0].held.push((sequence, packet));
-            } else {
-                self.receive_packet(arrival, host, packet);
+    pub(crate) fn deliver_packets(&self, host: HostId, end: u64) {
+        let Interface { ingress, is_powered_off, .. } = self.get_interface(host);
+        let pop_packet = || ingress.lock().pop_deliverable_packet(end, is_powered_off.load(Relaxed));
+        while let Some((arrival, Packet { destination, segment })) = pop_packet() {
+            if let Some(reply) = self.receive_segment(&destination, segment) {
+                self.send_segment(arrival, &destination, reply);
             }
         }
     }
 
-    /// Retransmits the held packets. They arrive before all later packets, or are held again.
-    pub(crate) fn release_packets(&mut self) {
-        for host in &mut self.hosts {
-            for (sequence, packet) in host.held.drain(..).rev() {
-                host.downlink_packets.push_front(((self.now, sequence), packet));
-            }
-        }
+    /// Retransmits the held packets of all hosts.
+    pub(crate) fn release_packets(&self) {
+        self.list_interfaces().for_each(|interface| interface.ingress.lock().release_packets(self.now.load(Relaxed)));
     }
 
-    fn receive_packet(&mut self, now: u64, host: HostId, Packet { source, socket: id, segment }: Packet) {
-        let reply = match (segment, self.sockets.get_mut(&id).filter(|socket| !socket.is_reset)) {
-            (Segment::Connect { port }, _) => match self.hosts[host.0].listeners.get_mut(&port) {
-                Some(listener) => {
-                    listener.backlog.push_back(id);
-                    wake_task(&mut listener.waker);
-                    self.sockets.insert(id, Socket { host, remote_host: source, ..Socket::default() });
-                    Segment::Accept
-                }
-                None => Segment::Reset,
-            },
-            (Segment::Accept | Segment::Data(_), None) => Segment::Reset,
-            (Segment::Finish | Segment::Reset, None) => return,
-            (segment, Some(socket)) => {
-                match segment {
-                    Segment::Data(data) => socket.received.push_back(data),
-                    Segment::Finish => socket.has_received_finish = true,
-                    Segment::Reset => {
-                        socket.is_reset = true;
-                        wake_task(&mut socket.write_waker);
-                    }
-                    Segment::Accept | Segment::Connect { .. } => socket.is_connected = true,
-                }
-                return wake_task(&mut socket.read_waker);
-            }
+    /// Returns the reply to `segment`, if it has one.
+    fn receive_segment(&self, endpoint: &Endpoint, segment: Segment) -> Option<Segment> {
+        if let Segment::Connect { port } = segment {
+            return Some(self.accept_connection(endpoint, port));
+        }
+        let Some(mut socket) = endpoint.lock_socket().ok().filter(|socket| !socket.is_reset) else {
+            return matches!(segment, Segment::Accept | Segment::Data(_)).then_some(Segment::Reset);
         };
-        self.send_packet(now, source, Packet { source: host, socket: id ^ 1, segment: reply });
+        match segment {
+            Segment::Data(data) => socket.received.push_back(data),
+            Segment::Finish => socket.has_received_finish = true,
+            Segment::Reset => {
+                socket.is_reset = true;
+                wake_task(&mut socket.write_waker);
+            }
+            Segment::Accept | Segment::Connect { .. } => socket.is_connected = true,
+        }
+        wake_task(&mut socket.read_waker);
+        None
+    }
+
+    /// Returns the reply to a connection request for `port`.
+    fn accept_connection(&self, endpoint: &Endpoint, port: u16) -> Segment {
+        let mut listeners = self.get_interface(endpoint.get_host()).listeners.lock();
+        let Some(listener) = listeners.get_mut(&port) else { return Segment::Reset };
+        listener.backlog.push_back(endpoint.clone());
+        wake_task(&mut listener.waker);
+        drop(listeners);
+        self.register_socket(endpoint);
+        Segment::Accept
+    }
+
+    fn register_socket(&self, endpoint: &Endpoint) {
+        endpoint.set_socket(Some(Socket::default()));
+        self.get_interface(endpoint.get_host()).endpoints.lock().insert(endpoint.get_id(), endpoint.clone());
     }
 
     /// Removes the sockets and listeners of `host`. Peers are notified unless it is powered off.
-    pub(crate) fn crash_host(&mut self, host: HostId) {
-        self.hosts[host.0].crash_count += 1;
-        self.hosts[host.0].listeners.clear();
-        let ids: Vec<SocketId> =
-            self.sockets.iter().filter(|(_, socket)| socket.host == host).map(|(&id, _)| id).collect();
-        ids.into_iter().for_each(|id| self.close_socket(self.now, id));
+    pub(crate) fn crash_host(&self, host: HostId) {
+        let interface = self.get_interface(host);
+        interface.crash_count.fetch_add(1, Relaxed);
+        interface.listeners.lock().clear();
+        let endpoints = std::mem::take(&mut *interface.endpoints.lock());
+        endpoints.values().for_each(|endpoint| self.close_socket(self.now.load(Relaxed), endpoint));
     }
 
-    pub(crate) fn open_listener(&mut self, host: HostId, port: u16) -> io::Result<u16> {
-        let listeners = &mut self.hosts[host.0].listeners;
+    pub(crate) fn open_listener(&self, host: HostId, port: u16) -> io::Result<u16> {
+        let mut listeners = self.get_interface(host).listeners.lock();
         let mut candidates = if port == 0 { FIRST_EPHEMERAL_PORT..=u16::MAX } else { port..=port };
         let port = candidates.find(|port| !listeners.contains_key(port)).ok_or(io::ErrorKind::AddrInUse)?;
         listeners.insert(port, ListenerState::default());
         Ok(port)
     }
 
-    pub(crate) fn close_listener(&mut self, now: u64, host: HostId, port: u16) {
-        for id in self.hosts[host.0].listeners.remove(&port).unwrap_or_default().backlog {
-            self.close_socket(now, id);
-        }
+    pub(crate) fn close_listener(&self, now: u64, host: HostId, port: u16) {
+        let listener = self.get_interface(host).listeners.lock().remove(&port);
+        listener.unwrap_or_default().backlog.iter().for_each(|endpoint| self.close_socket(now, endpoint));
     }
 
-    pub(crate) fn poll_accept(
-        &mut self,
-        host: HostId,
-        port: u16,
-        waker: &Waker,
-    ) -> Poll<io::Result<(SocketId, HostId)>> {
-        let listener =
-            self.hosts[host.0].listeners.get_mut(&port).ok_or(io::Error::from(io::ErrorKind::NotConnected))?;
-        let Some(id) = listener.backlog.pop_front() else {
+    pub(crate) fn poll_accept(&self, host: HostId, port: u16, waker: &Waker) -> Poll<io::Result<Endpoint>> {
+        let mut listeners = self.get_interface(host).listeners.lock();
+        let listener = listeners.get_mut(&port).ok_or(io::Error::from(io::ErrorKind::NotConnected))?;
+        let Some(endpoint) = listener.backlog.pop_front() else {
             listener.waker = Some(waker.clone());
             return Poll::Pending;
         };
-        Poll::Ready(Ok((id, self.get_socket(id)?.remote_host)))
+        Poll::Ready(Ok(endpoint))
     }
 
-    pub(crate) fn open_socket(&mut self, now: u64, host: HostId, name: &str, port: u16) -> io::Result<SocketId> {
-        let remote_host = HostId(self.hosts.iter().position(|host| host.name == name).ok_or(io::ErrorKind::NotFound)?);
-        self.connection_count += 1;
-        let id = self.connection_count * 2;
-        self.sockets.insert(id, Socket { host, remote_host, ..Socket::default() });
-        self.send_segment(now, id, Segment::Connect { port });
-        Ok(id)
+    pub(crate) fn open_socket(&self, now: u64, host: HostId, name: &str, port: u16) -> io::Result<Endpoint> {
+        let remote_host = *self.hosts_by_name.read().get(name).ok_or(io::ErrorKind::NotFound)?;
+        let endpoint = Endpoint::new(self.connection_count.fetch_add(1, Relaxed) + 1, host, remote_host);
+        self.register_socket(&endpoint);
+        self.send_segment(now, &endpoint, Segment::Connect { port });
+        Ok(endpoint)
     }
 
-    fn get_socket(&mut self, id: SocketId) -> io::Result<&mut Socket> {
-        Ok(self.sockets.get_mut(&id).ok_or(io::ErrorKind::NotConnected)?)
-    }
-
-    pub(crate) fn poll_connect(&mut self, id: SocketId, waker: &Waker) -> Poll<io::Result<()>> {
-        let socket = self.get_socket(id)?;
-        if socket.is_connected {
-            Poll::Ready(Ok(()))
-        } else if socket.is_reset {
-            Poll::Ready(Err(io::ErrorKind::ConnectionRefused.into()))
-        } else {
-            socket.read_waker = Some(waker.clone());
-            Poll::Pending
-        }
-    }
-
-    pub(crate) fn poll_read(&mut self, id: SocketId, output: &mut ReadBuf<'_>, waker: &Waker) -> Poll<io::Result<()>> {
-        let socket = self.get_socket(id)?;
-        let Some(data) = socket.received.front_mut() else {
-            return match socket {
-                Socket { has_received_finish: true, .. } => Poll::Ready(Ok(())),
-                Socket { is_reset: true, .. } => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
-                _ => {
-                    socket.read_waker = Some(waker.clone());
-                    Poll::Pending
-                }
-            };
-        };
-        let byte_count = data.len().min(output.remaining());
-        output.put_slice(&data[..byte_count]);
-        data.advance(byte_count);
-        socket.received.pop_front_if(|data| data.is_empty());
-        if let Some(sender) = self.sockets.get_mut(&(id ^ 1)) {
-            sender.window_used_bytes -= byte_count;
-            wake_task(&mut sender.write_waker);
-        }
-        Poll::Ready(Ok(()))
-    }
-
-    pub(crate) fn poll_write(&mut self, now: u64, id: SocketId, data: &[u8], waker: &Waker) -> Poll<io::Result<usize>> {
-        let socket = self.get_socket(id)?;
+    pub(crate) fn poll_write(
+        &self,
+        now: u64,
+        endpoint: &Endpoint,
+        data: &[u8],
+        waker: &Waker,
+    ) -> Poll<io::Result<usize>> {
+        let mut socket = endpoint.lock_socket()?;
         if socket.is_reset || socket.has_sent_finish {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
@@ -316,36 +217,30 @@ impl Network {
         }
         let byte_count = data.len().min(WINDOW_BYTES - socket.window_used_bytes);
         socket.window_used_bytes += byte_count;
+        drop(socket);
         if byte_count > 0 {
-            self.send_segment(now, id, Segment::Data(Bytes::copy_from_slice(&data[..byte_count])));
+            self.send_segment(now, endpoint, Segment::Data(Bytes::copy_from_slice(&data[..byte_count])));
         }
         Poll::Ready(Ok(byte_count))
     }
 
-    pub(crate) fn shut_down_writer(&mut self, now: u64, id: SocketId) {
-        if self.get_socket(id).is_ok_and(|socket| !std::mem::replace(&mut socket.has_sent_finish, true)) {
-            self.send_segment(now, id, Segment::Finish);
+    pub(crate) fn shut_down_writer(&self, now: u64, endpoint: &Endpoint) {
+        if endpoint.lock_socket().is_ok_and(|mut socket| !std::mem::replace(&mut socket.has_sent_finish, true)) {
+            self.send_segment(now, endpoint, Segment::Finish);
         }
     }
 
-    pub(crate) fn close_socket(&mut self, now: u64, id: SocketId) {
-        let Some(socket) = self.sockets.get(&id) else { return };
-        let is_powered_off = self.hosts[socket.host.0].is_powered_off;
-        if !socket.received.is_empty() {
+    pub(crate) fn close_socket(&self, now: u64, endpoint: &Endpoint) {
+        let Ok(has_unread_data) = endpoint.lock_socket().map(|socket| !socket.received.is_empty()) else { return };
+        let interface = self.get_interface(endpoint.get_host());
+        match (has_unread_data, interface.is_powered_off.load(Relaxed)) {
             // The peer may be waiting for its window to open. Its window probe gets a reset once the host is up.
-            let (host, remote_host) = (socket.host, socket.remote_host);
-            if is_powered_off {
-                self.send_packet(
-                    now,
-                    host,
-                    Packet { source: remote_host, socket: id, segment: Segment::Data(Bytes::new()) },
-                );
-            } else {
-                self.send_segment(now, id, Segment::Reset);
-            }
-        } else if !is_powered_off {
-            self.shut_down_writer(now, id);
+            (true, true) => self.send_segment(now, &endpoint.get_peer(), Segment::Data(Bytes::new())),
+            (true, false) => self.send_segment(now, endpoint, Segment::Reset),
+            (false, false) => self.shut_down_writer(now, endpoint),
+            (false, true) => {}
         }
-        self.sockets.remove(&id);
+        endpoint.set_socket(None);
+        interface.endpoints.lock().remove(&endpoint.get_id());
     }
 }

@@ -6,6 +6,7 @@
 use std::fmt::Display;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -94,7 +95,7 @@ pub struct Simulation {
     options: Options,
     rng: Rng,
     hosts: Vec<Host>,
-    network: Arc<Mutex<Network>>,
+    network: Arc<Network>,
 }
 
 fn to_millis(duration: Duration) -> u64 {
@@ -112,13 +113,13 @@ impl Simulation {
         let latency = to_millis(options.min_latency)..=to_millis(options.max_latency);
         assert!(*latency.start() >= 1 && !latency.is_empty(), "expected 1 ms <= min_latency <= max_latency");
         let mut rng = Rng::seed_from_u64(seed);
-        let network = Network::new(options.start_unix_millis, latency, Rng::from_rng(&mut rng));
-        Self { seed, options, rng, hosts: Vec::new(), network: Arc::new(Mutex::new(network)) }
+        let network = Network::new(options.start_unix_millis, latency, Rng::from_rng(&mut rng), options.is_parallel);
+        Self { seed, options, rng, hosts: Vec::new(), network: Arc::new(network) }
     }
 
-    /// Adds a running host with an empty disk and no programs. Panics if `name` is in use.
+    /// Adds a running host with an empty disk and no programs. Panics if `name` is in use, or at 65,536 hosts.
     pub fn add_host(&mut self, name: &str) -> HostId {
-        let host = self.network.lock().add_host(name);
+        let host = self.network.add_host(name);
         self.hosts.push(Host {
             process: Some(Process::new(&self.network, host, &mut self.rng)),
             programs: Vec::new(),
@@ -148,7 +149,7 @@ impl Simulation {
 
     /// Returns the wall clock without skew.
     pub fn get_unix_millis(&self) -> u64 {
-        self.network.lock().now
+        self.network.now.load(Relaxed)
     }
 
     /// Returns the virtual time since the start.
@@ -158,7 +159,7 @@ impl Simulation {
 
     /// Returns a hash of the times, lengths and last bytes of all packets so far.
     pub fn get_trace_digest(&self) -> u64 {
-        self.network.lock().get_trace_digest()
+        self.network.get_trace_digest()
     }
 
     /// Returns a generator derived from the seed, for drawing workloads and faults.
@@ -254,7 +255,7 @@ impl Simulation {
         let mut panics = self.options.is_parallel.then(|| run_parallel_step(processes.collect(), start, end));
         for (index, host) in self.hosts.iter().enumerate() {
             let Some(process) = host.process.as_ref().filter(|process| !process.is_paused) else {
-                self.network.lock().deliver_packets(HostId(index), end);
+                self.network.deliver_packets(HostId(index), end);
                 continue;
             };
             let panic = match &mut panics {
@@ -267,9 +268,9 @@ impl Simulation {
                 *host.program_error.lock() = panic;
             }
         }
-        self.network.lock().now = end;
+        self.network.now.store(end, Relaxed);
         let Some((index, message)) = failure else { return Ok(()) };
-        let host = self.network.lock().hosts[index].name.clone();
+        let host = self.network.get_interface(HostId(index)).name.clone();
         Err(SimulationError::HostFailed { seed: self.seed, host, elapsed: self.get_elapsed(), message })
     }
 
@@ -277,7 +278,7 @@ impl Simulation {
     pub fn crash_host(&mut self, host: HostId) {
         let Some(process) = self.hosts[host.0].process.take() else { return };
         // Sockets and open files become invalid first, so that destructors cannot shut down cleanly.
-        self.network.lock().crash_host(host);
+        self.network.crash_host(host);
         if self.options.tears_unsynced_writes {
             self.hosts[host.0].disk.lose_random_unsynced_writes(&mut Rng::from_rng(&mut self.rng));
         } else {
@@ -288,7 +289,7 @@ impl Simulation {
 
     /// Like [`Self::crash_host`], but the host sends nothing, not even a reset, until it restarts.
     pub fn power_off_host(&mut self, host: HostId) {
-        self.network.lock().hosts[host.0].is_powered_off = true;
+        self.network.get_interface(host).is_powered_off.store(true, Relaxed);
         self.crash_host(host);
     }
 
@@ -300,10 +301,8 @@ impl Simulation {
     /// Like [`Self::restart_host`], with `disk` instead of the host's disk.
     pub fn restart_host_with_disk(&mut self, host: HostId, disk: MemoryDisk) {
         self.crash_host(host);
-        let mut network = self.network.lock();
-        network.hosts[host.0].is_powered_off = false;
-        network.release_packets();
-        drop(network);
+        self.network.get_interface(host).is_powered_off.store(false, Relaxed);
+        self.network.release_packets();
         self.hosts[host.0].disk = disk;
         self.hosts[host.0].process = Some(Process::new(&self.network, host, &mut self.rng));
         self.spawn_programs(host, 0);
@@ -321,9 +320,10 @@ impl Simulation {
 
     /// Holds all packets from `sources` to `destinations`, in addition to earlier partitions.
     pub fn block_traffic(&mut self, sources: &[HostId], destinations: &[HostId]) {
-        let paths =
-            sources.iter().flat_map(|&source| destinations.iter().map(move |&destination| (source, destination)));
-        self.network.lock().blocked_paths.extend(paths.filter(|(source, destination)| source != destination));
+        for &destination in destinations {
+            let mut ingress = self.network.get_interface(destination).ingress.lock();
+            ingress.blocked_sources.extend(sources.iter().filter(|&&source| source != destination));
+        }
     }
 
     /// Holds all packets between `left` and `right`, in addition to earlier partitions.
@@ -334,21 +334,21 @@ impl Simulation {
 
     /// Ends all partitions, and delivers the held packets.
     pub fn heal_partitions(&mut self) {
-        let mut network = self.network.lock();
-        network.blocked_paths.clear();
-        network.release_packets();
+        self.network.list_interfaces().for_each(|interface| interface.ingress.lock().blocked_sources.clear());
+        self.network.release_packets();
     }
 
     /// Limits the host's link to `bits_per_second` in each direction, TCP and IP headers included. Excess packets
     /// queue, and are never dropped. `None`, the default, is unlimited.
     pub fn set_host_bandwidth(&mut self, host: HostId, bits_per_second: Option<NonZeroU64>) {
-        let state = &mut self.network.lock().hosts[host.0];
-        (state.uplink.bits_per_second, state.downlink.bits_per_second) = (bits_per_second, bits_per_second);
+        let interface = self.network.get_interface(host);
+        interface.egress.lock().uplink.bits_per_second = bits_per_second;
+        interface.ingress.lock().downlink.bits_per_second = bits_per_second;
     }
 
     /// Adds `delay` to the latency of each packet that the host sends from now on.
     pub fn set_host_delay(&mut self, host: HostId, delay: Duration) {
-        self.network.lock().hosts[host.0].extra_delay = to_millis(delay);
+        self.network.get_interface(host).egress.lock().extra_delay = to_millis(delay);
     }
 
     /// Sets the clock skew of the environments that the host's programs and tasks receive from now on.

@@ -5,19 +5,20 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use qpost_runtime::{Clock, Listener, Sockets, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::HostId;
-use crate::network::{Network, SocketId};
+use crate::connection::Endpoint;
+use crate::network::Network;
 
 #[derive(Clone)]
 pub(crate) struct SimulatedSockets {
-    pub(crate) network: Arc<Mutex<Network>>,
+    pub(crate) network: Arc<Network>,
     pub(crate) host: HostId,
     /// The host's clock without skew.
     pub(crate) clock: Clock,
@@ -26,20 +27,25 @@ pub(crate) struct SimulatedSockets {
 }
 
 impl SimulatedSockets {
-    /// Calls `operation` with the network and the time, unless the host has crashed since it started.
-    fn access_network<T>(&self, operation: impl FnOnce(&mut Network, u64) -> T) -> io::Result<T> {
-        let mut network = self.network.lock();
-        if network.hosts[self.host.0].crash_count != self.crash_count {
+    /// Fails if the host has crashed since it started.
+    fn check_crash_count(&self) -> io::Result<()> {
+        if self.network.get_interface(self.host).crash_count.load(Relaxed) != self.crash_count {
             return Err(io::ErrorKind::NetworkDown.into());
         }
-        Ok(operation(&mut network, self.clock.get_unix_millis()))
+        Ok(())
+    }
+
+    /// Calls `operation` with the network and the time, unless the host has crashed since it started.
+    fn access_network<T>(&self, operation: impl FnOnce(&Network, u64) -> T) -> io::Result<T> {
+        self.check_crash_count()?;
+        Ok(operation(&self.network, self.clock.get_unix_millis()))
     }
 
     async fn open_stream(&self, address: &str) -> io::Result<Stream> {
         let (name, port) = parse_address(address)?;
-        let id = self.access_network(|network, now| network.open_socket(now, self.host, name, port))??;
-        let stream = self.create_stream(id);
-        poll_fn(|context| self.access_network(|network, _| network.poll_connect(id, context.waker()))?).await?;
+        let endpoint = self.access_network(|network, now| network.open_socket(now, self.host, name, port))??;
+        let stream = self.create_stream(endpoint.clone());
+        poll_fn(|context| self.access_network(|_, _| endpoint.poll_connect(context.waker()))?).await?;
         Ok(stream)
     }
 
@@ -49,8 +55,8 @@ impl SimulatedSockets {
         Ok(Box::new(SimulatedListener { sockets: self.clone(), port }))
     }
 
-    fn create_stream(&self, id: SocketId) -> Stream {
-        let socket = Arc::new(SocketHandle { sockets: self.clone(), id });
+    fn create_stream(&self, endpoint: Endpoint) -> Stream {
+        let socket = Arc::new(SocketHandle { sockets: self.clone(), endpoint });
         Stream { reader: Box::new(ReadHalf(socket.clone())), writer: Box::new(WriteHalf(socket)) }
     }
 }
@@ -87,13 +93,16 @@ impl Listener for SimulatedListener {
         Box::pin(poll_fn(move |context| {
             let accepted =
                 sockets.access_network(|network, _| network.poll_accept(sockets.host, *port, context.waker()))?;
-            accepted
-                .map_ok(|(id, source)| (sockets.create_stream(id), (Ipv4Addr::from_bits(source.0 as u32), 0).into()))
+            accepted.map_ok(|endpoint| {
+                let address = Ipv4Addr::from_bits(endpoint.get_remote_host().0 as u32);
+                (sockets.create_stream(endpoint), (address, 0).into())
+            })
         }))
     }
 
     fn get_address(&self) -> io::Result<String> {
-        self.sockets.access_network(|network, _| format!("{}:{}", network.hosts[self.sockets.host.0].name, self.port))
+        self.sockets
+            .access_network(|network, _| format!("{}:{}", network.get_interface(self.sockets.host).name, self.port))
     }
 }
 
@@ -107,18 +116,18 @@ impl Drop for SimulatedListener {
 
 struct SocketHandle {
     sockets: SimulatedSockets,
-    id: SocketId,
+    endpoint: Endpoint,
 }
 
 impl SocketHandle {
     fn shut_down_writer(&self) -> io::Result<()> {
-        self.sockets.access_network(|network, now| network.shut_down_writer(now, self.id))
+        self.sockets.access_network(|network, now| network.shut_down_writer(now, &self.endpoint))
     }
 }
 
 impl Drop for SocketHandle {
     fn drop(&mut self) {
-        let _ = self.sockets.access_network(|network, now| network.close_socket(now, self.id));
+        let _ = self.sockets.access_network(|network, now| network.close_socket(now, &self.endpoint));
     }
 }
 
@@ -126,7 +135,8 @@ struct ReadHalf(Arc<SocketHandle>);
 
 impl AsyncRead for ReadHalf {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, output: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        self.0.sockets.access_network(|network, _| network.poll_read(self.0.id, output, context.waker()))?
+        self.0.sockets.check_crash_count()?;
+        self.0.endpoint.poll_read(output, context.waker())
     }
 }
 
@@ -134,7 +144,9 @@ struct WriteHalf(Arc<SocketHandle>);
 
 impl AsyncWrite for WriteHalf {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        self.0.sockets.access_network(|network, now| network.poll_write(now, self.0.id, data, context.waker()))?
+        self.0
+            .sockets
+            .access_network(|network, now| network.poll_write(now, &self.0.endpoint, data, context.waker()))?
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
