@@ -13,8 +13,8 @@ const MANIFEST_KIND: u8 = 2;
 
 /// The attempt, the message kind, the participants, each epoch's selection, and the preparation.
 type ShuffleManifest = ((u64, Round, u8), u8, ServerSet, BTreeMap<u64, Selection>, Option<Digest>);
-/// The submissions, the incomplete ones, the holders and the dealers.
-type Selection = (SubmissionSet, SubmissionSet, ServerSet, ServerSet);
+/// The submissions, the holders, the dealers and their nonce digest.
+type Selection = (SubmissionSet, ServerSet, ServerSet, Digest);
 
 pub(super) fn corrupt_payload(payload: &mut Vec<u8>, mode: CorruptionMode) {
     let length = payload.len();
