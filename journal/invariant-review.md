@@ -26,6 +26,8 @@ those findings. They have unit tests, but no test runs their attacks against who
 
 R4's fix has a measured cost. A bad client's submission now stays pending, and leaders select it again. With that fix alone, four tests
 of `bad_clients.rs` that had passed read an honest message late: commits took up to 6.0 s of a 10 s round, and missed the polls.
+Clients now send from 0.72 of a round instead of 0.66, and those tests pass with their original limits. The slowest commit in them
+takes 6.1 s. A submission with two sharings is now delivered in a later round, which two tests had expected to be rejected.
 
 These findings ended as limits, wholly or in part. The code does not prevent them, and the threat model gives each size.
 
