@@ -1,0 +1,41 @@
+# 1,000 servers and 50,000 clients: rounds of 60 s do not hold
+
+## The run
+
+Commit 5264451, on 125 virtual machines of 8 cores with eight servers each, 400 Mbit/s per machine and 100 ms round trips.
+The clients ran on 25 more. The load was typical, with half a day of rows stored. [An earlier run](round-latency.md) with half
+a core per server had failed too. This one was stopped after seven minutes, so it has no checker verdict.
+
+Seconds after each round's deadline, on the median server:
+
+| round | manifest | seal | publication starts | commit | polls answered | participants |
+|---|---|---|---|---|---|---|
+| 0 | 12 | 38 | 46 | 86 | 65 | 1,000 |
+| 1, unprepared | 37 | 122 | 128 | 164 | 61 | 976 |
+| 2 and 3 | none | | | | 78 and 73 | |
+| 4, unprepared | 16 | aborted after 90 s | | | 79 | |
+
+| per server and round | median | maximum | target |
+|---|---|---|---|
+| Bytes, over 4 rounds with one commit | 61.5 MB | 65.5 MB | 90 MB, for a round that commits |
+| CPU | 8.9 s | 12.5 s | |
+| Peak memory | | 330 MB | |
+
+## What limits it
+
+Neither bytes nor CPU: 65 MB take 10 s at 50 Mbit/s, and the median machine was about 60% idle. The time goes to waiting.
+
+- **Every exchange waits for the slowest server.** The hosts took 2% of the median machine's CPU time, 9% or more of five
+  machines', and 27% of one's. A machine's tunnels also used up to 1.7 cores. Which servers came last was not traced, so this is a
+  suspicion. With about 24 exchanges before the commit, a wait of one `grace` each would be 48 s.
+- **A late round makes the next one worse.** Polls and the next preparation start at fixed times, and then compete with the
+  publication: it took 40 s in round 0. Every later preparation timed out, so each shuffle computed its own permutations, and
+  the one that finished took 85 s instead of 26 s. A preparation that times out has wasted its bytes.
+- **An abort at this size costs two rounds.**
+
+## What to try
+
+1. Trace the last servers of each exchange, with `qpost_mpc=trace`.
+2. Stop waiting for a server that was last in the previous exchanges, while the quorum allows it. It would still receive its shares.
+3. While the network is behind, skip the preparation, and keep the polls from overlapping the publication.
+4. Reproduce it in the simulation first, with a few servers that pause at random. This run cost about 230 core-hours.
