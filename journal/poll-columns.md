@@ -67,3 +67,15 @@ add 6 batches to the servers' work with one column, where it needed 6 groups of 
 A dummy first polled any row that the entry committee reported as stored. A dishonest committee could overstate the
 count: dummies would then fail and be retried, and real polls would not. Dummies now use the newest rows that the
 mailbox's version confirms.
+
+## The first fetch after an absence
+
+Simulation seeds 157 and 1683 read a message one round too late. A restarted client had no recent status, so its first fetch
+held only dummies. It then retried the fetches from before its crash, and lost one reply to a failed or delayed server. The
+client now sends its committee `GetStatus` before that first fetch, which saves the round.
+
+| rejected option | reason |
+|---|---|
+| Drop the retries from before the crash | Only real polls would repeat their columns later. |
+| Retry with the outdated status | A real poll of an expired row would fail while dummies succeed. |
+| Use the status in the response to `GetEpoch` | One server could understate the first row, with the same effect. |

@@ -115,6 +115,11 @@ pub enum Request {
         /// The submission.
         upload: SubmissionUpload,
     },
+    /// To each member of the entry committee, from a client without a recent status. The answer is [`Response::Status`].
+    GetStatus {
+        /// The current round.
+        round: Round,
+    },
 }
 
 /// A server's response.
@@ -169,6 +174,13 @@ pub enum Response {
     Report(Box<ServerReport>),
     /// Answers any request other than [`Request::Submit`] that the server does not serve.
     Refused(Refusal),
+    /// Answers [`Request::GetStatus`].
+    Status {
+        /// The round of the request.
+        round: Round,
+        /// The server's public state.
+        status: PublicStatus,
+    },
 }
 
 /// What a server knows of the public state.

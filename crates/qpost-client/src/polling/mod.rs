@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use columns::CellAddress;
 use columns::{Slot, plan_polls};
 pub use mailbox::{Mailbox, MailboxReading};
-pub use windows::Extent;
+pub use windows::{Extent, MAX_STATUS_AGE_ROUNDS};
 use windows::{WindowSchedule, find_routine_window};
 
 /// The number of times that one poll is sent, real or dummy.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// The recent window moves in steps of `WINDOW_SIDE` rows, and the dropbox grows until a poll is answered.
 const RECENT_MARGIN_ROWS: u64 = WINDOW_SIDE as u64 + 256;
 /// The age at which a status no longer tells which rows are stored. A longer silence is an absence.
-const MAX_STATUS_AGE_ROUNDS: u64 = 3;
+pub const MAX_STATUS_AGE_ROUNDS: u64 = 3;
 /// The most rounds that absences reserve for one window.
 const MAX_CREDIT_ROUNDS: u64 = 512;
 /// After an absence, one round in this many revisits the archive, until the absence leaves retention.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use qpost_net::TrafficTotals;
+use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::COMMITTEE_CHOICES;
 use qpost_protocol::parameters::{FETCH_CELLS, SEND_CELLS};
-use qpost_protocol::wire::{PublicStatus, Response};
+use qpost_protocol::wire::{PublicStatus, Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -17,6 +18,7 @@ use super::tally::{Answer, Tally, estimate_offset};
 use super::view::View;
 use super::worker::{Job, Requests, SubmitFrames};
 use crate::Event;
+use crate::polling::MAX_STATUS_AGE_ROUNDS;
 
 // The timeline, in fractions of a round.
 /// The time after the first epoch in which `sync` can correct the clock. A round is used only once, so a submission
@@ -78,6 +80,10 @@ struct RoundLoop {
     members: BTreeMap<ServerId, Member>,
     choice: u8,
     tally: Option<Tally>,
+    /// The answers to this round's `GetStatus`.
+    status_tally: Option<Tally>,
+    /// The round of the latest agreed status in this session.
+    status_round: Option<Round>,
     /// The gateway of each recent fetch, and the number of its replies.
     gateways: BTreeMap<Round, (ServerId, u8)>,
     meter: TrafficMeter,
@@ -109,6 +115,8 @@ pub async fn run_rounds(
         members,
         choice,
         tally,
+        status_tally: None,
+        status_round: None,
         gateways,
         meter,
     };
@@ -149,7 +157,9 @@ impl RoundLoop {
             self.choice = (self.choice + 1) % COMMITTEE_CHOICES;
             self.connect_committee(round);
         }
+        self.request_status(round);
         self.wait_until(round, send_time - PREPARATION_TIME).await?;
+        self.close_status_tally();
         let attached_submits = self.submit_and_fetch(round).await;
         self.report_send_time(round + 1, send_time);
         self.send_unrelayed_shares(round, attached_submits).await;
@@ -214,6 +224,29 @@ impl RoundLoop {
                 Member { link, last_used_round: round, silent_round_count: 0 }
             });
             member.last_used_round = round;
+        }
+    }
+
+    /// Requests the committee's status unless a recent one is known. Without one, the polls of `round` would be dummies.
+    fn request_status(&mut self, round: Round) {
+        self.status_tally = None;
+        if self.status_round.is_some_and(|status_round| status_round.abs_diff(round) <= MAX_STATUS_AGE_ROUNDS) {
+            return;
+        }
+        let frame = encode(&Request::GetStatus { round });
+        let mut recipients = self.get_committee();
+        recipients
+            .retain(|server| self.members.get(server).is_some_and(|member| member.link.send_frame(frame.clone())));
+        let (sent_unix_millis, sizes) = (self.session.get_local_time(), self.view.epoch.get_committee_sizes());
+        self.status_tally = Some(Tally::new(round, sent_unix_millis, sizes, Vec::new(), &recipients));
+    }
+
+    /// Passes the status on which the answers to `GetStatus` agree to the worker, and ignores later answers.
+    fn close_status_tally(&mut self) {
+        let Some(tally) = self.status_tally.take() else { return };
+        if let Some(status) = tally.find_status() {
+            self.status_round = Some(tally.round);
+            self.queue_job(Job::RecordExtent { view: self.view.clone(), round: tally.round, status });
         }
     }
 
@@ -302,6 +335,11 @@ impl RoundLoop {
                     self.close_tally();
                 }
             }
+            Response::Status { round, status } => {
+                let Some(tally) = self.status_tally.as_mut().filter(|tally| tally.round == round) else { return };
+                let clock_offset = self.session.get_clock_offset();
+                tally.record_answer(server, Answer { result: Ok(()), status, outcomes: Vec::new(), clock_offset });
+            }
             Response::Mailbox { round, reply } if self.accept_reply(server, round) => {
                 self.queue_job(Job::OpenMailbox { round, reply });
             }
@@ -338,6 +376,7 @@ impl RoundLoop {
         let (status, outcomes) = (tally.find_status(), tally.list_outcomes());
         self.session.set_problem(tally.describe_problem());
         self.statuses.send_replace(status);
+        self.status_round = status.map(|_| tally.round).or(self.status_round);
         let (view, round, is_saved) = (self.view.clone(), tally.round, tally.is_saved());
         self.queue_job(Job::RecordTally { view, round, is_saved, outcomes, status });
     }

@@ -87,6 +87,12 @@ pub enum Job {
         outcomes: Vec<(Round, Outcome)>,
         status: Option<PublicStatus>,
     },
+    /// It directly precedes `Prepare`, so its duration must not depend on mail.
+    RecordExtent {
+        view: Arc<View>,
+        round: Round,
+        status: PublicStatus,
+    },
     OpenMailbox {
         round: Round,
         reply: PaddedReply,
@@ -137,6 +143,7 @@ impl Worker {
                 worker.record_outcomes(context, records, (!is_saved).then_some(round), outcomes)?;
                 status.map_or(Ok(()), |status| worker.record_status(context, records, &view, round, status))
             })?,
+            Job::RecordExtent { view, round, status } => worker.record_extent(&view, round, status),
             Job::OpenMailbox { round, reply } => {
                 store.update(|records| worker.open_mailbox(context, records, round, reply))?
             }
@@ -275,6 +282,11 @@ impl Worker {
         Ok(())
     }
 
+    fn record_extent(&mut self, view: &View, round: Round, status: PublicStatus) {
+        let extent = Extent { first_row: status.first_row, row_count: status.row_count };
+        self.state.poller.record_status(round, extent, view.get_parameters());
+    }
+
     /// Records the dropbox's extent, and retries the deferred cells if the directory is complete.
     fn record_status(
         &mut self,
@@ -284,8 +296,7 @@ impl Worker {
         round: Round,
         status: PublicStatus,
     ) -> Result<()> {
-        let extent = Extent { first_row: status.first_row, row_count: status.row_count };
-        self.state.poller.record_status(round, extent, view.get_parameters());
+        self.record_extent(view, round, status);
         self.directory_length = status.directory_length as usize;
         let cells = records.list_values(DEFERRED_CELLS, ALL_KEYS, MAX_DEFERRED_RETRIES)?;
         if cells.is_empty() || context.open_directory()?.get_length() < self.directory_length {

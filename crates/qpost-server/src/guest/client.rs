@@ -143,6 +143,9 @@ async fn handle_request(
         (Request::GetEpoch { next_position }, _) => {
             build_epoch_response(node, quotas, (Resource::Epoch(client), MAX_EPOCH_REQUESTS), next_position).await
         }
+        (Request::GetStatus { round }, _) => {
+            Ok(Response::Status { round, status: get_public_status(&node.environment.clock, &node.get_view().state) })
+        }
         (Request::GetDirectory { start_index }, _) => {
             let directory = &node.get_view().state.directory;
             read_directory_page(node, quotas, Resource::Directory(client), directory.get_admissions(), start_index)

@@ -268,6 +268,7 @@ fn mutated_requests_of_a_client_cause_no_panic() {
         Request::GetEpoch { next_position: Default::default() },
         Request::GetDirectory { start_index: 1 },
         Request::GetRevocations { start_index: 1 },
+        Request::GetStatus { round: 1 },
     ]);
     let (admissions, parameters) = (list_admissions(&fleet), fleet.network.genesis.value.parameters.value.clone());
     let send_requests = |environment: Environment| async move {

@@ -57,6 +57,22 @@ fn mail_among_a_flood_of_junk_is_read_through_index_pages_across_a_restart() {
 }
 
 #[test]
+fn first_fetch_after_an_absence_retries_the_unanswered_polls() {
+    let mut network = Network::new(2);
+    network.servers.lock().deliver_junk(1, None);
+    network.add_faults(&[(1, Fault::DropPollReplies)]);
+    network.queue_message(0, 1, "a");
+    network.run_rounds(2.5);
+    network.simulation.crash_host(network.clients[1].host);
+    network.run_rounds(5.5);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(0.5);
+    assert!(network.list_texts(1).is_empty());
+    network.run_rounds(1.0);
+    assert_eq!(network.list_texts(1), ["a"]);
+}
+
+#[test]
 fn reading_resumes_within_three_rounds_although_a_server_lies_in_every_round() {
     let mut network = Network::new(2);
     network.add_faults(&Vec::from_iter((0..30).map(|round| (round, Fault::LyingServer))));

@@ -286,6 +286,7 @@ impl Servers {
                 let round = self.statement_round.unwrap_or(self.get_parameters().get_round_at(unix_millis));
                 Response::Epoch { proof: Box::new(prove_epoch(&self.epochs[status.epoch as usize], round, 7)), status }
             }
+            Request::GetStatus { round } => Response::Status { round, status: self.forged_status.unwrap_or(status) },
             Request::GetDirectory { start_index } => {
                 let admissions = self.directory.iter().skip(start_index as usize).take(2).cloned().collect();
                 Response::Directory { start_index, admissions }
