@@ -43,4 +43,4 @@ until the next change. A ratchet that cannot be read starts again, as after a re
 ## Recovery time
 
 After a crash, `redb` reads the whole file three times unless each commit has saved its allocator, which takes a second
-fsync. The store does that from a length of 8 MiB on. The figures are in [docs/device.md](../docs/device.md).
+fsync. The store does that from a length of 8 MiB on. The figures are in [stored-data.md](../docs/performance/stored-data.md).
