@@ -15,17 +15,18 @@ fillers instead of a dropbox row, and its reads are assumed to be private and ar
 
 ## Measurements
 
-From `qpost-lab link-test --seed 1`. Bytes are the mean payload that a server sends to validate, pad and shuffle one round.
+From `qpost-lab link-test --seed 2`. Bytes are the mean payload that a server sends to validate, pad and shuffle one round.
 
 | servers, cells | joint | committees |
 |---|---|---|
-| 100, 300 | 1.87 MB | 1.87 MB (6 committees of 50 cells; the equality is a coincidence) |
-| 500, 5,000 | not measured here; the cost model gives about 6 MB | 5.46 MB (one committee with its 152 cells) |
+| 100, 300 | 0.86 MB | 0.54 MB |
+| 500, 5,000 | 3.54 MB | 1.69 MB |
 
-Committees save little or nothing. The cost of a reshare follows the ratio of servers to lanes, which is 15 to 2 in a
-committee and 100 to 15 or 500 to 75 jointly. They do save messages: 14 a step instead of 499.
+Committees save 37% and 52% of these bytes. The cost of a reshare follows the ratio of servers to lanes, which is 15 to 2
+in a committee and 100 to 15 or 500 to 75 jointly. They also save messages: 14 a step instead of 499.
+Before [sliced reshares](sliced-reshares.md), both designs sent 1.87 MB at 100 servers.
 
-Accuracy in a two-way choice, at 100 servers, 300 clients and 8 rounds (150 trials, chance 0.5):
+Accuracy in a two-way choice, at 100 servers, 300 clients and 8 rounds of seed 1 (150 trials, chance 0.5):
 
 | shuffle | coalition | share reconstruction | intersection | classifier |
 |---|---|---|---|---|
@@ -33,6 +34,9 @@ Accuracy in a two-way choice, at 100 servers, 300 clients and 8 rounds (150 tria
 | joint | targeted | 0.50 | 0.50 | 0.52 |
 | committees | random | 0.61 | 0.94 | 0.94 |
 | committees | targeted | 0.94 | 0.94 | 0.96 |
+
+The best attack links the committees with an accuracy of 0.95 over 200 rounds of seed 2, under both coalitions. At 500
+servers and 5 rounds, it reaches 0.91 under the random coalition and 0.85 under the targeted one.
 
 ## Committees that a coalition captures
 
@@ -61,9 +65,3 @@ the threshold, and that attack alone reached 0.87 with known send times. The joi
   pairs after a day at 100 clients (`docs/linking-test.md`). `cover-cells.md` has the remedy.
 - Independent segments on threads would have cut the steady pairs short, and could not speed up 500 servers over 5
   rounds. The simulation runs the hosts of a step in parallel instead.
-
-## After sliced reshares
-
-With [sliced reshares](sliced-reshares.md) and a second stage that follows the seal, the same command at 100 servers and
-300 cells gives 1.03 MB jointly and 0.73 MB in committees. Over 30 rounds, the committees are linked with an accuracy of
-0.97 under both coalitions.
