@@ -137,3 +137,9 @@ fn ambiguous_cells_abort_only_the_first_attempt_unless_they_are_a_majority() {
 fn bad_clients_harm_no_other_client_among_several_committees() {
     assert_only_bad_clients_are_harmed(30, 12, 6);
 }
+
+#[test]
+#[ignore = "takes minutes"]
+fn one_bad_client_harms_no_other_client_among_several_committees() {
+    assert_only_bad_clients_are_harmed(30, 1, 6);
+}
