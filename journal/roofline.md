@@ -47,8 +47,9 @@ latency alone is about 3.6 s, and 10 MB at 20 Mbit/s is 4 s.
 | Memory traffic | 202 MB to read a window once | One pass over the window, and about 8 passes over each byte sent: 0.3 GB, or 0.03 s |
 | fsyncs on the critical path | 1 for the seal, 1 for the commit, and those of two ledger decisions | The same, with at most 3 per decision. Not traced. |
 
-The whole server took 1.76 s per round with 28 exchanges and a nearly empty dropbox. It has not been measured at 500
-processes with 44. The number of exchanges, not arithmetic, is the limit on CPU.
+The whole server takes 1.9 s per round on one machine with a nearly empty dropbox, and 2.7 s on separate machines with a full
+window. A profile of 400 processes during their warm-up, before the merged reshares, had 36% in the kernel, 16% in the C library,
+mostly its allocator, and 1% in the matrix kernel. No function had over 5%. The number of exchanges, not arithmetic, is the limit on CPU.
 
 ## What would close the gap (none of it is built)
 
@@ -56,7 +57,6 @@ processes with 44. The number of exchanges, not arithmetic, is the limit on CPU.
 |---|---|---|
 | MACs in place of the t surplus dealers, l = 125 | None without a new layout. About 4 MB with 400 live servers. | A new check to review. It detects but does not locate, so location still needs an attempt with surplus. Nothing for polls. |
 | Replies in 375 lanes | 0.35 MB | Needs 475 live key holders, and a client could correct 12 liars instead of 50. |
-| Forward the nonce once per holder | 0.3 MB | One member could withhold a submission. |
 | Reshare the old mailboxes only once per epoch | 0.2 MB | An adversary has 60 rounds to collect t + 1 shares, and newcomers hold none. |
 | Open the power sums through relays | 0.2 MB | One more exchange, and a check of the relays. |
 | Powers by baby steps and giant steps | 0.1 MB, or 3 MB at 1,000 servers | The matrices then start as products, which returns half of the gain. No fewer exchanges. |
