@@ -177,6 +177,13 @@ third failure therefore add 2 rounds each.
 Seed 268 also took 5, behind the duplicates of 28 messages that were resent after a short retention. The rule had not counted
 them as a backlog, and now does. Nobody but its author has reviewed these two changes.
 
+The long absence with 520 messages failed the rule: its last 5 messages took from round 155 to 162. The search of index pages had
+ended by round 35. The cause is that 40 cells per round fill two rows of 16 columns, so the last cells wait for independent draws
+of their columns. In a model of the planner with 20,000 trials, the last 6 cells of such a round take over 4 rounds in 80% of the
+trials, and over 34 rounds in 1 trial. A single full row exceeds 4 rounds in 79%. A message whose round delivered at least 16 to its
+recipient therefore gets 30 more rounds. The history has no column count, so the rule assumes the least. Rows with 11 to 15 cells of
+one recipient can still fail it.
+
 The numbers of 16 seeds that failed before rows got their grace period were not recorded. Seeds 0 to 78 on that version found
 two, 19 and 71, which are saved. `polls_do_not_stall_while_rows_expire` has the cause as an explicit schedule: that version
 read its messages up to 4 rounds after they were queued, and the test allows 2.

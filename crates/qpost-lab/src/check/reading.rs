@@ -15,6 +15,11 @@ const MAX_AGE_ROUNDS: u64 = 500;
 const RETRY_ROUNDS: u64 = 2;
 /// The further failures of servers that each extend the limit by `RETRY_ROUNDS`.
 const MAX_FURTHER_RETRIES: usize = 2;
+/// The fewest columns of a dropbox. As many cells for one recipient in one round can occupy every column of a row.
+const MIN_COLUMN_COUNT: usize = 16;
+/// The extension of the limit for such cells. Polls draw their columns independently whatever mail is waiting, so the last
+/// cell waits for a draw of its column. The 180 polls of 30 rounds miss 1 given column of 16 with probability 10^-5.
+const FULL_ROW_ROUNDS: u64 = 30;
 
 /// Returns the last round in which a message that is readable in `start_round` may be read.
 fn find_deadline(health: &Health, start_round: u64) -> u64 {
@@ -33,6 +38,15 @@ fn count_backlog(messages: &[&Message], resends: &BTreeSet<(u64, u64)>, round: u
     messages.iter().filter(is_waiting).map(|message| message.byte_count.div_ceil(CELL_TEXT_BYTES).max(1)).sum()
 }
 
+/// Returns the rounds that delivered at least `MIN_COLUMN_COUNT` of one recipient's `messages`.
+fn find_full_row_rounds(messages: &[&Message]) -> BTreeSet<u64> {
+    let mut message_counts: BTreeMap<u64, usize> = BTreeMap::new();
+    for round in messages.iter().filter_map(|message| message.delivered) {
+        *message_counts.entry(round).or_default() += 1;
+    }
+    message_counts.into_iter().filter(|&(_, count)| count >= MIN_COLUMN_COUNT).map(|(round, _)| round).collect()
+}
+
 /// Reports each message that stayed unread from a round in which it was readable through its deadline,
 /// although its recipient could fetch in all of them. It is readable if it is delivered and within retention, its
 /// predecessor is read, and one fetch covers its recipient's backlog. A pair with a restored client needs resends.
@@ -47,6 +61,7 @@ pub(super) fn check_read_latency(
     let restored: BTreeSet<usize> = restores.filter_map(|event| event.action.get_client()).collect();
     let mut inboxes: BTreeMap<usize, Vec<&Message>> = BTreeMap::new();
     conversations.iter().for_each(|(&(_, to), messages)| inboxes.entry(to).or_default().extend(messages));
+    let full_row_rounds = BTreeMap::from_iter(inboxes.iter().map(|(&to, inbox)| (to, find_full_row_rounds(inbox))));
     let resends = BTreeSet::from_iter(history.entries.iter().filter_map(|entry| match *entry {
         Entry::Resend { round, id } => Some((id, round)),
         _ => None,
@@ -62,8 +77,9 @@ pub(super) fn check_read_latency(
             let Some(read) = message.read else { break };
             let delivered = message.delivered.unwrap_or(read);
             let end_round = read.min(message.queued.saturating_add(max_age));
+            let extension_rounds = if full_row_rounds[&to].contains(&delivered) { FULL_ROW_ROUNDS } else { 0 };
             let is_stalled_from = |start| {
-                let deadline = find_deadline(health, start);
+                let deadline = find_deadline(health, start) + extension_rounds;
                 deadline < end_round
                     && (start..=deadline).all(|round| health.can_fetch(presence, to, round))
                     && *backlogs.entry((to, start)).or_insert_with(|| count_backlog(&inboxes[&to], &resends, start))

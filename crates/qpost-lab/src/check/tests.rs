@@ -15,14 +15,16 @@ fn build_history(texts: &[&str], reads: &[&str]) -> History {
         entries.extend([Entry::Saved { round: 1, id }, Entry::Delivered { round: 2, id }]);
     }
     entries.extend(reads.iter().map(|text| Entry::Read { round: 3, from: 0, to: 1, sha256: text.to_string() }));
-    for round in 0..20 {
-        entries.push(Entry::Round { round, outcome: Outcome::Committed, attempts: 1, live_servers: 20 });
-        entries.extend((0..3).map(|client| build_traffic(round, client, 1, 6)));
-    }
+    entries.extend((0..20).flat_map(build_round));
     History {
         header: Header { servers: 20, clients: 3, send_cells: 1, fetch_cells: 6, retention_rounds: None },
         entries,
     }
+}
+
+fn build_round(round: u64) -> impl Iterator<Item = Entry> {
+    let commit = Entry::Round { round, outcome: Outcome::Committed, attempts: 1, live_servers: 20 };
+    [commit].into_iter().chain((0..3).map(move |client| build_traffic(round, client, 1, 6)))
 }
 
 fn build_traffic(round: u64, client: usize, cells_sent: usize, polls_sent: usize) -> Entry {
@@ -299,6 +301,23 @@ fn second_and_third_server_failure_each_allow_two_more_rounds_for_a_read() {
         {
             move_reads(&mut history, read_round);
             assert_eq!(list_broken_promises(&history), expected, "{failure_count} failures");
+        }
+    }
+}
+
+#[test]
+fn sixteen_deliveries_to_one_recipient_in_one_round_allow_thirty_more_rounds_for_their_reads() {
+    // All messages but the last are delivered in round 2 and read in round 3.
+    for (message_count, last_delivery_round, last_timely_round) in [(15, 2, 7), (16, 2, 37), (16, 3, 7), (17, 3, 7)] {
+        for (round, expected) in [(last_timely_round, vec![]), (last_timely_round + 1, vec![Promise::ReadLatency])] {
+            let mut history = build_history(&vec!["a"; message_count], &vec!["a"; message_count - 1]);
+            history.entries.extend((20..40).flat_map(build_round));
+            let id = message_count as u64 - 1;
+            let delivery = Entry::Delivered { round: last_delivery_round, id };
+            replace_entry(&mut history, Entry::Delivered { round: 2, id }, Some(delivery));
+            history.entries.push(Entry::Read { round, from: 0, to: 1, sha256: "a".into() });
+            let case = format!("message {id} is delivered in round {last_delivery_round} and read in round {round}");
+            assert_eq!(list_broken_promises(&history), expected, "{case}");
         }
     }
 }
