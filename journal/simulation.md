@@ -39,5 +39,6 @@ no bandwidth limit, and a partition never makes TCP itself give up.
 ## Several threads
 
 The hosts of one step are independent, so `Options::is_parallel` runs them on a thread pool. The linking test needs it:
-100 servers take about 25 CPU-seconds a round. The hosts then draw latencies from the shared generator in an arbitrary
-order, so a seed does not repeat the run. Fault tests leave it off, and run one seed per thread.
+100 servers take about 25 CPU-seconds a round. One lock on the whole network left 60% of the cores idle, so each host and
+socket now has its own: six rounds of 100 servers fell from 89 s to 33 s (one run each, on a busy machine). A seed is not
+guaranteed to repeat a parallel run. Fault tests leave it off, and run one seed per thread.
