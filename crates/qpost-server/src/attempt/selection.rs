@@ -105,7 +105,7 @@ pub fn select_dealers(complete: ServerSet, holders: &ServerSet, min_count: usize
 ///
 /// Servers excuse the omission of an input that more than `threshold` holders lack. Cheaters can report differently
 /// to each server, so the leader must select one that up to `2 threshold` lack, unless it is among a few that would
-/// add erasures to a correction. An input for which `is_overdue` holds is selected in any case, which settles it.
+/// add erasures to a correction. That exception does not apply to an input for which `is_overdue` holds.
 pub fn select_inputs(
     holdings: &[(ServerId, &Holdings)],
     quorum: usize,
