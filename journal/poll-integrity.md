@@ -3,7 +3,7 @@
 A reply is `sum(high[a] * low[b] * cell[a, b])`, where the client shares the two one-hot digits. No syndrome aborts a poll,
 so that a malformed poll cannot abort a session and 2t + 3k - 2 servers suffice. A dealer can therefore add errors
 whenever [its correction](cheater-location.md) fails, and it sees whether the client retries. The outcome must not depend on the polled row. These attacks were found on paper;
-`crates/qpost-mpc/src/poll/tests.rs` exercises the defenses.
+`crates/qpost-mpc/src/poll/tests/` exercises the defenses.
 
 | attack | leak | defense |
 |---|---|---|
