@@ -2,6 +2,7 @@
 
 mod attempt;
 mod chain;
+mod context;
 mod entry;
 mod error;
 mod gateway;
@@ -11,14 +12,13 @@ mod ledger;
 mod limits;
 mod membership;
 mod monitoring;
-mod node;
 mod observer;
 mod outage;
 mod round;
 mod routing;
 mod server;
-mod status;
 mod storage;
+mod topic;
 
 pub use error::ServerError;
 pub use guest::GUEST_STEPS;

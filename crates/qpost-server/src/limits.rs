@@ -5,7 +5,7 @@ use qpost_net::{Limits, MAX_FRAME_BYTES};
 use qpost_protocol::parameters::{FETCH_CELLS, MAX_PENDING_SUBMISSIONS, Parameters, STORED_CELL_ELEMENTS};
 use qpost_protocol::wire::{MAX_REQUEST_BYTES, MAX_SNAPSHOT_BYTES};
 
-use crate::routing::Topic;
+use crate::topic::Topic;
 
 const ELEMENT_BYTES: usize = 4;
 /// Added to every limit. It covers headers, masks, sets of servers, and the rounding of tensors to whole sharings.

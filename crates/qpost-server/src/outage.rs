@@ -11,8 +11,8 @@ use qpost_runtime::{Clock, Disk, Environment, File};
 use tokio::time::{Instant, sleep};
 
 use crate::ledger::LedgerView;
-use crate::node::Node;
-use crate::status::build_status;
+use crate::monitoring::Monitoring;
+use crate::monitoring::build_status;
 use crate::storage::probe_disk;
 use crate::{Observer, ServerError, ServerStatus};
 
@@ -91,10 +91,11 @@ pub struct Outage {
 }
 
 impl Outage {
-    pub fn new(node: &Node, error: &ServerError) -> Self {
+    pub fn new(monitoring: &Monitoring, view: Arc<LedgerView>, error: &ServerError) -> Self {
         let waiting_reason = Some(format!("the disk is full or failing: {error}"));
-        let status = ServerStatus { is_caught_up: false, connected_count: 1, waiting_reason, ..build_status(node) };
-        Self { view: node.get_view(), status: ServerStatus { disk_failure: Some(error.to_string()), ..status } }
+        let status =
+            ServerStatus { is_caught_up: false, connected_count: 1, waiting_reason, ..build_status(monitoring) };
+        Self { view, status: ServerStatus { disk_failure: Some(error.to_string()), ..status } }
     }
 
     pub fn get_view(&self) -> Arc<LedgerView> {

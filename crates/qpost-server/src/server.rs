@@ -13,21 +13,24 @@ use qpost_runtime::Environment;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::attempt::{Timeouts, run_accusations};
-use crate::chain::{LinkStore, run_certification, run_signer};
-use crate::entry::EntryStore;
-use crate::guest::{GuestQueue, serve_guests_in_standby};
+use crate::attempt::{AttemptDriver, EvidenceStore, Timeouts, UnresponsiveServers, run_accusations};
+use crate::chain::{Chain, LinkStore, run_certification, run_signer};
+use crate::context::Context;
+use crate::entry::Entry;
+use crate::gateway::{Polls, run_mailbox_reads, run_polls};
+use crate::guest::{GuestQueue, Inbound, serve_guests, serve_guests_in_standby};
 use crate::identity::{Identity, parse_port};
 use crate::ledger::{Ledger, LedgerApplication, LedgerView};
 use crate::membership::{
-    EpochKeys, Presence, check_first_start, download_base_view, leave_network, read_base_view, run_introductions,
-    run_link_downloads, run_link_key_derivation, run_membership,
+    EpochKeys, Membership, Presence, check_first_start, download_base_view, leave_network, read_base_view,
+    run_introductions, run_link_downloads, run_link_key_derivation, run_membership,
 };
-use crate::node::Node;
+use crate::monitoring::{Monitoring, report_status, run_status_reports};
 use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
-use crate::round::{ResultStore, build_repair_view, run_preparations, run_rounds, run_settlement};
-use crate::routing::{Topic, create_interceptor, route_message};
-use crate::{Observer, ServerError, gateway, guest, status};
+use crate::round::{ResultStore, Rounds, build_repair_view, run_preparations, run_rounds, run_settlement};
+use crate::routing::{Router, create_interceptor};
+use crate::topic::Topic;
+use crate::{Observer, ServerError};
 
 /// The most database transactions for saved submissions per round. Acknowledgements that arrive in
 /// one interval share an fsync.
@@ -67,8 +70,33 @@ struct Process {
     guests: Arc<GuestQueue>,
     traffic: Traffic,
     presence: Arc<Presence>,
-    /// Receives the mesh's messages. The mesh has peers only while the node exists.
-    node: Arc<RwLock<Weak<Node>>>,
+    /// Receives the mesh's messages. The mesh has peers only while the instance exists.
+    instance: Arc<RwLock<Weak<Instance>>>,
+}
+
+/// One run of the server's tasks, which a disk failure ends.
+struct Instance {
+    router: Router,
+    membership: Arc<Membership>,
+    monitoring: Arc<Monitoring>,
+}
+
+impl Instance {
+    /// Waits until the rounds of all acknowledged submissions have committed, and no attempt is running.
+    async fn wait_for_handover(&self) {
+        let Router { context, entry, rounds, polls, .. } = &self.router;
+        let last_round = entry.store.list_shares().iter().map(|(id, _)| id.round).max();
+        loop {
+            let state = &context.get_view().state;
+            let is_settled = state.sealed.is_none() && state.get_last_sealed_round() >= last_round;
+            let is_idle = !rounds.driver.inbox.is_active() && !polls.driver.inbox.is_active();
+            // A gateway also needs this interval to relay the last replies.
+            tokio::time::sleep(context.timeouts.grace).await;
+            if is_settled && is_idle {
+                return;
+            }
+        }
+    }
 }
 
 /// Runs the server in `environment`'s directory.
@@ -84,8 +112,8 @@ pub async fn run_server(
     let (process, mut tasks) = (Process::start_listening(environment, options).await?, Tasks::new());
     let leave = async {
         shutdown.await;
-        if let Some(node) = process.find_node() {
-            leave_network(&node).await;
+        if let Some(instance) = process.find_instance() {
+            leave_network(&instance.membership, instance.wait_for_handover()).await;
         }
     };
     let result = tokio::select! {
@@ -107,11 +135,11 @@ impl Process {
         let (id, traffic) = (identity.admission.get_id(), Traffic::default());
         let default_address = format!("0.0.0.0:{}", parse_port(&identity.admission.keys.value.endpoint.address)?);
         let listen_address = options.listen_address.unwrap_or(default_address);
-        let node: Arc<RwLock<Weak<Node>>> = Arc::default();
-        let handler_node = node.clone();
+        let instance: Arc<RwLock<Weak<Instance>>> = Arc::default();
+        let handler_node = instance.clone();
         let handler = Arc::new(move |from, topic, message| {
-            let node = handler_node.read().upgrade();
-            node.inspect(|node| route_message(node, from, topic, message));
+            let instance = handler_node.read().upgrade();
+            instance.inspect(|instance| instance.router.route_message(from, topic, message));
         });
         let credentials = identity.get_credentials();
         let (mesh, guests) =
@@ -128,12 +156,12 @@ impl Process {
             guests,
             traffic,
             presence,
-            node,
+            instance,
         })
     }
 
-    fn find_node(&self) -> Option<Arc<Node>> {
-        self.node.read().upgrade()
+    fn find_instance(&self) -> Option<Arc<Instance>> {
+        self.instance.read().upgrade()
     }
 
     /// Runs the tasks, and starts them again from the disk's content after each disk failure.
@@ -141,16 +169,17 @@ impl Process {
         let mut backoff = RestartBackoff::new();
         loop {
             let (environment, disk_users) = track_disk_users(&self.environment);
-            let (error, node) = match start_tasks(self, environment, tasks).await {
-                Ok(node) => (wait_for_failure(tasks).await, Some(node)),
+            let (error, instance) = match start_tasks(self, environment, tasks).await {
+                Ok(instance) => (wait_for_failure(tasks).await, Some(instance)),
                 Err(error) => (error, None),
             };
             if !error.is_disk_failure() {
                 return Err(error);
             }
             tracing::error!(%error, "the disk failed; the server resumes once it can write again");
-            let outage = node.map(|node| Outage::new(&node, &error));
-            *self.node.write() = Weak::new();
+            let outage =
+                instance.map(|instance| Outage::new(&instance.monitoring, instance.router.context.get_view(), &error));
+            *self.instance.write() = Weak::new();
             tasks.shutdown().await;
             self.mesh.set_peers(Vec::new());
             let recover = async {
@@ -164,7 +193,7 @@ impl Process {
         }
     }
 
-    /// Runs `work` while the server has no node. See [`serve_guests_in_standby`] for `last_view`.
+    /// Runs `work` while the server has no instance. See [`serve_guests_in_standby`] for `last_view`.
     async fn run_in_standby<T>(
         &self,
         last_view: Option<Arc<LedgerView>>,
@@ -188,7 +217,11 @@ async fn wait_for_failure(tasks: &mut Tasks) -> ServerError {
     }
 }
 
-async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Tasks) -> Result<Arc<Node>, ServerError> {
+async fn start_tasks(
+    process: &Process,
+    environment: Environment,
+    tasks: &mut Tasks,
+) -> Result<Arc<Instance>, ServerError> {
     let (identity, bootstrap, mesh) = (process.identity.clone(), process.bootstrap.clone(), process.mesh.clone());
     let (id, traffic, guests) = (identity.admission.get_id(), process.traffic.clone(), process.guests.clone());
     let links = Arc::new(LinkStore::open(environment.disk.clone(), identity.network, identity.checkpoint)?);
@@ -203,14 +236,14 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
     let mut application = LedgerApplication::new(environment.clock.clone(), links.clone(), base_view);
     let consensus_store = application.restore_state(&environment).await?;
     let (consensus, consensus_inbox) = qpost_consensus::create_channel();
-    let (repair, repair_inbox) = create_repair_channel();
+    let (repair_handle, repair_inbox) = create_repair_channel();
     let round_duration = parameters.get_round_duration();
     let timeouts = Timeouts::from_round_duration(round_duration);
     mesh.set_idle_timeout(4 * timeouts.step);
     let pacing = select_pacing(process.upload_mbit_per_second, round_duration, timeouts);
     mesh.set_pacing(pacing);
 
-    let node = Arc::new(Node {
+    let context = Arc::new(Context {
         id,
         identity,
         timeouts,
@@ -219,37 +252,36 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
         mesh: mesh.clone(),
         traffic,
         ledger: Ledger::new(&application, consensus),
-        links,
-        chain_signatures: Default::default(),
-        epoch_keys: EpochKeys::open(&environment, id)?,
-        presence: process.presence.clone(),
-        entry: EntryStore::open(&environment)?,
-        relay: Default::default(),
-        gateway: Default::default(),
-        results: ResultStore::new(&environment),
-        dropbox: Dropbox::open(&environment, parameters.column_count)?,
-        repair,
-        forwarded_pieces: Default::default(),
-        requested_pieces: Default::default(),
-        piece_request_quota: Default::default(),
-        undeliverable: Default::default(),
-        forwarded_fetches: Default::default(),
-        round_inbox: Default::default(),
-        poll_inbox: Default::default(),
-        preparation_inbox: Default::default(),
-        preparation: Default::default(),
-        evidence: Default::default(),
-        unresponsive: Default::default(),
         progress: Mutex::default(),
         parameters,
         environment: environment.clone(),
     });
-    *process.node.write() = Arc::downgrade(&node);
+    let (epoch_keys, presence) = (Arc::new(EpochKeys::open(&environment, id)?), process.presence.clone());
+    let dropbox = Dropbox::open(&environment, context.parameters.column_count)?;
+    let results = Arc::new(ResultStore::new(&environment));
+    let (evidence, unresponsive): (Arc<EvidenceStore>, Arc<UnresponsiveServers>) = Default::default();
+    let create_driver = |topic| AttemptDriver::new(context.clone(), topic, evidence.clone(), unresponsive.clone());
+    let chain = Arc::new(Chain::new(context.clone(), links.clone()));
+    let entry = Arc::new(Entry::open(context.clone(), epoch_keys.clone(), presence.clone())?);
+    let rounds = Arc::new(Rounds::new(context.clone(), entry.clone(), dropbox.clone(), results.clone(), create_driver));
+    let polls = Arc::new(Polls::new(context.clone(), epoch_keys.clone(), dropbox.clone(), create_driver(Topic::Poll)));
+    let monitoring = Arc::new(Monitoring::new(context.clone(), epoch_keys.clone(), dropbox.clone()));
+    let membership = Arc::new(Membership { context: context.clone(), epoch_keys, presence: presence.clone(), links });
+    let inbound = Arc::new(Inbound {
+        context: context.clone(),
+        presence,
+        chain: chain.clone(),
+        entry: entry.clone(),
+        polls: polls.clone(),
+        monitoring: monitoring.clone(),
+        results,
+        dropbox: dropbox.clone(),
+    });
 
     let consensus_config = qpost_consensus::Config {
-        network: node.identity.network,
+        network: context.identity.network,
         own_id: id,
-        signing_key: node.identity.seed.get_signing_key(),
+        signing_key: context.identity.seed.get_signing_key(),
         topic: Topic::Consensus as u8,
         timeouts: qpost_consensus::Timeouts {
             propose: 3 * timeouts.grace,
@@ -267,33 +299,39 @@ async fn start_tasks(process: &Process, environment: Environment, tasks: &mut Ta
     );
     tasks.spawn(async move { Ok(engine.await?) });
 
-    let (repair_view_sender, repair_view) = watch::channel(build_repair_view(&node.get_view().state));
+    let (repair_view_sender, repair_view) = watch::channel(build_repair_view(&context.get_view().state));
     let repair_config = RepairConfig { own_id: id, topic: Topic::Repair as u8, round_duration };
-    let repair = run_repair(environment, repair_config, node.dropbox.clone(), mesh, repair_inbox, repair_view.clone());
+    let repair = run_repair(environment, repair_config, dropbox, mesh, repair_inbox, repair_view.clone());
     tasks.spawn(async move { Ok(repair.await?) });
 
     let (mailbox_sender, mailboxes) = watch::channel(None);
     let (fetch_sender, fetches) = watch::channel(None);
     macro_rules! spawn_task {
-        (|$node:ident| $task:expr) => {{
-            let $node = node.clone();
+        (|$($handle:ident),+| $task:expr) => {{
+            $(let $handle = $handle.clone();)+
             tasks.spawn(async move { $task.await });
         }};
     }
-    spawn_task!(|node| run_membership(&node, bootstrap));
-    spawn_task!(|node| run_link_key_derivation(&node));
-    spawn_task!(|node| run_introductions(&node));
-    spawn_task!(|node| run_signer(&node));
-    spawn_task!(|node| run_certification(&node));
-    spawn_task!(|node| run_link_downloads(&node));
-    spawn_task!(|node| node.entry.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
-    spawn_task!(|node| run_settlement(&node, mailbox_sender, repair_view_sender));
-    spawn_task!(|node| run_preparations(&node));
-    spawn_task!(|node| run_rounds(&node));
-    spawn_task!(|node| run_accusations(&node));
-    spawn_task!(|node| gateway::run_polls(&node, fetch_sender, repair_view));
-    spawn_task!(|node| gateway::run_mailbox_reads(&node, mailboxes, fetches));
-    spawn_task!(|node| guest::serve_guests(node, guests));
-    spawn_task!(|node| status::run_status_reports(&node));
-    Ok(node)
+    spawn_task!(|membership| run_membership(&membership, bootstrap));
+    spawn_task!(|membership| run_link_key_derivation(&membership));
+    spawn_task!(|membership| run_introductions(&membership));
+    spawn_task!(|chain| run_signer(&chain));
+    spawn_task!(|chain| run_certification(&chain));
+    spawn_task!(|membership| run_link_downloads(&membership));
+    spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
+    spawn_task!(|rounds, monitoring| run_settlement(&rounds, mailbox_sender, repair_view_sender, || report_status(
+        &monitoring
+    )));
+    spawn_task!(|rounds| run_preparations(&rounds));
+    spawn_task!(|rounds| run_rounds(&rounds));
+    spawn_task!(|context| run_accusations(&context, &evidence));
+    spawn_task!(|polls| run_polls(&polls, fetch_sender, repair_view));
+    spawn_task!(|polls| run_mailbox_reads(&polls, mailboxes, fetches));
+    tasks.spawn(serve_guests(inbound, guests));
+    spawn_task!(|monitoring| run_status_reports(&monitoring));
+
+    let router = Router { context, unresponsive, chain, entry, rounds, polls, repair: repair_handle };
+    let instance = Arc::new(Instance { router, membership, monitoring });
+    *process.instance.write() = Arc::downgrade(&instance);
+    Ok(instance)
 }

@@ -20,7 +20,7 @@ pub struct AttemptChannel<'a> {
 
 impl<'a> AttemptChannel<'a> {
     pub fn new(attempt: &'a Attempt<'a>, participants: ServerSet) -> Self {
-        let connected = attempt.node.mesh.watch_connected();
+        let connected = attempt.context.mesh.watch_connected();
         Self { attempt, connected, present: participants, absent: Vec::new(), seen_attempt_change_count: None }
     }
 

@@ -137,7 +137,7 @@ impl Attempt<'_> {
             Ok(output) => Ok((output, comparison.await?)),
             // A refusal is the more useful error.
             Err(error) => {
-                Err(timeout(self.node.timeouts.grace, comparison).await.ok().and_then(Result::err).unwrap_or(error))
+                Err(timeout(self.context.timeouts.grace, comparison).await.ok().and_then(Result::err).unwrap_or(error))
             }
         }
     }

@@ -9,10 +9,11 @@ use qpost_protocol::{Round, ServerSet};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::AttemptDriver;
 use super::channel::AttemptChannel;
 use crate::ServerError;
-use crate::ledger::{Accusation, Transaction, propose_transaction};
-use crate::node::Node;
+use crate::context::Context;
+use crate::ledger::{Accusation, Transaction};
 
 /// The rounds for which a leader leaves out the servers that it suspects.
 const SUSPICION_ROUNDS: Round = 2;
@@ -36,7 +37,7 @@ impl EvidenceStore {
 
 /// A session whose evidence is recorded however it ends, also when the attempt is cancelled.
 pub struct AttemptSession<'a> {
-    pub(super) node: &'a Node,
+    pub(super) driver: &'a AttemptDriver,
     pub(super) session: Session<AttemptChannel<'a>>,
 }
 
@@ -56,13 +57,13 @@ impl DerefMut for AttemptSession<'_> {
 
 impl Drop for AttemptSession<'_> {
     fn drop(&mut self) {
-        let (evidence, store) = (self.session.get_evidence(), &self.node.evidence);
+        let (evidence, store) = (self.session.get_evidence(), &self.driver.evidence);
         if !evidence.accused.is_empty() {
             tracing::warn!(accused = ?evidence.accused, "servers sent wrong shares");
             store.accused.send_modify(|accused| *accused = accused.union(&evidence.accused));
         }
         if !evidence.suspected.is_empty() {
-            let round = self.node.get_round();
+            let round = self.driver.context.get_round();
             let suspected = store.get_suspected(round).union(&evidence.suspected);
             *store.suspected.lock() = (suspected, round);
         }
@@ -71,53 +72,54 @@ impl Drop for AttemptSession<'_> {
 
 /// Waits a bounded time until the ledger has this server's accusations, so that the next attempt excludes
 /// the cheaters.
-pub async fn wait_for_accusations(node: &Node) {
-    let mut accused = node.evidence.accused.subscribe();
-    _ = timeout(node.timeouts.step, async { accused.wait_for(ServerSet::is_empty).await.is_ok() }).await;
+pub async fn wait_for_accusations(driver: &AttemptDriver) {
+    let mut accused = driver.evidence.accused.subscribe();
+    _ = timeout(driver.context.timeouts.step, async { accused.wait_for(ServerSet::is_empty).await.is_ok() }).await;
 }
 
 /// Returns whether this server is excluded. If so, it first waits for the end of the exclusion, or for the
 /// deadline that follows the one of `round`.
-pub async fn wait_if_excluded(node: &Node, round: Round) -> bool {
-    if !node.get_view().state.exclusions.get_excluded().contains(node.id) {
+pub async fn wait_if_excluded(driver: &AttemptDriver, round: Round) -> bool {
+    if !driver.context.get_view().state.exclusions.get_excluded().contains(driver.context.id) {
         return false;
     }
-    node.progress.lock().waiting_reason = Some("this server is excluded after an accusation of cheating".into());
+    driver.context.progress.lock().waiting_reason =
+        Some("this server is excluded after an accusation of cheating".into());
     tokio::select! {
         biased;
-        _ = node.ledger.wait_for_state(|state| !state.exclusions.get_excluded().contains(node.id)) => {}
-        () = node.sleep_until_round_time(round + 1, 1.0) => {}
+        _ = driver.context.ledger.wait_for_state(|state| !state.exclusions.get_excluded().contains(driver.context.id)) => {}
+        () = driver.context.sleep_until_round_time(round + 1, 1.0) => {}
     }
     true
 }
 
 /// Proposes this server's accusations until the ledger has them, and logs each change of the exclusions.
-pub async fn run_accusations(node: &Node) -> Result<Infallible, ServerError> {
-    let (mut changes, mut logged) = (node.evidence.accused.subscribe(), ServerSet::default());
+pub async fn run_accusations(context: &Context, evidence: &EvidenceStore) -> Result<Infallible, ServerError> {
+    let (mut changes, mut logged) = (evidence.accused.subscribe(), ServerSet::default());
     loop {
-        let state = &node.get_view().state;
+        let state = &context.get_view().state;
         let excluded = state.exclusions.get_excluded();
         if excluded != logged {
             tracing::warn!(?excluded, "the set of excluded servers changed");
             logged = excluded;
         }
-        node.evidence.accused.send_modify(|accused| {
-            *accused = state.exclusions.find_new_opponents(node.id, &accused.intersection(&state.get_member_set()));
+        evidence.accused.send_modify(|accused| {
+            *accused = state.exclusions.find_new_opponents(context.id, &accused.intersection(&state.get_member_set()));
         });
         let accused = changes.borrow_and_update().clone();
         let is_pending = !accused.is_empty();
         if is_pending {
-            let accusation = Accusation { accuser: node.id, round: node.get_round(), accused };
-            let signed = node.identity.seed.get_signing_key().sign_value(state.network, accusation);
-            if let Err(refusal) = propose_transaction(node, &Transaction::Accuse(signed)) {
+            let accusation = Accusation { accuser: context.id, round: context.get_round(), accused };
+            let signed = context.identity.seed.get_signing_key().sign_value(state.network, accusation);
+            if let Err(refusal) = context.propose_transaction(&Transaction::Accuse(signed)) {
                 tracing::debug!(%refusal, "the accusation is not valid in the latest state");
             }
         }
         tokio::select! {
             biased;
-            _ = node.ledger.wait_for_block(state.height) => {}
+            _ = context.ledger.wait_for_block(state.height) => {}
             _ = changes.changed() => {}
-            () = tokio::time::sleep(node.parameters.get_round_duration()), if is_pending => {}
+            () = tokio::time::sleep(context.parameters.get_round_duration()), if is_pending => {}
         }
     }
 }

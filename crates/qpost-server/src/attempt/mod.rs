@@ -12,7 +12,7 @@ mod selection;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use qpost_mpc::{MpcError, Session, SessionConfig};
@@ -35,9 +35,9 @@ pub use self::links::UnresponsiveServers;
 pub use self::schedule::wait_for_due_attempt;
 pub use self::selection::{Holdings, MIN_TOLERATED_OMISSIONS, Selection, select_dealers, select_inputs};
 use crate::ServerError;
+use crate::context::Context;
 use crate::ledger::LedgerState;
-use crate::node::Node;
-use crate::routing::Topic;
+use crate::topic::Topic;
 
 /// The attempts of a round that use as many lanes as their participants allow.
 const FULL_LANE_ATTEMPTS: u8 = 2;
@@ -94,10 +94,32 @@ pub struct Manifest<Inputs> {
     pub inputs: Inputs,
 }
 
+/// The state of one pipeline's attempts.
+pub struct AttemptDriver {
+    context: Arc<Context>,
+    topic: Topic,
+    pub inbox: AttemptInbox,
+    evidence: Arc<EvidenceStore>,
+    unresponsive: Arc<UnresponsiveServers>,
+}
+
+impl AttemptDriver {
+    /// All pipelines share `evidence` and `unresponsive`.
+    pub fn new(
+        context: Arc<Context>,
+        topic: Topic,
+        evidence: Arc<EvidenceStore>,
+        unresponsive: Arc<UnresponsiveServers>,
+    ) -> Self {
+        Self { context, topic, inbox: Default::default(), evidence, unresponsive }
+    }
+}
+
 /// This server's part in one attempt of one pipeline.
 pub struct Attempt<'a> {
     pub id: AttemptId,
-    pub node: &'a Node,
+    pub context: &'a Context,
+    driver: &'a AttemptDriver,
     /// The ledger's state when the attempt started.
     pub state: &'a LedgerState,
     inbox: &'a AttemptInbox,
@@ -115,11 +137,11 @@ impl Drop for Attempt<'_> {
 }
 
 impl<'a> Attempt<'a> {
-    pub fn new(node: &'a Node, state: &'a LedgerState, topic: Topic, id: AttemptId, quorum: usize) -> Self {
-        let inbox = node.get_attempt_inbox(topic);
+    pub fn new(driver: &'a AttemptDriver, state: &'a LedgerState, id: AttemptId, quorum: usize) -> Self {
+        let (context, inbox, topic) = (&*driver.context, &driver.inbox, driver.topic);
         inbox.retain_peers(&state.get_member_set());
         inbox.set_active_attempt(Some(id));
-        Self { id, node, state, inbox, topic, quorum, own_report: OnceLock::new() }
+        Self { id, context, driver, state, inbox, topic, quorum, own_report: OnceLock::new() }
     }
 
     /// Announces the attempt, and runs `work` with the leader once a quorum has entered. It returns
@@ -130,25 +152,25 @@ impl<'a> Attempt<'a> {
     {
         let run = async {
             let leader = self.synchronize_servers().await?;
-            timeout(self.node.timeouts.attempt, work(leader)).await.or(Err(AttemptError::Timeout("the attempt")))?
+            timeout(self.context.timeouts.attempt, work(leader)).await.or(Err(AttemptError::Timeout("the attempt")))?
         };
         tokio::select! {
             biased;
             result = run => result,
             never = self.answer_queries() => match never {},
-            _ = schedule::wait_for_peer_attempt(self.node, self.inbox, self.id.get_successor()) => {
+            _ = schedule::wait_for_peer_attempt(self.driver, self.id.get_successor()) => {
                 Err(AttemptError::Superseded)
             }
         }
     }
 
     fn send_message(&self, to: ServerId, step: &'static str, kind: MessageKind, payload: &[u8]) {
-        self.node.send_payload(to, self.topic, step, encode_message(self.id, kind, payload));
+        self.context.send_payload(to, self.topic, step, encode_message(self.id, kind, payload));
     }
 
     /// Returns the connected servers that the ledger's latest state does not exclude.
     fn get_candidates(&self) -> ServerSet {
-        self.node.mesh.get_connected().difference(&self.node.get_view().state.exclusions.get_excluded())
+        self.context.mesh.get_connected().difference(&self.context.get_view().state.exclusions.get_excluded())
     }
 
     fn find_ready_servers(&self, state: &InboxState) -> ServerSet {
@@ -163,14 +185,14 @@ impl<'a> Attempt<'a> {
 
     /// Waits until `find` returns a value. It is evaluated after each change of a peer, a connection or the ledger.
     async fn wait_for_value<T>(&self, mut find: impl FnMut(&InboxState) -> Option<T>) -> T {
-        let mut connected = self.node.mesh.watch_connected();
+        let mut connected = self.context.mesh.watch_connected();
         loop {
-            let height = self.node.get_view().state.height;
+            let height = self.context.get_view().state.height;
             tokio::select! {
                 biased;
                 value = self.inbox.wait_for_value(&mut find) => return value,
                 Ok(()) = connected.changed() => {}
-                _ = self.node.ledger.wait_for_block(height) => {}
+                _ = self.context.ledger.wait_for_block(height) => {}
             }
         }
     }
@@ -179,7 +201,7 @@ impl<'a> Attempt<'a> {
     /// how many are expected. Each server that is left out costs lanes, so the first 90% get three
     /// grace periods. The others get `last_timeout`.
     async fn wait_for_stragglers(&self, last_timeout: Duration, count: impl Fn(&InboxState) -> (usize, usize)) {
-        for (percent, duration) in [(90, 3 * self.node.timeouts.grace), (100, last_timeout)] {
+        for (percent, duration) in [(90, 3 * self.context.timeouts.grace), (100, last_timeout)] {
             let has_enough = |(heard_count, expected_count)| 100 * heard_count >= percent * expected_count;
             _ = timeout(duration, self.wait_for_value(|state| has_enough(count(state)).then_some(()))).await;
         }
@@ -192,8 +214,9 @@ impl<'a> Attempt<'a> {
     /// Announces the first attempt of the next stage in the record that announces this attempt's result, which saves
     /// the exchange of `Ready` after the ledger's decision.
     pub fn announce_next_stage(&self) {
-        let next = AttemptId::from_round(self.id.stage + 1, self.id.round.max(self.node.get_round().saturating_sub(1)));
-        let (mut connected, payload) = (self.node.mesh.watch_connected(), encode(&next));
+        let next =
+            AttemptId::from_round(self.id.stage + 1, self.id.round.max(self.context.get_round().saturating_sub(1)));
+        let (mut connected, payload) = (self.context.mesh.watch_connected(), encode(&next));
         let receivers = connected.borrow_and_update().clone();
         receivers.iter().for_each(|to| self.send_message(to, "ready", MessageKind::NextReady, &payload));
         *self.inbox.own_announcement.lock() = Some((next, connected));
@@ -208,9 +231,9 @@ impl<'a> Attempt<'a> {
 
     /// Waits until the live servers have entered the attempt, and returns its leader.
     async fn synchronize_servers(&self) -> Result<ServerId, AttemptError> {
-        let mut connected = self.node.mesh.watch_connected();
+        let mut connected = self.context.mesh.watch_connected();
         let announce_attempt = async {
-            let (mut informed, link_rate) = (self.take_informed_servers(), encode(&self.node.link_bytes_per_second));
+            let (mut informed, link_rate) = (self.take_informed_servers(), encode(&self.context.link_bytes_per_second));
             loop {
                 let current = connected.borrow_and_update().clone();
                 current
@@ -228,25 +251,25 @@ impl<'a> Attempt<'a> {
             biased;
             () = announce_attempt => false,
             () = self.wait_for_value(|state| (count_ready(state) >= self.quorum).then_some(())) => true,
-            () = self.node.sleep_until_round_time(self.id.round + 1, 1.0) => false,
+            () = self.context.sleep_until_round_time(self.id.round + 1, 1.0) => false,
         };
         if !has_quorum {
             let live_count = count_ready(&self.inbox.state.lock());
             return Err(AttemptError::BelowQuorum { live_count, quorum: self.quorum });
         }
-        self.wait_for_stragglers(self.node.timeouts.grace, |state| {
-            let awaited = self.get_candidates().difference(&self.node.unresponsive.get_servers());
+        self.wait_for_stragglers(self.context.timeouts.grace, |state| {
+            let awaited = self.get_candidates().difference(&self.driver.unresponsive.get_servers());
             let ready = self.find_ready_servers(state);
             (ready.len(), awaited.union(&ready).len())
         })
         .await;
         // Servers whose ready sets differ slightly still pick the same leader, and never a dead one.
         let ready = self.find_ready_servers(&self.inbox.state.lock());
-        self.node.unresponsive.set_servers(self.get_candidates().difference(&ready));
+        self.driver.unresponsive.set_servers(self.get_candidates().difference(&ready));
         let link_rates = self.collect_link_rates(&ready);
         // Retries disregard the rates, since a cheater can announce different ones to different servers.
         let slow_servers = if self.id.index == 0 { link_rates.find_slow_servers() } else { ServerSet::default() };
-        self.node.mesh.set_peer_rates(link_rates.0);
+        self.context.mesh.set_peer_rates(link_rates.0);
         self.select_leader(&ready.difference(&slow_servers))
             .ok_or(AttemptError::BelowQuorum { live_count: 0, quorum: self.quorum })
     }
@@ -264,10 +287,10 @@ impl<'a> Attempt<'a> {
         Inputs: Serialize + DeserializeOwned,
     {
         self.send_message(leader, "manifest", MessageKind::Report, self.own_report.get_or_init(|| encode(report)));
-        if leader == self.node.id {
+        if leader == self.context.id {
             let manifest = encode(&build_manifest(&self.collect_reports().await?)?);
-            self.node.mesh.exempt_next_records();
-            for to in self.node.mesh.get_connected().iter() {
+            self.context.mesh.exempt_next_records();
+            for to in self.context.mesh.get_connected().iter() {
                 self.send_message(to, "manifest", MessageKind::Manifest, &manifest);
             }
         }
@@ -276,11 +299,12 @@ impl<'a> Attempt<'a> {
             _ if self.find_ready_servers(state).contains(leader) => None,
             _ => Some(Err(AttemptError::LeaderLeft(leader))),
         });
-        let manifest =
-            timeout(2 * self.node.timeouts.step, manifest).await.or(Err(AttemptError::Timeout("the manifest")))??;
+        let manifest = timeout(2 * self.context.timeouts.step, manifest)
+            .await
+            .or(Err(AttemptError::Timeout("the manifest")))??;
         let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
         let manifest: Manifest<Inputs> = decode(&manifest).or(Err(refuse("it is malformed")))?;
-        if !manifest.participants.contains(self.node.id) {
+        if !manifest.participants.contains(self.context.id) {
             return Err(AttemptError::LeftOut(leader));
         }
         if manifest.participants.intersection(&self.state.get_member_set()).len() < self.quorum {
@@ -289,7 +313,7 @@ impl<'a> Attempt<'a> {
         // A server that has just joined may be missing from `state`, but not from the latest state.
         if !manifest
             .participants
-            .is_subset(&self.state.get_member_set().union(&self.node.get_view().state.get_member_set()))
+            .is_subset(&self.state.get_member_set().union(&self.context.get_view().state.get_member_set()))
         {
             return Err(refuse("it names servers outside the membership"));
         }
@@ -300,9 +324,9 @@ impl<'a> Attempt<'a> {
         let find_reporters =
             |state: &InboxState| state.find_peers(|peer| peer.attempt == self.id && peer.report.is_some());
         let has_quorum = self.wait_for_value(|state| (find_reporters(state).len() >= self.quorum).then_some(()));
-        timeout(self.node.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
+        timeout(self.context.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
         // A shuffle outwaits the requests for pieces, so that silent members cannot get a key holder left out.
-        let Timeouts { grace, pieces, .. } = self.node.timeouts;
+        let Timeouts { grace, pieces, .. } = self.context.timeouts;
         let is_shuffle = self.topic == Topic::Round && self.state.sealed.is_none();
         self.wait_for_stragglers(if is_shuffle { pieces + grace / 2 } else { grace }, |state| {
             let ready = self.find_ready_servers(state);
@@ -339,8 +363,8 @@ impl<'a> Attempt<'a> {
 
     /// Returns `ready` without the servers that this leader suspects, unless they are too many.
     fn remove_suspects(&self, ready: ServerSet) -> ServerSet {
-        let mut remaining = ready.difference(&self.node.evidence.get_suspected(self.node.get_round()));
-        remaining.insert(self.node.id);
+        let mut remaining = ready.difference(&self.driver.evidence.get_suspected(self.context.get_round()));
+        remaining.insert(self.context.id);
         let min_count = self.quorum.max(ready.len().saturating_sub(self.state.threshold));
         if remaining.len() >= min_count { remaining } else { ready }
     }
@@ -375,19 +399,19 @@ impl<'a> Attempt<'a> {
         let threshold = self.state.threshold;
         let label = (self.state.network, self.topic as u8, self.id, leader, threshold, manifest, public_inputs);
         let config = SessionConfig {
-            own_id: self.node.id,
+            own_id: self.context.id,
             participants: manifest.participants.clone(),
             leader,
             threshold,
             label: hash_value("attempt", &label),
-            grace: self.node.timeouts.grace,
-            step_timeout: self.node.timeouts.step,
+            grace: self.context.timeouts.grace,
+            step_timeout: self.context.timeouts.step,
             min_bytes_per_second: self.collect_link_rates(&manifest.participants).get_min_awaited_rate(),
         };
         let channel = AttemptChannel::new(self, manifest.participants.clone());
         AttemptSession {
-            node: self.node,
-            session: Session::new(channel, config, self.node.environment.entropy.create_rng()),
+            driver: self.driver,
+            session: Session::new(channel, config, self.context.environment.entropy.create_rng()),
         }
     }
 }

@@ -6,8 +6,8 @@
 
 use qpost_protocol::Round;
 
-use super::inbox::{AttemptId, AttemptInbox};
-use crate::node::Node;
+use super::AttemptDriver;
+use super::inbox::AttemptId;
 
 /// The attempts after which a pipeline waits for the next deadline.
 const MAX_ATTEMPTS_PER_ROUND: u8 = 4;
@@ -28,11 +28,12 @@ impl AttemptId {
 
 /// Waits until more than t servers are in `earliest` or a later attempt of the same stage, and returns
 /// the latest attempt for which that holds.
-pub async fn wait_for_peer_attempt(node: &Node, inbox: &AttemptInbox, earliest: AttemptId) -> AttemptId {
-    let threshold = node.get_view().state.threshold;
-    inbox
+pub async fn wait_for_peer_attempt(driver: &AttemptDriver, earliest: AttemptId) -> AttemptId {
+    let threshold = driver.context.get_view().state.threshold;
+    driver
+        .inbox
         .wait_for_value(|state| {
-            let excluded = node.get_view().state.exclusions.get_excluded();
+            let excluded = driver.context.get_view().state.exclusions.get_excluded();
             let attempts = state.peers.iter().filter(|&(&id, _)| !excluded.contains(id)).map(|(_, peer)| peer.attempt);
             let mut attempts: Vec<_> = attempts.filter(|id| id.stage == earliest.stage && *id >= earliest).collect();
             (attempts.len() > threshold).then(|| *attempts.select_nth_unstable_by(threshold, |a, b| b.cmp(a)).1)
@@ -43,15 +44,14 @@ pub async fn wait_for_peer_attempt(node: &Node, inbox: &AttemptInbox, earliest: 
 /// Waits until `earliest` or a later attempt is due, and returns the latest that is. `earliest` is due once
 /// `start` completes.
 pub async fn wait_for_due_attempt(
-    node: &Node,
-    inbox: &AttemptInbox,
+    driver: &AttemptDriver,
     earliest: AttemptId,
     start: impl Future<Output = ()>,
 ) -> AttemptId {
     let attempt = tokio::select! {
         biased;
-        attempt = wait_for_peer_attempt(node, inbox, earliest) => attempt,
+        attempt = wait_for_peer_attempt(driver, earliest) => attempt,
         () = start => earliest,
     };
-    attempt.max(AttemptId::from_round(earliest.stage, node.get_round().saturating_sub(1)))
+    attempt.max(AttemptId::from_round(earliest.stage, driver.context.get_round().saturating_sub(1)))
 }

@@ -16,11 +16,24 @@ use tokio::time::{Instant, sleep};
 pub use self::keys::ensure_chain_key;
 use self::keys::{erase_obsolete_keys, read_chain_key, replace_key_with_signature, restore_handover_signature};
 pub use self::links::LinkStore;
-pub use self::signatures::SignaturePool;
+use self::signatures::SignaturePool;
 use crate::ServerError;
-use crate::ledger::{LedgerState, LedgerView, Transaction, propose_transaction};
-use crate::node::Node;
-use crate::routing::Topic;
+use crate::context::Context;
+use crate::ledger::{LedgerState, LedgerView, Transaction};
+use crate::topic::Topic;
+
+/// The stored links, and the signatures of the pending statement.
+pub struct Chain {
+    context: Arc<Context>,
+    links: Arc<LinkStore>,
+    pub signatures: SignaturePool,
+}
+
+impl Chain {
+    pub fn new(context: Arc<Context>, links: Arc<LinkStore>) -> Self {
+        Self { context, links, signatures: Default::default() }
+    }
+}
 
 /// Returns the name of the file in `directory` that belongs to `position`. Names sort like positions.
 fn get_position_name(directory: &str, position: ChainPosition) -> String {
@@ -29,12 +42,17 @@ fn get_position_name(directory: &str, position: ChainPosition) -> String {
 
 /// Returns the page from `next_position` toward the certified epoch of `view`.
 pub async fn read_proof(
-    node: &Node,
+    chain: &Chain,
     view: Arc<LedgerView>,
     next_position: ChainPosition,
 ) -> Result<EpochProof, Refusal> {
-    let links = node.links.clone();
-    node.environment.run_blocking(move || links.read_page(&view.state, next_position)).await.ok_or(Refusal::Unavailable)
+    let links = chain.links.clone();
+    chain
+        .context
+        .environment
+        .run_blocking(move || links.read_page(&view.state, next_position))
+        .await
+        .ok_or(Refusal::Unavailable)
 }
 
 /// This server's keys at one position of the chain.
@@ -54,21 +72,22 @@ struct Signer {
 }
 
 impl Signer {
-    async fn load_keys(node: &Node, state: &LedgerState) -> Result<Self, ServerError> {
-        let (environment, position) = (node.environment.clone(), state.chain.get_position());
+    async fn load_keys(chain: &Chain, state: &LedgerState) -> Result<Self, ServerError> {
+        let (environment, position) = (chain.context.environment.clone(), state.chain.get_position());
         let read_keys = move || -> Result<_, ServerError> {
             let signature = restore_handover_signature(&environment, position)?;
             let next_key = ensure_chain_key(&environment, position.get_successor())?;
             Ok((signature, read_chain_key(&environment, position)?, next_key))
         };
-        let (last_signature, current_key, next_key) = node.environment.run_blocking(read_keys).await?;
-        let is_listed =
-            |key: &SigningKey| state.chain.iter_signers().any(|signer| signer == (node.id, &key.get_verifying_key()));
+        let (last_signature, current_key, next_key) = chain.context.environment.run_blocking(read_keys).await?;
+        let is_listed = |key: &SigningKey| {
+            state.chain.iter_signers().any(|signer| signer == (chain.context.id, &key.get_verifying_key()))
+        };
         Ok(Self {
             position,
             current_key: current_key.filter(is_listed),
             next_key: next_key.get_verifying_key(),
-            announcement_time: Instant::now() + node.timeouts.step / 8,
+            announcement_time: Instant::now() + chain.context.timeouts.step / 8,
             has_links: false,
             last_signature,
             resend_time: Instant::now(),
@@ -77,7 +96,7 @@ impl Signer {
 
     /// Signs only with a complete chain on the disk. A quorum thus stores each link before the next exists.
     /// The key is erased before its signature of a handover is sent, so no signer of a handover can keep it.
-    async fn sign_statement(&mut self, node: &Node, state: &LedgerState) -> Result<(), ServerError> {
+    async fn sign_statement(&mut self, chain: &Chain, state: &LedgerState) -> Result<(), ServerError> {
         let (Some(pending), true) = (&state.chain.pending, self.has_links) else { return Ok(()) };
         let statement = &pending.statement;
         if self.last_signature.is_none_or(|(height, _)| height != statement.height) {
@@ -85,8 +104,10 @@ impl Signer {
             let message = state.chain.get_signers().compute_message(state.network, statement);
             let signature = (statement.height, key.sign_bytes(&message));
             if statement.successor_digest.is_some() {
-                let (environment, position) = (node.environment.clone(), self.position);
-                node.environment
+                let (environment, position) = (chain.context.environment.clone(), self.position);
+                chain
+                    .context
+                    .environment
                     .run_blocking(move || replace_key_with_signature(&environment, position, signature))
                     .await?;
                 self.current_key = None;
@@ -94,65 +115,67 @@ impl Signer {
             (self.last_signature, self.resend_time) = (Some(signature), Instant::now());
         }
         if let Some(signature) = self.last_signature.filter(|_| Instant::now() >= self.resend_time) {
-            node.broadcast_payload(Topic::ChainSignature, "ledger", &encode(&signature));
-            self.resend_time = Instant::now() + node.timeouts.step / 2;
+            chain.context.broadcast_payload(Topic::ChainSignature, "ledger", &encode(&signature));
+            self.resend_time = Instant::now() + chain.context.timeouts.step / 2;
         }
         Ok(())
     }
 
-    fn announce_key(&self, node: &Node, state: &LedgerState) {
-        let is_current_key_lost =
-            self.current_key.is_none() && self.last_signature.is_none() && state.chain.signer_ids.contains(node.id);
-        let is_announced = (state.chain.announcements.get(&node.id))
+    fn announce_key(&self, chain: &Chain, state: &LedgerState) {
+        let is_current_key_lost = self.current_key.is_none()
+            && self.last_signature.is_none()
+            && state.chain.signer_ids.contains(chain.context.id);
+        let is_announced = (state.chain.announcements.get(&chain.context.id))
             .is_some_and(|latest| (latest.key, latest.is_current_key_lost) == (self.next_key, is_current_key_lost));
-        if !is_announced && Instant::now() >= self.announcement_time && node.ledger.is_caught_up() {
-            let (position, round, key) = (self.position, node.get_round(), self.next_key);
-            let announcement = ChainKeyAnnouncement { server: node.id, position, round, key, is_current_key_lost };
-            let announcement = node.identity.seed.get_signing_key().sign_value(state.network, announcement);
+        if !is_announced && Instant::now() >= self.announcement_time && chain.context.ledger.is_caught_up() {
+            let (position, round, key) = (self.position, chain.context.get_round(), self.next_key);
+            let announcement =
+                ChainKeyAnnouncement { server: chain.context.id, position, round, key, is_current_key_lost };
+            let announcement = chain.context.identity.seed.get_signing_key().sign_value(state.network, announcement);
             // A refusal means that this server is no member, or has announced in this round. The next pass retries.
-            _ = propose_transaction(node, &Transaction::AnnounceChainKey(announcement));
+            _ = chain.context.propose_transaction(&Transaction::AnnounceChainKey(announcement));
         }
     }
 }
 
 /// Erases obsolete keys, stores each link, announces the next key, and signs each statement of the ledger.
-pub async fn run_signer(node: &Node) -> Result<Infallible, ServerError> {
-    let (mut signer, mut erased_at) = (Signer::load_keys(node, &node.get_view().state).await?, None);
+pub async fn run_signer(chain: &Chain) -> Result<Infallible, ServerError> {
+    let (mut signer, mut erased_at) = (Signer::load_keys(chain, &chain.context.get_view().state).await?, None);
     loop {
-        let view = node.get_view();
+        let view = chain.context.get_view();
         let (state, position) = (&view.state, view.state.chain.get_position());
         if erased_at.replace((position, state.stage)) != Some((position, state.stage)) {
-            let (environment, view) = (node.environment.clone(), view.clone());
-            node.environment.run_blocking(move || erase_obsolete_keys(&environment, &view.state)).await?;
+            let (environment, view) = (chain.context.environment.clone(), view.clone());
+            chain.context.environment.run_blocking(move || erase_obsolete_keys(&environment, &view.state)).await?;
         }
         if signer.position != position {
-            signer = Signer::load_keys(node, state).await?;
+            signer = Signer::load_keys(chain, state).await?;
         }
         if !signer.has_links {
-            let (links, link) = (node.links.clone(), state.chain.link.clone());
+            let (links, link) = (chain.links.clone(), state.chain.link.clone());
             let store_link = move || links.store_decided_link(&link).map(|()| links.contains_link(&link));
-            signer.has_links = node.environment.run_blocking(store_link).await?;
+            signer.has_links = chain.context.environment.run_blocking(store_link).await?;
         }
-        signer.sign_statement(node, state).await?;
-        signer.announce_key(node, state);
+        signer.sign_statement(chain, state).await?;
+        signer.announce_key(chain, state);
         tokio::select! {
             biased;
-            _ = node.ledger.wait_for_block(state.height) => {}
-            () = sleep(node.timeouts.step / 4) => {}
+            _ = chain.context.ledger.wait_for_block(state.height) => {}
+            () = sleep(chain.context.timeouts.step / 4) => {}
         }
     }
 }
 
 /// Offers the certificate of each statement for the next block, once a quorum has signed it.
-pub async fn run_certification(node: &Node) -> Result<Infallible, ServerError> {
+pub async fn run_certification(chain: &Chain) -> Result<Infallible, ServerError> {
     loop {
-        let view = node.get_view();
-        let certificate = node.chain_signatures.build_certificate(&view.state);
-        let is_complete = certificate.map(|certificate| node.ledger.offer_certificate(certificate)).is_some();
+        let view = chain.context.get_view();
+        let certificate = chain.signatures.build_certificate(&view.state);
+        let is_complete = certificate.map(|certificate| chain.context.ledger.offer_certificate(certificate)).is_some();
         tokio::select! {
             biased;
-            _ = node.ledger.wait_for_block(view.state.height) => {}
-            () = node.chain_signatures.wait_for_signature(), if !is_complete => {}
+            _ = chain.context.ledger.wait_for_block(view.state.height) => {}
+            () = chain.signatures.wait_for_signature(), if !is_complete => {}
         }
     }
 }

@@ -15,12 +15,12 @@ use qpost_protocol::submission::SubmissionUpload;
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 
+use super::Entry;
 use super::backoff::select_due_submissions;
 use super::store::SavedShare;
 use crate::attempt::encode_batch;
 use crate::ledger::LedgerView;
-use crate::node::Node;
-use crate::routing::Topic;
+use crate::topic::Topic;
 
 /// The requests for pieces that a member answers per key holder and round: one for each attempt.
 const MAX_PIECE_REQUESTS: usize = 4;
@@ -78,7 +78,7 @@ enum ContentSource {
 
 impl<'a> HeldGroup<'a> {
     fn new(
-        node: &Node,
+        entry: &Entry,
         view: &LedgerView,
         epoch: &'a Arc<Epoch>,
         round: Round,
@@ -86,15 +86,18 @@ impl<'a> HeldGroup<'a> {
         has_pieces: bool,
     ) -> Self {
         let (committees, capacity) = (view.get_committees(epoch), epoch.parameters.value.client_capacity);
-        let saved = committees.encode_clients(node.id, shares.keys().copied());
+        let saved = committees.encode_clients(entry.context.id, shares.keys().copied());
         // Clients keep their relative order in every subset.
-        let ids = committees.decode_clients(node.id, &saved, capacity).into_iter();
+        let ids = committees.decode_clients(entry.context.id, &saved, capacity).into_iter();
         let ids = ids.map(|client| SubmissionId { round, client });
         let source = if has_pieces {
             ContentSource::Shares(ids.map(|id| (id, shares[&id.client].clone())).collect())
         } else {
-            let uploads = Vec::from_iter(ids.filter_map(|id| Some((id, node.relay.find_upload(epoch.number, id)?))));
-            ContentSource::Uploads(committees.encode_clients(node.id, uploads.iter().map(|(id, _)| id.client)), uploads)
+            let uploads = Vec::from_iter(ids.filter_map(|id| Some((id, entry.relay.find_upload(epoch.number, id)?))));
+            ContentSource::Uploads(
+                committees.encode_clients(entry.context.id, uploads.iter().map(|(id, _)| id.client)),
+                uploads,
+            )
         };
         Self { epoch, round, saved, source }
     }
@@ -130,9 +133,9 @@ fn encode_groups(
 }
 
 /// Forwards the pending submissions of `round` and earlier.
-pub fn forward_pieces(node: &Node, view: &LedgerView, round: Round) {
+pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     let mut pending: BTreeMap<_, SavedShares> = BTreeMap::new();
-    let mut shares = node.entry.list_shares();
+    let mut shares = entry.store.list_shares();
     // Key holders must learn of a later round's share only if they may erase the link keys of its epoch.
     shares.retain(|(id, saved)| id.round <= round || saved.epoch < view.state.epoch.number);
     shares.retain(|(id, saved)| view.state.is_submission_pending(saved.epoch, *id));
@@ -141,11 +144,11 @@ pub fn forward_pieces(node: &Node, view: &LedgerView, round: Round) {
         pending.entry((saved.epoch, id.round)).or_default().insert(id.client, saved);
     }
     let groups = pending.iter().filter_map(|(&(number, group_round), shares)| {
-        Some(HeldGroup::new(node, view, view.state.find_open_epoch(number)?, group_round, shares, group_round < round))
+        Some(HeldGroup::new(entry, view, view.state.find_open_epoch(number)?, group_round, shares, group_round < round))
     });
     let groups: Vec<_> = groups.collect();
-    for holder in node.mesh.get_connected().iter() {
-        node.send_payload(
+    for holder in entry.context.mesh.get_connected().iter() {
+        entry.context.send_payload(
             holder,
             Topic::Forward,
             "forward",
@@ -168,19 +171,19 @@ impl PieceRequestQuota {
 }
 
 /// Sends `holder` the pieces that its [`PieceRequest`] names.
-pub fn answer_piece_request(node: &Node, holder: ServerId, message: &[u8]) {
-    if node.piece_request_quota.count_request(holder, node.get_round()) > MAX_PIECE_REQUESTS {
+pub fn answer_piece_request(entry: &Entry, holder: ServerId, message: &[u8]) {
+    if entry.piece_request_quota.count_request(holder, entry.context.get_round()) > MAX_PIECE_REQUESTS {
         return;
     }
-    let (Ok((round, requested)), view) = (decode::<PieceRequest>(message), node.get_view()) else { return };
+    let (Ok((round, requested)), view) = (decode::<PieceRequest>(message), entry.context.get_view()) else { return };
     let groups = view.state.iter_open_epochs().filter_map(|epoch| {
         let (served, capacity) = (requested.get(&epoch.number)?, epoch.parameters.value.client_capacity);
-        let clients = view.get_committees(epoch).decode_clients(node.id, served, capacity);
-        let find_share = |client| Some((client, node.entry.find_share(SubmissionId { round, client })?));
+        let clients = view.get_committees(epoch).decode_clients(entry.context.id, served, capacity);
+        let find_share = |client| Some((client, entry.store.find_share(SubmissionId { round, client })?));
         let shares = clients.into_iter().filter_map(find_share).filter(|(_, saved)| saved.epoch == epoch.number);
-        Some(HeldGroup::new(node, &view, epoch, round, &shares.collect(), true))
+        Some(HeldGroup::new(entry, &view, epoch, round, &shares.collect(), true))
     });
-    node.send_payload(
+    entry.context.send_payload(
         holder,
         Topic::Pieces,
         "forward",

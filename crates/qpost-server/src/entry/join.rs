@@ -10,12 +10,12 @@ use qpost_protocol::submission::{CellShare, get_part_length, get_piece_length, j
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use tokio::time::sleep;
 
+use super::Entry;
 use super::budget::{SearchBudget, rotate_submissions};
 use super::forward::{Batch, PieceRequest};
 use super::listings::{Listings, Outcome};
 use crate::ledger::LedgerView;
-use crate::node::Node;
-use crate::routing::Topic;
+use crate::topic::Topic;
 
 /// How often a key holder looks for the pieces that it has requested, within `Timeouts::pieces`.
 const ANSWER_CHECK_COUNT: u32 = 48;
@@ -95,12 +95,12 @@ pub(super) fn collect_submissions<'a>(
 ///
 /// A part counts only if `reconstruct_count` members of one committee have saved the submission, so a gateway
 /// cannot bring in one that its committee has refused.
-fn open_batches(node: &Node, view: &LedgerView, round: Round) -> (JoinedShares, MissingShares) {
-    let batches = node.forwarded_pieces.decode_batches(round);
+fn open_batches(entry: &Entry, view: &LedgerView, round: Round) -> (JoinedShares, MissingShares) {
+    let batches = entry.forwarded_pieces.decode_batches(round);
     let senders: ServerSet = batches.iter().map(|&(member, _)| member).collect();
     let (mut joined, mut missing) = (JoinedShares::default(), MissingShares::new());
     for epoch in view.state.iter_open_epochs() {
-        let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { continue };
+        let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { continue };
         let (shares, sizes) = (joined.held.entry(epoch.number).or_default(), epoch.get_committee_sizes());
         let mut submissions = Vec::from_iter(collect_submissions(view, (epoch, holder_index), round, &batches));
         let assignment = view.get_committees(epoch);
@@ -135,7 +135,7 @@ fn open_batches(node: &Node, view: &LedgerView, round: Round) -> (JoinedShares, 
     (joined, missing)
 }
 
-fn request_pieces(node: &Node, view: &LedgerView, round: Round, missing: &MissingShares) {
+fn request_pieces(entry: &Entry, view: &LedgerView, round: Round, missing: &MissingShares) {
     let mut requests: BTreeMap<ServerId, BTreeMap<u64, Vec<ClientId>>> = BTreeMap::new();
     for (&(epoch, id), MissingShare { listings, .. }) in missing {
         listings
@@ -148,24 +148,24 @@ fn request_pieces(node: &Node, view: &LedgerView, round: Round, missing: &Missin
             Some((number, view.get_committees(view.state.find_open_epoch(number)?).encode_clients(member, clients)))
         });
         let request: PieceRequest = (round, requested.collect());
-        node.send_payload(member, Topic::PieceRequest, "piece request", encode(&request));
+        entry.context.send_payload(member, Topic::PieceRequest, "piece request", encode(&request));
     }
 }
 
 /// Joins the requested pieces that have arrived. A share stops being missing once it is joined, or once
 /// no further piece can help.
 fn join_answers(
-    node: &Node,
+    entry: &Entry,
     view: &LedgerView,
     round: Round,
     is_last: bool,
     joined: &mut JoinedShares,
     missing: &mut MissingShares,
 ) {
-    let batches = node.requested_pieces.decode_batches(round);
+    let batches = entry.requested_pieces.decode_batches(round);
     let numbers: BTreeSet<u64> = missing.keys().map(|&(number, _)| number).collect();
     for epoch in numbers.into_iter().filter_map(|number| view.state.find_open_epoch(number)) {
-        let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { continue };
+        let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { continue };
         for (id, Received { pieces, .. }) in collect_submissions(view, (epoch, holder_index), round, &batches) {
             let Some(entry) = missing.get_mut(&(epoch.number, id)) else { continue };
             if std::mem::replace(&mut entry.tried_piece_count, pieces.len()) == pieces.len() && !is_last {
@@ -191,17 +191,17 @@ fn join_answers(
 
 /// Recovers this server's shares of the submissions that were forwarded at the deadline of `round`.
 /// It waits only if a gateway has failed, or a client has sent a wrong MAC.
-pub async fn join_forwarded_pieces(node: &Node, view: &LedgerView, round: Round) -> JoinedShares {
-    let (mut joined, mut missing) = open_batches(node, view, round);
+pub async fn join_forwarded_pieces(entry: &Entry, view: &LedgerView, round: Round) -> JoinedShares {
+    let (mut joined, mut missing) = open_batches(entry, view, round);
     // An earlier attempt of this round may have requested the pieces.
-    join_answers(node, view, round, false, &mut joined, &mut missing);
-    request_pieces(node, view, round, &missing);
+    join_answers(entry, view, round, false, &mut joined, &mut missing);
+    request_pieces(entry, view, round, &missing);
     for check_number in 1..=ANSWER_CHECK_COUNT {
         if missing.is_empty() {
             break;
         }
-        sleep(node.timeouts.pieces / ANSWER_CHECK_COUNT).await;
-        join_answers(node, view, round, check_number == ANSWER_CHECK_COUNT, &mut joined, &mut missing);
+        sleep(entry.context.timeouts.pieces / ANSWER_CHECK_COUNT).await;
+        join_answers(entry, view, round, check_number == ANSWER_CHECK_COUNT, &mut joined, &mut missing);
     }
     joined
 }

@@ -12,11 +12,52 @@ mod store;
 mod submit;
 mod undeliverable;
 
-pub use self::forward::{PieceRequestQuota, answer_piece_request, forward_pieces};
+use std::sync::Arc;
+
+use self::forward::PieceRequestQuota;
+pub use self::forward::{answer_piece_request, forward_pieces};
 pub use self::join::{HeldShares, JoinedShares, join_forwarded_pieces};
 pub use self::relay::{RelayStore, deliver_relayed_share, relay_upload};
-pub use self::release::{UndeliverableTally, deliver_undeliverable_report, release_epochs};
+use self::release::UndeliverableTally;
+pub use self::release::{deliver_undeliverable_report, release_epochs};
 pub use self::retention::restrict_epoch_keys;
 pub use self::store::EntryStore;
 pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, get_outcome, save_submission};
 pub use self::undeliverable::report_undeliverable;
+use crate::ServerError;
+use crate::attempt::BatchInbox;
+use crate::context::Context;
+use crate::membership::{EpochKeys, Presence};
+
+/// The saved submissions, and what other servers have forwarded of theirs.
+pub struct Entry {
+    context: Arc<Context>,
+    epoch_keys: Arc<EpochKeys>,
+    presence: Arc<Presence>,
+    pub store: EntryStore,
+    pub relay: RelayStore,
+    pub forwarded_pieces: BatchInbox,
+    pub requested_pieces: BatchInbox,
+    piece_request_quota: PieceRequestQuota,
+    undeliverable: UndeliverableTally,
+}
+
+impl Entry {
+    pub fn open(
+        context: Arc<Context>,
+        epoch_keys: Arc<EpochKeys>,
+        presence: Arc<Presence>,
+    ) -> Result<Self, ServerError> {
+        Ok(Self {
+            store: EntryStore::open(&context.environment)?,
+            context,
+            epoch_keys,
+            presence,
+            relay: Default::default(),
+            forwarded_pieces: Default::default(),
+            requested_pieces: Default::default(),
+            piece_request_quota: Default::default(),
+            undeliverable: Default::default(),
+        })
+    }
+}

@@ -14,9 +14,9 @@ use qpost_protocol::{Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use super::Entry;
 use super::submit::{SubmissionHeader, check_header};
-use crate::node::Node;
-use crate::routing::Topic;
+use crate::topic::Topic;
 
 #[derive(Serialize, Deserialize)]
 struct RelayedShare {
@@ -62,29 +62,29 @@ impl RelayStore {
 }
 
 /// Keeps a client's `upload` for forwarding, and sends each member of its committee a share.
-pub fn relay_upload(node: &Node, header: SubmissionHeader, upload: SubmissionUpload) -> Result<(), Refusal> {
-    let (epoch, committee) = check_header(node, header)?;
+pub fn relay_upload(entry: &Entry, header: SubmissionHeader, upload: SubmissionUpload) -> Result<(), Refusal> {
+    let (epoch, committee) = check_header(entry, header)?;
     if !upload.has_valid_length(&epoch, header.id) {
         return Err(Refusal::Malformed);
     }
-    node.relay.remove_rounds_before(node.get_round().saturating_sub(1));
+    entry.relay.remove_rounds_before(entry.context.get_round().saturating_sub(1));
     let upload = Arc::new(upload);
-    if !Arc::ptr_eq(&node.relay.uploads.lock().entry(header.id).or_insert((epoch.number, upload.clone())).1, &upload) {
+    if !Arc::ptr_eq(&entry.relay.uploads.lock().entry(header.id).or_insert((epoch.number, upload.clone())).1, &upload) {
         return Err(Refusal::OverQuota);
     }
     for (&member, share) in committee.iter().zip(upload.encode_shares(&epoch, header.id, &committee)) {
-        node.send_payload(member, Topic::Relay, "relay", encode(&RelayedShare { header, share }));
+        entry.context.send_payload(member, Topic::Relay, "relay", encode(&RelayedShare { header, share }));
     }
     Ok(())
 }
 
 /// Keeps a share that another member of the same committee has relayed.
-pub fn deliver_relayed_share(node: &Node, from: ServerId, message: &[u8]) {
+pub fn deliver_relayed_share(entry: &Entry, from: ServerId, message: &[u8]) {
     let Ok(RelayedShare { header, share }) = decode(message) else { return };
-    let Ok((epoch, committee)) = check_header(node, header) else { return };
+    let Ok((epoch, committee)) = check_header(entry, header) else { return };
     if committee.contains(&from) && share.has_valid_length(&epoch, header.id) {
-        node.relay.remove_rounds_before(node.get_round().saturating_sub(1));
-        node.relay.shares.lock().insert((header.id, from), (share.compute_digest(header.epoch, header.id), share));
-        node.relay.share_added.notify_waiters();
+        entry.relay.remove_rounds_before(entry.context.get_round().saturating_sub(1));
+        entry.relay.shares.lock().insert((header.id, from), (share.compute_digest(header.epoch, header.id), share));
+        entry.relay.share_added.notify_waiters();
     }
 }

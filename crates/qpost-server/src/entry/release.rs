@@ -7,8 +7,8 @@ use qpost_protocol::codec::decode;
 use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{EPOCH_OVERLAP_ROUNDS, EpochRelease, LedgerState, OpenEpoch, Transaction, propose_transaction};
-use crate::node::Node;
+use super::Entry;
+use crate::ledger::{EPOCH_OVERLAP_ROUNDS, EpochRelease, LedgerState, OpenEpoch, Transaction};
 
 /// The rounds after the overlap in which a late submission may arrive, or a fetch be answered.
 const RELEASE_DELAY_ROUNDS: Round = 3;
@@ -49,28 +49,34 @@ pub(super) fn iter_releasable_epochs(state: &LedgerState, round: Round) -> impl 
 }
 
 /// Counts the [`UndeliverableReport`] in `message`, if `sender` is a key holder of its epoch.
-pub fn deliver_undeliverable_report(node: &Node, sender: ServerId, message: &[u8]) {
-    let (Ok(report), view) = (decode::<UndeliverableReport>(message), node.get_view()) else { return };
+pub fn deliver_undeliverable_report(entry: &Entry, sender: ServerId, message: &[u8]) {
+    let (Ok(report), view) = (decode::<UndeliverableReport>(message), entry.context.get_view()) else { return };
     if view.state.find_open_epoch(report.epoch).is_some_and(|epoch| epoch.find_holder_index(sender).is_some()) {
-        node.undeliverable.add_report(sender, &report, &node.entry.list_submissions(report.epoch));
+        entry.undeliverable.add_report(sender, &report, &entry.store.list_submissions(report.epoch));
     }
 }
 
 /// Proposes the release of each superseded epoch of which this server holds no deliverable share, and will accept none.
-pub fn release_epochs(node: &Node, state: &LedgerState) {
-    node.undeliverable
+pub fn release_epochs(entry: &Entry, state: &LedgerState) {
+    entry
+        .undeliverable
         .0
         .lock()
         .retain(|&epoch, _| epoch > state.epoch.number || state.find_open_epoch(epoch).is_some());
-    for OpenEpoch { epoch, .. } in iter_releasable_epochs(state, state.round.min(node.get_round())) {
+    for OpenEpoch { epoch, .. } in iter_releasable_epochs(state, state.round.min(entry.context.get_round())) {
         let (release, threshold) =
-            (EpochRelease { server: node.id, epoch: epoch.number }, state.threshold.max(epoch.threshold));
+            (EpochRelease { server: entry.context.id, epoch: epoch.number }, state.threshold.max(epoch.threshold));
         if state.is_release_allowed(&release)
-            && node.undeliverable.are_undeliverable(epoch.number, &node.entry.list_submissions(epoch.number), threshold)
+            && entry.undeliverable.are_undeliverable(
+                epoch.number,
+                &entry.store.list_submissions(epoch.number),
+                threshold,
+            )
         {
-            let release = node.identity.seed.get_signing_key().sign_value(node.identity.network, release);
+            let release =
+                entry.context.identity.seed.get_signing_key().sign_value(entry.context.identity.network, release);
             // The ledger refuses it while this server is no member, or once the epoch has closed.
-            _ = propose_transaction(node, &Transaction::ReleaseEpoch(release));
+            _ = entry.context.propose_transaction(&Transaction::ReleaseEpoch(release));
         }
     }
 }

@@ -9,13 +9,13 @@ use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch};
 use qpost_protocol::keys::ExchangeKey;
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet};
 
+use super::Entry;
 use super::forward::Batch;
 use super::join::collect_submissions;
 use super::release::iter_releasable_epochs;
 use super::undeliverable::find_silent_members;
 use crate::ServerError;
 use crate::ledger::{LedgerView, OpenEpoch};
-use crate::node::Node;
 
 /// The rounds after the first releases in which an epoch usually closes, with all its keys.
 const RESTRICTION_DELAY_ROUNDS: Round = 3;
@@ -53,10 +53,10 @@ fn find_needed_clients(
 
 /// Replaces each epoch key that only long superseded epochs use by the link keys that they need. `round` is that of
 /// the latest forwarded batches.
-pub async fn restrict_epoch_keys(node: &Node, view: &LedgerView, round: Round) -> Result<(), ServerError> {
+pub async fn restrict_epoch_keys(entry: &Entry, view: &LedgerView, round: Round) -> Result<(), ServerError> {
     let state = &view.state;
     let find_own_key = |epoch: &Epoch| {
-        let holder_index = epoch.find_holder_index(node.id)?;
+        let holder_index = epoch.find_holder_index(entry.context.id)?;
         Some((holder_index, epoch.holders[holder_index].epoch_key))
     };
     let mut epochs_by_key: BTreeMap<ExchangeKey, Vec<_>> = BTreeMap::new();
@@ -68,17 +68,17 @@ pub async fn restrict_epoch_keys(node: &Node, view: &LedgerView, round: Round) -
         }
     }
     let recent_keys = state.iter_open_epochs().skip(old_count).filter_map(|epoch| Some(find_own_key(epoch)?.1));
-    let announced_key = state.members.get(&node.id).map(|member| member.epoch_key);
+    let announced_key = state.members.get(&entry.context.id).map(|member| member.epoch_key);
     recent_keys.chain(announced_key).for_each(|public_key| _ = epochs_by_key.remove(&public_key));
 
     let mut batches = None;
     for (public_key, epochs) in epochs_by_key {
-        if node.epoch_keys.contains_key(&public_key) || round.is_multiple_of(RESTRICTION_PERIOD_ROUNDS) {
-            let batches = batches.get_or_insert_with(|| node.forwarded_pieces.decode_batches(round));
-            let clients = node.epoch_keys.list_clients(&public_key, state);
+        if entry.epoch_keys.contains_key(&public_key) || round.is_multiple_of(RESTRICTION_PERIOD_ROUNDS) {
+            let batches = batches.get_or_insert_with(|| entry.forwarded_pieces.decode_batches(round));
+            let clients = entry.epoch_keys.list_clients(&public_key, state);
             let needed = epochs.into_iter().map(|epoch| find_needed_clients(view, epoch, round, batches, &clients));
             let needed = needed.fold(ClientSet::default(), |all, needed| all.union(&needed));
-            node.epoch_keys.restrict_key(&public_key, state, &needed).await?;
+            entry.epoch_keys.restrict_key(&public_key, state, &needed).await?;
         }
     }
     Ok(())

@@ -10,10 +10,10 @@ use qpost_protocol::wire::{Outcome, Refusal};
 use qpost_protocol::{Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 
+use super::Entry;
 use super::store::SavedShare;
 use crate::Phase;
 use crate::ledger::{EPOCH_OVERLAP_ROUNDS, LedgerState, MAX_LEDGER_LAG_ROUNDS};
-use crate::node::Node;
 
 /// What a client states with a share or an upload.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -33,32 +33,32 @@ pub fn find_accepting_epoch(state: &LedgerState, number: u64, round: Round) -> R
 }
 
 /// Returns the epoch and the committee of `header`, if this server is a member and accepts its round.
-pub fn check_header(node: &Node, header: SubmissionHeader) -> Result<(Arc<Epoch>, Vec<ServerId>), Refusal> {
-    let (view, id) = (node.get_view(), header.id);
+pub fn check_header(entry: &Entry, header: SubmissionHeader) -> Result<(Arc<Epoch>, Vec<ServerId>), Refusal> {
+    let (view, id) = (entry.context.get_view(), header.id);
     // Without a current certificate this server joins no attempt, and its ledger may be a fork.
-    if !node.ledger.is_caught_up()
-        || node.presence.is_leaving()
-        || !view.state.has_current_certificate(node.get_round())
+    if !entry.context.ledger.is_caught_up()
+        || entry.presence.is_leaving()
+        || !view.state.has_current_certificate(entry.context.get_round())
     {
         return Err(Refusal::Unavailable);
     }
-    if id.round.abs_diff(node.get_round()) > 1 {
+    if id.round.abs_diff(entry.context.get_round()) > 1 {
         return Err(Refusal::WrongRound);
     }
     let epoch = find_accepting_epoch(&view.state, header.epoch, id.round)?;
     let committee = view.get_committees(epoch).get_committee(id.client, header.choice);
-    if !committee.contains(&node.id) || view.state.directory.find_client(id.client).is_none() {
+    if !committee.contains(&entry.context.id) || view.state.directory.find_client(id.client).is_none() {
         return Err(Refusal::Malformed);
     }
     Ok((epoch.clone(), committee))
 }
 
-fn check_submission(node: &Node, header: SubmissionHeader, saved: &SavedShare) -> Result<(), Refusal> {
-    let ((epoch, _), state, id) = (check_header(node, header)?, &node.get_view().state, header.id);
+fn check_submission(entry: &Entry, header: SubmissionHeader, saved: &SavedShare) -> Result<(), Refusal> {
+    let ((epoch, _), state, id) = (check_header(entry, header)?, &entry.context.get_view().state, header.id);
     if !saved.share.has_valid_length(&epoch, id) {
         return Err(Refusal::Malformed);
     }
-    if let Some(earlier) = node.entry.find_share(id) {
+    if let Some(earlier) = entry.store.find_share(id) {
         return if encode(&earlier) == encode(saved) { Ok(()) } else { Err(Refusal::OverQuota) };
     }
     if id.round.saturating_sub(state.round) > MAX_LEDGER_LAG_ROUNDS {
@@ -72,27 +72,27 @@ fn check_submission(node: &Node, header: SubmissionHeader, saved: &SavedShare) -
     }
     // A share that a seal passed over was never saved by enough members, and must not block its client.
     let first_unsealed_round = state.get_last_sealed_round().map_or(0, |round| round + 1);
-    if node.entry.count_shares(id.client, first_unsealed_round) >= MAX_PENDING_SUBMISSIONS {
+    if entry.store.count_shares(id.client, first_unsealed_round) >= MAX_PENDING_SUBMISSIONS {
         return Err(Refusal::Backlog);
     }
     Ok(())
 }
 
 /// Saves a share. `Ok` is the acknowledgement, and follows the fsync.
-pub async fn save_submission(node: &Node, header: SubmissionHeader, share: EntryShare) -> Result<(), Refusal> {
+pub async fn save_submission(entry: &Entry, header: SubmissionHeader, share: EntryShare) -> Result<(), Refusal> {
     let (id, saved) = (header.id, SavedShare { epoch: header.epoch, share });
-    check_submission(node, header, &saved)?;
-    if !node.entry.save_share(id, Arc::new(saved)).await {
+    check_submission(entry, header, &saved)?;
+    if !entry.store.save_share(id, Arc::new(saved)).await {
         return Err(Refusal::Unavailable);
     }
-    if node.progress.lock().last_submit_round.replace(id.round) != Some(id.round) {
-        node.report_phase(id.round, Phase::Submit);
+    if entry.context.progress.lock().last_submit_round.replace(id.round) != Some(id.round) {
+        entry.context.report_phase(id.round, Phase::Submit);
     }
     Ok(())
 }
 
 /// Returns what became of the submission `id`.
-pub fn get_outcome(node: &Node, state: &LedgerState, id: SubmissionId) -> Outcome {
-    let read_archive = || if node.entry.is_archived(id) { Outcome::Delivered } else { Outcome::Unknown };
+pub fn get_outcome(entry: &Entry, state: &LedgerState, id: SubmissionId) -> Outcome {
+    let read_archive = || if entry.store.is_archived(id) { Outcome::Delivered } else { Outcome::Unknown };
     state.find_outcome(id).unwrap_or_else(read_archive)
 }

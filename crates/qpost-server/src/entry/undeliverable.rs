@@ -14,13 +14,13 @@ use qpost_protocol::submission::join_pieces;
 use qpost_protocol::{Round, ServerId, ServerSet, SubmissionSet};
 use rand::seq::IteratorRandom;
 
+use super::Entry;
 use super::backoff::is_forwarded_by_all_members;
 use super::forward::Batch;
 use super::join::collect_submissions;
 use super::release::{UndeliverableReport, iter_releasable_epochs};
 use crate::ledger::{LedgerState, LedgerView, OpenEpoch};
-use crate::node::Node;
-use crate::routing::Topic;
+use crate::topic::Topic;
 
 /// The age in rounds from which no member acknowledges a submission, even if its clock lags by a round.
 const MIN_SUBMISSION_AGE: Round = 3;
@@ -49,14 +49,14 @@ pub(super) fn find_silent_members(state: &LedgerState, open: &OpenEpoch, batches
 
 /// Returns the undeliverable submissions of `open` in the `batches` of `round`, by the members that hold them.
 fn find_undeliverable(
-    node: &Node,
+    entry: &Entry,
     view: &LedgerView,
     open: &OpenEpoch,
     round: Round,
     batches: &[(ServerId, Batch)],
 ) -> BTreeMap<ServerId, SubmissionSet> {
     let (epoch, mut undeliverable) = (&open.epoch, BTreeMap::<_, SubmissionSet>::new());
-    let Some((holder_index, epoch_key)) = node.epoch_keys.find_epoch_key(epoch) else { return undeliverable };
+    let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { return undeliverable };
     let silent = find_silent_members(&view.state, open, batches);
     let is_silent = |&&member: &&ServerId| silent.contains(member);
 
@@ -67,7 +67,7 @@ fn find_undeliverable(
     if submissions.is_empty() {
         return undeliverable;
     }
-    let mut rng = node.environment.entropy.create_rng();
+    let mut rng = entry.context.environment.entropy.create_rng();
     for (id, received) in submissions.into_iter().sample(&mut rng, MAX_EXAMINED_SUBMISSIONS) {
         let link_key = epoch_key.get_link_key(&view.state, id.client);
         // Each committee is examined by itself, so that the liars of all four do not add up.
@@ -92,13 +92,13 @@ fn find_undeliverable(
 }
 
 /// Sends each member an [`UndeliverableReport`] on what it has forwarded at the deadline of `round`, if there is cause.
-pub fn report_undeliverable(node: &Node, view: &LedgerView, round: Round) {
+pub fn report_undeliverable(entry: &Entry, view: &LedgerView, round: Round) {
     let mut batches = None;
     for open in iter_releasable_epochs(&view.state, round) {
-        let batches = batches.get_or_insert_with(|| node.forwarded_pieces.decode_batches(round));
-        for (member, submissions) in find_undeliverable(node, view, open, round, batches) {
+        let batches = batches.get_or_insert_with(|| entry.forwarded_pieces.decode_batches(round));
+        for (member, submissions) in find_undeliverable(entry, view, open, round, batches) {
             let report = UndeliverableReport { epoch: open.epoch.number, submissions };
-            node.send_payload(member, Topic::Undeliverable, "ledger", encode(&report));
+            entry.context.send_payload(member, Topic::Undeliverable, "ledger", encode(&report));
         }
     }
 }

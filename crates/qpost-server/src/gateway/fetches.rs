@@ -7,10 +7,10 @@ use qpost_protocol::keys::LinkKey;
 use qpost_protocol::poll::{DigitLayout, FetchPart, FetchShare};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 
+use super::Polls;
 use crate::attempt::encode_batch;
 use crate::ledger::{LedgerState, LedgerView};
-use crate::node::Node;
-use crate::routing::Topic;
+use crate::topic::Topic;
 
 /// A client, the number of its epoch, and one key holder's part of its fetch.
 type ForwardedPart = (ClientId, u64, FetchPart);
@@ -36,9 +36,9 @@ pub struct OpenedFetches {
 }
 
 /// Forwards the fetches of `round` for which this server is the gateway.
-pub fn forward_fetches(node: &Node, state: &LedgerState, round: Round) {
+pub fn forward_fetches(polls: &Polls, state: &LedgerState, round: Round) {
     let batches: Vec<_> = {
-        let mut rounds = node.gateway.rounds.lock();
+        let mut rounds = polls.rounds.lock();
         let relayed = rounds.entry(round).or_default();
         relayed.is_forwarded = true;
         let encode_parts = |holder| {
@@ -50,12 +50,12 @@ pub fn forward_fetches(node: &Node, state: &LedgerState, round: Round) {
             });
             (holder, encode_batch(round, &parts.collect::<Vec<ForwardedPart>>()))
         };
-        let batches = node.mesh.get_connected().iter().map(encode_parts).collect();
+        let batches = polls.context.mesh.get_connected().iter().map(encode_parts).collect();
         rounds.retain(|&kept_round, _| kept_round + super::REPLY_ROUNDS >= round);
         batches
     };
     for (holder, batch) in batches {
-        node.send_payload(holder, Topic::Fetch, "poll forward", batch);
+        polls.context.send_payload(holder, Topic::Fetch, "poll forward", batch);
     }
 }
 
@@ -66,22 +66,22 @@ fn select_first_parts<T>(parts: Vec<(ClientId, u64, T)>) -> impl Iterator<Item =
 }
 
 /// Opens the parts that were forwarded at the deadline of `round`, at most one per client.
-pub fn open_fetches(node: &Node, view: &LedgerView, round: Round) -> OpenedFetches {
+pub fn open_fetches(polls: &Polls, view: &LedgerView, round: Round) -> OpenedFetches {
     let state = &view.state;
     let epochs: BTreeMap<_, _> = state
         .iter_open_epochs()
-        .filter_map(|epoch| Some((epoch.number, (epoch, node.epoch_keys.find_epoch_key(epoch)?))))
+        .filter_map(|epoch| Some((epoch.number, (epoch, polls.epoch_keys.find_epoch_key(epoch)?))))
         .collect();
     let mut fetches = BTreeMap::new();
-    for (gateway, parts) in node.forwarded_fetches.decode_batches::<Vec<ForwardedPart>>(round) {
+    for (gateway, parts) in polls.forwarded_fetches.decode_batches::<Vec<ForwardedPart>>(round) {
         for (client, number, part) in select_first_parts(parts) {
             let open_part = || {
                 let (epoch, (holder_index, epoch_key)) = epochs.get(&number)?;
                 view.get_committees(epoch).is_serving(gateway, client).then_some(())?;
                 let link_key = epoch_key.get_link_key(state, client)?;
                 let mut share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
-                node.observer.observe_fetch_share(SubmissionId { round, client }, &share);
-                node.observer.intercept_input_share(&mut share.digit_shares);
+                polls.context.observer.observe_fetch_share(SubmissionId { round, client }, &share);
+                polls.context.observer.intercept_input_share(&mut share.digit_shares);
                 Some((client, OpenedFetch { layout: DigitLayout::from_epoch(epoch), gateway, link_key, share }))
             };
             if !fetches.contains_key(&client) {

@@ -8,10 +8,10 @@ use qpost_protocol::Round;
 use qpost_protocol::reply::{ReplyFormat, ReplyKind};
 use tokio::sync::watch;
 
+use super::Polls;
 use super::fetches::OpenedFetches;
 use super::replies::{run_raw_reply_timeouts, send_reply_shares};
 use super::spare_shares::run_deferred_messages;
-use crate::node::Node;
 use crate::round::CommittedMailboxes;
 use crate::{Phase, ServerError};
 
@@ -22,8 +22,8 @@ const FALLBACK_FRACTION: f64 = 0.5;
 /// earlier time would send every client every version twice.
 const REPEAT_FRACTION: f64 = 0.9;
 
-fn send_mailboxes(node: &Node, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {
-    node.report_phase(opened.round, Phase::Mailbox);
+fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {
+    polls.context.report_phase(opened.round, Phase::Mailbox);
     let layout = mailboxes.shares.get_layout();
     let kind = ReplyKind::Mailbox { version: mailboxes.version, first_row: mailboxes.first_row };
     let format = ReplyFormat { kind, degree: layout.degree, lanes: layout.lanes };
@@ -33,26 +33,26 @@ fn send_mailboxes(node: &Node, opened: &OpenedFetches, mailboxes: &CommittedMail
         share.resize(layout.get_row_count(), Fp::ZERO);
         (client, share)
     });
-    send_reply_shares(node, opened, format, shares);
+    send_reply_shares(polls, opened, format, shares);
 }
 
 /// Answers mailbox reads as a key holder, and sends the deferred shares and raw replies that are due.
 pub async fn run_mailbox_reads(
-    node: &Node,
+    polls: &Polls,
     mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
     fetches: watch::Receiver<Option<Arc<OpenedFetches>>>,
 ) -> Result<Infallible, ServerError> {
     tokio::select! {
         biased;
-        never = answer_mailbox_reads(node, mailboxes, fetches) => Ok(never),
-        never = run_deferred_messages(node) => Ok(never),
-        never = run_raw_reply_timeouts(node) => Ok(never),
+        never = answer_mailbox_reads(polls, mailboxes, fetches) => Ok(never),
+        never = run_deferred_messages(polls) => Ok(never),
+        never = run_raw_reply_timeouts(polls) => Ok(never),
     }
 }
 
 /// Sends each version of the mailboxes at most once for each round's fetches.
 async fn answer_mailbox_reads(
-    node: &Node,
+    polls: &Polls,
     mut mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
     mut fetches: watch::Receiver<Option<Arc<OpenedFetches>>>,
 ) -> Infallible {
@@ -65,9 +65,9 @@ async fn answer_mailbox_reads(
             if committed.round < opened.round {
                 let is_repeat = last_sent.is_some_and(|(_, version)| version == committed.version);
                 let fraction = if is_repeat { REPEAT_FRACTION } else { FALLBACK_FRACTION };
-                node.sleep_until_round_time(opened.round + 1, fraction).await;
+                polls.context.sleep_until_round_time(opened.round + 1, fraction).await;
             }
-            send_mailboxes(node, &opened, &committed);
+            send_mailboxes(polls, &opened, &committed);
             Some((opened.round, committed.version))
         };
         tokio::select! {

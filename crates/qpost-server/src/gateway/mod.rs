@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use qpost_dropbox::Dropbox;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::FetchUpload;
 use qpost_protocol::reply::ReplyEncoding;
@@ -25,8 +26,10 @@ pub use self::polls::run_polls;
 pub use self::replies::deliver_reply_message;
 use self::replies::{RawReplyQueue, ReplyCollector};
 use self::spare_shares::SpareShares;
+use crate::attempt::{AttemptDriver, BatchInbox};
+use crate::context::Context;
 use crate::entry::find_accepting_epoch;
-use crate::node::Node;
+use crate::membership::EpochKeys;
 
 /// The rounds after its own for which a fetch can still get replies.
 const REPLY_ROUNDS: Round = 2;
@@ -48,31 +51,39 @@ struct RelayedRound {
     replies: ReplyCollector,
 }
 
-/// This server's work as the gateway of some clients.
-#[derive(Default)]
-pub struct Gateway {
+/// This server's work as the gateway of some clients, and as a key holder that answers fetches.
+pub struct Polls {
+    context: Arc<Context>,
+    epoch_keys: Arc<EpochKeys>,
+    dropbox: Dropbox,
+    pub driver: AttemptDriver,
+    pub forwarded_fetches: BatchInbox,
     rounds: Mutex<BTreeMap<Round, RelayedRound>>,
     raw_replies: RawReplyQueue,
     spare_shares: SpareShares,
 }
 
-impl Gateway {
+impl Polls {
+    pub fn new(context: Arc<Context>, epoch_keys: Arc<EpochKeys>, dropbox: Dropbox, driver: AttemptDriver) -> Self {
+        let (forwarded_fetches, rounds, raw_replies, spare_shares) = Default::default();
+        Self { context, epoch_keys, dropbox, driver, forwarded_fetches, rounds, raw_replies, spare_shares }
+    }
+
     /// Keeps a fetch until its round's deadline. Its replies go to `responses`.
     pub fn accept_fetch(
         &self,
-        node: &Node,
         id: SubmissionId,
         epoch: u64,
         upload: FetchUpload,
         encoding: ReplyEncoding,
         responses: mpsc::Sender<Response>,
     ) -> Result<(), Refusal> {
-        let (view, current_round) = (node.get_view(), node.get_round());
+        let (view, current_round) = (self.context.get_view(), self.context.get_round());
         if id.round.abs_diff(current_round) > 1 {
             return Err(Refusal::WrongRound);
         }
         let accepting_epoch = find_accepting_epoch(&view.state, epoch, id.round)?;
-        if !view.get_committees(accepting_epoch).is_serving(node.id, id.client)
+        if !view.get_committees(accepting_epoch).is_serving(self.context.id, id.client)
             || !upload.is_well_formed(accepting_epoch, id)
         {
             return Err(Refusal::Malformed);

@@ -9,6 +9,7 @@ use qpost_protocol::poll::Window;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
+use super::Polls;
 use super::fetches::{OpenedFetch, OpenedFetches};
 use crate::attempt::{
     Attempt, AttemptId, Holdings, HoldingsReport, InputComparison, Manifest, select_dealers, select_inputs,
@@ -44,18 +45,18 @@ pub struct PollInputs {
     pub window_holders: BTreeMap<Window, ServerSet>,
 }
 
-pub fn build_report(attempt: &Attempt<'_>, opened: &OpenedFetches, quorum: usize) -> PollReport {
+pub fn build_report(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetches, quorum: usize) -> PollReport {
     let (rows, code_lanes) = (&attempt.state.rows, attempt.state.codes.polled_lanes);
     let mut windows: BTreeSet<_> =
         opened.fetches.values().flat_map(|fetch| fetch.share.targets.map(|target| target.window)).collect();
     windows.retain(|window| {
         let window_rows = window.get_rows(rows.start, rows.end);
-        !window_rows.is_empty() && attempt.node.dropbox.count_missing_rows(code_lanes, window_rows) == 0
+        !window_rows.is_empty() && polls.dropbox.count_missing_rows(code_lanes, window_rows) == 0
     });
     let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
     let nonces =
         opened.fetches.iter().map(|(&client, fetch)| (SubmissionId { round: opened.round, client }, fetch.share.nonce));
-    let is_supplied = attempt.node.forwarded_fetches.count_senders(opened.round) >= quorum;
+    let is_supplied = polls.forwarded_fetches.count_senders(opened.round) >= quorum;
     PollReport {
         fetches: Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default()),
         digest: hash_value("fetches", &headers),
@@ -129,12 +130,12 @@ pub fn check_manifest<'a>(
     opened: &'a OpenedFetches,
     report: &PollReport,
 ) -> Result<Vec<Option<&'a OpenedFetch>>, &'static str> {
-    let latest = attempt.node.get_view();
+    let latest = attempt.context.get_view();
     check_windows(inputs, &attempt.state.rows, &latest.state.rows)?;
     if ![attempt.state, &latest.state].iter().any(|state| state.codes.stored_lanes.contains(&inputs.code_lanes)) {
         return Err("it names a dropbox code that is not stored");
     }
-    report.fetches.check_dealers(attempt.node.id, &inputs.dealers, inputs.nonce_digest)?;
+    report.fetches.check_dealers(attempt.context.id, &inputs.dealers, inputs.nonce_digest)?;
     let find_fetch = |id: SubmissionId| {
         let fetch = opened.fetches.get(&id.client);
         if id.round != opened.round || id.client.0 as usize >= latest.state.get_parameters().client_capacity {

@@ -15,11 +15,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use super::Polls;
+use super::RelayedRound;
 use super::fetches::OpenedFetches;
 use super::spare_shares::{ShareMessage, send_share_messages};
-use super::{Gateway, RelayedRound};
-use crate::node::Node;
-use crate::routing::Topic;
+use crate::topic::Topic;
 
 /// The messages that a gateway takes from one server for one round: polls, and two mailboxes.
 pub(super) const MAX_MESSAGES_PER_SERVER: usize = 3;
@@ -45,7 +45,7 @@ struct ReplyShares {
 
 /// Pads this server's share of each client's reply, and sends it to that client's gateway.
 pub fn send_reply_shares(
-    node: &Node,
+    polls: &Polls,
     opened: &OpenedFetches,
     format: ReplyFormat,
     shares: impl Iterator<Item = (ClientId, Vec<Fp>)>,
@@ -62,7 +62,7 @@ pub fn send_reply_shares(
     }
     let encode_message =
         |(gateway, shares)| ShareMessage { gateway, round, format, payload: encode(&ReplyMessage::Shares(shares)) };
-    send_share_messages(node, messages.into_iter().map(encode_message));
+    send_share_messages(polls, messages.into_iter().map(encode_message));
 }
 
 type SharesByServer = BTreeMap<ServerId, Vec<Fp>>;
@@ -109,7 +109,7 @@ impl RelayedRound {
     }
 }
 
-impl Gateway {
+impl Polls {
     /// Adds one server's shares, and sends each reply that is now complete.
     ///
     /// If that completes the last reply of its format, it returns the servers that have sent shares of that format.
@@ -152,30 +152,30 @@ impl Gateway {
 }
 
 /// Handles a message of [`Topic::Reply`].
-pub fn deliver_reply_message(node: &Node, from: ServerId, message: &[u8]) {
+pub fn deliver_reply_message(polls: &Polls, from: ServerId, message: &[u8]) {
     match decode(message) {
         Ok(ReplyMessage::Shares(shares)) => {
             let report = ReplyMessage::Complete(shares.round, shares.format);
-            if let Some(senders) = node.gateway.add_shares(from, shares) {
-                for server in node.mesh.get_connected().difference(&senders).iter() {
-                    node.send_payload(server, Topic::Reply, "reply complete", encode(&report));
+            if let Some(senders) = polls.add_shares(from, shares) {
+                for server in polls.context.mesh.get_connected().difference(&senders).iter() {
+                    polls.context.send_payload(server, Topic::Reply, "reply complete", encode(&report));
                 }
             }
         }
-        Ok(ReplyMessage::Complete(round, format)) => node.gateway.spare_shares.record_completion(from, round, format),
+        Ok(ReplyMessage::Complete(round, format)) => polls.spare_shares.record_completion(from, round, format),
         Err(_) => {}
     }
 }
 
 /// Sends each raw reply that still lacks shares two grace periods after it got enough. Spare servers wait for one.
-pub async fn run_raw_reply_timeouts(node: &Node) -> Infallible {
-    let Gateway { rounds, raw_replies, .. } = &node.gateway;
+pub async fn run_raw_reply_timeouts(polls: &Polls) -> Infallible {
+    let Polls { rounds, raw_replies, .. } = &polls;
     loop {
         let Some((start, id, format)) = raw_replies.replies.lock().pop_front() else {
             raw_replies.reply_added.notified().await;
             continue;
         };
-        sleep_until(start + 2 * node.timeouts.grace).await;
+        sleep_until(start + 2 * polls.context.timeouts.grace).await;
         if let Some(relayed) = rounds.lock().get_mut(&id.round) {
             relayed.send_reply(id, format, &mut Combiners::new());
         }

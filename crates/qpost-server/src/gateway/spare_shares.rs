@@ -12,9 +12,9 @@ use qpost_protocol::{Round, ServerId, ServerSet};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use super::Polls;
 use super::replies::MAX_MESSAGES_PER_SERVER;
-use crate::node::Node;
-use crate::routing::Topic;
+use crate::topic::Topic;
 
 /// Beyond the required servers, one in this many sends at once, so that a few failures cost no time.
 const MARGIN_DIVISOR: usize = 20;
@@ -55,40 +55,45 @@ fn is_prompt_sender(senders: &[ServerId], own_id: ServerId, gateway: ServerId, r
     rank < required_count + senders.len().div_ceil(MARGIN_DIVISOR)
 }
 
-fn send_unless_complete(node: &Node, ShareMessage { gateway, round, format, payload }: ShareMessage) {
-    let completions = &node.gateway.spare_shares.completions;
+fn send_unless_complete(polls: &Polls, ShareMessage { gateway, round, format, payload }: ShareMessage) {
+    let completions = &polls.spare_shares.completions;
     if !completions.lock().get(&gateway).is_some_and(|reports| reports.contains(&(round, format))) {
         let step = if format.kind == ReplyKind::Polls { "poll return" } else { "mailbox return" };
-        node.send_payload(gateway, Topic::Reply, step, payload);
+        polls.context.send_payload(gateway, Topic::Reply, step, payload);
     }
 }
 
 /// Sends each of `messages` at once, or defers it if this server is a spare one for its gateway.
-pub fn send_share_messages(node: &Node, messages: impl Iterator<Item = ShareMessage>) {
-    let (state, spare_shares) = (&node.get_view().state, &node.gateway.spare_shares);
+pub fn send_share_messages(polls: &Polls, messages: impl Iterator<Item = ShareMessage>) {
+    let (state, spare_shares) = (&polls.context.get_view().state, &polls.spare_shares);
     // Servers whose views differ only send more, or later.
-    let live: ServerSet = node.mesh.get_connected().difference(&state.exclusions.get_excluded());
+    let live: ServerSet = polls.context.mesh.get_connected().difference(&state.exclusions.get_excluded());
     let senders: Vec<_> = state.epoch.holders.iter().map(|holder| holder.id).filter(|&id| live.contains(id)).collect();
     for message in messages {
-        if is_prompt_sender(&senders, node.id, message.gateway, message.format.get_required_count(state.threshold)) {
-            send_unless_complete(node, message);
+        if is_prompt_sender(
+            &senders,
+            polls.context.id,
+            message.gateway,
+            message.format.get_required_count(state.threshold),
+        ) {
+            send_unless_complete(polls, message);
         } else {
-            spare_shares.deferred.lock().push_back((Instant::now() + node.timeouts.grace, message));
+            spare_shares.deferred.lock().push_back((Instant::now() + polls.context.timeouts.grace, message));
             spare_shares.message_added.notify_one();
         }
     }
 }
 
 /// Sends each deferred message when it is due.
-pub async fn run_deferred_messages(node: &Node) -> Infallible {
-    let SpareShares { deferred, message_added, .. } = &node.gateway.spare_shares;
+pub async fn run_deferred_messages(polls: &Polls) -> Infallible {
+    let SpareShares { deferred, message_added, .. } = &polls.spare_shares;
     loop {
         let Some((due_time, message)) = deferred.lock().pop_front() else {
             message_added.notified().await;
             continue;
         };
         sleep_until(due_time).await;
-        send_unless_complete(node, message);
+        send_unless_complete(polls, message);
     }
 }
 

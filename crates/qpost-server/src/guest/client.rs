@@ -13,12 +13,12 @@ use qpost_protocol::{Round, SubmissionId};
 use qpost_runtime::Clock;
 use tokio::sync::{mpsc, watch};
 
+use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, receive_request, send_response};
 use crate::chain::read_proof;
 use crate::entry::{SubmissionHeader, check_header, get_outcome, relay_upload, save_submission};
-use crate::ledger::{LedgerState, Transaction, propose_transaction};
-use crate::node::Node;
+use crate::ledger::{LedgerState, Transaction};
 
 /// The responses that may wait for a client that reads slowly. Further replies are dropped.
 const RESPONSE_QUEUE_LENGTH: usize = 8;
@@ -48,112 +48,118 @@ fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
 }
 
 /// Checks that the client is on the ledger, and proposes its admission if it may be.
-fn check_admission(node: &Node, admission: &ClientAdmission) -> Result<(), Refusal> {
-    if !node.ledger.is_caught_up() {
+fn check_admission(inbound: &Inbound, admission: &ClientAdmission) -> Result<(), Refusal> {
+    if !inbound.context.ledger.is_caught_up() {
         return Err(Refusal::Unavailable);
     }
-    let state = &node.get_view().state;
-    state.check_client_admission(admission, node.get_round())?;
+    let state = &inbound.context.get_view().state;
+    state.check_client_admission(admission, inbound.context.get_round())?;
     if state.directory.find_client(admission.get_id()).is_none() {
-        propose_transaction(node, &Transaction::JoinClient(Box::new(admission.clone())))?;
+        inbound.context.propose_transaction(&Transaction::JoinClient(Box::new(admission.clone())))?;
         return Err(Refusal::NotAdmitted);
     }
     Ok(())
 }
 
-fn build_acknowledgement(node: &Node, id: SubmissionId, result: Result<(), Refusal>, queries: &[Round]) -> Response {
-    let state = &node.get_view().state;
+fn build_acknowledgement(
+    inbound: &Inbound,
+    id: SubmissionId,
+    result: Result<(), Refusal>,
+    queries: &[Round],
+) -> Response {
+    let state = &inbound.context.get_view().state;
     let queried = queries.iter().take(MAX_OUTCOME_QUERIES).map(|&round| SubmissionId { round, ..id });
-    let outcomes = queried.map(|id| get_outcome(node, state, id)).collect();
+    let outcomes = queried.map(|id| get_outcome(&inbound.entry, state, id)).collect();
     Response::Acknowledgement {
         round: id.round,
         result,
-        status: get_public_status(&node.environment.clock, state),
+        status: get_public_status(&inbound.context.environment.clock, state),
         outcomes,
     }
 }
 
 /// Answers [`Request::GetEpoch`]. Each page counts against the quota of `resource`.
 pub async fn build_epoch_response(
-    node: &Node,
+    inbound: &Inbound,
     quotas: &Quotas,
     (resource, limit): (Resource, usize),
     next_position: ChainPosition,
 ) -> Result<Response, Refusal> {
-    let view = node.get_view();
+    let view = inbound.context.get_view();
     if view.state.chain.certified.is_none() {
         return Err(Refusal::Unavailable);
     }
-    if !quotas.use_resource(node.get_round(), resource, 1, limit) {
+    if !quotas.use_resource(inbound.context.get_round(), resource, 1, limit) {
         return Err(Refusal::OverQuota);
     }
-    let proof = Box::new(read_proof(node, view.clone(), next_position).await?);
-    Ok(Response::Epoch { proof, status: get_public_status(&node.environment.clock, &view.state) })
+    let proof = Box::new(read_proof(&inbound.chain, view.clone(), next_position).await?);
+    Ok(Response::Epoch { proof, status: get_public_status(&inbound.context.environment.clock, &view.state) })
 }
 
 /// Returns the page of `entries` from `start_index`. A client may download all entries once per round.
 fn read_directory_page<T: Clone>(
-    node: &Node,
+    inbound: &Inbound,
     quotas: &Quotas,
     resource: Resource,
     entries: &[T],
     start_index: u32,
 ) -> Result<Vec<T>, Refusal> {
     let page: Vec<_> = entries.iter().skip(start_index as usize).take(DIRECTORY_PAGE_ENTRIES).cloned().collect();
-    let has_quota = quotas.use_resource(node.get_round(), resource, page.len(), entries.len() + 1);
+    let has_quota = quotas.use_resource(inbound.context.get_round(), resource, page.len(), entries.len() + 1);
     has_quota.then_some(page).ok_or(Refusal::OverQuota)
 }
 
 async fn handle_request(
-    node: &Node,
+    inbound: &Inbound,
     quotas: &Quotas,
     admission: &ClientAdmission,
     request: Request,
     responses: &mpsc::Sender<Response>,
     expected_share: &watch::Sender<Option<ExpectedShare>>,
 ) -> Option<Response> {
-    let (client, admitted) = (admission.get_id(), check_admission(node, admission));
+    let (client, admitted) = (admission.get_id(), check_admission(inbound, admission));
     let result = match (request, admitted) {
         (Request::Submit { epoch, round, choice, share, queries }, admitted) => {
             let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
-            let result = match (share, admitted.and_then(|()| check_header(node, header))) {
+            let result = match (share, admitted.and_then(|()| check_header(&inbound.entry, header))) {
                 (_, Err(refusal)) => Err(refusal),
-                (ShareSource::Attached(share), _) => save_submission(node, header, share).await,
+                (ShareSource::Attached(share), _) => save_submission(&inbound.entry, header, share).await,
                 (ShareSource::Relayed(digest), _) => {
                     let queries = queries.into_iter().take(MAX_OUTCOME_QUERIES).collect();
                     expected_share.send_replace(Some(ExpectedShare { header, digest, queries }));
                     return None;
                 }
             };
-            Ok(build_acknowledgement(node, header.id, result, if admitted.is_ok() { &queries } else { &[] }))
+            Ok(build_acknowledgement(inbound, header.id, result, if admitted.is_ok() { &queries } else { &[] }))
         }
         (_, Err(refusal)) => Err(refusal),
         (Request::Relay { epoch, round, choice, upload }, _) => {
             let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
-            return relay_upload(node, header, upload).err().map(Response::Refused);
+            return relay_upload(&inbound.entry, header, upload).err().map(Response::Refused);
         }
         (Request::Fetch { epoch, round, upload, encoding }, _) => {
             let id = SubmissionId { round, client };
-            return node
-                .gateway
-                .accept_fetch(node, id, epoch, upload, encoding, responses.clone())
+            return inbound
+                .polls
+                .accept_fetch(id, epoch, upload, encoding, responses.clone())
                 .err()
                 .map(Response::Refused);
         }
         (Request::GetEpoch { next_position }, _) => {
-            build_epoch_response(node, quotas, (Resource::Epoch(client), MAX_EPOCH_REQUESTS), next_position).await
+            build_epoch_response(inbound, quotas, (Resource::Epoch(client), MAX_EPOCH_REQUESTS), next_position).await
         }
-        (Request::GetStatus { round }, _) => {
-            Ok(Response::Status { round, status: get_public_status(&node.environment.clock, &node.get_view().state) })
-        }
+        (Request::GetStatus { round }, _) => Ok(Response::Status {
+            round,
+            status: get_public_status(&inbound.context.environment.clock, &inbound.context.get_view().state),
+        }),
         (Request::GetDirectory { start_index }, _) => {
-            let directory = &node.get_view().state.directory;
-            read_directory_page(node, quotas, Resource::Directory(client), directory.get_admissions(), start_index)
+            let directory = &inbound.context.get_view().state.directory;
+            read_directory_page(inbound, quotas, Resource::Directory(client), directory.get_admissions(), start_index)
                 .map(|admissions| Response::Directory { start_index, admissions })
         }
         (Request::GetRevocations { start_index }, _) => {
-            let orders = &node.get_view().state.client_revocations;
-            read_directory_page(node, quotas, Resource::Revocations(client), orders, start_index)
+            let orders = &inbound.context.get_view().state.client_revocations;
+            read_directory_page(inbound, quotas, Resource::Revocations(client), orders, start_index)
                 .map(Response::Revocations)
         }
         (Request::GetSnapshot | Request::Join(_), _) => Err(Refusal::Malformed),
@@ -163,7 +169,7 @@ async fn handle_request(
 
 /// Saves and acknowledges the latest of `expected_shares` once it is relayed. Other requests do not wait for that.
 async fn save_relayed_shares(
-    node: &Node,
+    inbound: &Inbound,
     mut expected_shares: watch::Receiver<Option<ExpectedShare>>,
     responses: &mpsc::Sender<Response>,
 ) -> Infallible {
@@ -171,13 +177,13 @@ async fn save_relayed_shares(
     loop {
         let wait_for_share = async {
             let ExpectedShare { header, digest, queries } = expected.take()?;
-            Some((header, node.relay.wait_for_share(header.id, digest).await, queries))
+            Some((header, inbound.entry.relay.wait_for_share(header.id, digest).await, queries))
         };
         tokio::select! {
             biased;
             Some((header, share, queries)) = wait_for_share => {
-                let result = save_submission(node, header, share).await;
-                _ = responses.send(build_acknowledgement(node, header.id, result, &queries)).await;
+                let result = save_submission(&inbound.entry, header, share).await;
+                _ = responses.send(build_acknowledgement(inbound, header.id, result, &queries)).await;
             }
             Ok(()) = expected_shares.changed() => expected = expected_shares.borrow_and_update().clone(),
             // The sender is dropped only when the connection ends.
@@ -195,13 +201,13 @@ pub fn build_disk_refusal(clock: &Clock, state: &LedgerState, request: &Request)
 
 /// Serves a client whose `admission` is authentic and matches the connection's key.
 pub async fn serve_client(
-    node: &Node,
+    inbound: &Inbound,
     quotas: &Quotas,
     admission: ClientAdmission,
     connection: Connection,
 ) -> Result<(), GuestError> {
     let use_quota = |resource, limit| {
-        quotas.use_resource(node.get_round(), resource, 1, limit).then_some(()).ok_or(GuestError::OverQuota)
+        quotas.use_resource(inbound.context.get_round(), resource, 1, limit).then_some(()).ok_or(GuestError::OverQuota)
     };
     use_quota(Resource::ClientConnection(admission.get_id()), MAX_CONNECTIONS)?;
     let (mut sender, mut receiver) = connection.split();
@@ -209,10 +215,11 @@ pub async fn serve_client(
     let (expected_share, expected_shares) = watch::channel(None);
     let read_requests = async {
         loop {
-            let request = receive_request(node, &mut receiver).await?;
-            node.observer.observe_request(admission.get_id(), &request);
+            let request = receive_request(inbound, &mut receiver).await?;
+            inbound.context.observer.observe_request(admission.get_id(), &request);
             use_quota(Resource::ClientRequest(admission.get_id()), MAX_REQUESTS)?;
-            if let Some(response) = handle_request(node, quotas, &admission, request, &responses, &expected_share).await
+            if let Some(response) =
+                handle_request(inbound, quotas, &admission, request, &responses, &expected_share).await
             {
                 _ = responses.send(response).await;
             }
@@ -220,8 +227,8 @@ pub async fn serve_client(
     };
     let write_responses = async {
         while let Some(response) = queued_responses.recv().await {
-            node.observer.observe_response(admission.get_id(), &response);
-            send_response(&*node.observer, &mut sender, &response).await?;
+            inbound.context.observer.observe_response(admission.get_id(), &response);
+            send_response(&*inbound.context.observer, &mut sender, &response).await?;
         }
         Ok(())
     };
@@ -229,6 +236,6 @@ pub async fn serve_client(
         biased;
         result = write_responses => result,
         result = read_requests => result,
-        never = save_relayed_shares(node, expected_shares, &responses) => match never {},
+        never = save_relayed_shares(inbound, expected_shares, &responses) => match never {},
     }
 }

@@ -8,70 +8,73 @@ use qpost_protocol::inquiry::{Inquiry, MonitorAnswer, MonitorPermit, ProbeAnswer
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::wire::Refusal;
 
+use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, send_payload};
 use crate::chain::read_proof;
 use crate::monitoring::build_health_report;
-use crate::node::Node;
 
 /// The limit per key and round.
 const MAX_INQUIRIES: usize = 32;
 
-fn is_server_authentic(node: &Node, remote_key: ExchangeKey, server: &ServerAdmission) -> bool {
+fn is_server_authentic(inbound: &Inbound, remote_key: ExchangeKey, server: &ServerAdmission) -> bool {
     let is_member =
-        node.get_view().state.members.get(&server.get_id()).is_some_and(|known| *known.admission == *server);
-    server.keys.value.endpoint.transport_key == remote_key && (is_member || server.is_authentic(node.identity.network))
+        inbound.context.get_view().state.members.get(&server.get_id()).is_some_and(|known| *known.admission == *server);
+    server.keys.value.endpoint.transport_key == remote_key
+        && (is_member || server.is_authentic(inbound.context.identity.network))
 }
 
-fn is_monitor_authentic(node: &Node, remote_key: ExchangeKey, permit: &Signed<MonitorPermit>) -> bool {
-    let network = node.identity.network;
+fn is_monitor_authentic(inbound: &Inbound, remote_key: ExchangeKey, permit: &Signed<MonitorPermit>) -> bool {
+    let network = inbound.context.identity.network;
     permit.value.transport_key == remote_key
-        && node.environment.clock.get_unix_millis() <= permit.value.expiry_unix_millis
+        && inbound.context.environment.clock.get_unix_millis() <= permit.value.expiry_unix_millis
         && permit.is_signed_by(network, &network)
 }
 
-fn answer_probe(node: &Node, server: &ServerAdmission) -> ProbeAnswer {
-    let unix_millis = node.environment.clock.get_unix_millis();
-    node.progress.lock().monitoring.contacts.record_inbound_probe(unix_millis);
+fn answer_probe(inbound: &Inbound, server: &ServerAdmission) -> ProbeAnswer {
+    let unix_millis = inbound.context.environment.clock.get_unix_millis();
+    inbound.monitoring.contacts.lock().record_inbound_probe(unix_millis);
     // The refusals of an outdated state are unreliable.
-    if node.ledger.is_caught_up() {
-        node.get_view().state.check_server_admission(server, node.get_round())?;
+    if inbound.context.ledger.is_caught_up() {
+        inbound.context.get_view().state.check_server_admission(server, inbound.context.get_round())?;
     }
     Ok(unix_millis)
 }
 
-async fn answer_monitor(node: &Node, next_position: ChainPosition, known_height: Option<u64>) -> MonitorAnswer {
-    let view = node.get_view();
+async fn answer_monitor(inbound: &Inbound, next_position: ChainPosition, known_height: Option<u64>) -> MonitorAnswer {
+    let view = inbound.context.get_view();
     let proof = match view.state.chain.certified.as_ref().map(|certified| certified.statement.height) > known_height {
-        true => read_proof(node, view, next_position).await.ok(),
+        true => read_proof(&inbound.chain, view, next_position).await.ok(),
         false => None,
     };
-    Ok((build_health_report(node), proof))
+    Ok((build_health_report(&inbound.monitoring), proof))
 }
 
 /// Answers `inquiry` if the organizer has authorized `remote_key` for it, and otherwise sends nothing.
 pub async fn serve_inquiry(
-    node: &Node,
+    inbound: &Inbound,
     quotas: &Quotas,
     remote_key: ExchangeKey,
     inquiry: Inquiry,
     connection: Connection,
 ) -> Result<(), GuestError> {
-    let has_quota = |resource| quotas.use_resource(node.get_round(), resource, 1, MAX_INQUIRIES);
+    let has_quota = |resource| quotas.use_resource(inbound.context.get_round(), resource, 1, MAX_INQUIRIES);
     let answer = match inquiry {
-        Inquiry::Probe(server) if is_server_authentic(node, remote_key, &server) => {
+        Inquiry::Probe(server) if is_server_authentic(inbound, remote_key, &server) => {
             has_quota(Resource::Probe(server.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
-            encode(&answer_probe(node, &server))
+            encode(&answer_probe(inbound, &server))
         }
-        Inquiry::Monitor { permit, next_position, known_height } if is_monitor_authentic(node, remote_key, &permit) => {
+        Inquiry::Monitor { permit, next_position, known_height }
+            if is_monitor_authentic(inbound, remote_key, &permit) =>
+        {
             let has_quota = has_quota(Resource::Monitor(remote_key));
             encode(&if has_quota {
-                answer_monitor(node, next_position, known_height).await
+                answer_monitor(inbound, next_position, known_height).await
             } else {
                 Err(Refusal::OverQuota)
             })
         }
         _ => return Err(GuestError::Stranger),
     };
-    send_payload(&*node.observer, &mut connection.split().0, "answer", answer).await
+    send_payload(&*inbound.context.observer, &mut connection.split().0, "answer", answer).await
 }

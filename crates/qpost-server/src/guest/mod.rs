@@ -11,6 +11,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qpost_dropbox::Dropbox;
 use qpost_net::{FrameReceiver, FrameSender, Guest, NetError};
 use qpost_protocol::codec::{DecodeError, decode, encode};
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Request, Response};
@@ -20,7 +21,13 @@ use tokio::time::timeout;
 
 use self::quota::Quotas;
 pub use self::standby::serve_guests_in_standby;
-use crate::node::Node;
+use crate::chain::Chain;
+use crate::context::Context;
+use crate::entry::Entry;
+use crate::gateway::Polls;
+use crate::membership::Presence;
+use crate::monitoring::Monitoring;
+use crate::round::ResultStore;
 use crate::{Observer, ServerError};
 
 /// The time in which a guest must read a response.
@@ -30,6 +37,18 @@ const IDLE_ROUNDS: u32 = 4;
 
 /// The connections that wait to be served. They outlive a restart of the server's tasks.
 pub type GuestQueue = Mutex<mpsc::Receiver<Guest>>;
+
+/// The modules that serve requests.
+pub struct Inbound {
+    pub context: Arc<Context>,
+    pub presence: Arc<Presence>,
+    pub chain: Arc<Chain>,
+    pub entry: Arc<Entry>,
+    pub polls: Arc<Polls>,
+    pub monitoring: Arc<Monitoring>,
+    pub results: Arc<ResultStore>,
+    pub dropbox: Dropbox,
+}
 
 /// The reason that a guest's connection ended. All are the guest's or the network's doing.
 #[derive(Debug, thiserror::Error)]
@@ -80,45 +99,45 @@ async fn send_payload(
     Ok(timeout(SEND_TIMEOUT, sender.send_frame(&payload)).await??)
 }
 
-async fn receive_request(node: &Node, receiver: &mut FrameReceiver) -> Result<Request, GuestError> {
-    let idle_timeout = (IDLE_ROUNDS * node.parameters.get_round_duration()).max(SEND_TIMEOUT);
+async fn receive_request(inbound: &Inbound, receiver: &mut FrameReceiver) -> Result<Request, GuestError> {
+    let idle_timeout = (IDLE_ROUNDS * inbound.context.parameters.get_round_duration()).max(SEND_TIMEOUT);
     Ok(decode(&timeout(idle_timeout, receiver.receive_frame(MAX_REQUEST_BYTES)).await??)?)
 }
 
-async fn serve_guest(node: &Node, quotas: &Quotas, guest: Guest) -> Result<(), GuestError> {
-    let network = node.identity.network;
+async fn serve_guest(inbound: &Inbound, quotas: &Quotas, guest: Guest) -> Result<(), GuestError> {
+    let network = inbound.context.identity.network;
     let Guest { remote_key, hello, connection } = guest;
     match decode(&hello)? {
         // Clients choose another gateway only if they have no connection.
-        Hello::Client(_) | Hello::JoiningClient(_) if node.presence.is_leaving() => Err(GuestError::Leaving),
+        Hello::Client(_) | Hello::JoiningClient(_) if inbound.presence.is_leaving() => Err(GuestError::Leaving),
         Hello::Client(id) => {
-            let admission = node.get_view().state.directory.find_client(id).cloned();
+            let admission = inbound.context.get_view().state.directory.find_client(id).cloned();
             let admission = admission.filter(|client| client.keys.value.transport_key == remote_key);
-            client::serve_client(node, quotas, admission.ok_or(GuestError::Stranger)?, connection).await
+            client::serve_client(inbound, quotas, admission.ok_or(GuestError::Stranger)?, connection).await
         }
         Hello::JoiningClient(client) => {
-            let is_known = node.get_view().state.directory.find_client(client.get_id()) == Some(&client);
+            let is_known = inbound.context.get_view().state.directory.find_client(client.get_id()) == Some(&client);
             if client.keys.value.transport_key != remote_key || !(is_known || client.is_authentic(network)) {
                 return Err(GuestError::Stranger);
             }
-            client::serve_client(node, quotas, *client, connection).await
+            client::serve_client(inbound, quotas, *client, connection).await
         }
         Hello::JoiningServer(server) => {
             if server.keys.value.endpoint.transport_key != remote_key || !server.is_authentic(network) {
                 return Err(GuestError::Stranger);
             }
-            sponsor::serve_joining_server(node, quotas, *server, connection).await
+            sponsor::serve_joining_server(inbound, quotas, *server, connection).await
         }
         Hello::Order(order) if order.is_signed_by(network, &network) => {
-            organizer::serve_order(node, *order, connection).await
+            organizer::serve_order(inbound, *order, connection).await
         }
         Hello::Survey(permit) if permit.is_signed_by(network, &network) => {
-            organizer::serve_survey(node, quotas, &permit.value, connection).await
+            organizer::serve_survey(inbound, quotas, &permit.value, connection).await
         }
         Hello::Order(_) | Hello::Survey(_) => Err(GuestError::Stranger),
-        Hello::Inquiry(inquiry) => inquiry::serve_inquiry(node, quotas, remote_key, inquiry, connection).await,
+        Hello::Inquiry(inquiry) => inquiry::serve_inquiry(inbound, quotas, remote_key, inquiry, connection).await,
         Hello::Introduction(member) => {
-            node.presence.record_introduction(network, remote_key, &member).then_some(()).ok_or(GuestError::Stranger)
+            inbound.presence.record_introduction(network, remote_key, &member).then_some(()).ok_or(GuestError::Stranger)
         }
     }
 }
@@ -143,11 +162,11 @@ where
 }
 
 /// Serves the guests of a running server.
-pub async fn serve_guests(node: Arc<Node>, guests: Arc<GuestQueue>) -> Result<Infallible, ServerError> {
+pub async fn serve_guests(inbound: Arc<Inbound>, guests: Arc<GuestQueue>) -> Result<Infallible, ServerError> {
     let quotas = Arc::new(Quotas::default());
     let serve = |guest| {
-        let (node, quotas) = (node.clone(), quotas.clone());
-        async move { serve_guest(&node, &quotas, guest).await }
+        let (inbound, quotas) = (inbound.clone(), quotas.clone());
+        async move { serve_guest(&inbound, &quotas, guest).await }
     };
     dispatch_guests(&guests, serve).await
 }

@@ -8,63 +8,66 @@ use qpost_protocol::restart::{Holdings, MAX_REPORTED_RANGES, ServerReport, Surve
 use qpost_protocol::wire::{Refusal, Response};
 use tokio::time::timeout;
 
+use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, SEND_TIMEOUT, send_response};
 use crate::chain::ensure_chain_key;
-use crate::ledger::{LedgerView, Transaction, propose_transaction};
-use crate::node::Node;
+use crate::ledger::{LedgerView, Transaction};
 
 /// The limit per permit and round.
 const MAX_SURVEYS: usize = 8;
 
 /// Passes `order` to the ledger: as a transaction, or directly if it is a restart without a vote.
-async fn offer_order(node: &Node, view: &LedgerView, order: &Signed<Order>) -> Result<(), Refusal> {
+async fn offer_order(inbound: &Inbound, view: &LedgerView, order: &Signed<Order>) -> Result<(), Refusal> {
     if let Order::Restart(restart) = &order.value
         && let Some(base) = restart.base
     {
         // A server that is behind first fetches the missing blocks from its peers.
         if view.state.height >= base.height {
             view.state.force_restart(restart)?;
-            node.ledger.consensus.offer_snapshot(view.encode_restart_snapshot(order.clone()).into());
+            inbound.context.ledger.consensus.offer_snapshot(view.encode_restart_snapshot(order.clone()).into());
         }
         return Ok(());
     }
-    node.ledger.wait_until_caught_up().await;
-    let result = propose_transaction(node, &Transaction::ApplyOrder(Box::new(order.clone())));
+    inbound.context.ledger.wait_until_caught_up().await;
+    let result = inbound.context.propose_transaction(&Transaction::ApplyOrder(Box::new(order.clone())));
     // Catching up may have applied the order.
-    result.or_else(|refusal| if node.get_view().state.height > view.state.height { Ok(()) } else { Err(refusal) })
+    result.or_else(
+        |refusal| if inbound.context.get_view().state.height > view.state.height { Ok(()) } else { Err(refusal) },
+    )
 }
 
-async fn apply_order(node: &Node, order: Signed<Order>) -> Result<Response, Refusal> {
+async fn apply_order(inbound: &Inbound, order: Signed<Order>) -> Result<Response, Refusal> {
     loop {
-        let view = node.get_view();
+        let view = inbound.context.get_view();
         if view.state.is_order_applied(&order.value) {
             return Ok(Response::OrderApplied);
         }
-        offer_order(node, &view, &order).await?;
-        node.ledger.wait_for_block(view.state.height).await;
+        offer_order(inbound, &view, &order).await?;
+        inbound.context.ledger.wait_for_block(view.state.height).await;
     }
 }
 
 /// Proposes an authentic `order`, and answers once it is in effect.
-pub async fn serve_order(node: &Node, order: Signed<Order>, connection: Connection) -> Result<(), GuestError> {
-    let result = timeout(SEND_TIMEOUT, apply_order(node, order)).await.unwrap_or(Err(Refusal::Unavailable));
-    send_response(&*node.observer, &mut connection.split().0, &result.unwrap_or_else(Response::Refused)).await
+pub async fn serve_order(inbound: &Inbound, order: Signed<Order>, connection: Connection) -> Result<(), GuestError> {
+    let result = timeout(SEND_TIMEOUT, apply_order(inbound, order)).await.unwrap_or(Err(Refusal::Unavailable));
+    send_response(&*inbound.context.observer, &mut connection.split().0, &result.unwrap_or_else(Response::Refused))
+        .await
 }
 
-async fn build_report(node: &Node) -> ServerReport {
-    let state = &node.get_view().state;
-    let mut missing_rows = node.dropbox.find_absent_rows(&state.codes.stored_lanes, state.rows.clone());
+async fn build_report(inbound: &Inbound) -> ServerReport {
+    let state = &inbound.context.get_view().state;
+    let mut missing_rows = inbound.dropbox.find_absent_rows(&state.codes.stored_lanes, state.rows.clone());
     if let excess_count @ 1.. = missing_rows.len().saturating_sub(MAX_REPORTED_RANGES) {
         missing_rows[excess_count].start = missing_rows[0].start;
         missing_rows.drain(..excess_count);
     }
-    let (environment, position) = (node.environment.clone(), ChainPosition::from_restart_stage(state.stage));
-    let chain_key = node.environment.run_blocking(move || ensure_chain_key(&environment, position)).await;
+    let (environment, position) = (inbound.context.environment.clone(), ChainPosition::from_restart_stage(state.stage));
+    let chain_key = inbound.context.environment.run_blocking(move || ensure_chain_key(&environment, position)).await;
     let holdings = Holdings {
         chain_key: chain_key.ok().map(|key| key.get_verifying_key()),
-        has_sealed_shares: node.results.load_shuffled_shares(state).await.is_some(),
-        has_mailbox_shares: node.results.load_published_shares(state).await.is_some(),
+        has_sealed_shares: inbound.results.load_shuffled_shares(state).await.is_some(),
+        has_mailbox_shares: inbound.results.load_published_shares(state).await.is_some(),
         missing_rows,
     };
     ServerReport { ledger: state.build_summary(), holdings }
@@ -72,17 +75,22 @@ async fn build_report(node: &Node) -> ServerReport {
 
 /// Answers an authentic `permit`, whether or not the network has a quorum.
 pub async fn serve_survey(
-    node: &Node,
+    inbound: &Inbound,
     quotas: &Quotas,
     permit: &SurveyPermit,
     connection: Connection,
 ) -> Result<(), GuestError> {
-    let response = if node.environment.clock.get_unix_millis() > permit.expiry_unix_millis {
+    let response = if inbound.context.environment.clock.get_unix_millis() > permit.expiry_unix_millis {
         Response::Refused(Refusal::InvitationExpired)
-    } else if !quotas.use_resource(node.get_round(), Resource::Survey(permit.expiry_unix_millis), 1, MAX_SURVEYS) {
+    } else if !quotas.use_resource(
+        inbound.context.get_round(),
+        Resource::Survey(permit.expiry_unix_millis),
+        1,
+        MAX_SURVEYS,
+    ) {
         Response::Refused(Refusal::OverQuota)
     } else {
-        Response::Report(Box::new(build_report(node).await))
+        Response::Report(Box::new(build_report(inbound).await))
     };
-    send_response(&*node.observer, &mut connection.split().0, &response).await
+    send_response(&*inbound.context.observer, &mut connection.split().0, &response).await
 }

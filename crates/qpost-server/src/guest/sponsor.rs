@@ -4,11 +4,11 @@ use qpost_net::Connection;
 use qpost_protocol::admission::ServerAdmission;
 use qpost_protocol::wire::{Refusal, Request, Response};
 
+use super::Inbound;
 use super::client::build_epoch_response;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, receive_request, send_response};
-use crate::ledger::{Transaction, propose_transaction};
-use crate::node::Node;
+use crate::ledger::Transaction;
 
 /// The limits per joining server and round.
 const MAX_REQUESTS: usize = 64;
@@ -16,32 +16,36 @@ const MAX_SNAPSHOTS: usize = 4;
 const MAX_CHAIN_PAGES: usize = 32;
 
 async fn handle_request(
-    node: &Node,
+    inbound: &Inbound,
     quotas: &Quotas,
     admission: &ServerAdmission,
     request: Request,
 ) -> Result<Response, Refusal> {
-    let view = node.get_view();
+    let view = inbound.context.get_view();
     if view.state.chain.certified.is_none() {
         return Err(Refusal::Unavailable);
     }
     // A server that has not caught up serves its state too: the guest may be needed for the quorum
     // that catching up waits for. Only its refusals are unreliable.
-    let checked = view.state.check_server_admission(admission, node.get_round());
-    checked.map_err(|refusal| if node.ledger.is_caught_up() { refusal } else { Refusal::Unavailable })?;
+    let checked = view.state.check_server_admission(admission, inbound.context.get_round());
+    checked.map_err(|refusal| if inbound.context.ledger.is_caught_up() { refusal } else { Refusal::Unavailable })?;
     match request {
         Request::Join(announcement) => {
-            propose_transaction(node, &Transaction::JoinServer(Box::new(admission.clone()), announcement))?;
+            inbound.context.propose_transaction(&Transaction::JoinServer(Box::new(admission.clone()), announcement))?;
             Err(Refusal::NotAdmitted)
         }
         Request::GetSnapshot => {
-            let has_quota =
-                quotas.use_resource(node.get_round(), Resource::Snapshot(admission.get_id()), 1, MAX_SNAPSHOTS);
+            let has_quota = quotas.use_resource(
+                inbound.context.get_round(),
+                Resource::Snapshot(admission.get_id()),
+                1,
+                MAX_SNAPSHOTS,
+            );
             has_quota.then(|| Response::Snapshot(view.encode_snapshot())).ok_or(Refusal::OverQuota)
         }
         Request::GetEpoch { next_position } => {
             build_epoch_response(
-                node,
+                inbound,
                 quotas,
                 (Resource::ChainPage(admission.get_id()), MAX_CHAIN_PAGES),
                 next_position,
@@ -54,16 +58,17 @@ async fn handle_request(
 
 /// Serves a server whose `admission` is authentic and matches the connection's key.
 pub async fn serve_joining_server(
-    node: &Node,
+    inbound: &Inbound,
     quotas: &Quotas,
     admission: ServerAdmission,
     connection: Connection,
 ) -> Result<(), GuestError> {
     let (mut sender, mut receiver) = connection.split();
-    while quotas.use_resource(node.get_round(), Resource::ServerRequest(admission.get_id()), 1, MAX_REQUESTS) {
-        let request = receive_request(node, &mut receiver).await?;
-        let response = handle_request(node, quotas, &admission, request).await.unwrap_or_else(Response::Refused);
-        send_response(&*node.observer, &mut sender, &response).await?;
+    while quotas.use_resource(inbound.context.get_round(), Resource::ServerRequest(admission.get_id()), 1, MAX_REQUESTS)
+    {
+        let request = receive_request(inbound, &mut receiver).await?;
+        let response = handle_request(inbound, quotas, &admission, request).await.unwrap_or_else(Response::Refused);
+        send_response(&*inbound.context.observer, &mut sender, &response).await?;
     }
     Err(GuestError::OverQuota)
 }

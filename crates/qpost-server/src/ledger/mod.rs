@@ -24,9 +24,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_protocol::chain::EpochCertificate;
-use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::codec::decode;
 use qpost_protocol::wire::Refusal;
-use qpost_protocol::{Round, ServerId};
+use qpost_protocol::{Digest, Round, ServerId};
 use tokio::sync::watch;
 
 pub use self::application::LedgerApplication;
@@ -40,8 +40,6 @@ pub use self::snapshot::SnapshotError;
 pub use self::state::{LedgerState, SealedRound};
 pub use self::transactions::ANNOUNCEMENT_ROUNDS;
 pub use self::view::LedgerView;
-use crate::node::Node;
-use crate::routing::Topic;
 
 /// The transactions with invalid signatures that one peer may send per round before it is ignored.
 const MAX_FORGERIES_PER_ROUND: usize = 4;
@@ -124,22 +122,21 @@ impl Ledger {
         self.proposals.lock().add_transaction(transaction);
         self.consensus.notify_change();
     }
-}
 
-/// Sends a valid `transaction` to all servers, unless it is already in the pool.
-pub fn propose_transaction(node: &Node, transaction: &Transaction) -> Result<(), Refusal> {
-    let (state, round) = (&node.get_view().state, node.get_round());
-    state.check_transaction(transaction, round)?;
-    if !node.ledger.proposals.lock().contains_valid_transaction(transaction, state, round) {
-        state.authenticate_transaction(transaction)?;
-        node.broadcast_payload(Topic::Transaction, "ledger", &encode(transaction));
+    /// Checks `transaction`, and returns whether it is missing from the pool.
+    pub fn needs_broadcast(&self, transaction: &Transaction, round: Round) -> Result<bool, Refusal> {
+        let state = &self.get_view().state;
+        state.check_transaction(transaction, round)?;
+        if self.proposals.lock().contains_valid_transaction(transaction, state, round) {
+            return Ok(false);
+        }
+        state.authenticate_transaction(transaction).map(|()| true)
     }
-    Ok(())
-}
 
-/// Tells all servers that this one has fsynced its shares of `action`.
-pub fn announce_action(node: &Node, action: Action) {
-    let digest = action.compute_digest();
-    node.ledger.proposals.lock().add_own_action(action);
-    node.broadcast_payload(Topic::Held, "ledger", &encode(&digest));
+    /// Lets this server propose `action`, and returns its digest.
+    pub fn add_own_action(&self, action: Action) -> Digest {
+        let digest = action.compute_digest();
+        self.proposals.lock().add_own_action(action);
+        digest
+    }
 }

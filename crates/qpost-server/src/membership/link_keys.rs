@@ -6,10 +6,10 @@ use std::sync::Arc;
 use qpost_protocol::ServerId;
 use tokio::time::sleep;
 
+use super::Membership;
 use super::epoch_keys::{EpochKey, EpochKeys};
 use crate::ServerError;
 use crate::ledger::LedgerState;
-use crate::node::Node;
 
 /// The key exchanges of one batch, which take a few milliseconds.
 const BATCH_CLIENT_COUNT: usize = 64;
@@ -25,17 +25,22 @@ fn find_unprepared_key(keys: &EpochKeys, own_id: ServerId, state: &LedgerState) 
 ///
 /// A new key reaches the ledger with a seal or a commit. All servers are in lockstep then, so a burst on one would
 /// delay the publication or the polls of all.
-pub async fn run_link_key_derivation(node: &Node) -> Result<Infallible, ServerError> {
+pub async fn run_link_key_derivation(membership: &Membership) -> Result<Infallible, ServerError> {
     loop {
-        let view = node.get_view();
-        let Some((key, is_open)) = find_unprepared_key(&node.epoch_keys, node.id, &view.state) else {
-            node.ledger.wait_for_block(view.state.height).await;
+        let view = membership.context.get_view();
+        let Some((key, is_open)) = find_unprepared_key(&membership.epoch_keys, membership.context.id, &view.state)
+        else {
+            membership.context.ledger.wait_for_block(view.state.height).await;
             continue;
         };
         let batch_count = view.state.directory.get_admissions().len().div_ceil(BATCH_CLIENT_COUNT);
-        node.environment.run_blocking(move || key.prepare_link_keys(&view.state, BATCH_CLIENT_COUNT)).await;
+        membership
+            .context
+            .environment
+            .run_blocking(move || key.prepare_link_keys(&view.state, BATCH_CLIENT_COUNT))
+            .await;
         if !is_open {
-            sleep(node.parameters.get_round_duration().div_f64(batch_count.max(1) as f64)).await;
+            sleep(membership.context.parameters.get_round_duration().div_f64(batch_count.max(1) as f64)).await;
         }
     }
 }

@@ -14,9 +14,9 @@ use qpost_protocol::{Round, ServerId};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::Membership;
 use crate::ServerError;
 use crate::ledger::LedgerState;
-use crate::node::Node;
 
 /// The introductions that are kept. A further one replaces the oldest.
 const MAX_INTRODUCTIONS: usize = 16;
@@ -81,28 +81,31 @@ fn select_absent_index(member_index: usize, member_count: usize, absent_count: u
 }
 
 /// Selects among the disconnected members, which may have lost their state, and the departed servers.
-fn select_absent_endpoint<'a>(node: &Node, state: &'a LedgerState, round: Round) -> Option<&'a Endpoint> {
-    let connected = node.mesh.get_connected();
+fn select_absent_endpoint<'a>(membership: &Membership, state: &'a LedgerState, round: Round) -> Option<&'a Endpoint> {
+    let connected = membership.context.mesh.get_connected();
     let disconnected = state.members.iter().filter(|&(&id, _)| !connected.contains(id));
     let absent: Vec<_> =
         disconnected.map(|(_, member)| member.get_endpoint()).chain(state.iter_departed_endpoints()).collect();
-    let member_index =
-        connected.iter().position(|id| id == node.id).filter(|_| state.members.contains_key(&node.id))?;
+    let member_index = connected
+        .iter()
+        .position(|id| id == membership.context.id)
+        .filter(|_| state.members.contains_key(&membership.context.id))?;
     Some(absent[select_absent_index(member_index, connected.len(), absent.len(), round)?])
 }
 
 /// Introduces this server to one absent server per round at most.
-pub async fn run_introductions(node: &Node) -> Result<Infallible, ServerError> {
-    let hello = encode(&Hello::Introduction(Box::new(node.identity.admission.clone())));
+pub async fn run_introductions(membership: &Membership) -> Result<Infallible, ServerError> {
+    let hello = encode(&Hello::Introduction(Box::new(membership.context.identity.admission.clone())));
     loop {
-        let round = node.get_round() + 1;
-        node.sleep_until_round_time(round, INTRODUCTION_FRACTION).await;
-        let view = node.get_view();
-        if let Some(endpoint) = select_absent_endpoint(node, &view.state, round) {
-            let credentials = node.identity.get_credentials();
-            let dial = connect(&node.environment, &credentials, endpoint, &hello, &node.traffic);
+        let round = membership.context.get_round() + 1;
+        membership.context.sleep_until_round_time(round, INTRODUCTION_FRACTION).await;
+        let view = membership.context.get_view();
+        if let Some(endpoint) = select_absent_endpoint(membership, &view.state, round) {
+            let credentials = membership.context.identity.get_credentials();
+            let dial =
+                connect(&membership.context.environment, &credentials, endpoint, &hello, &membership.context.traffic);
             // Most absent servers are unreachable.
-            _ = timeout(node.timeouts.step, dial).await;
+            _ = timeout(membership.context.timeouts.step, dial).await;
         }
     }
 }

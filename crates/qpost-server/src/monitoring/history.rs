@@ -6,8 +6,8 @@ use std::convert::Infallible;
 use qpost_protocol::Round;
 use qpost_protocol::inquiry::{CommitRecord, HISTORY_ROUNDS};
 
+use super::Monitoring;
 use crate::ledger::LedgerState;
-use crate::node::Node;
 
 #[derive(Default)]
 pub struct CommitHistory {
@@ -30,20 +30,23 @@ impl CommitHistory {
 }
 
 /// Records each commit. One that is applied while catching up has no meaningful time, and restarts the history.
-pub async fn record_commits(node: &Node) -> Infallible {
+pub async fn record_commits(monitoring: &Monitoring) -> Infallible {
     let get_digest = |state: &LedgerState| state.committed.as_ref().map(|committed| committed.digest);
     loop {
-        node.ledger.wait_until_caught_up().await;
-        node.progress.lock().monitoring.history.first_observed_round = Some(node.get_round());
-        let mut view = node.get_view();
+        monitoring.context.ledger.wait_until_caught_up().await;
+        monitoring.history.lock().first_observed_round = Some(monitoring.context.get_round());
+        let mut view = monitoring.context.get_view();
         loop {
             let digest = get_digest(&view.state);
-            view = node.ledger.wait_for_state(|state| get_digest(state) != digest).await;
-            let Some(committed) = view.state.committed.as_ref().filter(|_| node.ledger.is_caught_up()) else { break };
-            let deadline = node.parameters.get_round_time(committed.round, 1.0);
-            node.progress.lock().monitoring.history.add_commit(CommitRecord {
+            view = monitoring.context.ledger.wait_for_state(|state| get_digest(state) != digest).await;
+            let Some(committed) = view.state.committed.as_ref().filter(|_| monitoring.context.ledger.is_caught_up())
+            else {
+                break;
+            };
+            let deadline = monitoring.context.parameters.get_round_time(committed.round, 1.0);
+            monitoring.history.lock().add_commit(CommitRecord {
                 round: committed.round,
-                duration_millis: node.environment.clock.get_unix_millis().saturating_sub(deadline),
+                duration_millis: monitoring.context.environment.clock.get_unix_millis().saturating_sub(deadline),
                 attempt_count: committed.attempt_count,
                 live_count: committed.participants.len(),
             });

@@ -2,45 +2,59 @@
 
 mod history;
 mod probe;
+mod status;
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
+use qpost_dropbox::Dropbox;
 use qpost_protocol::inquiry::HealthReport;
 
 use self::history::{CommitHistory, record_commits};
 pub use self::probe::{ContactSummary, probe_bootstrap};
 use self::probe::{Contacts, run_probes};
-use crate::node::Node;
+pub use self::status::{build_status, report_status, run_status_reports};
+use crate::context::Context;
+use crate::membership::EpochKeys;
 
 /// The measurements of one run of the server's tasks.
-#[derive(Default)]
 pub struct Monitoring {
-    pub contacts: Contacts,
-    history: CommitHistory,
+    context: Arc<Context>,
+    epoch_keys: Arc<EpochKeys>,
+    dropbox: Dropbox,
+    pub contacts: Mutex<Contacts>,
+    history: Mutex<CommitHistory>,
 }
 
-pub async fn run_monitoring(node: &Node) -> Infallible {
-    tokio::select! {
-        biased;
-        never = record_commits(node) => never,
-        never = run_probes(node) => never,
+impl Monitoring {
+    pub fn new(context: Arc<Context>, epoch_keys: Arc<EpochKeys>, dropbox: Dropbox) -> Self {
+        Self { context, epoch_keys, dropbox, contacts: Mutex::default(), history: Mutex::default() }
     }
 }
 
-pub fn build_health_report(node: &Node) -> HealthReport {
-    let state = &node.get_view().state;
+pub async fn run_monitoring(monitoring: &Monitoring) -> Infallible {
+    tokio::select! {
+        biased;
+        never = record_commits(monitoring) => never,
+        never = run_probes(monitoring) => never,
+    }
+}
+
+pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
+    let state = &monitoring.context.get_view().state;
     let parameters = state.get_parameters();
-    let (first_observed_round, commits) = node.progress.lock().monitoring.history.list_commits();
+    let (first_observed_round, commits) = monitoring.history.lock().list_commits();
     HealthReport {
-        unix_millis: node.environment.clock.get_unix_millis(),
-        is_caught_up: node.ledger.is_caught_up(),
+        unix_millis: monitoring.context.environment.clock.get_unix_millis(),
+        is_caught_up: monitoring.context.ledger.is_caught_up(),
         member_count: state.members.len(),
-        connected_count: node.mesh.get_connected().len(),
+        connected_count: monitoring.context.mesh.get_connected().len(),
         quorum: state.get_round_quorum(),
         last_committed_round: state.committed.as_ref().map(|committed| committed.round),
         dropbox_bytes: state.get_dropbox_bytes(),
         storage_budget_bytes: parameters.storage_budget_bytes,
-        missing_row_count: node.dropbox.count_missing_rows(state.codes.polled_lanes, state.rows.clone()),
+        missing_row_count: monitoring.dropbox.count_missing_rows(state.codes.polled_lanes, state.rows.clone()),
         first_observed_round,
         commits,
     }

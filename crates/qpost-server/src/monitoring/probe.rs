@@ -18,9 +18,9 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
+use super::Monitoring;
 use crate::ServerError;
 use crate::identity::Identity;
-use crate::node::Node;
 
 const PROBES_PER_ROUND: usize = 2;
 /// The results that are kept, and the probes at start-up.
@@ -157,28 +157,33 @@ fn select_targets(members: &[ServerId], own_id: ServerId, round: Round, count: u
     (0..count).map(|index| successors[(first_index + index * successors.len() / count) % successors.len()]).collect()
 }
 
-pub async fn run_probes(node: &Node) -> Infallible {
+pub async fn run_probes(monitoring: &Monitoring) -> Infallible {
     let mut count = SAMPLE_COUNT;
     loop {
-        let (view, round) = (node.get_view(), node.get_round());
+        let (view, round) = (monitoring.context.get_view(), monitoring.context.get_round());
         let state = &view.state;
         let members: Vec<ServerId> = state.members.keys().copied().collect();
-        let probes = select_targets(&members, node.id, round, count).into_iter().map(|id| {
+        let probes = select_targets(&members, monitoring.context.id, round, count).into_iter().map(|id| {
             let endpoint = state.members[&id].admission.keys.value.endpoint.clone();
-            probe_server(&node.environment, &node.identity, endpoint, &node.traffic)
+            probe_server(
+                &monitoring.context.environment,
+                &monitoring.context.identity,
+                endpoint,
+                &monitoring.context.traffic,
+            )
         });
         let results = join_all(probes).await;
-        let is_inbound_expected =
-            state.members.contains_key(&node.id) && node.mesh.get_connected().len() >= state.get_round_quorum();
+        let is_inbound_expected = state.members.contains_key(&monitoring.context.id)
+            && monitoring.context.mesh.get_connected().len() >= state.get_round_quorum();
         {
-            let contacts = &mut node.progress.lock().monitoring.contacts;
+            let contacts = &mut monitoring.contacts.lock();
             results.into_iter().for_each(|(endpoint, result)| contacts.add_result(endpoint, result));
             contacts.rounds_without_inbound += u64::from(is_inbound_expected);
         }
         count = PROBES_PER_ROUND;
         // A clock that was set back must not suspend the probes, which are what detects it.
-        let sleep = node.sleep_until_round_time(round + 1, PROBE_FRACTION);
-        _ = timeout(2 * node.parameters.get_round_duration(), sleep).await;
+        let sleep = monitoring.context.sleep_until_round_time(round + 1, PROBE_FRACTION);
+        _ = timeout(2 * monitoring.context.parameters.get_round_duration(), sleep).await;
     }
 }
 

@@ -7,7 +7,7 @@ use qpost_protocol::submission::CellShare;
 use qpost_protocol::{ServerId, SubmissionId, SubmissionSet};
 
 use crate::attempt::{Attempt, Holdings, HoldingsReport, InputComparison, Manifest, Selection, select_inputs};
-use crate::entry::{HeldShares, JoinedShares};
+use crate::entry::{Entry, HeldShares, JoinedShares};
 use crate::ledger::LedgerState;
 
 /// The submissions that a server holds, by epoch.
@@ -26,8 +26,8 @@ fn is_overdue(state: &LedgerState, id: SubmissionId) -> bool {
     state.get_last_sealed_round().is_some_and(|round| round > id.round)
 }
 
-pub fn build_report(attempt: &Attempt<'_>, joined: &JoinedShares) -> Report {
-    let is_supplied = attempt.node.forwarded_pieces.count_senders(attempt.id.round) >= attempt.state.get_round_quorum();
+pub fn build_report(attempt: &Attempt<'_>, entry: &Entry, joined: &JoinedShares) -> Report {
+    let is_supplied = entry.forwarded_pieces.count_senders(attempt.id.round) >= attempt.state.get_round_quorum();
     let describe_shares = |(&epoch, shares): (&u64, &BTreeMap<SubmissionId, CellShare>)| {
         let refuted = joined.refuted.get(&epoch).cloned().unwrap_or_default();
         let nonces = Vec::from_iter(shares.iter().map(|(&id, share)| (id, share.nonce)));
@@ -67,10 +67,11 @@ pub fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, report
             return Err("it names a submission that is not pending");
         }
         // With this server's missing shares, cheaters could make any submission fail to decode.
-        if holders.contains(attempt.node.id) && !report.get(&number).is_some_and(|held| held.is_informative(inputs)) {
+        if holders.contains(attempt.context.id) && !report.get(&number).is_some_and(|held| held.is_informative(inputs))
+        {
             return Err("it names this server as holder of submissions that were not forwarded to it");
         }
-        report.get(&number).map_or(Ok(()), |held| held.check_dealers(attempt.node.id, dealers, *nonce_digest))?;
+        report.get(&number).map_or(Ok(()), |held| held.check_dealers(attempt.context.id, dealers, *nonce_digest))?;
     }
     Ok(())
 }
@@ -92,7 +93,7 @@ pub fn compare_submissions(
         let expected: SubmissionSet =
             held.iter().filter(|id| holder_count >= quorum && (expects_older || !is_older(id))).collect();
         let selected = selection.map(|selection| selection.inputs.clone()).unwrap_or_default();
-        let is_holder = selection.is_some_and(|selection| selection.holders.contains(attempt.node.id));
+        let is_holder = selection.is_some_and(|selection| selection.holders.contains(attempt.context.id));
         let current: SubmissionSet = expected.iter().filter(|id| !is_older(id)).collect();
         let deferrable = if attempt.id.index > 0 { expected.clone() } else { expected.difference(&current) };
         let overdue = expected.iter().filter(|&id| is_overdue(state, id)).collect();
@@ -111,7 +112,7 @@ pub fn build_input_groups(
 ) -> Vec<InputGroup> {
     let build_group = |(&number, Selection { inputs, holders, dealers, .. }): (&u64, &Selection)| {
         let epoch = attempt.state.find_open_epoch(number)?;
-        let held = held.get_mut(&number).filter(|_| holders.contains(attempt.node.id));
+        let held = held.get_mut(&number).filter(|_| holders.contains(attempt.context.id));
         let is_refuted = |id| report.get(&number).is_some_and(|held| held.refuted.contains(id));
         let get_nonce = |id| held.as_ref()?.get(&id).map(|share| share.nonce);
         let nonces = inputs.iter().map(|id| get_nonce(id).unwrap_or_default()).collect();

@@ -7,13 +7,12 @@ use std::ops::RangeInclusive;
 use qpost_mpc::{Preparation, prepare_shuffle};
 use qpost_protocol::{Digest, Round, ServerId};
 
+use super::Rounds;
 use super::get_first_attempt;
 use super::manifest::{Inputs, Report, build_manifest};
 use crate::ServerError;
 use crate::attempt::{Attempt, AttemptError, AttemptId, Holdings, HoldingsReport, Manifest, wait_for_due_attempt};
 use crate::ledger::LedgerState;
-use crate::node::Node;
-use crate::routing::Topic;
 
 /// The fraction of a round at which its shuffle is prepared. Its many small exchanges overlap with the polls.
 const START_FRACTION: f64 = 0.5;
@@ -56,47 +55,47 @@ async fn compute_preparation(attempt: &Attempt<'_>, leader: ServerId) -> Result<
 
 /// Waits until the preparation of `round` is due. It follows the previous round's commit unless that is late, since an
 /// unprepared shuffle would make the next commit late as well.
-async fn wait_for_preparation_start(node: &Node, round: Round) {
-    node.sleep_until_round_time(round, START_FRACTION).await;
+async fn wait_for_preparation_start(rounds: &Rounds, round: Round) {
+    rounds.context.sleep_until_round_time(round, START_FRACTION).await;
     let is_idle = |state: &LedgerState| state.sealed.is_none() && get_first_attempt(state).round >= round;
     tokio::select! {
         biased;
-        _ = node.ledger.wait_for_state(is_idle) => {}
-        () = node.sleep_until_round_time(round, LATEST_START_FRACTION) => {}
+        _ = rounds.context.ledger.wait_for_state(is_idle) => {}
+        () = rounds.context.sleep_until_round_time(round, LATEST_START_FRACTION) => {}
     }
 }
 
 /// Prepares the shuffle of `id.round`, in one attempt. After a failure, that shuffle computes its own randomness.
-async fn run_preparation(node: &Node, id: AttemptId) -> Option<Preparation> {
-    let (view, round) = (node.get_view(), id.round);
-    if view.state.exclusions.get_excluded().contains(node.id) {
+async fn run_preparation(rounds: &Rounds, id: AttemptId) -> Option<Preparation> {
+    let (view, round) = (rounds.context.get_view(), id.round);
+    if view.state.exclusions.get_excluded().contains(rounds.context.id) {
         return None;
     }
-    let attempt = Attempt::new(node, &view.state, Topic::Preparation, id, view.state.get_round_quorum());
+    let attempt = Attempt::new(&rounds.preparation_driver, &view.state, id, view.state.get_round_quorum());
     let result = tokio::select! {
         biased;
-        () = node.preparation.wait_for_shuffle(round) => Err(AttemptError::Superseded),
+        () = rounds.preparation.wait_for_shuffle(round) => Err(AttemptError::Superseded),
         result = attempt.run_work(|leader| compute_preparation(&attempt, leader)) => result,
-        () = node.sleep_until_round_time(round + 1, START_FRACTION) => Err(AttemptError::Timeout("the preparation")),
+        () = rounds.context.sleep_until_round_time(round + 1, START_FRACTION) => Err(AttemptError::Timeout("the preparation")),
     };
     let preparation = result.inspect_err(|error| tracing::warn!(round, %error, "preparation aborted")).ok()?;
-    tracing::debug!(round, millis_after_deadline = node.get_millis_after_deadline(round), "shuffle prepared");
+    tracing::debug!(round, millis_after_deadline = rounds.context.get_millis_after_deadline(round), "shuffle prepared");
     Some(preparation)
 }
 
 /// Prepares each round's shuffle, whatever the ledger's stage is.
-pub async fn run_preparations(node: &Node) -> Result<Infallible, ServerError> {
+pub async fn run_preparations(rounds: &Rounds) -> Result<Infallible, ServerError> {
     let mut earliest_round = 0;
     loop {
-        node.wait_for_membership().await;
-        let earliest = AttemptId::from_round(0, node.get_round().max(earliest_round));
-        let start = wait_for_preparation_start(node, earliest.round);
-        let round = wait_for_due_attempt(node, &node.preparation_inbox, earliest, start).await.round;
+        rounds.context.wait_for_membership().await;
+        let earliest = AttemptId::from_round(0, rounds.context.get_round().max(earliest_round));
+        let start = wait_for_preparation_start(rounds, earliest.round);
+        let round = wait_for_due_attempt(&rounds.preparation_driver, earliest, start).await.round;
         earliest_round = round + 1;
-        let latest_entry = node.parameters.get_round_time(round, LATEST_ENTRY_FRACTION);
-        if node.environment.clock.get_unix_millis() <= latest_entry {
-            node.preparation.set_running(round);
-            node.preparation.store_result(run_preparation(node, AttemptId::from_round(0, round)).await);
+        let latest_entry = rounds.context.parameters.get_round_time(round, LATEST_ENTRY_FRACTION);
+        if rounds.context.environment.clock.get_unix_millis() <= latest_entry {
+            rounds.preparation.set_running(round);
+            rounds.preparation.store_result(run_preparation(rounds, AttemptId::from_round(0, round)).await);
         }
     }
 }

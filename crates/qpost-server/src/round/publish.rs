@@ -9,6 +9,7 @@ use qpost_protocol::parameters::{get_dealer_quorum, get_publish_lanes};
 use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
+use super::Rounds;
 use super::results::PublishedShares;
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError, Manifest};
@@ -59,13 +60,14 @@ fn compute_stamp(seal: &Seal) -> Fp {
 
 /// Runs the attempt, and returns its action once this server's rows and mailboxes are fsynced.
 pub async fn run_publish(
+    rounds: &Rounds,
     attempt: &Attempt<'_>,
     sealed: &SealedRound,
     leader: ServerId,
 ) -> Result<Action, AttemptError> {
-    let (node, state, seal) = (attempt.node, attempt.state, &sealed.seal);
-    let shuffled = node.results.load_shuffled_shares(state).await;
-    let mailboxes = node.results.load_published_shares(state).await.map(|published| published.mailboxes);
+    let (state, seal) = (attempt.state, &sealed.seal);
+    let shuffled = rounds.results.load_shuffled_shares(state).await;
+    let mailboxes = rounds.results.load_published_shares(state).await.map(|published| published.mailboxes);
     let report = Report { has_shuffled_shares: shuffled.is_some(), has_mailbox_shares: mailboxes.is_some() };
     let manifest = attempt.agree_on_manifest(leader, &report, |reports| Ok(build_manifest(reports))).await?;
     let shuffled_holders = manifest.inputs.shuffled.intersection(&manifest.participants);
@@ -74,13 +76,13 @@ pub async fn run_publish(
     check_holders(state, "sealed shares", &shuffled_holders, seal.layout.get_degree())?;
     mailbox_layout.iter().try_for_each(|layout| check_holders(state, "mailboxes", &mailbox_holders, layout.degree))?;
 
-    node.report_phase(seal.round, Phase::Publish);
+    rounds.context.report_phase(seal.round, Phase::Publish);
     let first_row = state.rows.end;
     let input = PublishInput {
-        shuffled: shuffled.filter(|_| shuffled_holders.contains(node.id)),
+        shuffled: shuffled.filter(|_| shuffled_holders.contains(rounds.context.id)),
         shuffled_layout: seal.layout,
         shuffled_holders,
-        mailboxes: mailboxes.filter(|_| mailbox_holders.contains(node.id)),
+        mailboxes: mailboxes.filter(|_| mailbox_holders.contains(rounds.context.id)),
         mailbox_layout,
         mailbox_holders,
         coin: seal.coin,
@@ -94,13 +96,13 @@ pub async fn run_publish(
     let mut session = attempt.start_session(leader, &manifest, sealed.digest);
     let published = publish_cells(&mut session, state.get_parameters(), lanes, input).await?;
 
-    node.report_phase(seal.round, Phase::Commit);
+    rounds.context.report_phase(seal.round, Phase::Commit);
     let mailbox_layout = published.mailboxes.get_layout();
     let lanes = mailbox_layout.lanes;
     let commit = Commit { added_row_count: published.rows.values().next().map_or(0, Vec::len) as u64, mailbox_layout };
     let action = attempt.build_action(manifest.participants, lanes, published.transcript, ActionKind::Commit(commit));
     let rows =
         published.rows.into_iter().map(|(lanes, rows)| (lanes, rows.into_iter().map(Into::into).collect())).collect();
-    node.results.save_shares(&action, PublishedShares { first_row, rows, mailboxes: published.mailboxes }).await?;
+    rounds.results.save_shares(&action, PublishedShares { first_row, rows, mailboxes: published.mailboxes }).await?;
     Ok(action)
 }

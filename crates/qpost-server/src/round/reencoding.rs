@@ -1,26 +1,30 @@
 //! This server's part in a change of the dropbox code, apart from the downloads, which are repair's.
 
+use super::Rounds;
 use crate::ServerError;
-use crate::ledger::{EncodingReport, Transaction, propose_transaction};
-use crate::node::Node;
+use crate::ledger::{EncodingReport, Transaction};
 
 /// Reports a complete target code to the ledger, and deletes the codes that the ledger has given up.
-pub async fn settle_codes(node: &Node) -> Result<(), ServerError> {
+pub async fn settle_codes(rounds: &Rounds) -> Result<(), ServerError> {
     // An outdated state may not list a code that this server's disk already holds.
-    if !node.ledger.is_caught_up() {
+    if !rounds.context.ledger.is_caught_up() {
         return Ok(());
     }
-    let view = node.get_view();
+    let view = rounds.context.get_view();
     let (state, codes) = (&view.state, &view.state.codes);
     let reencoded_rows = state.rows.start..codes.first_target_row;
-    if state.needs_encoding_report(node.id) && node.dropbox.count_missing_rows(codes.target_lanes, reencoded_rows) == 0
+    if state.needs_encoding_report(rounds.context.id)
+        && rounds.dropbox.count_missing_rows(codes.target_lanes, reencoded_rows) == 0
     {
-        let report =
-            EncodingReport { server: node.id, round: node.get_round(), start_stage: state.reencoding.start_stage };
-        let report = node.identity.seed.get_signing_key().sign_value(node.identity.network, report);
+        let report = EncodingReport {
+            server: rounds.context.id,
+            round: rounds.context.get_round(),
+            start_stage: state.reencoding.start_stage,
+        };
+        let report = rounds.context.identity.seed.get_signing_key().sign_value(rounds.context.identity.network, report);
         // After a refusal, the next block causes another call.
-        _ = propose_transaction(node, &Transaction::ReportEncoding(report));
+        _ = rounds.context.propose_transaction(&Transaction::ReportEncoding(report));
     }
-    let (dropbox, stored_lanes) = (node.dropbox.clone(), codes.stored_lanes.clone());
-    Ok(node.environment.run_blocking(move || dropbox.remove_other_codes(&stored_lanes)).await?)
+    let (dropbox, stored_lanes) = (rounds.dropbox.clone(), codes.stored_lanes.clone());
+    Ok(rounds.context.environment.run_blocking(move || dropbox.remove_other_codes(&stored_lanes)).await?)
 }

@@ -8,11 +8,10 @@ use qpost_mpc::MailboxShares;
 use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
 
+use super::Rounds;
 use super::reencoding::settle_codes;
 use crate::entry::release_epochs;
 use crate::ledger::LedgerState;
-use crate::node::Node;
-use crate::status::report_status;
 use crate::{ServerError, ServerEvent};
 
 /// This server's shares of all mailboxes after a commit.
@@ -30,28 +29,29 @@ pub fn build_repair_view(state: &LedgerState) -> RepairView {
     RepairView { rows, members: state.get_member_set(), threshold: state.threshold, codes }
 }
 
-fn report_commit(node: &Node, state: &LedgerState) {
+fn report_commit(rounds: &Rounds, state: &LedgerState) {
     let Some(committed) = &state.committed else { return };
     let (round, attempt_count, live_count) = (committed.round, committed.attempt_count, committed.participants.len());
-    let (row_count, millis_after_deadline) = (state.rows.end, node.get_millis_after_deadline(round));
+    let (row_count, millis_after_deadline) = (state.rows.end, rounds.context.get_millis_after_deadline(round));
     tracing::info!(round, attempt_count, live_count, row_count, millis_after_deadline, "round committed");
-    node.observer.observe_event(&ServerEvent::RoundCommitted {
+    rounds.context.observer.observe_event(&ServerEvent::RoundCommitted {
         round,
-        unix_millis: node.environment.clock.get_unix_millis(),
+        unix_millis: rounds.context.environment.clock.get_unix_millis(),
         attempt_count,
         live_count,
         threshold: state.threshold,
         delivered: committed.delivered.clone(),
     });
-    node.progress.lock().waiting_reason = None;
+    rounds.context.progress.lock().waiting_reason = None;
 }
 
 /// Moves the latest commit's rows into the dropbox, and returns its mailboxes if this server holds them.
-async fn store_commit(node: &Node, state: &LedgerState) -> Result<Option<CommittedMailboxes>, ServerError> {
-    let (Some(committed), Some(published)) = (&state.committed, node.results.load_published_shares(state).await) else {
+async fn store_commit(rounds: &Rounds, state: &LedgerState) -> Result<Option<CommittedMailboxes>, ServerError> {
+    let (Some(committed), Some(published)) = (&state.committed, rounds.results.load_published_shares(state).await)
+    else {
         return Ok(None);
     };
-    let (dropbox, first_retained_row) = (node.dropbox.clone(), state.rows.start);
+    let (dropbox, first_retained_row) = (rounds.dropbox.clone(), state.rows.start);
     let write_rows = move || {
         dropbox.remove_rows_before(first_retained_row)?;
         published.rows.into_iter().try_for_each(|(lanes, rows)| {
@@ -60,7 +60,7 @@ async fn store_commit(node: &Node, state: &LedgerState) -> Result<Option<Committ
                 .write_rows(published.first_row, &Vec::from_iter(rows.into_iter().map(|row| row.0)))
         })
     };
-    node.environment.run_blocking(write_rows).await?;
+    rounds.context.environment.run_blocking(write_rows).await?;
     Ok(Some(CommittedMailboxes {
         round: committed.round,
         version: state.rows.end,
@@ -71,39 +71,40 @@ async fn store_commit(node: &Node, state: &LedgerState) -> Result<Option<Committ
 
 /// Follows the ledger. It publishes the mailboxes for reading, and the rows for repair.
 pub async fn run_settlement(
-    node: &Node,
+    rounds: &Rounds,
     mailboxes: watch::Sender<Option<Arc<CommittedMailboxes>>>,
     repair_view: watch::Sender<RepairView>,
+    report_status: impl Fn(),
 ) -> Result<Infallible, ServerError> {
     let get_commit_digest = |state: &LedgerState| state.committed.as_ref().map(|committed| committed.digest);
     // A commit from before this process started was reported by an earlier one.
-    let initial_digest = get_commit_digest(&node.get_view().state);
+    let initial_digest = get_commit_digest(&rounds.context.get_view().state);
     let (mut reported_digest, mut stored_digest): (Option<Digest>, Option<Digest>) = (initial_digest, None);
     loop {
-        let view = node.get_view();
+        let view = rounds.context.get_view();
         let (state, digest) = (&view.state, get_commit_digest(&view.state));
         if digest != reported_digest {
             reported_digest = digest;
-            report_commit(node, state);
+            report_commit(rounds, state);
         }
         if digest != stored_digest {
-            let committed = store_commit(node, state).await?;
+            let committed = store_commit(rounds, state).await?;
             if committed.is_some() {
                 stored_digest = digest;
-                node.progress.lock().rounds_served += u64::from(digest != initial_digest);
+                rounds.context.progress.lock().rounds_served += u64::from(digest != initial_digest);
             }
             mailboxes.send_replace(committed.map(Arc::new));
-            report_status(node);
+            report_status();
         }
         repair_view.send_if_modified(|current| std::mem::replace(current, build_repair_view(state)) != *current);
-        node.entry.settle_submissions(state);
-        release_epochs(node, state);
-        settle_codes(node).await?;
-        node.results.erase_obsolete_shares(state).await?;
+        rounds.entry.store.settle_submissions(state);
+        release_epochs(&rounds.entry, state);
+        settle_codes(rounds).await?;
+        rounds.results.erase_obsolete_shares(state).await?;
         tokio::select! {
             biased;
-            _ = node.ledger.wait_for_block(state.height) => {}
-            () = node.results.result_saved.notified() => {}
+            _ = rounds.context.ledger.wait_for_block(state.height) => {}
+            () = rounds.results.result_saved.notified() => {}
         }
     }
 }

@@ -1,25 +1,20 @@
-//! The state that all tasks of a running server share.
+//! The lowest layer of a running server: its identity, clock, mesh and ledger. It has no module's state.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qpost_dropbox::{Dropbox, RepairHandle};
 use qpost_net::{Mesh, Traffic};
+use qpost_protocol::codec::encode;
 use qpost_protocol::parameters::Parameters;
+use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId};
 use qpost_runtime::Environment;
 
-use crate::attempt::{AttemptError, AttemptInbox, BatchInbox, EvidenceStore, Timeouts, UnresponsiveServers};
-use crate::chain::{LinkStore, SignaturePool};
-use crate::entry::{EntryStore, PieceRequestQuota, RelayStore, UndeliverableTally};
-use crate::gateway::Gateway;
+use crate::attempt::Timeouts;
 use crate::identity::Identity;
-use crate::ledger::{Ledger, LedgerView};
-use crate::membership::{EpochKeys, Presence};
-use crate::monitoring::Monitoring;
-use crate::round::{PreparationSlot, ResultStore};
-use crate::routing::Topic;
+use crate::ledger::{Action, Ledger, LedgerView, Transaction};
+use crate::topic::Topic;
 use crate::{Observer, Phase, ServerEvent};
 
 /// Counters for the status.
@@ -29,10 +24,9 @@ pub struct Progress {
     pub last_submit_round: Option<Round>,
     pub waiting_reason: Option<String>,
     pub sent_bytes_by_step: BTreeMap<&'static str, u64>,
-    pub monitoring: Monitoring,
 }
 
-pub struct Node {
+pub struct Context {
     pub id: ServerId,
     pub identity: Identity,
     pub environment: Environment,
@@ -45,31 +39,10 @@ pub struct Node {
     pub mesh: Mesh,
     pub traffic: Traffic,
     pub ledger: Ledger,
-    pub links: Arc<LinkStore>,
-    pub chain_signatures: SignaturePool,
-    pub epoch_keys: EpochKeys,
-    pub presence: Arc<Presence>,
-    pub entry: EntryStore,
-    pub relay: RelayStore,
-    pub gateway: Gateway,
-    pub results: ResultStore,
-    pub dropbox: Dropbox,
-    pub repair: RepairHandle,
-    pub forwarded_pieces: BatchInbox,
-    pub requested_pieces: BatchInbox,
-    pub piece_request_quota: PieceRequestQuota,
-    pub undeliverable: UndeliverableTally,
-    pub forwarded_fetches: BatchInbox,
-    pub round_inbox: AttemptInbox,
-    pub poll_inbox: AttemptInbox,
-    pub preparation_inbox: AttemptInbox,
-    pub preparation: PreparationSlot,
-    pub evidence: EvidenceStore,
-    pub unresponsive: UnresponsiveServers,
     pub progress: Mutex<Progress>,
 }
 
-impl Node {
+impl Context {
     /// Returns the ledger's latest state.
     pub fn get_view(&self) -> Arc<LedgerView> {
         self.ledger.get_view()
@@ -100,14 +73,6 @@ impl Node {
             .await
     }
 
-    pub fn get_attempt_inbox(&self, topic: Topic) -> &AttemptInbox {
-        match topic {
-            Topic::Poll => &self.poll_inbox,
-            Topic::Preparation => &self.preparation_inbox,
-            _ => &self.round_inbox,
-        }
-    }
-
     /// Sends `payload`, and counts its bytes under `step`.
     pub fn send_payload(&self, to: ServerId, topic: Topic, step: &'static str, mut payload: Vec<u8>) {
         if to != self.id {
@@ -122,12 +87,25 @@ impl Node {
         self.mesh.get_connected().iter().for_each(|to| self.send_payload(to, topic, step, payload.to_vec()));
     }
 
+    /// Offers `transaction` to all proposers, if it is valid in the latest state.
+    pub fn propose_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        if self.ledger.needs_broadcast(transaction, self.get_round())? {
+            self.broadcast_payload(Topic::Transaction, "ledger", &encode(transaction));
+        }
+        Ok(())
+    }
+
+    /// Tells all servers that this one has fsynced its shares of `action`.
+    pub fn announce_action(&self, action: Action) {
+        self.broadcast_payload(Topic::Held, "ledger", &encode(&self.ledger.add_own_action(action)));
+    }
+
     pub fn report_phase(&self, round: Round, phase: Phase) {
         tracing::debug!(round, ?phase, millis_after_deadline = self.get_millis_after_deadline(round), "phase started");
         self.observer.observe_event(&ServerEvent::PhaseStarted { round, phase });
     }
 
-    pub fn report_abort(&self, round: Round, phase: Phase, error: &AttemptError) {
+    pub fn report_abort(&self, round: Round, phase: Phase, error: &impl std::fmt::Display) {
         tracing::warn!(round, ?phase, %error, "attempt aborted");
         self.observer.observe_event(&ServerEvent::AttemptAborted { round, phase, reason: error.to_string() });
     }

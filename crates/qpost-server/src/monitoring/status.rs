@@ -1,0 +1,98 @@
+//! Summarizes the server's state for its observer.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use super::Monitoring;
+use super::run_monitoring;
+use crate::topic::Topic;
+use crate::{ByteCounts, ReencodingStatus, ServerError, ServerStatus};
+
+fn count_sent_bytes_by_step(monitoring: &Monitoring) -> BTreeMap<String, u64> {
+    let mut sent_bytes = monitoring.context.progress.lock().sent_bytes_by_step.clone();
+    // Consensus and repair send through the mesh directly.
+    for (topic, totals) in monitoring.context.traffic.get_topic_totals() {
+        for (direct_topic, step) in [(Topic::Consensus, "ledger"), (Topic::Repair, "repair")] {
+            if topic == direct_topic as u8 {
+                *sent_bytes.entry(step).or_default() += totals.bytes_sent;
+            }
+        }
+    }
+    sent_bytes.into_iter().map(|(step, byte_count)| (step.to_owned(), byte_count)).collect()
+}
+
+pub fn report_status(monitoring: &Monitoring) {
+    monitoring.context.observer.observe_status(&build_status(monitoring));
+}
+
+pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
+    let state = &monitoring.context.get_view().state;
+    let codes = &state.codes;
+    let count_missing_rows = |lanes| monitoring.dropbox.count_missing_rows(lanes, state.rows.clone());
+    let totals = monitoring.context.traffic.get_totals();
+    let sent_bytes_by_step = count_sent_bytes_by_step(monitoring);
+    let (rounds_served, waiting_reason, contacts) = {
+        let progress = monitoring.context.progress.lock();
+        (progress.rounds_served, progress.waiting_reason.clone(), monitoring.contacts.lock().build_summary())
+    };
+    let waiting_reason = match state.has_current_certificate(monitoring.context.get_round())
+        || !monitoring.context.ledger.is_caught_up()
+    {
+        true => waiting_reason,
+        false => Some(format!(
+            "the epoch has no current certificate: {} of {} signers must have their keys",
+            state.chain.get_signers().get_quorum(),
+            state.chain.signer_ids.len()
+        )),
+    };
+    ServerStatus {
+        id: monitoring.context.id,
+        unix_millis: monitoring.context.environment.clock.get_unix_millis(),
+        round: monitoring.context.get_round(),
+        round_millis: monitoring.context.parameters.round_millis,
+        last_committed_round: state.committed.as_ref().map(|committed| committed.round),
+        rounds_served,
+        ledger_height: state.height,
+        is_caught_up: monitoring.context.ledger.is_caught_up(),
+        is_member: state.members.contains_key(&monitoring.context.id),
+        epoch: state.epoch.number,
+        is_key_holder: monitoring.epoch_keys.find_epoch_key(&state.epoch).is_some(),
+        member_count: state.members.len(),
+        connected_count: monitoring.context.mesh.get_connected().len(),
+        quorum: state.get_round_quorum(),
+        threshold: state.threshold,
+        retained_row_count: state.rows.end - state.rows.start,
+        missing_row_count: count_missing_rows(codes.polled_lanes),
+        code_lanes: codes.polled_lanes,
+        reencoding: codes.is_reencoding().then(|| ReencodingStatus {
+            target_lanes: codes.target_lanes,
+            missing_row_count: count_missing_rows(codes.target_lanes),
+            complete_member_count: state.reencoding.complete_members.len(),
+        }),
+        waiting_reason,
+        disk_failure: None,
+        contacts,
+        socket_bytes: ByteCounts { sent: totals.bytes_sent, received: totals.bytes_received },
+        sent_bytes_by_step,
+    }
+}
+
+/// Reports the status at start-up and at the middle of each round.
+async fn report_periodically(monitoring: &Monitoring) -> Infallible {
+    loop {
+        report_status(monitoring);
+        let round = monitoring.context.get_round();
+        let is_past_middle = monitoring.context.environment.clock.get_unix_millis()
+            >= monitoring.context.parameters.get_round_time(round, 0.5);
+        monitoring.context.sleep_until_round_time(round + u64::from(is_past_middle), 0.5).await;
+    }
+}
+
+/// Takes the measurements that the status needs, and reports it.
+pub async fn run_status_reports(monitoring: &Monitoring) -> Result<Infallible, ServerError> {
+    tokio::select! {
+        biased;
+        never = report_periodically(monitoring) => Ok(never),
+        never = run_monitoring(monitoring) => Ok(never),
+    }
+}

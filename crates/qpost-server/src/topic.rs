@@ -1,0 +1,54 @@
+//! The topics of the mesh.
+
+/// The kinds of message between servers. The values are part of the wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Topic {
+    Consensus = 0,
+    Transaction = 1,
+    /// Entry committees' lists, parts and pieces of submissions.
+    Forward = 2,
+    /// Attempts to shuffle and to publish.
+    Round = 3,
+    /// Announcements of fsynced shares.
+    Held = 4,
+    /// Gateways' parts of fetches.
+    Fetch = 5,
+    /// Attempts to answer polls.
+    Poll = 6,
+    /// Padded shares of replies, to gateways, and their reports that they need no more.
+    Reply = 7,
+    Repair = 8,
+    /// Gateways' shares of submissions, to the members of entry committees.
+    Relay = 9,
+    /// Key holders' requests for pieces.
+    PieceRequest = 10,
+    /// The answers to those requests.
+    Pieces = 11,
+    /// Attempts to prepare a shuffle.
+    Preparation = 12,
+    /// Signatures of epoch statements.
+    ChainSignature = 13,
+    /// Key holders' reports of submissions that they can never open, to the members of entry committees.
+    Undeliverable = 14,
+}
+
+impl Topic {
+    pub const ALL: [Self; 15] = [
+        Self::Consensus,
+        Self::Transaction,
+        Self::Forward,
+        Self::Round,
+        Self::Held,
+        Self::Fetch,
+        Self::Poll,
+        Self::Reply,
+        Self::Repair,
+        Self::Relay,
+        Self::PieceRequest,
+        Self::Pieces,
+        Self::Preparation,
+        Self::ChainSignature,
+        Self::Undeliverable,
+    ];
+}
