@@ -9,6 +9,7 @@ pub mod cost;
 mod dealing;
 mod error;
 mod inbox;
+pub mod layer;
 mod locate;
 pub mod memory;
 mod merge;

@@ -72,6 +72,7 @@ pub(crate) enum Decoding {
 }
 
 /// The outcome of [`correct_sharings`].
+#[derive(Default)]
 pub(crate) struct Correction {
     /// The inputs that do not decode, in ascending order. Their shares are now zero.
     pub invalid: Vec<usize>,

@@ -1,0 +1,54 @@
+//! The layer that reshares clients' sharings.
+
+use qpost_field::Fp;
+use qpost_protocol::ServerSet;
+use qpost_protocol::poll::Nonce;
+
+use super::{Layer, Request, Shared, run_requests, try_requests};
+use crate::correction::{ClientSharings, Correction, Decoding, correct_sharings};
+use crate::{Channel, MpcError, Session, Step};
+
+/// Clients' sharings with the same degree and number of rows.
+pub(crate) struct ClientInputs {
+    /// Its holders deal in a correction.
+    pub sharings: ClientSharings,
+    /// The holders that deal first. One that lacks an input abstains. If there are none, the layer starts with a
+    /// correction. The caller must ensure that the honest ones have the same nonce for each input.
+    pub dealers: ServerSet,
+    /// The nonce of each share, and any value for a missing one. It is unused if all holders are dealers.
+    pub nonces: Vec<Nonce>,
+}
+
+/// Runs the requests that `create_requests` derives from this server's shares of each input of each of `groups`.
+///
+/// A nonzero syndrome may be the fault of a client or of a dealer. The sharings are then corrected, which sets those
+/// that do not decode to zero, and the layer is repeated. Returns one [`Correction`] for each group.
+pub(crate) async fn run_input_layer<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    mut groups: Vec<ClientInputs>,
+    min_lanes: usize,
+    create_requests: impl Fn(&[Shared<Vec<&[Fp]>>]) -> Vec<Request>,
+) -> Result<(Layer, Vec<Correction>), MpcError> {
+    groups.iter().try_for_each(|group| group.sharings.check_lengths())?;
+    let zeros = vec![Fp::ZERO; groups.iter().map(|group| group.sharings.row_count).max().unwrap_or(0)];
+    let request_inputs = |groups: &[ClientInputs]| {
+        let shares = groups.iter().map(|ClientInputs { sharings, dealers, .. }| {
+            let create_placeholder = || vec![&zeros[..sharings.row_count]; sharings.input_count];
+            Shared::from_option(dealers.clone(), sharings.get_complete_shares(), create_placeholder)
+        });
+        create_requests(&Vec::from_iter(shares))
+    };
+    if groups.iter().all(|group| !group.dealers.is_empty())
+        && let Some(layer) = try_requests(session, step, request_inputs(&groups)).await?
+    {
+        return Ok((layer, groups.iter().map(|_| Correction::default()).collect()));
+    }
+    let mut corrections = Vec::new();
+    for ClientInputs { sharings, dealers, nonces } in &mut groups {
+        let nonces = (*dealers != sharings.holders).then_some(&nonces[..]);
+        corrections.push(correct_sharings(session, sharings, nonces, Decoding::Verified, min_lanes).await?);
+        *dealers = sharings.holders.clone();
+    }
+    Ok((run_requests(session, step, request_inputs(&groups)).await?, corrections))
+}
