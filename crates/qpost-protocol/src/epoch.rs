@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::Endpoint;
+use crate::code::Code;
 use crate::codec::hash_value;
 use crate::keys::{ExchangeKey, Signed};
 use crate::parameters::{CommitteeSizes, Parameters, get_dealer_quorum, get_degree};
@@ -53,7 +54,7 @@ pub struct Epoch {
     pub threshold: usize,
     /// l_in, the lanes of a client's sharing.
     pub input_lanes: usize,
-    /// The k from which the layout of a client's poll digits is derived.
+    /// k, the lanes of the dropbox code in which the epoch's polls are answered.
     pub code_lanes: usize,
     /// The key holders, in ascending order of identifier.
     pub holders: Vec<KeyHolder>,
@@ -65,6 +66,11 @@ impl Epoch {
     /// Returns the hash that epoch statements contain.
     pub fn compute_digest(&self) -> Digest {
         hash_value("epoch", self)
+    }
+
+    /// Returns the dropbox code in which the epoch's polls are answered.
+    pub fn get_code(&self) -> Code {
+        Code::from_lanes(self.code_lanes)
     }
 
     /// Returns the index of `server` in `holders`.

@@ -7,9 +7,10 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::admission::Endpoint;
+use crate::code::Code;
 use crate::epoch::{Epoch, KeyHolder};
 use crate::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
-use crate::parameters::{FETCH_CELLS, Parameters, get_code_lanes, get_degree, get_input_lanes, get_threshold};
+use crate::parameters::{FETCH_CELLS, Parameters, get_degree, get_input_lanes, get_threshold};
 use crate::poll::{PollTarget, Window};
 use crate::{ClientId, ServerId, SubmissionId};
 
@@ -39,7 +40,7 @@ impl Fixture {
             parameters: organizer.sign_value(organizer.get_verifying_key(), parameters),
             threshold,
             input_lanes: get_input_lanes(holder_count, threshold),
-            code_lanes: get_code_lanes(holder_count, threshold),
+            code_lanes: Code::from_membership(holder_count, threshold).get_lanes(),
             holders: (0..holder_count as u16).map(create_holder).collect(),
             committee_coin: [1; 32],
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Round;
+use crate::code::Code;
 use crate::keys::Signable;
 
 /// The smallest network that survives the loss of 20% of its servers.
@@ -17,18 +18,12 @@ pub const CELL_TEXT_BYTES: usize = 4096;
 pub const MAX_TEXT_BYTES: usize = 64 * 1024;
 /// The field elements of a cell's body: one tag, then the end-to-end ciphertext.
 pub const BODY_ELEMENTS: usize = 1122;
-/// The field elements of the checksum that follows a body in the dropbox.
-pub const CHECKSUM_ELEMENTS: usize = 2;
-/// The field elements of a cell in the dropbox.
-pub const STORED_CELL_ELEMENTS: usize = BODY_ELEMENTS + CHECKSUM_ELEMENTS;
+/// Z, the cells of a dropbox row.
+pub const COLUMN_COUNT: usize = 12;
 /// The cells that each client sends in each round.
 pub const SEND_CELLS: usize = 1;
 /// The polls that each client sends in each round.
 pub const FETCH_CELLS: usize = 6;
-/// The base of the two digits that select a row of a window.
-pub const WINDOW_SIDE: usize = 75;
-/// The dropbox rows that one poll covers.
-pub const WINDOW_ROWS: u64 = (WINDOW_SIDE * WINDOW_SIDE) as u64;
 /// The power sums in a mailbox. It decodes to at most `MAILBOX_ELEMENTS - 1` new positions.
 pub const MAILBOX_ELEMENTS: usize = 512;
 /// The size of an entry committee in a network that has at least this many servers.
@@ -38,7 +33,9 @@ pub const MAX_PENDING_SUBMISSIONS: usize = 3;
 
 const DEFAULT_EPOCH_ROUNDS: u64 = 60;
 const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
-const DEFAULT_STORAGE_BUDGET_BYTES: u64 = 32 << 30;
+/// The storage budget shortens retention to no less than this.
+const MIN_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+const MIN_DEFAULT_STORAGE_BUDGET_BYTES: u64 = 3 << 30;
 
 /// The settings that the organizer signs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,15 +52,18 @@ pub struct Parameters {
     pub threshold_serial: u32,
     /// The number of mailboxes. Every `ClientId` is below it. It can only rise.
     pub client_capacity: usize,
-    /// Z, the columns of the dropbox.
-    pub column_count: usize,
-    /// k, the lanes of the dropbox code, at founding. It divides `column_count`. The ledger has the current value.
-    pub code_lanes: usize,
+    /// The columns of the dropbox at founding. It differs from [`COLUMN_COUNT`] exactly if 0.1.0 founded the network.
+    #[serde(rename = "column_count")]
+    pub founding_column_count: usize,
+    /// k, the lanes of the dropbox code, at founding. The ledger has the current value.
+    #[serde(rename = "code_lanes")]
+    pub founding_code_lanes: usize,
     /// The longest lifetime of an epoch.
     pub epoch_rounds: u64,
-    /// The number of rounds for which the dropbox keeps a row.
+    /// The number of rounds for which the dropbox keeps a row, unless it reaches `storage_budget_bytes`.
     pub retention_rounds: u64,
-    /// The dropbox size per server at which the network refuses submissions.
+    /// The dropbox size per server at which the oldest rows expire. If they are younger than
+    /// [`Self::get_min_retention_rounds`], the network refuses submissions instead.
     pub storage_budget_bytes: u64,
 }
 
@@ -80,22 +80,34 @@ impl Parameters {
         start_unix_millis: u64,
     ) -> Self {
         let min_threshold = get_threshold(server_count);
-        let code_lanes = get_code_lanes(server_count, min_threshold);
-        // Rounds client_capacity / 20 to the nearest power of two on a logarithmic scale.
-        let column_count = (client_capacity / 28).max(code_lanes).max(2 * FETCH_CELLS).next_power_of_two();
-        Self {
+        let code = Code::from_membership(server_count, min_threshold);
+        let parameters = Self {
             serial: 0,
             start_unix_millis,
             round_millis: round_duration.as_millis() as u64,
             min_threshold,
             threshold_serial: 0,
             client_capacity,
-            column_count,
-            code_lanes,
+            founding_column_count: COLUMN_COUNT,
+            founding_code_lanes: code.get_lanes(),
             epoch_rounds: DEFAULT_EPOCH_ROUNDS,
             retention_rounds: (DEFAULT_RETENTION.as_millis() / round_duration.as_millis()) as u64,
-            storage_budget_bytes: DEFAULT_STORAGE_BUDGET_BYTES,
-        }
+            storage_budget_bytes: 0,
+        };
+        Self { storage_budget_bytes: parameters.derive_storage_budget(code), ..parameters }
+    }
+
+    /// Returns the default storage budget, which holds the minimum retention in `code` with every client online.
+    pub fn derive_storage_budget(&self, code: Code) -> u64 {
+        // A round also stores the unused slots of its shuffle grid.
+        let round_rows = (self.client_capacity + self.client_capacity / 16).div_ceil(COLUMN_COUNT) as u64 + 1;
+        let round_bytes = round_rows.saturating_mul(code.get_row_bytes());
+        round_bytes.saturating_mul(self.get_min_retention_rounds()).max(MIN_DEFAULT_STORAGE_BUDGET_BYTES)
+    }
+
+    /// Returns the rounds for which the dropbox keeps a row whatever its size: 7 days, or `retention_rounds` if less.
+    pub fn get_min_retention_rounds(&self) -> u64 {
+        self.retention_rounds.min(MIN_RETENTION.as_millis() as u64 / self.round_millis.max(1))
     }
 
     /// Returns the length of a round.
@@ -118,21 +130,6 @@ impl Parameters {
     /// Returns the layout of a cell.
     pub fn get_cell_layout(&self) -> CellLayout {
         CellLayout::from_capacity(self.client_capacity)
-    }
-
-    /// Returns these parameters for a dropbox code with `code_lanes`.
-    pub fn with_code_lanes(&self, code_lanes: usize) -> Self {
-        Self { code_lanes, ..self.clone() }
-    }
-
-    /// Returns the size of one server's share of a dropbox row.
-    pub fn get_row_bytes(&self) -> u64 {
-        self.get_group_count().saturating_mul(STORED_CELL_ELEMENTS * size_of::<u32>()) as u64
-    }
-
-    /// Returns the number of codewords in a dropbox row.
-    pub fn get_group_count(&self) -> usize {
-        self.column_count / self.code_lanes
     }
 }
 
@@ -224,12 +221,6 @@ pub fn get_input_lanes(holder_count: usize, threshold: usize) -> usize {
     (7 * holder_count / 10).saturating_sub(2 * threshold).max(1)
 }
 
-/// Returns k, the largest power of two with which 60% of the servers answer a poll.
-pub fn get_code_lanes(server_count: usize, threshold: usize) -> usize {
-    let limit = (6 * server_count / 10 + 2).saturating_sub(2 * threshold) / 3;
-    1 << limit.max(1).ilog2()
-}
-
 /// Returns the degree of a fresh sharing with `lanes` lanes.
 pub fn get_degree(threshold: usize, lanes: usize) -> usize {
     threshold + lanes - 1
@@ -253,15 +244,10 @@ pub fn get_holder_quorum(server_count: usize, threshold: usize, lanes: usize) ->
 
 /// Returns the fewest live servers with which a round starts. Bytes grow with the inverse square of
 /// the lanes, so this also refuses a round that would cost over 16 times a healthy one.
-pub fn get_round_quorum(server_count: usize, threshold: usize, code_lanes: usize) -> usize {
+pub fn get_round_quorum(server_count: usize, threshold: usize) -> usize {
     let min_lanes = 3 * threshold / 16;
     let affordable_count = if min_lanes > 1 { (20 * min_lanes + 30 * threshold).div_ceil(9) } else { 0 };
     let consensus_quorum = 2 * server_count / 3 + 1;
-    let sharing_quorum = get_product_quorum(threshold, code_lanes).max(get_holder_quorum(server_count, threshold, 1));
+    let sharing_quorum = get_product_quorum(threshold, 1).max(get_holder_quorum(server_count, threshold, 1));
     affordable_count.max(consensus_quorum).max(sharing_quorum)
-}
-
-/// Returns the degree of a poll's reply before it is reshared.
-pub fn get_reply_degree(threshold: usize, code_lanes: usize) -> usize {
-    2 * get_degree(threshold, code_lanes) + code_lanes - 1
 }
