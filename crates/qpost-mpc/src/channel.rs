@@ -9,6 +9,9 @@ pub trait Channel: Send {
     /// injection; the receiver is not told it.
     fn send(&self, to: ServerId, step: Step, payload: Vec<u8>);
 
+    /// Requests the messages that server `from` has sent and that have not arrived, on another path than the direct one.
+    fn pull(&self, from: ServerId);
+
     /// Waits for the next event. The future must be cancel-safe.
     fn receive(&mut self) -> impl Future<Output = Event> + Send;
 }
@@ -50,6 +53,10 @@ define_steps! {
     Count = "count",
     /// Deals every holder's shares of the clients' sharings, after a nonzero syndrome.
     InputShares = "input_shares",
+    /// Tells late servers which dealers lack which clients' sharings.
+    InputFlags = "input_flags",
+    /// Tests whether the dealers hold the same sharing of each client.
+    InputNonces = "input_nonces",
     /// Opens syndromes of the clients' sharings, to find inconsistent ones.
     InputSyndromes = "input_syndromes",
     /// Opens the errors of a dealer's shares of the clients' sharings to that dealer.

@@ -22,18 +22,20 @@ const MAX_CONTROL_BYTES: usize = 64 << 10;
 pub(crate) enum Kind {
     /// From every server to every server.
     Shares,
-    /// From every server to the leader.
+    /// From every server to the leader. A later one replaces an unread one.
     Report,
     /// From the leader to every server.
     Decision,
     /// To a server that has to locate inconsistent dealers.
     Digests,
+    /// From a server that votes to end the attempt.
+    Overdue,
     /// From a server that leaves the attempt.
     Abort,
 }
 
 impl Kind {
-    const ALL: [Self; 5] = [Self::Shares, Self::Report, Self::Decision, Self::Digests, Self::Abort];
+    const ALL: [Self; 6] = [Self::Shares, Self::Report, Self::Decision, Self::Digests, Self::Overdue, Self::Abort];
 }
 
 /// A message whose tag is not verified yet.
@@ -107,11 +109,11 @@ impl Inbox {
             return false;
         }
         let slot = self.slots.entry((sequence, kind)).or_default();
-        if !slot.senders.insert(sender) {
+        if !slot.senders.insert(sender) && kind != Kind::Report {
             return false;
         }
         *buffered_bytes += message.body.len();
-        slot.unread.insert(sender, message);
+        *buffered_bytes -= slot.unread.insert(sender, message).map_or(0, |replaced| replaced.body.len());
         self.departed.remove(sender);
         true
     }
@@ -119,6 +121,17 @@ impl Inbox {
     /// Returns whether `sender` has sent a message of `kind` in the current exchange.
     pub fn has_message(&self, kind: Kind, sender: ServerId) -> bool {
         self.slots.get(&(self.sequence, kind)).is_some_and(|slot| slot.senders.contains(sender))
+    }
+
+    /// Returns the servers that have sent a message of `kind` in the current exchange.
+    pub fn get_senders(&self, kind: Kind) -> ServerSet {
+        self.slots.get(&(self.sequence, kind)).map(|slot| slot.senders.clone()).unwrap_or_default()
+    }
+
+    /// Returns the number of servers that have sent a message of a later exchange.
+    pub fn count_later_senders(&self) -> usize {
+        let later_slots = self.slots.iter().filter(|&(&(sequence, _), _)| sequence != self.sequence);
+        later_slots.fold(ServerSet::default(), |senders, (_, slot)| senders.union(&slot.senders)).len()
     }
 
     /// Removes one unread message of `kind` of the current exchange.

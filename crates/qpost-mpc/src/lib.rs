@@ -1,7 +1,6 @@
 #![doc = include_str!("../README.md")]
 
 mod agreement;
-mod broadcast;
 mod channel;
 mod coin;
 mod correction;
@@ -23,11 +22,12 @@ mod shuffle;
 mod slices;
 mod tensor;
 mod verify;
+mod wait;
 mod witness;
 
-pub use broadcast::broadcast_digits;
 pub use channel::{Channel, Event, Step};
 pub use error::MpcError;
+pub use layer::broadcast_digits;
 pub use locate::Evidence;
 pub use open::{OpenedTensor, open};
 pub use publish::{MailboxLayout, MailboxShares, PublishInput, Published, get_mailbox_lanes, publish_cells};
@@ -36,3 +36,4 @@ pub use session::{Session, SessionConfig};
 pub use shuffle::{InputGroup, Preparation, Shuffled, ShuffledLayout, ShuffledShares, prepare_shuffle, shuffle_cells};
 pub use tensor::{Layout, Tensor, balance_lanes};
 pub use verify::reshare_and_verify;
+pub use wait::{Timeouts, WaitRecord};

@@ -19,6 +19,7 @@ use crate::inbox::Kind;
 use crate::open::open_all;
 use crate::quorum::Quorum;
 use crate::reshare::{Checks, Dealings};
+pub(crate) use crate::session::select_servers;
 use crate::session::{Collection, get_server_points};
 use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
 
@@ -29,11 +30,6 @@ pub struct Evidence {
     pub accused: ServerSet,
     /// The servers that left before a wrong value could be located. They may be honest.
     pub suspected: ServerSet,
-}
-
-/// Returns the members of `servers` at the ascending `indices`.
-pub(crate) fn select_servers(servers: &ServerSet, indices: &[usize]) -> ServerSet {
-    servers.iter().enumerate().filter(|(index, _)| indices.binary_search(index).is_ok()).map(|(_, id)| id).collect()
 }
 
 /// This server's shares of the random sharing that each dealer of one exchange has dealt. Only digests use it.

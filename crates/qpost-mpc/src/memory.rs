@@ -19,12 +19,19 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::session::get_server_points;
-use crate::{Channel, Event, Evidence, Layout, MpcError, Session, SessionConfig, Step, Tensor};
+use crate::{Channel, Event, Evidence, Layout, MpcError, Session, SessionConfig, Step, Tensor, Timeouts};
 
 /// The grace period of every session.
 pub const GRACE: Duration = Duration::from_secs(1);
 /// The step timeout of every session.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeouts of every session.
+pub const TIMEOUTS: Timeouts = Timeouts {
+    tick: Duration::from_millis(100),
+    straggler: GRACE,
+    overdue: Duration::from_secs(5),
+    step: STEP_TIMEOUT,
+};
 /// The longest delay of a link that the interceptor does not slow down.
 const MAX_LATENCY_MILLIS: u64 = 4;
 
@@ -47,6 +54,8 @@ pub enum Action {
     Deliver,
     /// Delivers the message, and later ones on the same link, no earlier than after this delay.
     Delay(Duration),
+    /// Holds the message, and later ones on the same link, until the receiver pulls them.
+    Stall,
     /// Loses the message.
     Drop,
     /// Loses this and every later message of the sender in this run, and reports its disconnection.
@@ -63,6 +72,8 @@ struct Endpoint {
     queue: BTreeMap<(Instant, u64), Event>,
     /// The delivery time of the last event from each sender, which keeps each link in order.
     link_times: BTreeMap<ServerId, Instant>,
+    /// The events that wait for a pull, by sender.
+    stalled: BTreeMap<ServerId, Vec<Event>>,
     notify: Arc<Notify>,
 }
 
@@ -79,6 +90,9 @@ struct State {
 impl State {
     fn enqueue_event(&mut self, sender: ServerId, receiver: ServerId, delay: Duration, event: Event) {
         let Some(endpoint) = self.endpoints.get_mut(&receiver) else { return };
+        if let Some(stalled) = endpoint.stalled.get_mut(&sender) {
+            return stalled.push(event);
+        }
         let time = Instant::now() + delay + Duration::from_millis(self.rng.random_range(0..=MAX_LATENCY_MILLIS));
         let time = *endpoint.link_times.entry(sender).and_modify(|last| *last = time.max(*last)).or_insert(time);
         self.event_count += 1;
@@ -107,6 +121,9 @@ impl Channel for MemoryChannel {
         match action {
             Action::Deliver => state.enqueue_event(sender, receiver, Duration::ZERO, message),
             Action::Delay(delay) => state.enqueue_event(sender, receiver, delay, message),
+            Action::Stall => {
+                state.endpoints.entry(receiver).or_default().stalled.entry(sender).or_default().push(message)
+            }
             Action::Drop => {}
             Action::Silence => _ = state.failed.insert(sender),
             Action::Crash => {
@@ -116,6 +133,12 @@ impl Channel for MemoryChannel {
                 }
             }
         }
+    }
+
+    fn pull(&self, sender: ServerId) {
+        let mut state = self.state.lock();
+        let stalled = state.endpoints.get_mut(&self.own_id).and_then(|endpoint| endpoint.stalled.remove(&sender));
+        stalled.into_iter().flatten().for_each(|event| state.enqueue_event(sender, self.own_id, Duration::ZERO, event));
     }
 
     async fn receive(&mut self) -> Event {
@@ -140,6 +163,7 @@ impl Channel for MemoryChannel {
 pub struct MemoryNetwork {
     seed: u64,
     run_count: u64,
+    configure_session: Box<dyn Fn(&mut SessionConfig) + Send + Sync>,
     state: Arc<Mutex<State>>,
 }
 
@@ -155,7 +179,12 @@ impl MemoryNetwork {
             sent_bytes: BTreeMap::new(),
             evidence: Vec::new(),
         };
-        Self { seed, run_count: 0, state: Arc::new(Mutex::new(state)) }
+        Self { seed, run_count: 0, configure_session: Box::new(|_| {}), state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Passes the default settings of every later session to `configure_session`.
+    pub fn set_configuration(&mut self, configure_session: impl Fn(&mut SessionConfig) + Send + Sync + 'static) {
+        self.configure_session = Box::new(configure_session);
     }
 
     /// Passes every later message between two servers to `interceptor`.
@@ -212,16 +241,20 @@ impl MemoryNetwork {
         threshold: usize,
     ) -> Session<MemoryChannel> {
         let label = hash_value("memory attempt", &(self.seed, self.run_count));
-        let config = SessionConfig {
+        let mut config = SessionConfig {
             own_id,
             participants: participants.clone(),
             leader,
             threshold,
             label,
-            grace: GRACE,
-            step_timeout: STEP_TIMEOUT,
+            member_count: participants.len(),
+            quorum: participants.len() * 3 / 4,
+            light_servers: ServerSet::default(),
+            is_robust: false,
+            timeouts: TIMEOUTS,
             min_bytes_per_second: u64::MAX,
         };
+        (self.configure_session)(&mut config);
         let notify = self.state.lock().endpoints.entry(own_id).or_default().notify.clone();
         let channel = MemoryChannel { own_id, state: self.state.clone(), notify };
         Session::new(channel, config, ChaCha20Rng::from_seed(hash_value("memory rng", &(label, own_id))))

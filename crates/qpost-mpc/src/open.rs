@@ -12,17 +12,18 @@ use qpost_protocol::{ServerId, ServerSet};
 use rand_chacha::ChaCha20Rng;
 
 use crate::inbox::Kind;
-use crate::locate::{accuse_inconsistent_dealers, select_servers, send_digests};
+use crate::locate::{accuse_inconsistent_dealers, send_digests};
 use crate::quorum::Quorum;
 use crate::reshare::take_array;
+use crate::session::select_servers;
 use crate::session::{Collection, get_server_points};
 use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
 
 /// The values of an opened tensor.
 pub struct OpenedTensor {
-    layout: Layout,
+    pub(crate) layout: Layout,
     /// One row per lane, and one column per sharing.
-    values: Matrix,
+    pub(crate) values: Matrix,
 }
 
 impl OpenedTensor {
@@ -91,29 +92,6 @@ pub(crate) async fn open_from<C: Channel>(
     let opened = session.abort_on_error(opened)?;
     let values: Vec<Elements> = opened.iter().map(|tensor| tensor.values.as_slice().to_vec().into()).collect();
     session.finish_exchange(&values);
-    Ok(opened)
-}
-
-/// Reveals each of `tensors` to its server only. Returns this server's tensor, if it has one.
-pub(crate) async fn open_privately<C: Channel>(
-    session: &mut Session<C>,
-    step: Step,
-    tensors: BTreeMap<ServerId, Tensor>,
-) -> Result<Option<OpenedTensor>, MpcError> {
-    session.require_running()?;
-    for (&receiver, tensor) in &tensors {
-        let mut body = Vec::new();
-        encode_elements(tensor.get_shares(), &mut body);
-        session.send_message(receiver, step, Kind::Shares, &body);
-    }
-    let mut opened = None;
-    if let Some(layout) = tensors.get(&session.config.own_id).map(Tensor::get_layout) {
-        let holders = session.config.participants.clone();
-        let quorum = Quorum::from_count(&holders, get_dealer_quorum(session.config.threshold, layout.degree));
-        let result = receive_opening(session, step, &holders, &[layout], &quorum).await;
-        opened = session.abort_on_error(result)?.pop();
-    }
-    session.finish_exchange(&());
     Ok(opened)
 }
 

@@ -2,6 +2,8 @@
 
 use qpost_protocol::ServerSet;
 
+use crate::{MpcError, Step};
+
 /// A conjunction of requirements, each a minimum number of servers from a set.
 #[derive(Clone, Default)]
 pub(crate) struct Quorum(Vec<(ServerSet, usize)>);
@@ -34,6 +36,26 @@ impl Quorum {
             .iter()
             .map(|(members, required)| Deficit { required: *required, available: members.intersection(servers).len() })
             .find(|deficit| deficit.available < deficit.required)
+    }
+
+    /// Iterates over the members and the count of each requirement.
+    pub fn iter_requirements(&self) -> impl Iterator<Item = &(ServerSet, usize)> {
+        self.0.iter()
+    }
+
+    /// Fails unless the servers that are still `available` in `step` meet every requirement.
+    pub fn require_available(&self, step: Step, available: &ServerSet) -> Result<(), MpcError> {
+        let create_error = |Deficit { required, available }| Err(MpcError::QuorumLost { step, required, available });
+        self.find_deficit(available).map_or(Ok(()), create_error)
+    }
+
+    /// Returns the error of a timeout in `step`, if the servers that have `answered` are too few.
+    pub fn describe_timeout(&self, step: Step, answered: &ServerSet) -> Option<MpcError> {
+        self.find_deficit(answered).map(|Deficit { required, available }| MpcError::Timeout {
+            step,
+            required,
+            available,
+        })
     }
 
     /// Returns whether `servers` meets every requirement.

@@ -124,7 +124,7 @@ impl Request {
             Operation::Transpose(source) => (
                 source.get_tile_count() * source.plane_count * layout.get_tile_count(),
                 get_dealer_quorum(
-                    if matches!(self.checks, Checks::None | Checks::Degree) { 0 } else { threshold },
+                    if self.checks == Checks::None { 0 } else { threshold },
                     self.merge.map_or(source, |merge| merge.first).degree,
                 ),
             ),

@@ -19,12 +19,11 @@ use crate::inbox::{Inbox, Kind, TAG_BYTES, encode_message};
 use crate::quorum::{Deficit, Quorum};
 use crate::reshare::Dealings;
 use crate::slices::Reshared;
-use crate::{Channel, Event, Evidence, MpcError, Step};
+use crate::{Channel, Event, Evidence, MpcError, Step, Timeouts, WaitRecord};
 
 const SALT_BYTES: usize = 4;
 
-/// The settings of one attempt. All participants must agree on `participants`, `leader`,
-/// `threshold` and `label`.
+/// The settings of one attempt. All participants must agree on all but `own_id`, `timeouts` and `min_bytes_per_second`.
 #[derive(Clone)]
 pub struct SessionConfig {
     /// This server.
@@ -35,20 +34,33 @@ pub struct SessionConfig {
     pub leader: ServerId,
     /// t, the largest coalition that learns nothing and changes nothing.
     pub threshold: usize,
+    /// n, the number of servers that could take part in an attempt with the same inputs.
+    pub member_count: usize,
+    /// The most servers that any step needs. Layers try to keep that many holders of all results.
+    pub quorum: usize,
+    /// Up to `threshold` participants with slow links. They receive seeds instead of shares, and deal last.
+    pub light_servers: ServerSet,
+    /// Whether all holders deal, which tolerates more Byzantine dealers at the cost of up to a third more bytes.
+    pub is_robust: bool,
     /// Unique to the attempt.
     pub label: Digest,
-    /// How long a step waits for the last expected servers once it has its quorum.
-    pub grace: Duration,
-    /// How long a step waits for its quorum.
-    pub step_timeout: Duration,
-    /// The rate of the slowest link that a step waits for. `grace` starts once that link has had time for the step.
+    /// The timeouts.
+    pub timeouts: Timeouts,
+    /// The rate of the slowest link that a step waits for. Timeouts start once that link has had time for the step.
     pub min_bytes_per_second: u64,
+}
+
+impl SessionConfig {
+    /// Returns the number of members such that any two sets of that size have an honest server in common.
+    pub fn get_transcript_quorum(&self) -> usize {
+        (self.member_count.max(self.participants.len()) + self.threshold) / 2 + 1
+    }
 }
 
 /// One server's state in one attempt. After an error, every further operation fails.
 pub struct Session<C> {
-    channel: C,
-    inbox: Inbox,
+    pub(crate) channel: C,
+    pub(crate) inbox: Inbox,
     transcript: Digest,
     failure: Option<MpcError>,
     /// The time by which the slowest awaited link has carried the latest all-to-all exchange.
@@ -63,6 +75,13 @@ pub struct Session<C> {
     pub(crate) unwitnessed: Vec<Arc<Reshared>>,
     /// The latest dealer set. Unlike `expected`, it is part of the transcript.
     pub(crate) latest_dealers: ServerSet,
+    /// The receivers of the latest layer, which the next one waits for.
+    pub(crate) latest_receivers: ServerSet,
+    /// The servers that hold the results of all layers so far.
+    pub(crate) complete_holders: ServerSet,
+    /// The servers that every server with this transcript knows to be Byzantine. They deal in no further layer.
+    pub(crate) convicted: ServerSet,
+    pub(crate) trace: Vec<WaitRecord>,
     pub(crate) evidence: Evidence,
     /// For each dealer, the receivers that this leader has disregarded for lack of its dealing.
     pub(crate) omission_counts: BTreeMap<ServerId, usize>,
@@ -91,14 +110,14 @@ impl Collection {
 impl<C: Channel> Session<C> {
     /// Starts an attempt. An invalid `config` is reported by the first operation.
     pub fn new(channel: C, config: SessionConfig, rng: ChaCha20Rng) -> Self {
-        let SessionConfig { own_id, participants, leader, threshold, label, .. } = &config;
+        let SessionConfig { own_id, participants, leader, threshold, light_servers, is_robust, label, .. } = &config;
         let is_valid =
             participants.contains(*own_id) && participants.contains(*leader) && *threshold < participants.len();
         let message = "participants must include own_id and leader, and number more than threshold";
         Self {
             channel,
             inbox: Inbox::new(participants),
-            transcript: hash_value("mpc session", &(label, participants, leader, threshold)),
+            transcript: hash_value("mpc session", &(label, participants, leader, threshold, light_servers, is_robust)),
             failure: require_argument(is_valid, message).err(),
             transfer_end: Instant::now(),
             rng,
@@ -106,6 +125,10 @@ impl<C: Channel> Session<C> {
             unverified: Vec::new(),
             unwitnessed: Vec::new(),
             latest_dealers: participants.clone(),
+            latest_receivers: participants.clone(),
+            complete_holders: participants.clone(),
+            convicted: ServerSet::default(),
+            trace: Vec::new(),
             evidence: Evidence::default(),
             omission_counts: BTreeMap::new(),
             encoders: BTreeMap::new(),
@@ -121,6 +144,23 @@ impl<C: Channel> Session<C> {
     /// Returns what this server has learned about cheaters, whether or not the attempt has failed.
     pub fn get_evidence(&self) -> &Evidence {
         &self.evidence
+    }
+
+    /// Returns how long each step so far has waited, and for which servers.
+    pub fn get_trace(&self) -> &[WaitRecord] {
+        &self.trace
+    }
+
+    /// Declares that a later product has a factor from another session, which only `holders` hold. Layers then wait for
+    /// a quorum of those.
+    pub(crate) fn require_holders(&mut self, holders: &ServerSet) {
+        self.complete_holders = self.complete_holders.intersection(holders);
+    }
+
+    /// Accuses `servers`, and bars them from dealing. All servers with this transcript must pass the same ones.
+    pub(crate) fn convict_servers(&mut self, servers: &ServerSet) {
+        self.convicted = self.convicted.union(servers);
+        self.evidence.accused = self.evidence.accused.union(servers);
     }
 
     /// Returns the hash of the public inputs, dealer sets, coins and opened values so far.
@@ -183,6 +223,12 @@ impl<C: Channel> Session<C> {
         }
     }
 
+    /// Removes one unread message of `kind` of the current exchange. Its body is `None` if it is another transcript's.
+    pub(crate) fn take_message(&mut self, kind: Kind) -> Option<(ServerId, Option<Bytes>)> {
+        let (sender, message) = self.inbox.take_message(kind)?;
+        Some((sender, (message.tag == self.compute_tag(&message.tag[..SALT_BYTES])).then_some(message.body)))
+    }
+
     /// Adds the public `outcome` of the current exchange to the transcript, and starts the next.
     pub(crate) fn finish_exchange<T: Serialize + ?Sized>(&mut self, outcome: &T) {
         self.extend_transcript(outcome);
@@ -220,7 +266,7 @@ impl<C: Channel> Session<C> {
     ) -> Result<(), MpcError> {
         let (step, leader) = (collection.step, self.config.leader);
         let start = Instant::now();
-        let mut timer = pin!(sleep_until(start + self.config.step_timeout));
+        let mut timer = pin!(sleep_until(start + self.config.timeouts.step));
         loop {
             while let Some((sender, message)) = self.inbox.take_message(collection.kind) {
                 let body_bytes = message.body.len();
@@ -248,7 +294,7 @@ impl<C: Channel> Session<C> {
                 if outstanding_count == 0 {
                     return Ok(());
                 }
-                let grace_deadline = Instant::now().max(self.transfer_end) + self.config.grace;
+                let grace_deadline = Instant::now().max(self.transfer_end) + self.config.timeouts.straggler;
                 if outstanding_count <= self.config.threshold && grace_deadline < timer.deadline() {
                     timer.as_mut().reset(grace_deadline);
                 }
@@ -273,11 +319,11 @@ impl<C: Channel> Session<C> {
     fn estimate_transfer_time(&self, body_bytes: usize) -> Duration {
         let total_bytes = body_bytes as f64 * self.config.participants.len() as f64;
         let seconds = total_bytes / self.config.min_bytes_per_second.max(1) as f64;
-        Duration::from_secs_f64(seconds).min(self.config.step_timeout / 2)
+        Duration::from_secs_f64(seconds).min(self.config.timeouts.step / 2)
     }
 
     /// Returns whether `event` changed the inbox.
-    fn store_event(&mut self, event: Event) -> bool {
+    pub(crate) fn store_event(&mut self, event: Event) -> bool {
         match event {
             Event::Message(sender, payload) => self.inbox.insert_payload(sender, &payload),
             Event::Disconnected(server) => self.inbox.mark_departed(server),
@@ -305,6 +351,11 @@ impl<C: Channel> Session<C> {
 /// Returns the evaluation points of `servers`, in ascending order of identifier.
 pub(crate) fn get_server_points(servers: &ServerSet) -> Vec<Fp> {
     servers.iter().map(|id| get_party_point(id.0)).collect()
+}
+
+/// Returns the members of `servers` at the ascending `indices`.
+pub(crate) fn select_servers(servers: &ServerSet, indices: &[usize]) -> ServerSet {
+    servers.iter().enumerate().filter(|(index, _)| indices.binary_search(index).is_ok()).map(|(_, id)| id).collect()
 }
 
 #[cfg(test)]

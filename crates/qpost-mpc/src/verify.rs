@@ -71,25 +71,6 @@ pub(crate) async fn reshare_verified_sources<C: Channel>(
     Ok(results)
 }
 
-/// Runs and verifies `requests`, whose sources are verified. Returns `None` if a syndrome is nonzero.
-pub(crate) async fn verify_layer<C: Channel>(
-    session: &mut Session<C>,
-    step: Step,
-    mut requests: Vec<Request>,
-) -> Result<Option<(Vec<Arc<Dealings>>, Coin)>, MpcError> {
-    let (lanes, first_lanes) = summarize_lanes(requests.iter().filter_map(Request::get_verified_lanes));
-    requests.extend(request_degree_masks(session.config.participants.len(), lanes));
-    let mut dealings = crate::reshare::deal_requests(session, step, requests).await?;
-    let [mask] = take_array(&mut dealings);
-    let coin = draw_coin(session, &Quorum::default()).await;
-    let coin = session.abort_on_error(coin)?;
-    let sums = CheckSums::from_dealings(&dealings, mask.layout, session.get_own_point(), coin);
-    let syndromes = list_syndromes(&sums.syndromes, mask.layout, &first_lanes);
-    let syndromes = verify_degrees(session, &sums, &mask.combine_all(), &Vec::from_iter(&syndromes)).await?;
-    dealings.pop();
-    Ok(syndromes.iter().all(OpenedTensor::is_zero).then_some((dealings, coin)))
-}
-
 /// Returns the most lanes that any of `lane_ranges` has, and the first lane of each. Each first lane has its own
 /// combination of syndromes, since a syndrome is zero only in the lanes of its dealings.
 fn summarize_lanes(lane_ranges: impl Iterator<Item = Range<usize>>) -> (usize, BTreeSet<usize>) {

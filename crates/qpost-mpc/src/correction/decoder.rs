@@ -1,7 +1,6 @@
 //! The local linear functions of the dealings that correction opens.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use qpost_field::{
     Fp, Matrix, add_scaled, compute_interpolation_matrix, compute_parity_matrix, dot_product,
@@ -11,9 +10,8 @@ use qpost_protocol::{ServerId, ServerSet};
 
 use super::erasures::Erasures;
 use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges};
-use crate::locate::select_servers;
-use crate::reshare::Dealings;
-use crate::session::get_server_points;
+use crate::layer::{Dealings, Shared};
+use crate::session::{get_server_points, select_servers};
 use crate::tensor::compute_lane_weights;
 use crate::{Layout, Tensor};
 
@@ -25,38 +23,45 @@ pub(super) type Assignment = BTreeMap<ServerSet, Vec<usize>>;
 /// Each column has its own linear function. Multiplying by the Lagrange polynomial of a lane selects that lane,
 /// and raises the degree by `lanes - 1`.
 pub(super) struct Decoder {
-    dealings: Arc<Dealings>,
+    dealings: Shared<Dealings>,
+    dealers: ServerSet,
+    layout: Layout,
     input_degree: usize,
     coin: Coin,
     /// The dealers that lack each column. No function of a column uses their values.
     erasures: Vec<Erasures>,
     lane_weights: Vec<Fp>,
     /// Random combinations of the rows: one row per dealer, and one column per challenge and tile.
-    digests: Matrix,
+    digests: Shared<Matrix>,
 }
 
 impl Decoder {
     /// `coin` must have been unpredictable to the dealers.
     pub fn new(
-        dealings: Arc<Dealings>,
+        dealings: Shared<Dealings>,
+        dealers: ServerSet,
+        layout: Layout,
         erasures: Vec<Erasures>,
         input_degree: usize,
         own_point: Fp,
         coin: Coin,
     ) -> Self {
-        let (row_count, tile_count) = (dealings.layout.plane_count, dealings.layout.get_tile_count());
+        let (row_count, tile_count) = (layout.plane_count, layout.get_tile_count());
         let weights = draw_challenges(&mut coin.create_stream("input rows"), row_count);
-        let mut digests = Matrix::zeros(dealings.dealers.len(), CHALLENGE_COUNT * tile_count);
-        for (index, shares) in dealings.iter_shares().enumerate() {
-            let output = digests.row_mut(index);
-            multiply_matrices(weights.as_slice(), shares, output, CHALLENGE_COUNT, row_count, tile_count);
-        }
-        let lane_weights = compute_lane_weights(dealings.layout.lanes, own_point);
-        Self { dealings, input_degree, coin, erasures, lane_weights, digests }
+        let digests = dealings.as_ref().map(|dealings| {
+            let mut digests = Matrix::zeros(dealers.len(), CHALLENGE_COUNT * tile_count);
+            for (index, (_, shares)) in dealings.iter_dealers().enumerate() {
+                let output = digests.row_mut(index);
+                multiply_matrices(weights.as_slice(), shares, output, CHALLENGE_COUNT, row_count, tile_count);
+            }
+            digests
+        });
+        let lane_weights = compute_lane_weights(layout.lanes, own_point);
+        Self { dealings, dealers, layout, input_degree, coin, erasures, lane_weights, digests }
     }
 
     pub fn get_dealers(&self) -> &ServerSet {
-        &self.dealings.dealers
+        &self.dealers
     }
 
     /// Returns the number of dealers that lack `column` and blame its client.
@@ -94,7 +99,7 @@ impl Decoder {
     }
 
     fn get_product_layout(&self, shape: [usize; 3]) -> Layout {
-        Layout::new(shape, self.get_lanes(), self.dealings.layout.degree + self.get_lanes() - 1)
+        Layout::new(shape, self.get_lanes(), self.layout.degree + self.get_lanes() - 1)
     }
 
     /// Returns the index of each of `dealers` among all dealers.
@@ -118,43 +123,49 @@ impl Decoder {
     }
 
     /// Returns `[1, challenge; column]`: random combinations of each column's syndromes among its dealers.
-    pub fn combine_syndromes(&self, assignment: &Assignment) -> Tensor {
-        let layout = self.get_product_layout([1, CHALLENGE_COUNT, self.dealings.layout.column_count]);
-        let (mut syndromes, mut stream) = (Tensor::zeros(layout), self.coin.create_stream("input syndromes"));
-        for (dealers, columns) in assignment {
-            let parity = compute_parity_matrix(&get_server_points(dealers), self.input_degree);
-            let weights = draw_challenges(&mut stream, parity.row_count()).multiply(&parity);
-            let indices = self.list_indices(dealers);
-            for (tile, selector) in self.compute_selectors(columns) {
-                for (challenge, syndrome) in syndromes.get_plane_mut(tile, 0).iter_mut().enumerate() {
-                    let digest_index = challenge * layout.get_tile_count() + tile;
-                    let digests: Vec<Fp> = indices.iter().map(|&index| self.digests[(index, digest_index)]).collect();
-                    *syndrome += selector * dot_product(weights.row(challenge), &digests);
+    pub fn combine_syndromes(&self, assignment: &Assignment) -> Shared {
+        self.digests.as_ref().map(|all_digests| {
+            let layout = self.get_product_layout([1, CHALLENGE_COUNT, self.layout.column_count]);
+            let (mut syndromes, mut stream) = (Tensor::zeros(layout), self.coin.create_stream("input syndromes"));
+            for (dealers, columns) in assignment {
+                let parity = compute_parity_matrix(&get_server_points(dealers), self.input_degree);
+                let weights = draw_challenges(&mut stream, parity.row_count()).multiply(&parity);
+                let indices = self.list_indices(dealers);
+                for (tile, selector) in self.compute_selectors(columns) {
+                    for (challenge, syndrome) in syndromes.get_plane_mut(tile, 0).iter_mut().enumerate() {
+                        let digest_index = challenge * layout.get_tile_count() + tile;
+                        let digests: Vec<Fp> =
+                            indices.iter().map(|&index| all_digests[(index, digest_index)]).collect();
+                        *syndrome += selector * dot_product(weights.row(challenge), &digests);
+                    }
                 }
             }
-        }
-        syndromes
+            syndromes
+        })
     }
 
     /// Returns `[index, syndrome; lane]`: all syndromes of the first digest of `columns_by_lane[lane][index]`, among its
     /// present dealers. Each erasure makes one of the last syndromes zero.
-    pub fn pack_syndromes(&self, columns_by_lane: &[Vec<usize>]) -> Tensor {
-        let depth = columns_by_lane.iter().map(Vec::len).max().unwrap_or(0);
-        let mut syndromes = Tensor::zeros(self.get_product_layout([depth, self.count_syndromes(), self.get_lanes()]));
-        let indices_by_column: BTreeMap<usize, usize> =
-            columns_by_lane.iter().flat_map(|columns| columns.iter().copied().zip(0..)).collect();
-        let columns = indices_by_column.keys().copied().collect();
-        for (dealers, columns) in self.assign_present_dealers(&columns, self.get_dealers(), 0) {
-            let parity = compute_parity_matrix(&get_server_points(&dealers), self.input_degree);
-            let indices = self.list_indices(&dealers);
-            for column in columns {
-                let (tile, weight) = (column / self.get_lanes(), self.lane_weights[column % self.get_lanes()]);
-                let digests: Vec<Fp> = indices.iter().map(|&index| self.digests[(index, tile)]).collect();
-                let sums = &mut syndromes.get_plane_mut(0, indices_by_column[&column])[..parity.row_count()];
-                add_scaled(sums, weight, &parity.multiply_vector(&digests));
+    pub fn pack_syndromes(&self, columns_by_lane: &[Vec<usize>]) -> Shared {
+        self.digests.as_ref().map(|all_digests| {
+            let depth = columns_by_lane.iter().map(Vec::len).max().unwrap_or(0);
+            let mut syndromes =
+                Tensor::zeros(self.get_product_layout([depth, self.count_syndromes(), self.get_lanes()]));
+            let indices_by_column: BTreeMap<usize, usize> =
+                columns_by_lane.iter().flat_map(|columns| columns.iter().copied().zip(0..)).collect();
+            let columns = indices_by_column.keys().copied().collect();
+            for (dealers, columns) in self.assign_present_dealers(&columns, self.get_dealers(), 0) {
+                let parity = compute_parity_matrix(&get_server_points(&dealers), self.input_degree);
+                let indices = self.list_indices(&dealers);
+                for column in columns {
+                    let (tile, weight) = (column / self.get_lanes(), self.lane_weights[column % self.get_lanes()]);
+                    let digests: Vec<Fp> = indices.iter().map(|&index| all_digests[(index, tile)]).collect();
+                    let sums = &mut syndromes.get_plane_mut(0, indices_by_column[&column])[..parity.row_count()];
+                    add_scaled(sums, weight, &parity.multiply_vector(&digests));
+                }
             }
-        }
-        syndromes
+            syndromes
+        })
     }
 
     /// Returns the present dealers on the nearest polynomial of `column`, or `None` if its syndromes do not decode.
@@ -167,32 +178,35 @@ impl Decoder {
 
     /// Returns `[row, 1; column]` for each dealer that is outside the dealers of some column: the values that it
     /// dealt, minus those of the column's polynomial. It is zero in all other columns.
-    pub fn compute_errors(&self, assignment: &Assignment) -> BTreeMap<ServerId, Tensor> {
-        let Layout { plane_count: row_count, column_count, .. } = self.dealings.layout;
-        let layout = self.get_product_layout([row_count, 1, column_count]);
-        let mut errors: BTreeMap<ServerId, Tensor> = BTreeMap::new();
-        for (dealers, columns) in assignment {
-            let basis: ServerSet = dealers.iter().take(self.input_degree + 1).collect();
-            let wrong = self.get_dealers().difference(dealers);
-            let interpolation = compute_interpolation_matrix(&get_server_points(&basis), &get_server_points(&wrong));
-            let (basis_indices, wrong_indices) = (self.list_indices(&basis), self.list_indices(&wrong));
-            for (tile, selector) in self.compute_selectors(columns) {
-                let collect_shares = |indices: &[usize]| {
-                    Matrix::from_fn(indices.len(), row_count, |index, row| {
-                        self.dealings.shares[(indices[index], row * layout.get_tile_count() + tile)]
-                    })
-                };
-                let mut differences = collect_shares(&wrong_indices);
-                let expected = interpolation.multiply(&collect_shares(&basis_indices));
-                add_scaled(differences.as_mut_slice(), -Fp::ONE, expected.as_slice());
-                for (dealer, differences) in wrong.iter().zip(differences.iter_rows()) {
-                    let errors = errors.entry(dealer).or_insert_with(|| Tensor::zeros(layout));
-                    for (row, &difference) in differences.iter().enumerate() {
-                        errors.get_plane_mut(tile, row)[0] += selector * difference;
+    pub fn compute_errors(&self, assignment: &Assignment) -> Shared<BTreeMap<ServerId, Tensor>> {
+        self.dealings.as_ref().map(|dealings| {
+            let Layout { plane_count: row_count, column_count, .. } = self.layout;
+            let layout = self.get_product_layout([row_count, 1, column_count]);
+            let mut errors: BTreeMap<ServerId, Tensor> = BTreeMap::new();
+            for (dealers, columns) in assignment {
+                let basis: ServerSet = dealers.iter().take(self.input_degree + 1).collect();
+                let wrong = self.get_dealers().difference(dealers);
+                let interpolation =
+                    compute_interpolation_matrix(&get_server_points(&basis), &get_server_points(&wrong));
+                let (basis_indices, wrong_indices) = (self.list_indices(&basis), self.list_indices(&wrong));
+                for (tile, selector) in self.compute_selectors(columns) {
+                    let collect_shares = |indices: &[usize]| {
+                        Matrix::from_fn(indices.len(), row_count, |index, row| {
+                            dealings.shares[(indices[index], row * layout.get_tile_count() + tile)]
+                        })
+                    };
+                    let mut differences = collect_shares(&wrong_indices);
+                    let expected = interpolation.multiply(&collect_shares(&basis_indices));
+                    add_scaled(differences.as_mut_slice(), -Fp::ONE, expected.as_slice());
+                    for (dealer, differences) in wrong.iter().zip(differences.iter_rows()) {
+                        let errors = errors.entry(dealer).or_insert_with(|| Tensor::zeros(layout));
+                        for (row, &difference) in differences.iter().enumerate() {
+                            errors.get_plane_mut(tile, row)[0] += selector * difference;
+                        }
                     }
                 }
             }
-        }
-        errors
+            errors
+        })
     }
 }

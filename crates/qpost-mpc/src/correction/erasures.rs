@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use qpost_field::Fp;
-use qpost_protocol::ServerSet;
+use qpost_protocol::{ServerId, ServerSet};
 
-use crate::broadcast::{count_packed_elements, pack_digits, unpack_digits};
-use crate::reshare::{Checks, Dealings};
-use crate::{Layout, Request, Tensor};
+use crate::layer::{Dealings, Request, Shared, count_packed_elements, distribute_elements, pack_digits, unpack_digits};
+use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
 
 /// The flag of a dealer that has its share.
 const PRESENT: u32 = 0;
@@ -18,7 +17,7 @@ const REFUTED: u32 = 2;
 const RADIX: u32 = 3;
 
 /// The dealers that lack one input.
-#[derive(Clone, Default, serde::Serialize)]
+#[derive(Clone, Default)]
 pub(super) struct Erasures {
     pub dealers: ServerSet,
     /// The number of `dealers` that blame the client.
@@ -40,20 +39,30 @@ pub(super) fn encode_flags(shares: &[Option<Vec<Fp>>], refuted: &BTreeSet<usize>
 pub(super) fn request_flags(holders: &ServerSet, column_count: usize, flags: Option<Vec<u32>>) -> Request {
     let layout = Layout::new([1, count_packed_elements(column_count, RADIX), 1], 1, 0);
     let source = flags.and_then(|flags| Tensor::from_shares(layout, pack_digits(&flags, RADIX)));
-    Request::transpose_from(holders.clone(), layout, source, 1).without_privacy().with_checks(Checks::Degree)
+    Request::transpose(Shared::new(layout, holders.clone(), source), 1).without_privacy()
 }
 
-/// Returns the declared erasures of each of `column_count` columns.
-pub(super) fn decode_flags(flags: &Dealings, column_count: usize) -> Vec<Erasures> {
+/// Returns the erasures that the verified `flags` declare for each of `column_count` columns. Servers that were late for
+/// the flags learn them from the others, since every later step depends on them.
+pub(super) async fn distribute_erasures<C: Channel>(
+    session: &mut Session<C>,
+    flags: Shared<Dealings>,
+    column_count: usize,
+) -> Result<Vec<Erasures>, MpcError> {
+    // Each record is a dealer with an erasure, and its flags.
+    let records = flags.map(|flags| {
+        let rows = flags.iter_dealers().filter(|(_, elements)| elements.iter().any(|&element| element != Fp::ZERO));
+        rows.flat_map(|(dealer, elements)| [&[Fp::new(dealer.0.into())], elements].concat()).collect()
+    });
+    let records = distribute_elements(session, Step::InputFlags, records).await?;
     let mut erasures = vec![Erasures::default(); column_count];
-    let has_flags = |(_, elements): &(_, &[Fp])| elements.iter().any(|&element| element != Fp::ZERO);
-    for (dealer, elements) in flags.dealers.iter().zip(flags.iter_shares()).filter(has_flags) {
+    for record in records.chunks(1 + count_packed_elements(column_count, RADIX)) {
         for (erased, flag) in
-            erasures.iter_mut().zip(unpack_digits(elements, RADIX)).filter(|&(_, flag)| flag != PRESENT)
+            erasures.iter_mut().zip(unpack_digits(&record[1..], RADIX)).filter(|&(_, flag)| flag != PRESENT)
         {
-            erased.dealers.insert(dealer);
+            erased.dealers.insert(ServerId(record[0].value() as u16));
             erased.refuted_count += usize::from(flag == REFUTED);
         }
     }
-    erasures
+    Ok(erasures)
 }

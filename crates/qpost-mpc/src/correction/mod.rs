@@ -18,19 +18,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Fp;
-use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::parameters::{get_dealer_quorum, get_degree};
 use qpost_protocol::poll::Nonce;
 use qpost_protocol::{ServerId, ServerSet};
 
 use self::decoder::{Assignment, Decoder};
-use self::erasures::{decode_flags, encode_flags, request_flags};
+use self::erasures::{distribute_erasures, encode_flags, request_flags};
 use self::nonces::{combine_nonce_syndromes, erase_conflicting_shares, share_nonces};
 use crate::coin::{CHALLENGE_COUNT, Coin};
 use crate::error::require_argument;
-use crate::open::{open, open_privately};
-use crate::reshare::{Checks, deal_requests, take_array};
-use crate::verify::{request_coin_mask, verify_dealing_degrees};
-use crate::{Channel, Layout, MpcError, OpenedTensor, Request, Session, Step, Tensor, balance_lanes};
+use crate::layer::{Request, Shared, collect_all_dealings, open, open_privately, take_array};
+use crate::{Channel, Layout, MpcError, Session, Step, Tensor, balance_lanes};
 
 /// The most sharings for which decoding every inconsistent input at once is preferred to the exchanges of a sample.
 const MAX_UNSAMPLED_SHARINGS: usize = 256;
@@ -103,18 +101,14 @@ pub(crate) async fn correct_sharings<C: Channel>(
     decoding: Decoding,
     min_lanes: usize,
 ) -> Result<Correction, MpcError> {
-    // The degree check discards the unverified dealings.
-    let is_verified = session.unverified.is_empty() && session.unwitnessed.is_empty();
-    require_argument(is_verified, "every dealing before a correction must be verified")?;
     // The bytes of decoding depend on the fullest lane, which the clients must not choose.
     let mut inputs = Vec::from_iter(0..sharings.input_count);
     Coin(session.get_transcript()).shuffle_items("correction order", &mut inputs);
     let nonces = nonces.map(|nonces| share_nonces(sharings, nonces)).transpose()?;
-    let (mut dealt, conflicting_nonces) =
-        deal_sharings(session, sharings, nonces.as_ref(), &inputs, decoding, min_lanes).await?;
+    let (mut dealt, conflicting_nonces) = deal_sharings(session, sharings, nonces.as_ref(), &inputs, min_lanes).await?;
     if let Some((nonces, dealt_nonces)) = nonces.zip(conflicting_nonces) {
         erase_conflicting_shares(session, sharings, nonces, dealt_nonces, &inputs).await?;
-        (dealt, _) = deal_sharings(session, sharings, None, &inputs, decoding, min_lanes).await?;
+        (dealt, _) = deal_sharings(session, sharings, None, &inputs, min_lanes).await?;
     }
     decode_sharings(session, sharings, dealt, &inputs, decoding).await
 }
@@ -178,12 +172,10 @@ async fn deal_sharings<C: Channel>(
     sharings: &ClientSharings,
     nonces: Option<&ClientSharings>,
     inputs: &[usize],
-    decoding: Decoding,
     min_lanes: usize,
 ) -> Result<(Dealt, Option<Dealt>), MpcError> {
-    let max_lanes = session.latest_dealers.len().saturating_sub(3 * session.config.threshold) / 2;
+    let max_lanes = session.latest_receivers.len().saturating_sub(3 * session.config.threshold) / 2;
     let lanes = balance_lanes(inputs.len(), max_lanes.max(min_lanes));
-    let checks = if decoding == Decoding::Verified { Checks::Degree } else { Checks::None };
     let mut request_shares = |sharings: &ClientSharings| {
         let layout = Layout::new([sharings.row_count, inputs.len(), 1], 1, sharings.degree);
         // An opened polynomial mixes the columns of a tile outside its lanes, so a known value would reveal the true share.
@@ -193,36 +185,26 @@ async fn deal_sharings<C: Channel>(
         let arrange_shares =
             |shares: &Vec<Vec<Fp>>| Tensor::from_fn(layout, |_, row, column| shares[inputs[column]][row]);
         let source = values.as_ref().map(arrange_shares);
-        (Request::transpose_from(sharings.holders.clone(), layout, source, lanes).with_checks(checks), values)
+        (Request::transpose(Shared::new(layout, sharings.holders.clone(), source), lanes), values)
     };
     let (request, values) = request_shares(sharings);
     let (nonce_request, nonce_values) = nonces.map(request_shares).unzip();
     let flags = sharings.shares.as_ref().map(|shares| encode_flags(shares, &sharings.refuted, inputs));
-    let requests = nonce_request.into_iter().chain([
-        request,
-        request_flags(&sharings.holders, inputs.len(), flags),
-        request_coin_mask(session.config.participants.len(), lanes),
-        Request::randomize([1, CHALLENGE_COUNT, lanes], lanes).without_checks(),
-    ]);
-    let mut results = deal_requests(session, Step::InputShares, requests.collect()).await?;
-    let [dealings, flags, coin_mask, degree_mask] = take_array(&mut results);
-    let nonce_dealings = results.pop();
-    let checked =
-        Vec::from_iter([dealings.clone(), flags.clone(), coin_mask].into_iter().chain(nonce_dealings.clone()));
-    let (erasures, own_point) = (decode_flags(&flags, inputs.len()), session.get_own_point());
-    // Nonces are public, so their test need not wait for the degree check.
-    let mut nonce_decoder = None;
-    let test_nonces = |coin| {
-        nonce_decoder = nonce_dealings.map(|dealings| Decoder::new(dealings, erasures.clone(), 0, own_point, coin));
-        Vec::from_iter(nonce_decoder.as_ref().map(|decoder| combine_nonce_syndromes(decoder, inputs.len())))
+    let requests = nonce_request.into_iter().chain([request, request_flags(&sharings.holders, inputs.len(), flags)]);
+    let (dealers, mut all_dealings, coin) =
+        collect_all_dealings(session, Step::InputShares, requests.collect()).await?;
+    let [dealings, flags] = take_array(&mut all_dealings);
+    let erasures = distribute_erasures(session, flags, inputs.len()).await?;
+    let (degree, own_point) = (get_degree(session.config.threshold, lanes), session.get_own_point());
+    let create_decoder = |dealings, sharings: &ClientSharings| {
+        let layout = Layout::new([sharings.row_count, 1, inputs.len()], lanes, degree);
+        Decoder::new(dealings, dealers.clone(), layout, erasures.clone(), sharings.degree, own_point, coin)
     };
-    let (coin, nonce_syndromes) =
-        verify_dealing_degrees(session, &checked, test_nonces, &degree_mask.combine_all()).await?;
-    // Servers that have received different flags would open different functions.
-    session.extend_transcript(&erasures);
-    let conflicting = nonce_decoder.filter(|_| !nonce_syndromes.iter().all(OpenedTensor::is_zero));
-    let dealt = Dealt { decoder: Decoder::new(dealings, erasures, sharings.degree, own_point, coin), values };
-    Ok((dealt, conflicting.map(|decoder| Dealt { decoder, values: nonce_values.flatten() })))
+    let dealt = Dealt { decoder: create_decoder(dealings, sharings), values };
+    let Some((nonce_dealings, nonces)) = all_dealings.pop().zip(nonces) else { return Ok((dealt, None)) };
+    let decoder = create_decoder(nonce_dealings, nonces);
+    let [syndromes] = open(session, Step::InputNonces, [&combine_nonce_syndromes(&decoder, inputs.len())]).await?;
+    Ok((dealt, (!syndromes.is_zero()).then(|| Dealt { decoder, values: nonce_values.flatten() })))
 }
 
 fn merge_assignments(assignment: &mut Assignment, other: Assignment) {

@@ -11,7 +11,8 @@ use qpost_protocol::poll::{NONCE_ELEMENTS, Nonce};
 use super::decoder::Decoder;
 use super::{ClientSharings, Correction, Dealt, Decoding, decode_sharings};
 use crate::error::require_argument;
-use crate::{Channel, MpcError, Session, Tensor};
+use crate::layer::Shared;
+use crate::{Channel, MpcError, Session};
 
 /// Returns `nonces` as sharings of the inputs that this server holds in `sharings`.
 pub(super) fn share_nonces(sharings: &ClientSharings, nonces: &[Nonce]) -> Result<ClientSharings, MpcError> {
@@ -30,7 +31,7 @@ pub(super) fn share_nonces(sharings: &ClientSharings, nonces: &[Nonce]) -> Resul
 }
 
 /// Returns this server's shares of values that are zero if the present dealers of each column have dealt equal nonces.
-pub(super) fn combine_nonce_syndromes(decoder: &Decoder, column_count: usize) -> Tensor {
+pub(super) fn combine_nonce_syndromes(decoder: &Decoder, column_count: usize) -> Shared {
     // Inputs without a dealer quorum are tested too, since an opened polynomial mixes the columns of a tile.
     decoder.combine_syndromes(&decoder.assign_present_dealers(&(0..column_count).collect(), decoder.get_dealers(), 2))
 }

@@ -207,27 +207,19 @@ async fn dealers_cannot_alter_an_input_that_an_honest_holder_lacks() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn server_that_receives_other_flags_leaves_the_correction() {
+async fn server_that_receives_other_flags_adopts_those_of_the_others() {
     let mut fixture = Fixture::new(20, 1);
-    let mut is_altered = false;
+    fixture.add_errors(0, 2, 20);
+    fixture.network.set_configuration(|config| config.is_robust = true);
     fixture.network.set_interceptor(move |envelope| {
-        let is_dealing = (envelope.sender.0, envelope.receiver.0, envelope.step) == (1, 10, Step::InputShares);
-        if is_dealing && !std::mem::replace(&mut is_altered, true) {
-            // The 17 elements of the masks follow the flags.
-            let index = envelope.payload.len() - 4 * 18;
-            assert_eq!(envelope.payload[index..][..4], [0; 4]);
+        if (envelope.sender.0, envelope.receiver.0, envelope.step) == (1, 10, Step::InputShares) {
+            let index = envelope.payload.len() - 4;
+            assert_eq!(envelope.payload[index..], [0; 4]);
             envelope.payload[index] = 1;
         }
         Action::Deliver
     });
-    for (id, result) in fixture.run_correction().await {
-        let expected = if id.0 == 10 {
-            Err(MpcError::InconsistentShares(Step::DegreeCheck))
-        } else {
-            Ok(fixture.expected[&id].clone())
-        };
-        assert!(result.map(|(_, shares)| shares) == expected, "server {id} has a wrong outcome");
-    }
+    fixture.assert_correction(&[], 0).await;
     assert!(fixture.network.take_evidence().iter().any(|(id, own)| id.0 == 10 && own.accused.contains(ServerId(1))));
 }
 

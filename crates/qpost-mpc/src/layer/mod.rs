@@ -1,70 +1,59 @@
-//! The layer: one reshare whose results each receiver has verified itself.
+//! The layer: one reshare whose results each receiver has verified itself, and that waits only for quorums.
+//!
+//! A server uses shares only if it has verified them under a coin that includes its own nonce, drawn after they arrived.
+//! A server that is late for that discards them, deals nothing that depends on them, and keeps following the attempt.
 #![allow(dead_code, unused_imports)]
 
+mod agreement;
+mod broadcast;
+mod check;
+mod collection;
+mod dealing;
+mod decision;
+mod digests;
 mod inputs;
+mod leader;
+mod open;
+mod opening;
+mod ranking;
+mod request;
 mod shared;
+mod syndromes;
+#[cfg(test)]
+mod tests;
+mod zero_mask;
 
 use qpost_field::Matrix;
 use qpost_protocol::ServerSet;
+use qpost_protocol::parameters::get_dealer_quorum;
+use rand_chacha::ChaCha20Rng;
 
+use self::agreement::agree_on_dealings;
+pub use self::broadcast::broadcast_digits;
+pub(crate) use self::broadcast::{count_packed_elements, distribute_elements, pack_digits, unpack_digits};
+use self::check::{check_dealings, describe_masks};
+pub(crate) use self::dealing::ELEMENT_BYTES;
 pub(crate) use self::inputs::{ClientInputs, run_input_layer};
+pub use self::open::open;
+pub(crate) use self::open::{exchange_endorsements, open_all, open_privately, reveal_transposed};
+pub(crate) use self::ranking::get_spare_count;
+pub(crate) use self::request::Dealings;
+use self::request::Part;
+pub use self::request::Request;
 pub use self::shared::Shared;
+use self::syndromes::remove_wrong_dealers;
+pub(crate) use self::zero_mask::{build_zero_mask, request_zero_mask};
 use crate::coin::Coin;
-use crate::open::{OpenedTensor, open_from};
 use crate::quorum::Quorum;
-pub(crate) use crate::reshare::take_array;
-use crate::reshare::{Checks, deal_requests};
-pub(crate) use crate::verify::build_zero_mask;
-use crate::verify::verify_layer;
-use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
-
-/// One tensor to produce in a layer.
-pub struct Request(crate::Request);
-
-impl Request {
-    /// Turns `source`, `[a, b; c]` of any degree, into `[a, c; b]` with `lanes` lanes and degree
-    /// `threshold + lanes - 1`. Needs `source degree + 1 + threshold` dealers.
-    pub fn transpose(source: Shared, lanes: usize) -> Self {
-        let (holders, layout) = (source.get_holders().clone(), source.get_layout());
-        Self(crate::Request::transpose_from(holders, layout, source.into_held(), lanes))
-    }
-
-    /// Creates a uniformly random tensor of `[planes, rows, columns]` that no `threshold` servers know.
-    pub fn randomize(shape: [usize; 3], lanes: usize) -> Self {
-        Self(crate::Request::randomize(shape, lanes))
-    }
-
-    /// Verifies only the degree, so that `source degree + 1` dealers suffice. A dealer can then add an error to the
-    /// result: the caller must check its values before it opens or stores anything that depends on them.
-    pub fn defer_value_check(self) -> Self {
-        Self(self.0.with_checks(Checks::Degree))
-    }
-
-    /// Sets the result's [`Layout::first_lane`].
-    pub fn with_first_lane(self, first_lane: usize) -> Self {
-        Self(self.0.with_first_lane(first_lane))
-    }
-}
-
-/// Requests the random sharings from which [`build_zero_mask`] builds a mask of `shape`.
-pub(crate) fn request_zero_mask(shape: [usize; 3], lanes: usize, threshold: usize) -> Request {
-    Request(crate::verify::request_zero_mask(shape, lanes, threshold))
-}
-
-/// The sharings from which the result of one request is computed.
-pub(crate) struct Dealings {
-    pub dealers: ServerSet,
-    /// One row per dealer, and one column per sharing. Sharings are ordered by source tile, plane and result tile.
-    pub shares: Matrix,
-}
+use crate::{Channel, MpcError, Session, Step};
 
 /// The outcome of a layer.
 pub(crate) struct Layer {
     /// The result of each request.
     pub results: Vec<Shared>,
-    /// The dealers of each request.
+    /// The dealers of each request. Those of a request without a value check determine its source, with no surplus.
     pub dealers: Vec<ServerSet>,
-    /// The dealings of each request.
+    /// The dealings of those dealers.
     pub dealings: Vec<Shared<Dealings>>,
     /// A coin that no dealer could predict. The leader can choose among several.
     pub coin: Coin,
@@ -79,14 +68,25 @@ pub async fn run_layer<C: Channel, const N: usize>(
     Ok(take_array(&mut run_requests(session, step, requests.into()).await?.results))
 }
 
-/// Runs any number of `requests` in one layer.
+/// Runs any positive number of `requests` in one layer.
+///
+/// Dealers of wrong values are removed. If the dealers are too few for that, the layer is repeated with all holders.
 pub(crate) async fn run_requests<C: Channel>(
     session: &mut Session<C>,
     step: Step,
     requests: Vec<Request>,
 ) -> Result<Layer, MpcError> {
-    let layer = try_requests(session, step, requests).await?;
-    session.abort_on_error(layer.ok_or(MpcError::NonzeroSyndrome))
+    for is_exhaustive in [false, true] {
+        let plan = Plan::new(session, step, &requests, is_exhaustive)?;
+        let checked = plan.deal_and_check(session).await?;
+        if checked.has_zero_syndromes {
+            return Ok(plan.combine_dealings(checked));
+        }
+        if let Some(checked) = remove_wrong_dealers(session, &plan, checked).await? {
+            return Ok(plan.combine_dealings(checked));
+        }
+    }
+    session.abort_on_error(Err(MpcError::NonzeroSyndrome))
 }
 
 /// Like [`run_requests`], but returns `None` if a syndrome is nonzero.
@@ -95,55 +95,115 @@ async fn try_requests<C: Channel>(
     step: Step,
     requests: Vec<Request>,
 ) -> Result<Option<Layer>, MpcError> {
-    let verified = verify_layer(session, step, requests.into_iter().map(|request| request.0).collect()).await?;
-    let holders = &session.config.participants;
-    Ok(verified.map(|(all, coin)| Layer {
-        results: all.iter().map(|each| Shared::new(each.layout, holders.clone(), Some(each.combine_all()))).collect(),
-        dealers: all.iter().map(|each| each.dealers.clone()).collect(),
-        dealings: (all.iter().map(|each| Dealings { dealers: each.dealers.clone(), shares: each.shares.clone() }))
-            .map(|dealings| Shared::from_option(holders.clone(), Some(()), || ()).map(|()| dealings))
-            .collect(),
-        coin,
-    }))
+    let plan = Plan::new(session, step, &requests, false)?;
+    let checked = plan.deal_and_check(session).await?;
+    Ok(checked.has_zero_syndromes.then(|| plan.combine_dealings(checked)))
 }
 
-/// Reveals `tensors` to all participants, from at least `degree + 1 + threshold` consistent shares.
-///
-/// This reveals each whole polynomial. A product must be reshared or masked first.
-pub async fn open<C: Channel, const N: usize>(
+/// Has all holders deal `requests`, whose values must not be checked, and verifies the degrees. Returns the dealers,
+/// the dealings of each request, and the coin.
+pub(crate) async fn collect_all_dealings<C: Channel>(
     session: &mut Session<C>,
     step: Step,
-    tensors: [&Shared; N],
-) -> Result<[OpenedTensor; N], MpcError> {
-    Ok(take_array(&mut open_all(session, step, &tensors).await?))
+    requests: Vec<Request>,
+) -> Result<(ServerSet, Vec<Shared<Dealings>>, Coin), MpcError> {
+    let checked = Plan::new(session, step, &requests, true)?.deal_and_check(session).await?;
+    Ok((checked.dealers, checked.dealings.unzip_all().skip(1).collect(), checked.coin))
 }
 
-/// [`open`] for any positive number of tensors.
-pub(crate) async fn open_all<C: Channel>(
-    session: &mut Session<C>,
+/// Removes the last `N` of `results`, which has one entry per request.
+pub(crate) fn take_array<T, const N: usize>(results: &mut Vec<T>) -> [T; N] {
+    let mut tail = results.drain(results.len() - N..);
+    std::array::from_fn(|_| tail.next().expect("the drained range has N entries"))
+}
+
+/// The description of one layer. All servers with the same transcript agree on everything but the requests' shares.
+struct Plan<'a> {
     step: Step,
-    tensors: &[&Shared],
-) -> Result<Vec<OpenedTensor>, MpcError> {
-    let layouts: Vec<Layout> = tensors.iter().map(|tensor| tensor.get_layout()).collect();
-    let tensors = Shared::zip_all(tensors.iter().map(|&tensor| tensor.as_ref().map(Tensor::get_shares)));
-    let (holders, shares) = (tensors.get_holders().clone(), tensors.into_held().map(|shares| shares.concat()));
-    open_from(session, step, &holders, &layouts, shares.as_deref(), Quorum::default()).await
+    requests: &'a [Request],
+    /// The masks, and then one part for each request.
+    parts: Vec<Part>,
+    /// The servers that may deal some part.
+    holders: ServerSet,
+    /// The dealers that the parts need.
+    quorum: Quorum,
+    /// The fewest receivers that can pass the check.
+    min_receiver_count: usize,
+    /// Whether all holders deal, and the leader prefers enough dealers to locate `threshold` wrong ones.
+    is_exhaustive: bool,
 }
 
-/// Turns each of `sources`, `[a, b; c]`, into `[a, c; b]` with the given lanes and degree `lanes - 1`, which reveals it.
-pub(crate) async fn reveal_transposed<C: Channel>(
-    session: &mut Session<C>,
-    step: Step,
-    sources: Vec<(Shared, usize)>,
-) -> Result<Vec<Tensor>, MpcError> {
-    let request_public = |(source, lanes)| Request(Request::transpose(source, lanes).0.without_privacy());
-    let layer = run_requests(session, step, sources.into_iter().map(request_public).collect()).await?;
-    Ok(layer.results.into_iter().filter_map(Shared::into_held).collect())
+/// Dealings of the right degree.
+struct Checked {
+    dealers: ServerSet,
+    /// One entry for each part.
+    dealings: Shared<Vec<Dealings>>,
+    coin: Coin,
+    has_zero_syndromes: bool,
 }
 
-/// Endorses this server's transcript, and waits until so many servers have endorsed it that no other one can have as many.
-pub(crate) async fn exchange_endorsements<C: Channel>(session: &mut Session<C>, step: Step) -> Result<(), MpcError> {
-    let participants = session.config.participants.clone();
-    let quorum = Quorum::from_count(&participants, (participants.len() + session.config.threshold) / 2 + 1);
-    open_from(session, step, &participants, &[], Some(&[]), quorum).await.map(drop)
+impl<'a> Plan<'a> {
+    fn new<C: Channel>(
+        session: &Session<C>,
+        step: Step,
+        requests: &'a [Request],
+        is_exhaustive: bool,
+    ) -> Result<Self, MpcError> {
+        session.require_running()?;
+        let (config, threshold) = (&session.config, session.config.threshold);
+        let candidates = config.participants.difference(&session.convicted);
+        let mut parts = Vec::from_iter(requests.iter().map(|request| request.describe_part(&candidates, threshold)));
+        parts.insert(0, describe_masks(&parts, config.participants.len(), threshold));
+        let mut quorum = Quorum::default();
+        parts.iter().for_each(|part| quorum.require_count(&part.holders, part.min_dealer_count));
+        let min_receiver_count =
+            get_dealer_quorum(threshold, parts[0].layout.degree).max(config.get_transcript_quorum());
+        Ok(Self { step, requests, holders: parts[0].holders.clone(), parts, quorum, min_receiver_count, is_exhaustive })
+    }
+
+    /// Returns the highest degree of any part.
+    fn get_degree(&self) -> usize {
+        self.parts[0].layout.degree
+    }
+
+    /// Returns the quorum that the leader tries to keep if `available` have dealt.
+    fn get_preferred_quorum(&self, available: &ServerSet) -> Quorum {
+        let mut quorum = self.quorum.clone();
+        if self.is_exhaustive {
+            quorum.require_count(available, available.len() - available.len() / 50);
+        }
+        quorum
+    }
+
+    fn create_secrets(&self, part_index: usize, rng: &mut ChaCha20Rng) -> Option<Matrix> {
+        match part_index.checked_sub(1) {
+            Some(index) => self.requests[index].create_secrets(&self.parts[part_index], rng),
+            None => Some(self.parts[0].draw_secrets(rng)),
+        }
+    }
+
+    async fn deal_and_check<C: Channel>(&self, session: &mut Session<C>) -> Result<Checked, MpcError> {
+        let agreed = agree_on_dealings(session, self).await;
+        let (dealers, dealings) = session.abort_on_error(agreed)?;
+        let coin = Coin(session.get_transcript());
+        let checked = check_dealings(session, self, dealings, coin).await;
+        let (dealings, has_zero_syndromes) = session.abort_on_error(checked)?;
+        Ok(Checked { dealers, dealings, coin, has_zero_syndromes })
+    }
+
+    fn combine_dealings(&self, Checked { dealers, dealings, coin, .. }: Checked) -> Layer {
+        let mut layer = Layer { results: Vec::new(), dealers: Vec::new(), dealings: Vec::new(), coin };
+        for (part, dealings) in self.parts.iter().zip(dealings.unzip_all()).skip(1) {
+            let used_count = if part.has_syndromes { usize::MAX } else { part.min_dealer_count };
+            let dealers: ServerSet = dealers.intersection(&part.holders).iter().take(used_count).collect();
+            let dealings = dealings.map(|mut dealings| {
+                dealings.retain_dealers(&dealers);
+                dealings
+            });
+            layer.results.push(dealings.as_ref().map(|dealings| part.combine_dealings(dealings)));
+            layer.dealers.push(dealers);
+            layer.dealings.push(dealings);
+        }
+        layer
+    }
 }

@@ -6,7 +6,7 @@ use crate::{Layout, Tensor};
 
 /// This server's shares of a value, and the public set of servers that may hold shares of it.
 ///
-/// A server without verified shares has a placeholder of zeros. It runs the same local operations, and thereby learns
+/// A server without verified shares has a placeholder. It runs the same local operations, and thereby learns
 /// each layout, but no layer deals or opens a placeholder, and [`Shared::into_held`] does not return it.
 #[derive(Clone)]
 pub struct Shared<T = Tensor> {
@@ -43,6 +43,16 @@ impl<T> Shared<T> {
         self.is_held.then_some(self.value)
     }
 
+    /// Returns a property that does not depend on the shares, such as a layout.
+    pub(super) fn get_public<U>(&self, get_property: impl FnOnce(&T) -> U) -> U {
+        get_property(&self.value)
+    }
+
+    /// Turns this server's shares into a placeholder.
+    pub(super) fn discard_shares(self) -> Self {
+        Self { is_held: false, ..self }
+    }
+
     /// Borrows the shares.
     pub fn as_ref(&self) -> Shared<&T> {
         Shared { value: &self.value, holders: self.holders.clone(), is_held: self.is_held }
@@ -69,5 +79,12 @@ impl<T> Shared<T> {
                 list
             })
         })
+    }
+}
+
+impl<T> Shared<Vec<T>> {
+    /// Inverts [`Shared::zip_all`].
+    pub fn unzip_all(self) -> impl Iterator<Item = Shared<T>> {
+        self.value.into_iter().map(move |value| Shared { value, holders: self.holders.clone(), is_held: self.is_held })
     }
 }

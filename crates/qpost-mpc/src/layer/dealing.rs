@@ -1,0 +1,154 @@
+//! The encoding of dealings. One message per pair of servers carries all parts of a layer.
+//!
+//! `threshold` receivers of each dealer get a fresh seed, from which they derive their shares: the light servers, and
+//! then those that follow the dealer cyclically. A message is that seed, if the receiver gets one, then the explicit
+//! shares of each part that the dealer holds.
+
+use qpost_field::{Fp, Matrix, PackedDealer, Prf, decode_elements, encode_elements, get_party_point};
+use qpost_protocol::{ServerId, ServerSet};
+use rand::RngExt;
+
+use super::request::Part;
+use crate::{Channel, Session, SessionConfig};
+
+pub(super) const SEED_BYTES: usize = 16;
+pub(crate) const ELEMENT_BYTES: usize = 4;
+/// The body of a holder that has no shares to send. No dealing or opening has this length.
+pub(super) const ABSTENTION: &[u8] = &[0];
+
+/// The order in which the receivers of a dealer get seeds.
+pub(super) struct SeedOrder {
+    threshold: usize,
+    light_servers: ServerSet,
+    /// The other participants, in cyclic order.
+    ring: Vec<ServerId>,
+}
+
+impl SeedOrder {
+    pub fn new(config: &SessionConfig) -> Self {
+        let light_servers =
+            config.light_servers.intersection(&config.participants).iter().take(config.threshold).collect();
+        let ring = config.participants.difference(&light_servers).iter().collect();
+        Self { threshold: config.threshold, light_servers, ring }
+    }
+
+    /// Returns whether `receiver` is among the first `threshold` of [`Self::list_receivers`].
+    fn is_seeded(&self, dealer: ServerId, receiver: ServerId) -> bool {
+        let Ok(index) = self.ring.binary_search(&receiver) else { return true };
+        let offset = (index + self.ring.len() - self.ring.partition_point(|&id| id <= dealer)) % self.ring.len();
+        self.light_servers.len() + offset < self.threshold
+    }
+
+    fn list_receivers(&self, dealer: ServerId) -> Vec<ServerId> {
+        let (before, after) = self.ring.split_at(self.ring.partition_point(|&id| id <= dealer));
+        self.light_servers.iter().chain([after, before].concat()).collect()
+    }
+
+    /// Returns the shares of `receiver` of each part of `dealer` in turn, or `None` if `body` is malformed.
+    pub fn decode_dealing(&self, parts: &[Part], dealer: ServerId, receiver: ServerId, body: &[u8]) -> Option<Vec<Fp>> {
+        let share_count = count_shares(parts, dealer);
+        if !self.is_seeded(dealer, receiver) {
+            return (body.len() == share_count * ELEMENT_BYTES).then(|| decode_elements(body).ok())?;
+        }
+        let (seed, mut remainder) = body.split_at_checked(SEED_BYTES)?;
+        let mut shares = Vec::with_capacity(share_count);
+        for (part_index, part) in parts.iter().enumerate().filter(|(_, part)| part.holders.contains(dealer)) {
+            if part.get_seeded_count() > 0 {
+                let start = shares.len();
+                shares.resize(start + part.sharing_count, Fp::ZERO);
+                create_share_stream(seed, part_index).fill(&mut shares[start..]);
+            } else {
+                shares.extend(decode_elements(remainder.split_off(..part.sharing_count * ELEMENT_BYTES)?).ok()?);
+            }
+        }
+        remainder.is_empty().then_some(shares)
+    }
+}
+
+fn create_share_stream(seed: &[u8], part_index: usize) -> Prf {
+    Prf::new(blake3::hash(seed).as_bytes(), &(part_index as u64).to_le_bytes())
+}
+
+/// Returns the number of shares that `dealer` deals to each receiver.
+fn count_shares(parts: &[Part], dealer: ServerId) -> usize {
+    parts.iter().filter(|part| part.holders.contains(dealer)).map(|part| part.sharing_count).sum()
+}
+
+/// Returns the bytes that a dealer of all `parts` sends to `participant_count` receivers.
+pub(super) fn count_dealt_bytes(parts: &[Part], participant_count: usize) -> usize {
+    let count_bytes = |part: &Part| part.sharing_count * ELEMENT_BYTES * (participant_count - part.get_seeded_count());
+    parts.iter().map(count_bytes).sum()
+}
+
+/// Returns each receiver and the body of its dealing. `create_secrets` returns the secrets of the part with an index.
+/// If it returns `None` for a part of which this server is a holder, the server abstains from all parts.
+pub(super) fn encode_dealings<C: Channel>(
+    session: &mut Session<C>,
+    parts: &[Part],
+    mut create_secrets: impl FnMut(usize, &mut rand_chacha::ChaCha20Rng) -> Option<Matrix>,
+) -> Vec<(ServerId, Vec<u8>)> {
+    let own_id = session.config.own_id;
+    let receivers = SeedOrder::new(&session.config).list_receivers(own_id);
+    let points: Vec<Fp> = receivers.iter().map(|id| get_party_point(id.0)).collect();
+    let seeds: Vec<[u8; SEED_BYTES]> = (0..session.config.threshold).map(|_| session.rng.random()).collect();
+    let mut bodies: Vec<Vec<u8>> = seeds.iter().map(|seed| seed.to_vec()).collect();
+    bodies.resize_with(receivers.len(), || Vec::with_capacity(count_shares(parts, own_id) * ELEMENT_BYTES));
+    for (part_index, part) in parts.iter().enumerate().filter(|(_, part)| part.holders.contains(own_id)) {
+        let Some(secrets) = create_secrets(part_index, &mut session.rng) else {
+            return receivers.into_iter().map(|receiver| (receiver, ABSTENTION.to_vec())).collect();
+        };
+        let seeded_count = part.get_seeded_count();
+        let mut seeded_shares = Matrix::zeros(seeded_count, part.sharing_count);
+        for (offset, seed) in seeds[..seeded_count].iter().enumerate() {
+            create_share_stream(seed, part_index).fill(seeded_shares.row_mut(offset));
+        }
+        let (seeded_points, explicit_points) = points.split_at(seeded_count);
+        let encoder = (session.encoders.entry((part.layout.first_lane, part.layout.lanes, seeded_count)))
+            .or_insert_with(|| {
+                PackedDealer::from_lane_points(&part.layout.list_lane_points(), seeded_points, explicit_points)
+            });
+        let explicit_shares = encoder.deal(&secrets, &seeded_shares);
+        for (index, body) in bodies[seeded_count..].iter_mut().enumerate() {
+            encode_elements(explicit_shares.row(index), body);
+        }
+    }
+    receivers.into_iter().zip(bodies).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::layer::Request;
+
+    fn create_order(light_servers: &[u16], ring: &[u16]) -> SeedOrder {
+        let (light_servers, ring) = (light_servers.iter().copied().map(ServerId), ring.iter().copied().map(ServerId));
+        SeedOrder { threshold: 2, light_servers: light_servers.collect(), ring: ring.collect() }
+    }
+
+    #[test]
+    fn first_receivers_are_seeded_and_include_the_light_servers() {
+        for order in [create_order(&[], &[3, 8, 9, 700]), create_order(&[8], &[3, 9, 700]), create_order(&[3, 9], &[8])]
+        {
+            for dealer in order.list_receivers(ServerId(0)) {
+                let receivers = order.list_receivers(dealer);
+                assert!(receivers.iter().enumerate().all(|(index, &id)| order.is_seeded(dealer, id) == (index < 2)));
+                assert!(order.light_servers.iter().all(|id| order.is_seeded(dealer, id)));
+            }
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn accepts_only_bodies_of_the_exact_length(body in prop::collection::vec(0..127u8, 0..24), has_seed: bool) {
+            let part = Request::randomize([1, 9, 1], 1).describe_part(&ServerSet::from_iter([ServerId(0)]), 2);
+            let (receiver, expected_length) = if has_seed { (1, SEED_BYTES) } else { (3, 3 * ELEMENT_BYTES) };
+            let shares = create_order(&[], &[0, 1, 2, 3]).decode_dealing(&[part], ServerId(0), ServerId(receiver), &body);
+            prop_assert_eq!(shares.map(|shares| shares.len()), (body.len() == expected_length).then_some(3));
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! The leader's part of a layer's agreement: when to decide, and on which dealers and receivers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::{ServerId, ServerSet};
+
+use super::Plan;
+use super::decision::{Decision, Report, build_tree, get_tree_depth};
+use crate::inbox::Kind;
+use crate::quorum::Quorum;
+use crate::wait::Wait;
+use crate::{Channel, Session, Step};
+
+/// One tick after its quorum, a layer may leave out the servers beyond that quorum divided by this.
+const SLACK_DIVISOR: usize = 5;
+
+/// Dealers, and the servers that have reported all of them.
+struct Selection {
+    dealers: ServerSet,
+    receivers: ServerSet,
+}
+
+/// The leader's state in one layer.
+pub(super) struct Leader {
+    /// The latest report of each server.
+    reports: BTreeMap<ServerId, Report>,
+    reporters: ServerSet,
+    /// The time of the wait at which the receivers first had the session's quorum.
+    quorum_time: Option<Duration>,
+}
+
+impl Leader {
+    pub fn new() -> Self {
+        Self { reports: BTreeMap::new(), reporters: ServerSet::default(), quorum_time: None }
+    }
+
+    pub fn get_reporters(&self) -> &ServerSet {
+        &self.reporters
+    }
+
+    /// Reads the new reports, and sends the decision if it is due.
+    pub fn update_decision<C: Channel>(
+        &mut self,
+        session: &mut Session<C>,
+        plan: &Plan,
+        wait: &mut Wait,
+        is_tick: bool,
+    ) {
+        let mut has_new_report = false;
+        while let Some((sender, body)) = session.take_message(Kind::Report) {
+            let Some(mut report) = body.and_then(|body| decode::<Report>(&body).ok()) else { continue };
+            report.dealers = report.dealers.intersection(&plan.holders);
+            self.reports.insert(sender, report);
+            has_new_report = true;
+            if self.reporters.insert(sender) {
+                wait.record_progress();
+            }
+        }
+        let awaited = session.latest_receivers.difference(session.inbox.get_departed());
+        let complete = (has_new_report || is_tick).then(|| self.select_complete(session, plan, &awaited)).flatten();
+        let selection = complete.or_else(|| is_tick.then(|| self.select_partial(session, plan, &awaited, wait))?);
+        if let Some(selection) = selection {
+            self.send_decision(session, selection);
+        }
+    }
+
+    /// Returns the selection in which all of `awaited` are receivers, if there is one.
+    fn select_complete<C: Channel>(&self, session: &Session<C>, plan: &Plan, awaited: &ServerSet) -> Option<Selection> {
+        if !awaited.is_subset(&self.reporters) {
+            return None;
+        }
+        let dealers = awaited.iter().fold(plan.holders.clone(), |all, id| all.intersection(&self.reports[&id].dealers));
+        let receivers = find_receivers(&self.reports, &dealers).difference(session.inbox.get_departed());
+        let available = plan.holders.difference(session.inbox.get_departed());
+        // A server that was late once would otherwise lose the race against the others in every later layer.
+        let is_complete = receivers.len() + session.inbox.get_departed().len() >= session.config.participants.len();
+        (is_complete
+            && plan.get_preferred_quorum(&available).is_met_by(&dealers)
+            && has_quorum(session, plan, &receivers))
+        .then_some(Selection { dealers, receivers })
+    }
+
+    /// Returns the best selection, unless it is worth waiting for a better one.
+    fn select_partial<C: Channel>(
+        &mut self,
+        session: &Session<C>,
+        plan: &Plan,
+        awaited: &ServerSet,
+        wait: &Wait,
+    ) -> Option<Selection> {
+        // Each receiver that sends no share of the opening raises its quorum.
+        self.reports.retain(|&id, _| !session.inbox.get_departed().contains(id));
+        self.reporters = self.reports.keys().copied().collect();
+        let common = find_common_dealers(&self.reports, session.config.threshold);
+        let preferred =
+            plan.is_exhaustive.then(|| select_receivers(&self.reports, &plan.get_preferred_quorum(&common)));
+        let selection = (preferred.filter(|selection| has_quorum(session, plan, &selection.receivers)))
+            .unwrap_or_else(|| select_receivers(&self.reports, &plan.quorum));
+        let timeouts = session.config.timeouts;
+        if !has_quorum(session, plan, &selection.receivers) {
+            // Later steps may need fewer servers than the session's quorum.
+            let is_due = selection.receivers.len() >= plan.min_receiver_count
+                && 3 * wait.get_idle_time() >= 2 * timeouts.overdue;
+            return is_due.then_some(selection);
+        }
+        let quorum_time = *self.quorum_time.get_or_insert(wait.get_elapsed());
+        let slack = awaited.len().saturating_sub(session.config.quorum) / SLACK_DIVISOR;
+        let late_count = awaited.difference(&selection.receivers).len();
+        let is_nearly_complete =
+            (late_count == 0 || (late_count <= slack && wait.get_elapsed() > quorum_time)) && !plan.is_exhaustive;
+        // The spread of the servers grows with the duration of the layer.
+        let straggler_timeout = timeouts.straggler.max((quorum_time / 2).min(timeouts.overdue / 2));
+        (is_nearly_complete || wait.get_elapsed() >= quorum_time + straggler_timeout).then_some(selection)
+    }
+
+    fn send_decision<C: Channel>(&self, session: &mut Session<C>, Selection { dealers, receivers }: Selection) {
+        let participants = session.config.participants.clone();
+        let nonces = Vec::from_iter(receivers.iter().map(|id| self.reports[&id].nonce));
+        let (root, paths) = build_tree(&nonces, get_tree_depth(participants.len()));
+        let mut paths: BTreeMap<ServerId, _> = receivers.iter().zip(paths).collect();
+        let decision = Decision { dealers, receivers, root };
+        for receiver in participants.iter() {
+            let body = encode(&(&decision, paths.remove(&receiver).unwrap_or_default()));
+            session.send_message(receiver, Step::Decision, Kind::Decision, &body);
+        }
+    }
+}
+
+/// Returns whether `receivers` suffice for any later step, as far as the remaining servers allow.
+///
+/// Only the holders of both factors can deal a product, so a quorum must have been timely in every layer.
+fn has_quorum<C: Channel>(session: &Session<C>, plan: &Plan, receivers: &ServerSet) -> bool {
+    let includes_quorum = |servers: &ServerSet| {
+        let available = servers.difference(session.inbox.get_departed());
+        available.intersection(receivers).len() >= available.len().min(session.config.quorum)
+    };
+    receivers.len() >= plan.min_receiver_count
+        && includes_quorum(&session.config.participants)
+        && includes_quorum(&session.complete_holders)
+}
+
+fn find_receivers(reports: &BTreeMap<ServerId, Report>, dealers: &ServerSet) -> ServerSet {
+    reports.iter().filter(|(_, report)| dealers.is_subset(&report.dealers)).map(|(&id, _)| id).collect()
+}
+
+fn find_reported_dealers(reports: &BTreeMap<ServerId, Report>) -> ServerSet {
+    reports.values().fold(ServerSet::default(), |all, report| all.union(&report.dealers))
+}
+
+/// Returns the dealers that at most `threshold` of `reports` lack.
+fn find_common_dealers(reports: &BTreeMap<ServerId, Report>, threshold: usize) -> ServerSet {
+    let count_missing = |dealer| reports.values().filter(|report| !report.dealers.contains(dealer)).count();
+    find_reported_dealers(reports).iter().filter(|&dealer| count_missing(dealer) <= threshold).collect()
+}
+
+/// Returns dealers that meet `quorum` and have many receivers, or no receivers if no report meets it.
+///
+/// Each iteration admits the server that costs the fewest dealers.
+fn select_receivers(reports: &BTreeMap<ServerId, Report>, quorum: &Quorum) -> Selection {
+    let mut dealers = find_reported_dealers(reports);
+    let mut candidates = Vec::from_iter(reports.values().map(|report| report.dealers.clone()));
+    loop {
+        candidates.retain_mut(|held| {
+            *held = held.intersection(&dealers);
+            held.len() < dealers.len() && quorum.is_met_by(held)
+        });
+        match candidates.iter().max_by_key(|held| held.len()) {
+            Some(held) => dealers = held.clone(),
+            None if quorum.is_met_by(&dealers) => {
+                return Selection { receivers: find_receivers(reports, &dealers), dealers };
+            }
+            None => return Selection { dealers, receivers: ServerSet::default() },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the dealers and the receivers among 10 servers that are not selected.
+    fn find_unselected(missing: &[(u16, &[u16])], required: usize) -> [Vec<u16>; 2] {
+        let servers: ServerSet = (0..10).map(ServerId).collect();
+        let create_report = |id: ServerId| {
+            let missing = missing.iter().filter(|(receiver, _)| *receiver == id.0).flat_map(|(_, dealers)| *dealers);
+            (id, Report { dealers: servers.difference(&missing.copied().map(ServerId).collect()), nonce: [0; 32] })
+        };
+        let Selection { dealers, receivers } =
+            select_receivers(&servers.iter().map(create_report).collect(), &Quorum::from_count(&servers, required));
+        [dealers, receivers].map(|selected| servers.difference(&selected).iter().map(|id| id.0).collect())
+    }
+
+    #[test]
+    fn spare_dealers_are_dropped_before_any_receiver() {
+        assert_eq!(find_unselected(&[(0, &[9]), (1, &[9]), (2, &[7, 8])], 7), [vec![7, 8, 9], vec![]]);
+    }
+
+    #[test]
+    fn receiver_that_lacks_the_most_dealers_is_dropped_first() {
+        assert_eq!(find_unselected(&[(0, &[1, 2, 3]), (1, &[9]), (2, &[8])], 7), [vec![8, 9], vec![0]]);
+    }
+
+    #[test]
+    fn no_receiver_is_selected_without_a_dealer_quorum() {
+        let missing = Vec::from_iter((0..10).map(|receiver| (receiver, &[8, 9][..])));
+        assert_eq!(find_unselected(&missing, 9)[1].len(), 10);
+    }
+}

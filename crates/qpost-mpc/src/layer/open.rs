@@ -1,0 +1,166 @@
+//! The exchanges without a leader, in which each receiver decodes from its own fastest quorum.
+
+use std::collections::BTreeMap;
+
+use qpost_field::{Elements, Fp};
+use qpost_protocol::{ServerId, ServerSet};
+
+use super::dealing::encode_dealings;
+use super::opening::{Decoded, Opening, broadcast_shares, encode_shares};
+use super::ranking::Ranking;
+use super::request::Part;
+use super::{Request, Shared, take_array};
+use crate::inbox::Kind;
+use crate::quorum::Quorum;
+use crate::{Channel, Layout, MpcError, OpenedTensor, Session, Step, Tensor};
+
+/// Reveals `tensors` to all participants, from at least `degree + 1 + threshold` consistent shares.
+///
+/// This reveals each whole polynomial. A product must be reshared or masked first.
+pub async fn open<C: Channel, const N: usize>(
+    session: &mut Session<C>,
+    step: Step,
+    tensors: [&Shared; N],
+) -> Result<[OpenedTensor; N], MpcError> {
+    Ok(take_array(&mut open_all(session, step, &tensors).await?))
+}
+
+/// [`open`] for any positive number of tensors.
+pub(crate) async fn open_all<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    tensors: &[&Shared],
+) -> Result<Vec<OpenedTensor>, MpcError> {
+    let layouts = tensors.iter().map(|tensor| tensor.get_layout()).collect();
+    let shares = Shared::zip_all(tensors.iter().map(|&tensor| tensor.as_ref().map(Tensor::get_shares)));
+    open_shares(session, step, layouts, shares.map(|shares| shares.concat())).await
+}
+
+/// Opens tensors of `layouts`, whose verified `shares` are concatenated.
+pub(super) async fn open_shares<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    layouts: Vec<Layout>,
+    shares: Shared<Vec<Fp>>,
+) -> Result<Vec<OpenedTensor>, MpcError> {
+    let decoded = open_unverified_shares(session, step, layouts, shares).await;
+    accuse_wrong_senders(session, step, decoded)
+}
+
+/// Like [`open_shares`], if an honest holder may have a wrong share.
+pub(super) async fn open_unverified_shares<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    layouts: Vec<Layout>,
+    shares: Shared<Vec<Fp>>,
+) -> Result<Decoded, MpcError> {
+    session.require_running()?;
+    let mut opening = Opening::new(session, step, shares.get_holders(), layouts);
+    broadcast_shares(session, step, shares);
+    let decoded = opening.receive_shares(session).await?;
+    let get_values = |tensor: &OpenedTensor| Elements(tensor.values.as_slice().to_vec());
+    session.finish_exchange(&Vec::from_iter(decoded.tensors.iter().map(get_values)));
+    Ok(decoded)
+}
+
+/// Returns the tensors of an opening of verified shares, which only a Byzantine server alters.
+fn accuse_wrong_senders<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    decoded: Result<Decoded, MpcError>,
+) -> Result<Vec<OpenedTensor>, MpcError> {
+    let Decoded { tensors, wrong_senders } = session.abort_on_error(decoded)?;
+    if wrong_senders.contains(session.config.own_id) {
+        // This server's stored shares are corrupt, so it must not use them any further.
+        return session.abort_on_error(Err(MpcError::InconsistentShares(step)));
+    }
+    session.evidence.accused = session.evidence.accused.union(&wrong_senders);
+    Ok(tensors)
+}
+
+/// Reveals each of `tensors` to its server only. Returns this server's tensor, if it has one.
+pub(crate) async fn open_privately<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    tensors: Shared<BTreeMap<ServerId, Tensor>>,
+) -> Result<Option<OpenedTensor>, MpcError> {
+    session.require_running()?;
+    let (own_id, holders) = (session.config.own_id, tensors.get_holders().clone());
+    let layouts =
+        tensors.get_public(|tensors| BTreeMap::from_iter(tensors.iter().map(|(&id, each)| (id, each.get_layout()))));
+    let tensors = tensors.into_held();
+    for receiver in layouts.keys().filter(|_| holders.contains(own_id)) {
+        let body = encode_shares(tensors.as_ref().map(|tensors| tensors[receiver].get_shares()));
+        session.send_message(*receiver, step, Kind::Shares, &body);
+    }
+    let mut opened = None;
+    if let Some(&layout) = layouts.get(&own_id) {
+        let decoded = Opening::new(session, step, &holders, vec![layout]).receive_shares(session).await;
+        opened = accuse_wrong_senders(session, step, decoded)?.pop();
+    }
+    session.finish_exchange(&());
+    Ok(opened)
+}
+
+/// Turns each of `sources`, `[a, b; c]`, into `[a, c; b]` with the given lanes and degree `lanes - 1`, which reveals it.
+///
+/// What one server receives from the dealers is a sharing with the degree of the source, so it takes one hop, and every
+/// participant obtains its shares. There must be at least one source.
+pub(crate) async fn reveal_transposed<C: Channel>(
+    session: &mut Session<C>,
+    step: Step,
+    sources: Vec<(Shared, usize)>,
+) -> Result<Vec<Tensor>, MpcError> {
+    session.require_running()?;
+    let (own_id, threshold) = (session.config.own_id, session.config.threshold);
+    let holders = sources
+        .iter()
+        .fold(session.config.participants.clone(), |all, (source, _)| all.intersection(source.get_holders()));
+    let source_layouts = Vec::from_iter(sources.iter().map(|(source, _)| source.get_layout()));
+    let requests =
+        Vec::from_iter(sources.into_iter().map(|(source, lanes)| Request::transpose(source, lanes).without_privacy()));
+    let parts = Vec::from_iter(requests.iter().map(|request| request.describe_part(&holders, threshold)));
+    let describe_received = |(part, &source): (&Part, &Layout)| Layout {
+        plane_count: 1,
+        row_count: part.sharing_count,
+        column_count: source.lanes,
+        ..source
+    };
+    let layouts = parts.iter().zip(&source_layouts).map(describe_received).collect();
+
+    let required = parts.iter().map(|part| part.min_dealer_count).max().unwrap_or(0);
+    let (mut ranking, mut has_dealt) = (Ranking::new(session, &Quorum::from_count(&holders, required)), false);
+    let mut opening = Opening::new(session, step, &holders, layouts);
+    let decoded = opening.receive_selected_shares(session, |session, collection, wait| {
+        if wait.get_idle_time() >= session.config.timeouts.straggler {
+            ranking.add_reserves();
+        }
+        let dealers = ranking.select_dealers(collection.get_unavailable(session)).clone();
+        if dealers.contains(own_id) && !std::mem::replace(&mut has_dealt, true) {
+            for (receiver, body) in
+                encode_dealings(session, &parts, |index, rng| requests[index].create_secrets(&parts[index], rng))
+            {
+                session.send_message(receiver, step, Kind::Shares, &body);
+            }
+        }
+        dealers
+    });
+    let decoded = decoded.await;
+    let outputs = accuse_wrong_senders(session, step, decoded)?;
+    session.finish_exchange(&());
+    let results = parts.iter().zip(source_layouts).zip(outputs);
+    Ok(results.map(|((part, source), outputs)| part.arrange_outputs(source, &outputs.values)).collect())
+}
+
+/// Endorses this server's transcript, and waits for so many endorsements that no other transcript can have as many.
+pub(crate) async fn exchange_endorsements<C: Channel>(session: &mut Session<C>, step: Step) -> Result<(), MpcError> {
+    session.require_running()?;
+    session.broadcast_message(step, Kind::Shares, &[]);
+    let participants: ServerSet = session.config.participants.clone();
+    let quorum = session.config.get_transcript_quorum();
+    let decoded =
+        Opening::new(session, step, &participants, Vec::new()).with_min_count(quorum).receive_shares(session).await;
+    session.abort_on_error(decoded)?;
+    session.finish_exchange(&());
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! Waiting for messages: the clock of one wait, pulls of late messages, and the decision to give up.
+
+use std::pin::Pin;
+use std::time::Duration;
+
+use futures::FutureExt;
+use qpost_protocol::ServerSet;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::inbox::Kind;
+use crate::{Channel, Session, Step};
+
+/// The most events that are stored before a wait evaluates its condition.
+const MAX_BATCHED_EVENTS: usize = 1024;
+
+/// The timeouts of a session.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    /// The interval at which a waiting server reports, pulls and evaluates the other timeouts.
+    pub tick: Duration,
+    /// How long a step that has its quorum waits for the remaining servers.
+    pub straggler: Duration,
+    /// The time without progress after which a server votes to end the attempt. A majority of votes ends it.
+    pub overdue: Duration,
+    /// The time after which a server leaves the attempt, whatever the others do.
+    pub step: Duration,
+}
+
+/// How long one step waited, and for which servers.
+#[derive(Clone, Debug)]
+pub struct WaitRecord {
+    /// The step.
+    pub step: Step,
+    /// The time from this server's entry into the step until it continued or failed.
+    pub duration: Duration,
+    /// The awaited servers without which the step ended.
+    pub late_servers: ServerSet,
+}
+
+/// The cause of a wake-up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wakeup {
+    Event,
+    Tick,
+    Timeout,
+}
+
+/// The clock of one wait. It counts ticks, so a pause of this process is not attributed to the other servers.
+pub(crate) struct Wait {
+    step: Step,
+    start: Instant,
+    tick: Duration,
+    timer: Pin<Box<Sleep>>,
+    transfer_time: Duration,
+    elapsed: Duration,
+    /// The value of `elapsed` from which the wait counts as idle.
+    idle_start: Duration,
+    next_pull: Duration,
+    pull_interval: Duration,
+    has_voted: bool,
+}
+
+impl Wait {
+    /// Returns the duration of the completed ticks.
+    pub fn get_elapsed(&self) -> Duration {
+        self.elapsed
+    }
+
+    /// Returns the duration of the completed ticks since the expected end of the transfer and the last progress.
+    pub fn get_idle_time(&self) -> Duration {
+        self.elapsed.saturating_sub(self.idle_start.max(self.transfer_time))
+    }
+
+    /// Records that an awaited message has arrived.
+    pub fn record_progress(&mut self) {
+        self.idle_start = self.elapsed + self.tick;
+    }
+}
+
+impl<C: Channel> Session<C> {
+    /// Starts a wait in which each server sends or receives about `transfer_bytes`.
+    pub(crate) fn start_wait(&self, step: Step, transfer_bytes: usize) -> Wait {
+        let Timeouts { tick, step: step_timeout, .. } = self.config.timeouts;
+        let seconds = transfer_bytes as f64 / self.config.min_bytes_per_second.max(1) as f64;
+        Wait {
+            step,
+            start: Instant::now(),
+            tick,
+            timer: Box::pin(sleep(tick)),
+            transfer_time: Duration::from_secs_f64(seconds).min(step_timeout),
+            elapsed: Duration::ZERO,
+            idle_start: Duration::ZERO,
+            next_pull: Duration::ZERO,
+            pull_interval: tick,
+            has_voted: false,
+        }
+    }
+
+    /// Stores the next events in the inbox, or returns at the next tick.
+    ///
+    /// A server that is overdue alone keeps waiting, since it can follow the attempt from its inbox later.
+    pub(crate) async fn wait_for_wakeup(&mut self, wait: &mut Wait) -> Wakeup {
+        tokio::select! {
+            biased;
+            event = self.channel.receive() => { self.store_event(event); }
+            () = &mut wait.timer => {}
+        }
+        for _ in 0..MAX_BATCHED_EVENTS {
+            let Some(event) = self.channel.receive().now_or_never() else { break };
+            self.store_event(event);
+        }
+        let now = Instant::now();
+        if now < wait.timer.deadline() {
+            return Wakeup::Event;
+        }
+        wait.timer.as_mut().reset(now + wait.tick);
+        wait.elapsed += wait.tick;
+        let is_overdue = wait.get_idle_time() >= self.config.timeouts.overdue;
+        if is_overdue && !std::mem::replace(&mut wait.has_voted, true) {
+            self.broadcast_message(Step::Abort, Kind::Overdue, &[]);
+        }
+        let vote_count = self.inbox.get_senders(Kind::Overdue).union(self.inbox.get_departed()).len();
+        let has_majority = is_overdue && 2 * vote_count > self.config.participants.len();
+        let has_expired = wait.elapsed >= wait.transfer_time + self.config.timeouts.step;
+        if has_majority || has_expired { Wakeup::Timeout } else { Wakeup::Tick }
+    }
+
+    /// Returns whether an honest server has finished the current exchange.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.inbox.count_later_senders() > self.config.threshold
+    }
+
+    /// Pulls from the servers of `awaited` that are not in `arrived`, once their messages are late by comparison.
+    pub(crate) fn pull_late_messages(&mut self, wait: &mut Wait, awaited: &ServerSet, arrived: &ServerSet) {
+        let missing = awaited.difference(arrived).difference(self.inbox.get_departed());
+        let has_stalled = wait.elapsed > wait.idle_start && 2 * missing.len() <= awaited.len();
+        if has_stalled || 10 * missing.len() <= awaited.len() {
+            self.pull_messages(wait, &missing);
+        }
+    }
+
+    /// Pulls from `senders`, at intervals that double.
+    pub(crate) fn pull_messages(&mut self, wait: &mut Wait, senders: &ServerSet) {
+        if wait.elapsed >= wait.next_pull && !senders.is_empty() {
+            wait.next_pull = wait.elapsed + wait.pull_interval;
+            wait.pull_interval = (2 * wait.pull_interval).min(self.config.timeouts.overdue / 4);
+            senders.iter().filter(|&id| id != self.config.own_id).for_each(|id| self.channel.pull(id));
+        }
+    }
+
+    /// Adds `wait` to the trace.
+    pub(crate) fn finish_wait(&mut self, wait: Wait, late_servers: ServerSet) {
+        self.trace.push(WaitRecord { step: wait.step, duration: wait.start.elapsed(), late_servers });
+    }
+}
