@@ -16,6 +16,7 @@ mod store;
 mod tests;
 mod validators;
 mod voter;
+mod wal;
 mod wire;
 
 pub use application::{Application, MAX_BLOCK_BYTES, Validators, Verdict};

@@ -20,6 +20,12 @@ pub struct Extent {
     pub length: usize,
 }
 
+impl Extent {
+    pub fn get_end(&self) -> u64 {
+        self.offset + self.length as u64
+    }
+}
+
 /// Decodes a record. Returns `None` if it is torn or damaged.
 pub fn decode_intact<T: DeserializeOwned>(record: &[u8]) -> Result<Option<T>, DecodeError> {
     match decode_record(FORMAT_VERSION, record) {
@@ -28,18 +34,30 @@ pub fn decode_intact<T: DeserializeOwned>(record: &[u8]) -> Result<Option<T>, De
     }
 }
 
+/// Decodes the record whose length prefix is at `offset`. Returns `None` if it is torn or damaged.
+fn parse_record<T: DeserializeOwned>(content: &[u8], offset: usize) -> Result<Option<(Extent, T)>, DecodeError> {
+    let find_record = || {
+        let (prefix, body) = content.get(offset..)?.split_first_chunk::<PREFIX_BYTES>()?;
+        body.get(..usize::try_from(u64::from_le_bytes(*prefix)).ok()?)
+    };
+    let Some(record) = find_record() else { return Ok(None) };
+    let extent = Extent { offset: (offset + PREFIX_BYTES) as u64, length: record.len() };
+    Ok(decode_intact(record)?.map(|value| (extent, value)))
+}
+
 /// Decodes the records of a log, up to the first that is torn or damaged.
 pub fn parse_records<T: DeserializeOwned>(content: &[u8]) -> Result<Vec<(Extent, T)>, DecodeError> {
-    let (mut records, mut rest) = (Vec::new(), content);
-    while let Some((prefix, body)) = rest.split_first_chunk::<PREFIX_BYTES>()
-        && let Ok(length) = usize::try_from(u64::from_le_bytes(*prefix))
-        && let Some((record, tail)) = body.split_at_checked(length)
-        && let Some(value) = decode_intact(record)?
-    {
-        records.push((Extent { offset: (content.len() - body.len()) as u64, length }, value));
-        rest = tail;
+    let (mut records, mut offset) = (Vec::new(), 0);
+    while let Some((extent, value)) = parse_record(content, offset)? {
+        offset = extent.get_end() as usize;
+        records.push((extent, value));
     }
     Ok(records)
+}
+
+/// Iterates over the intact records that start at any offset from `first_offset` on.
+pub fn scan_records<T: DeserializeOwned>(content: &[u8], first_offset: usize) -> impl Iterator<Item = T> {
+    (first_offset..content.len()).filter_map(|offset| Some(parse_record(content, offset).ok()??.1))
 }
 
 pub struct Log {
@@ -52,7 +70,7 @@ impl Log {
     /// records are fsynced, since a killed process may have left them in the page cache only.
     pub fn open_log(disk: &dyn Disk, name: &str, last_extent: Option<Extent>) -> io::Result<Self> {
         let file = disk.open_file(name)?;
-        let length = last_extent.map_or(0, |extent| extent.offset + extent.length as u64);
+        let length = last_extent.map_or(0, |extent| extent.get_end());
         if file.get_length()? > 0 {
             file.set_length(length)?;
             file.sync()?;
@@ -62,11 +80,17 @@ impl Log {
 
     /// Appends `value` and fsyncs.
     pub fn append_record(&mut self, value: &impl Serialize) -> io::Result<Extent> {
+        let extent = self.append_unsynced_record(value)?;
+        self.file.sync()?;
+        Ok(extent)
+    }
+
+    /// Appends `value`, which a crash may tear.
+    pub fn append_unsynced_record(&mut self, value: &impl Serialize) -> io::Result<Extent> {
         let record = encode_record(FORMAT_VERSION, value);
         self.file.write_at(self.length, &[&(record.len() as u64).to_le_bytes()[..], &record].concat())?;
-        self.file.sync()?;
         let extent = Extent { offset: self.length + PREFIX_BYTES as u64, length: record.len() };
-        self.length = extent.offset + extent.length as u64;
+        self.length = extent.get_end();
         Ok(extent)
     }
 

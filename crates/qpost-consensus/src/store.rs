@@ -8,14 +8,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_protocol::codec::{DecodeError, encode_record};
 use qpost_runtime::{Disk, Environment};
-use serde::de::DeserializeOwned;
 
 use crate::log::{Extent, FORMAT_VERSION, Log, decode_intact, parse_records};
 use crate::voter::Batch;
+use crate::wal::{Recovery, WAL_NAME, WriteAheadLog};
 use crate::wire::{Content, Decision};
 use crate::{Application, Error};
 
-const WAL_NAME: &str = "consensus/wal";
 const SNAPSHOT_NAME: &str = "consensus/snapshot";
 const SEGMENT_PREFIX: &str = "consensus/blocks-";
 
@@ -40,22 +39,12 @@ impl Segment {
 
 struct Files {
     disk: Arc<dyn Disk>,
-    wal: Log,
-    /// The height of the batches in `wal`.
-    wal_height: u64,
+    wal: WriteAheadLog,
     /// Oldest first.
     segments: VecDeque<Segment>,
 }
 
 impl Files {
-    fn append_batch(&mut self, batch: &Batch) -> io::Result<()> {
-        if self.wal_height != batch.height {
-            self.wal.clear_records()?;
-            self.wal_height = batch.height;
-        }
-        self.wal.append_record(batch).map(drop)
-    }
-
     fn start_segment(&mut self, first_height: u64) -> io::Result<()> {
         let name = format!("{SEGMENT_PREFIX}{first_height:020}");
         self.segments.retain(|segment| segment.name != name);
@@ -98,8 +87,7 @@ impl Files {
 pub struct Store {
     environment: Environment,
     files: Arc<Mutex<Files>>,
-    /// The batches that the write-ahead log held at the start.
-    pub(crate) recovered_batches: Vec<Batch>,
+    pub(crate) recovery: Recovery,
 }
 
 async fn run_operation<T: Send + 'static>(
@@ -122,10 +110,6 @@ async fn read_decoded<T>(
     decode(&content.unwrap_or_default()).map_err(|source| Error::IncompatibleFile { name: name.to_owned(), source })
 }
 
-async fn read_log<T: DeserializeOwned>(environment: &Environment, name: &str) -> Result<Vec<(Extent, T)>, Error> {
-    read_decoded(environment, name, parse_records).await
-}
-
 /// Installs the stored snapshot in `application`, which is at genesis, and replays the later blocks.
 ///
 /// Damaged records, and the blocks after them, are discarded. The engine fetches them from peers.
@@ -144,7 +128,7 @@ pub async fn restore_application(
     let mut segments = VecDeque::new();
     for name in run_operation(environment, "list the blocks", |disk| disk.list_files(SEGMENT_PREFIX)).await? {
         let mut extents = BTreeMap::new();
-        for (extent, Decision { certificate, block }) in read_log(environment, &name).await? {
+        for (extent, Decision { certificate, block }) in read_decoded(environment, &name, parse_records).await? {
             let next_height = application.get_height() + 1;
             if certificate.height > next_height {
                 tracing::warn!(file = name, next_height, "discarding the blocks after a damaged one");
@@ -162,12 +146,12 @@ pub async fn restore_application(
         };
         segments.extend(run_operation(environment, "open the blocks", open).await?);
     }
-    let (extents, recovered_batches): (Vec<_>, Vec<Batch>) = read_log(environment, WAL_NAME).await?.into_iter().unzip();
-    let open = move |disk: &dyn Disk| Log::open_log(disk, WAL_NAME, extents.last().copied());
-    let wal = run_operation(environment, "open the write-ahead log", open).await?;
-    let wal_height = recovered_batches.last().map_or(0, |batch| batch.height);
-    let files = Files { disk: environment.disk.clone(), wal, wal_height, segments };
-    Ok(Store { environment: environment.clone(), files: Arc::new(Mutex::new(files)), recovered_batches })
+    let next_height = application.get_height() + 1;
+    let recovery = read_decoded(environment, WAL_NAME, |content| Recovery::parse_log(content, next_height)).await?;
+    let open = move |disk: &dyn Disk| Ok((WriteAheadLog::open_log(disk, &recovery)?, recovery));
+    let (wal, recovery) = run_operation(environment, "open the write-ahead log", open).await?;
+    let files = Files { disk: environment.disk.clone(), wal, segments };
+    Ok(Store { environment: environment.clone(), files: Arc::new(Mutex::new(files)), recovery })
 }
 
 impl Store {
@@ -182,7 +166,7 @@ impl Store {
 
     /// Makes `batch` durable. The first batch of a height replaces those of earlier heights.
     pub(crate) async fn append_batch(&self, batch: Batch) -> Result<(), Error> {
-        self.access_files("append to the write-ahead log", move |files| files.append_batch(&batch)).await
+        self.access_files("append to the write-ahead log", move |files| files.wal.append_batch(&batch)).await
     }
 
     /// Makes `decision` durable.

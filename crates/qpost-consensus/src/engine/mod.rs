@@ -126,7 +126,10 @@ impl<A: Application> Engine<A> {
 
     fn replay_log(&mut self) -> Result<(), Error> {
         let next_height = self.get_height() + 1;
-        for batch in std::mem::take(&mut self.store.recovered_batches) {
+        if let Some(height) = self.store.recovery.damaged_height {
+            self.gate.abstain_through(height);
+        }
+        for batch in std::mem::take(&mut self.store.recovery.batches) {
             let (height, Instance { pool, voter, .. }) = (batch.height, &mut self.instance);
             if height == next_height && voter.as_mut().is_some_and(|voter| voter.replay_batch(batch, pool)) {
                 continue;
@@ -190,11 +193,12 @@ impl<A: Application> Engine<A> {
             }
         }
         let decision = pool.find_decision();
-        if let Some(decision) = &decision {
-            // A server never votes at a decided height again, so this fsync covers `outbox` too.
-            self.store.append_decision(decision.clone()).await?;
-        } else if let Some(outbox) = &outbox {
+        // The log holds the votes of a decided height too, since the decision's record can be damaged later.
+        if let Some(outbox) = &outbox {
             self.store.append_batch(outbox.batch.clone()).await?;
+        }
+        if let Some(decision) = &decision {
+            self.store.append_decision(decision.clone()).await?;
         }
         if let Some(outbox) = outbox {
             self.publish_outbox(outbox);

@@ -105,6 +105,32 @@ fn server_abstains_at_the_height_whose_votes_its_disk_lacks() {
 }
 
 #[test]
+fn server_with_a_damaged_log_abstains_although_no_peer_has_its_votes() {
+    let mut cluster = Cluster::new(0, 4);
+    cluster.decide_blocks(2);
+    cluster.run_for(1000);
+    let id = cluster.get_next_proposer();
+    cluster.interceptor.lock().is_dropped = |_, _| true;
+    cluster.update_world(|world| world.target_height = 3);
+    cluster.run_for(100);
+    assert_eq!(count_votes(&cluster, id, 3), 1);
+
+    let disk = cluster.simulation.get_disk(get_host(id)).copy_contents();
+    let mut content = disk.read_file("consensus/wal").unwrap().unwrap();
+    content[20] ^= 1;
+    disk.replace_file("consensus/wal", &content).unwrap();
+    cluster.interceptor.lock().votes.clear();
+    cluster.simulation.restart_host_with_disk(get_host(id), disk);
+    cluster.run_for(100);
+    cluster.simulation.restart_host(get_host(id));
+    cluster.interceptor.lock().is_dropped = |_, _| false;
+    cluster.wait_for_height(3);
+    assert_eq!(count_votes(&cluster, id, 3), 0);
+    cluster.decide_blocks(2);
+    assert!(count_votes(&cluster, id, 5) > 0);
+}
+
+#[test]
 fn crash_of_all_servers_at_any_instant_loses_no_decision() {
     let mut cluster = Cluster::new(0, 4);
     for millis in (0..300).step_by(10) {

@@ -1,0 +1,112 @@
+//! The write-ahead log, which holds every vote that this server has sent at its latest height.
+//!
+//! A marker, which is an empty batch, is appended after each batch has been fsynced. A crash can tear only the last
+//! batch and the marker before it. An intact record beyond those proves that an fsynced record is damaged.
+
+use std::io;
+
+use qpost_protocol::codec::DecodeError;
+use qpost_runtime::Disk;
+
+use crate::log::{Extent, Log, parse_records, scan_records};
+use crate::voter::Batch;
+
+pub const WAL_NAME: &str = "consensus/wal";
+/// An upper bound of a marker with its length prefix. A batch with a vote or a block is longer.
+const MAX_MARKER_BYTES: usize = 29;
+
+/// The content of the log at the start.
+pub struct Recovery {
+    /// The batches to replay.
+    pub batches: Vec<Batch>,
+    /// The height at which the server may have sent votes that the log has lost.
+    pub damaged_height: Option<u64>,
+    /// The part of the file that is kept.
+    kept_extent: Option<Extent>,
+}
+
+impl Recovery {
+    /// Parses the log of a server whose next block has `next_height`.
+    pub fn parse_log(content: &[u8], next_height: u64) -> Result<Self, DecodeError> {
+        let (extents, batches): (Vec<_>, Vec<Batch>) = parse_records(content)?.into_iter().unzip();
+        let intact_bytes = extents.last().map_or(0, Extent::get_end) as usize;
+        // A logged block can hold bytes that parse as a record, so their height is capped.
+        let later_height =
+            scan_records(content, intact_bytes + MAX_MARKER_BYTES + 1).map(|batch: Batch| batch.height).max();
+        if later_height < Some(next_height) {
+            return Ok(Self { batches, damaged_height: None, kept_extent: extents.last().copied() });
+        }
+        let damaged_height = batches.iter().map(|batch| batch.height).chain([next_height]).max();
+        // The file stays as it is, so that the next start detects the damage too.
+        Ok(Self { batches: Vec::new(), damaged_height, kept_extent: Some(Extent { offset: 0, length: content.len() }) })
+    }
+}
+
+pub struct WriteAheadLog {
+    log: Log,
+    /// The height of the batches in `log`.
+    height: u64,
+}
+
+impl WriteAheadLog {
+    pub fn open_log(disk: &dyn Disk, recovery: &Recovery) -> io::Result<Self> {
+        let height = recovery.batches.last().map_or(0, |batch| batch.height);
+        Ok(Self { log: Log::open_log(disk, WAL_NAME, recovery.kept_extent)?, height })
+    }
+
+    /// Makes `batch` durable. The first batch of a height replaces those of earlier heights.
+    pub fn append_batch(&mut self, batch: &Batch) -> io::Result<()> {
+        if self.height != batch.height {
+            self.log.clear_records()?;
+            self.height = batch.height;
+        }
+        self.log.append_record(batch)?;
+        self.log.append_unsynced_record(&Batch { height: batch.height, ..Batch::default() }).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_runtime::MemoryDisk;
+
+    use super::*;
+    use crate::machine::Input;
+
+    const HEIGHT: u64 = 7;
+
+    /// Returns a log of two batches, and the end offset of each of its four records.
+    fn create_log() -> (Vec<u8>, Vec<usize>) {
+        let disk = MemoryDisk::new();
+        let mut log = WriteAheadLog::open_log(&disk, &Recovery::parse_log(&[], HEIGHT).unwrap()).unwrap();
+        let batch = Batch { height: HEIGHT, inputs: vec![Input::Start; 64], votes: Vec::new() };
+        (0..2).for_each(|_| log.append_batch(&batch).unwrap());
+        let content = disk.read_file(WAL_NAME).unwrap().unwrap();
+        let ends =
+            parse_records::<Batch>(&content).unwrap().iter().map(|(extent, _)| extent.get_end() as usize).collect();
+        (content, ends)
+    }
+
+    #[test]
+    fn damage_to_any_byte_of_an_fsynced_batch_is_detected() {
+        let (original, ends) = create_log();
+        for index in 0..ends[2] {
+            let mut content = original.clone();
+            content[index] ^= 0x10;
+            assert_eq!(Recovery::parse_log(&content, HEIGHT).unwrap().damaged_height, Some(HEIGHT), "byte {index}");
+            assert_eq!(Recovery::parse_log(&content, HEIGHT + 1).unwrap().damaged_height, None, "byte {index}");
+        }
+    }
+
+    #[test]
+    fn torn_batch_or_marker_is_not_damage() {
+        let (original, ends) = create_log();
+        for index in ends[0]..ends[2] {
+            let mut reordered = original[..ends[2]].to_vec();
+            reordered[index] ^= 0x10;
+            for content in [&original[..index], &reordered] {
+                let recovery = Recovery::parse_log(content, HEIGHT).unwrap();
+                assert!(recovery.damaged_height.is_none() && !recovery.batches.is_empty(), "byte {index}");
+            }
+        }
+    }
+}
