@@ -15,6 +15,8 @@ use crate::chain::ensure_chain_key;
 use crate::membership::store_new_epoch_key;
 use crate::storage::{read_record, write_record};
 
+const IDENTITY_VERSION: u8 = 2;
+const GENESIS_VERSION: u8 = 2;
 /// The file with the server's long-term keys and admission.
 pub const IDENTITY_FILE: &str = "identity.key";
 /// The file with a founding server's copy of the genesis.
@@ -36,7 +38,7 @@ pub struct Identity {
 
 impl Identity {
     pub fn read_identity(environment: &Environment) -> Result<Self, ServerError> {
-        read_record(&*environment.disk, IDENTITY_FILE)?.ok_or(ServerError::NotInitialized)
+        read_record(&*environment.disk, IDENTITY_FILE, IDENTITY_VERSION)?.ok_or(ServerError::NotInitialized)
     }
 
     pub fn get_credentials(&self) -> Credentials {
@@ -70,7 +72,7 @@ pub fn init_server(
     });
     let Invitation { network, min_threshold, checkpoint, ref bootstrap, .. } = *invitation;
     let identity = Identity { network, seed, admission, min_threshold, checkpoint, bootstrap: bootstrap.clone() };
-    write_record(&*environment.disk, IDENTITY_FILE, &identity)?;
+    write_record(&*environment.disk, IDENTITY_FILE, IDENTITY_VERSION, &identity)?;
     Ok(identity.admission)
 }
 
@@ -82,11 +84,11 @@ pub fn read_admission(environment: &Environment) -> Result<ServerAdmission, Serv
 /// Verifies and stores the genesis, from which a founding server starts.
 pub fn install_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), ServerError> {
     verify_genesis(environment, genesis)?;
-    write_record(&*environment.disk, GENESIS_FILE, genesis)
+    write_record(&*environment.disk, GENESIS_FILE, GENESIS_VERSION, genesis)
 }
 
 pub fn read_genesis(environment: &Environment) -> Result<Option<Genesis>, ServerError> {
-    let Some(genesis) = read_record(&*environment.disk, GENESIS_FILE)? else { return Ok(None) };
+    let Some(genesis) = read_record(&*environment.disk, GENESIS_FILE, GENESIS_VERSION)? else { return Ok(None) };
     verify_genesis(environment, &genesis)?;
     Ok(Some(genesis.value))
 }

@@ -9,23 +9,20 @@ use serde::de::DeserializeOwned;
 
 use crate::ServerError;
 
-/// The format version of the server's files and database records.
-pub const STORAGE_VERSION: u8 = 2;
-
 /// Holds the latest damaged copy of each file, for diagnosis.
 const DAMAGED_DIRECTORY: &str = "damaged/";
 const PROBE_FILE: &str = "space-probe";
 /// The free space with which a server resumes after a disk failure.
 const PROBE_BYTES: usize = 4 << 20;
 
-/// Replaces the file `name` atomically and durably.
-pub fn write_record<T: Serialize>(disk: &dyn Disk, name: &str, value: &T) -> Result<(), ServerError> {
-    Ok(disk.replace_file(name, &encode_record(STORAGE_VERSION, value))?)
+/// Replaces the file `name` atomically and durably with a record in format `version`.
+pub fn write_record<T: Serialize>(disk: &dyn Disk, name: &str, version: u8, value: &T) -> Result<(), ServerError> {
+    Ok(disk.replace_file(name, &encode_record(version, value))?)
 }
 
-/// Reads the file `name`, or returns `None` if it does not exist.
-pub fn read_record<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>, ServerError> {
-    let record = disk.read_file(name)?.map(|bytes| decode_record(STORAGE_VERSION, &bytes));
+/// Reads the file `name` in format `version`, or returns `None` if it does not exist.
+pub fn read_record<T: DeserializeOwned>(disk: &dyn Disk, name: &str, version: u8) -> Result<Option<T>, ServerError> {
+    let record = disk.read_file(name)?.map(|bytes| decode_record(version, &bytes));
     record.transpose().map_err(|cause| ServerError::UnreadableFile { name: name.to_owned(), cause })
 }
 

@@ -10,11 +10,13 @@ use crate::ServerError;
 use crate::ledger::LedgerState;
 use crate::storage::{read_record, write_record};
 
+const KEY_VERSION: u8 = 2;
+const SIGNATURE_VERSION: u8 = 2;
 const KEY_DIRECTORY: &str = "chain-keys/";
 
 /// Returns the stored key for the set at `position`. A damaged key counts as lost. Blocks.
 pub fn read_chain_key(environment: &Environment, position: ChainPosition) -> Result<Option<SigningKey>, ServerError> {
-    match read_record(&*environment.disk, &get_position_name(KEY_DIRECTORY, position)) {
+    match read_record(&*environment.disk, &get_position_name(KEY_DIRECTORY, position), KEY_VERSION) {
         Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => Ok(None),
         seed => Ok(seed?.map(|seed| SigningKey::from_seed(&seed))),
     }
@@ -26,7 +28,7 @@ pub fn ensure_chain_key(environment: &Environment, position: ChainPosition) -> R
         return Ok(key);
     }
     let seed = Secret::generate(&mut environment.entropy.create_rng());
-    write_record(&*environment.disk, &get_position_name(KEY_DIRECTORY, position), &seed)?;
+    write_record(&*environment.disk, &get_position_name(KEY_DIRECTORY, position), KEY_VERSION, &seed)?;
     Ok(SigningKey::from_seed(&seed))
 }
 
@@ -49,7 +51,7 @@ pub fn replace_key_with_signature(
     position: ChainPosition,
     (height, signature): (u64, Signature),
 ) -> Result<(), ServerError> {
-    write_record(&*environment.disk, &get_signature_name(position), &(height, signature))?;
+    write_record(&*environment.disk, &get_signature_name(position), SIGNATURE_VERSION, &(height, signature))?;
     erase_chain_key(environment, position)
 }
 
@@ -58,7 +60,7 @@ pub fn restore_handover_signature(
     environment: &Environment,
     position: ChainPosition,
 ) -> Result<Option<(u64, Signature)>, ServerError> {
-    let signature = match read_record(&*environment.disk, &get_signature_name(position)) {
+    let signature = match read_record(&*environment.disk, &get_signature_name(position), SIGNATURE_VERSION) {
         Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => None,
         signature => signature?,
     };

@@ -16,6 +16,7 @@ use crate::ServerError;
 use crate::ledger::LedgerState;
 use crate::storage::{read_record, write_record};
 
+const LINK_VERSION: u8 = 2;
 const LINK_DIRECTORY: &str = "chain/";
 /// A page ends with the link that reaches this length, unless that is a root.
 const PAGE_BYTES: usize = 384 << 10;
@@ -74,7 +75,7 @@ impl LinkStore {
     pub fn open(disk: Arc<dyn Disk>, network: NetworkId, checkpoint: Option<Checkpoint>) -> Result<Self, ServerError> {
         let mut index = Index::new(checkpoint);
         for name in disk.list_files(LINK_DIRECTORY)? {
-            match read_record(&*disk, &name) {
+            match read_record(&*disk, &name, LINK_VERSION) {
                 Ok(Some(link)) if index.is_next_link(&link) => index.push_link(&link),
                 Ok(_) | Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => {
                     tracing::warn!(name, "removing a link that is damaged or lacks its predecessor");
@@ -114,7 +115,7 @@ impl LinkStore {
         if matches!(link, ChainLink::Root(_)) {
             self.remove_links(index)?;
         }
-        write_record(&*self.disk, &get_position_name(LINK_DIRECTORY, link.get_signers().position), link)?;
+        write_record(&*self.disk, &get_position_name(LINK_DIRECTORY, link.get_signers().position), LINK_VERSION, link)?;
         index.push_link(link);
         Ok(())
     }
@@ -182,7 +183,9 @@ impl LinkStore {
             }
             let link = match position == last {
                 true => (*chain.link).clone(),
-                false => read_record(&*self.disk, &get_position_name(LINK_DIRECTORY, position)).ok()??,
+                false => {
+                    read_record(&*self.disk, &get_position_name(LINK_DIRECTORY, position), LINK_VERSION).ok()??
+                }
             };
             byte_count += encode(&link).len();
             links.push(link);

@@ -18,8 +18,9 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::ServerError;
 use crate::ledger::LedgerState;
-use crate::storage::{STORAGE_VERSION, quarantine_file};
+use crate::storage::quarantine_file;
 
+const SUBMISSION_VERSION: u8 = 2;
 const DATABASE_FILE: &str = "submissions.redb";
 const CACHE_BYTES: usize = 4 << 20;
 /// Maps a client and a round to a [`SavedShare`].
@@ -178,7 +179,7 @@ fn read_shares(database: &Database) -> Result<Shares, redb::Error> {
     for entry in database.begin_read()?.open_table(SHARES)?.iter()? {
         let (key, record) = entry?;
         let (client, round) = key.value();
-        match decode_record(STORAGE_VERSION, record.value()) {
+        match decode_record(SUBMISSION_VERSION, record.value()) {
             Ok(share) => _ = shares.insert((ClientId(client), round), share),
             Err(error) => tracing::warn!(%error, "a saved share is unreadable"),
         }
@@ -187,7 +188,7 @@ fn read_shares(database: &Database) -> Result<Shares, redb::Error> {
 }
 
 fn read_delivered(table: &impl ReadableTable<Round, &'static [u8]>, round: Round) -> Result<ClientSet, redb::Error> {
-    Ok(table.get(round)?.and_then(|record| decode_record(STORAGE_VERSION, record.value()).ok()).unwrap_or_default())
+    Ok(table.get(round)?.and_then(|record| decode_record(SUBMISSION_VERSION, record.value()).ok()).unwrap_or_default())
 }
 
 fn write_batch(database: &Database, batch: &WriteBatch) -> Result<(), redb::Error> {
@@ -195,7 +196,7 @@ fn write_batch(database: &Database, batch: &WriteBatch) -> Result<(), redb::Erro
     {
         let mut shares = transaction.open_table(SHARES)?;
         for (id, share) in &batch.insertions {
-            shares.insert((id.client.0, id.round), &*encode_record(STORAGE_VERSION, share))?;
+            shares.insert((id.client.0, id.round), &*encode_record(SUBMISSION_VERSION, share))?;
         }
         for id in &batch.removals {
             shares.remove((id.client.0, id.round))?;
@@ -203,7 +204,7 @@ fn write_batch(database: &Database, batch: &WriteBatch) -> Result<(), redb::Erro
         let mut delivered = transaction.open_table(DELIVERED)?;
         for (round, clients) in batch.delivered.iter_rounds() {
             let clients = clients.union(&read_delivered(&delivered, round)?);
-            delivered.insert(round, &*encode_record(STORAGE_VERSION, &clients))?;
+            delivered.insert(round, &*encode_record(SUBMISSION_VERSION, &clients))?;
         }
         delivered.retain_in(..batch.first_archived_round, |_, _| false)?;
     }

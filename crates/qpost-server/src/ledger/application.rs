@@ -12,7 +12,7 @@ use qpost_protocol::{Digest, Round};
 use qpost_runtime::{Clock, Environment};
 use tokio::sync::watch;
 
-use super::block::{Block, MAX_BLOCK_TRANSACTIONS};
+use super::block::{Block, MAX_BLOCK_TRANSACTIONS, Transaction};
 use super::proposals::Proposals;
 use super::snapshot::DecidedBlock;
 use super::state::LedgerState;
@@ -106,7 +106,8 @@ impl Application for LedgerApplication {
     fn has_work(&self) -> bool {
         let (view, proposals) = (self.get_view(), self.proposals.lock());
         let state = &view.state;
-        state.is_statement_overdue(self.get_block_round(state))
+        !state.is_upgraded()
+            || state.is_statement_overdue(self.get_block_round(state))
             || proposals.find_ready_action(state).is_some()
             || state.exclusions.has_expired_entry(self.get_block_round(state))
             || state.exclusions.is_stall_due(self.get_block_round(state), state.get_committed_round())
@@ -116,6 +117,9 @@ impl Application for LedgerApplication {
     fn build_block(&mut self) -> Vec<u8> {
         let (state, proposals) = (&self.get_view().state, self.proposals.lock());
         let (round, action) = (self.get_block_round(state), proposals.find_ready_action(state).cloned());
+        if !state.is_upgraded() {
+            return encode(&Block { round, action: None, transactions: vec![Transaction::Upgrade] });
+        }
         let mut block = Block { round, action, transactions: Vec::new() };
         if let Ok(mut next_state) = state.start_block(&block) {
             for transaction in proposals.iter_transactions() {
@@ -136,8 +140,9 @@ impl Application for LedgerApplication {
         let is_held = (evaluation.block.action.as_ref().zip(evaluation.action_digest))
             .is_none_or(|(action, digest)| self.proposals.lock().has_holder_quorum(state, action, &digest));
         let value_id = evaluation.header.compute_value_id();
+        let is_endorsed = is_timely && is_held && evaluation.state.is_upgraded();
         self.last_evaluation = Some(evaluation);
-        Verdict::Valid { value_id, is_endorsed: is_timely && is_held }
+        Verdict::Valid { value_id, is_endorsed }
     }
 
     fn apply_block(&mut self, bytes: &[u8], certificate: &Certificate) {

@@ -49,6 +49,8 @@ pub enum Transaction {
     AnnounceChainKey(Signed<ChainKeyAnnouncement>),
     /// Records the signatures of the pending statement.
     CertifyStatement(Box<EpochCertificate>),
+    /// Ends the rules of 0.1.0. It needs no signature, because only servers of a later release can vote for it.
+    Upgrade,
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.

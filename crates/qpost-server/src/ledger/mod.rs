@@ -17,6 +17,7 @@ mod state;
 mod tests;
 mod transactions;
 mod transition;
+mod upgrade;
 mod view;
 
 use std::collections::BTreeMap;

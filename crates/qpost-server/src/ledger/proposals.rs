@@ -15,6 +15,7 @@ const HELD_DIGESTS_PER_SERVER: usize = 8;
 /// invitations and orders that the organizer has signed, and of open epochs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum TransactionKey {
+    Upgrade,
     CertifyStatement,
     RevokeServer(ServerId),
     RevokeClient(ClientId),
@@ -33,6 +34,7 @@ enum TransactionKey {
 impl TransactionKey {
     fn from_transaction(transaction: &Transaction) -> Self {
         match transaction {
+            Transaction::Upgrade => Self::Upgrade,
             Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),
             Transaction::AnnounceKey(announcement) => Self::AnnounceKey(announcement.value.server),

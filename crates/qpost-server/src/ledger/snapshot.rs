@@ -13,9 +13,12 @@ use qpost_protocol::keys::{NetworkId, Signed};
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
+use super::upgrade::Extension;
 use crate::chain::LinkStore;
 
-const SNAPSHOT_VERSION: u8 = 8;
+const SNAPSHOT_VERSION: u8 = 9;
+/// The version of 0.1.0, which has no extension.
+const RELEASED_SNAPSHOT_VERSION: u8 = 8;
 
 /// The longest history. Only a chain that certifies nothing reaches it, and the history then restarts unproven.
 pub(super) const MAX_HISTORY_BLOCKS: usize = 512;
@@ -92,12 +95,21 @@ impl History {
     }
 
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        encode_record(SNAPSHOT_VERSION, &(&self.base, self.base.directory.get_admissions(), &self.proof, &self.blocks))
+        let history = (&self.base, self.base.directory.get_admissions(), &self.proof, &self.blocks);
+        encode_record(SNAPSHOT_VERSION, &(history, self.base.find_extension()))
     }
 
     pub fn decode_snapshot(snapshot: &[u8], network: NetworkId) -> Result<Self, SnapshotError> {
-        let (mut base, clients, proof, blocks): (LedgerState, Vec<ClientAdmission>, _, _) =
-            decode_record(SNAPSHOT_VERSION, snapshot)?;
+        let (history, extension): (_, Option<Extension>) = match decode_record(SNAPSHOT_VERSION, snapshot) {
+            Err(DecodeError::UnsupportedVersion { found: RELEASED_SNAPSHOT_VERSION, .. }) => {
+                (decode_record(RELEASED_SNAPSHOT_VERSION, snapshot)?, None)
+            }
+            result => result?,
+        };
+        let (mut base, clients, proof, blocks): (LedgerState, Vec<ClientAdmission>, _, _) = history;
+        // The hash does not cover an extension that is not marked as upgraded.
+        base.extension = extension.unwrap_or_default();
+        base.extension = base.find_extension().cloned().unwrap_or_default();
         base.directory = Arc::new(clients.into_iter().collect());
         (base.network == network).then(|| Self { base: Arc::new(base), proof, blocks }).ok_or(SnapshotError::Unproven)
     }

@@ -23,6 +23,7 @@ use super::directory::Directory;
 use super::exclusions::Exclusions;
 use super::members::{DepartedServer, Member};
 use super::reencoding::Reencoding;
+use super::upgrade::Extension;
 
 /// A round that is sealed but not committed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,6 +98,9 @@ pub struct LedgerState {
     pub row_checkpoints: VecDeque<(Round, u64)>,
     pub codes: DropboxCodes,
     pub reencoding: Reencoding,
+    /// Every field that 0.1.0 lacks. Snapshots carry it separately.
+    #[serde(skip)]
+    pub extension: Extension,
 }
 
 impl LedgerState {
@@ -137,11 +141,13 @@ impl LedgerState {
             row_checkpoints: VecDeque::new(),
             codes: DropboxCodes::from_lanes(code_lanes),
             reencoding: Reencoding::default(),
+            extension: Extension::default(),
         }
     }
 
     pub fn compute_digest(&self) -> Digest {
-        hash_value("ledger state", &(self, self.directory.get_digest()))
+        let digest = hash_value("ledger state", &(self, self.directory.get_digest()));
+        self.find_extension().map_or(digest, |extension| hash_value("extended ledger state", &(digest, extension)))
     }
 
     pub fn get_parameters(&self) -> &Parameters {

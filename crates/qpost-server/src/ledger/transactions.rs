@@ -31,6 +31,7 @@ impl LedgerState {
                 && announcement.is_signed_by(self.network, &server.keys.value.verifying_key)
         };
         let is_authentic = match transaction {
+            Transaction::Upgrade => true,
             Transaction::JoinServer(server, announcement) => {
                 server.is_authentic(self.network) && is_announced_by(announcement, server)
             }
@@ -71,6 +72,7 @@ impl LedgerState {
     pub fn check_transaction(&self, transaction: &Transaction, round: Round) -> Result<(), Refusal> {
         let is_recent = |signed_round: Round| signed_round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS;
         match transaction {
+            Transaction::Upgrade => require_condition(!self.is_upgraded(), Refusal::Rejected),
             Transaction::JoinServer(server, announcement) => {
                 self.check_server_admission(server, round)?;
                 let is_new = !self.members.contains_key(&server.get_id());
@@ -216,6 +218,7 @@ impl LedgerState {
     /// Applies a transaction that passed both checks.
     pub(super) fn apply_transaction(&mut self, transaction: &Transaction) {
         match transaction {
+            Transaction::Upgrade => self.apply_upgrade(),
             Transaction::JoinServer(server, announcement) => {
                 self.add_member(server);
                 self.record_announcement(&announcement.value);

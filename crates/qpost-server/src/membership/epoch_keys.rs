@@ -16,6 +16,7 @@ use crate::ServerError;
 use crate::ledger::LedgerState;
 use crate::storage::{get_file_name, read_record, write_record};
 
+const KEY_VERSION: u8 = 2;
 const KEY_DIRECTORY: &str = "epoch-keys/";
 /// Each file has a [`LinkKeyRecord`], which replaces an epoch key.
 const LINK_KEY_DIRECTORY: &str = "link-keys/";
@@ -26,7 +27,7 @@ type LinkKeyRecord = (ExchangeKey, BTreeMap<ClientId, Secret>);
 /// Generates an epoch key and fsyncs it.
 pub fn store_new_epoch_key(environment: &Environment) -> Result<ExchangeSecret, ServerError> {
     let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
-    write_record(&*environment.disk, &get_file_name(KEY_DIRECTORY, &secret.get_public_key().0), &secret)?;
+    write_record(&*environment.disk, &get_file_name(KEY_DIRECTORY, &secret.get_public_key().0), KEY_VERSION, &secret)?;
     Ok(secret)
 }
 
@@ -79,7 +80,7 @@ impl EpochKey {
 
 /// Reads the key file `name`, and erases it if it is damaged.
 fn read_key_file<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>, ServerError> {
-    match read_record(disk, name) {
+    match read_record(disk, name, KEY_VERSION) {
         Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => {
             tracing::warn!(name, "erasing a damaged epoch key");
             Ok(disk.erase_file(name).map(|()| None)?)
@@ -173,8 +174,9 @@ impl EpochKeys {
         // The number of keys falls with each restriction, so the new file replaces none that is not overwritten.
         let name = format!("{}-{}", get_file_name(LINK_KEY_DIRECTORY, &public_key.0), record.1.len());
         let (disk, own_id) = (self.environment.disk.clone(), self.own_id);
-        let write =
-            move || write_record(&*disk, &name, &record).map(|()| EpochKey::from_link_keys(own_id, name, record.1));
+        let write = move || {
+            write_record(&*disk, &name, KEY_VERSION, &record).map(|()| EpochKey::from_link_keys(own_id, name, record.1))
+        };
         let restricted = self.environment.run_blocking(write).await?;
         // If the epoch has closed meanwhile, the next `erase_other_keys` removes the key again.
         self.keys.lock().insert(*public_key, Arc::new(restricted));

@@ -17,6 +17,7 @@ use crate::ServerError;
 use crate::ledger::{Action, LedgerState};
 use crate::storage::{get_file_name, read_record, write_record};
 
+const RESULT_VERSION: u8 = 2;
 const RESULT_DIRECTORY: &str = "results/";
 
 /// The shares of a commit. The rows move into the dropbox once the ledger has recorded it.
@@ -64,7 +65,7 @@ impl ResultStore {
         shares: T,
     ) -> Result<(), ServerError> {
         let (disk, name) = (self.environment.disk.clone(), get_result_name(action.stage, &action.compute_digest()));
-        self.environment.run_blocking(move || write_record(&*disk, &name, &shares)).await?;
+        self.environment.run_blocking(move || write_record(&*disk, &name, RESULT_VERSION, &shares)).await?;
         self.result_saved.notify_one();
         Ok(())
     }
@@ -72,7 +73,7 @@ impl ResultStore {
     /// Unreadable shares count as not held: the next resharing replaces them.
     async fn load_shares<T: DeserializeOwned + Send + 'static>(&self, name: Option<String>) -> Option<T> {
         let (disk, name) = (self.environment.disk.clone(), name?);
-        let shares = self.environment.run_blocking(move || read_record(&*disk, &name)).await;
+        let shares = self.environment.run_blocking(move || read_record(&*disk, &name, RESULT_VERSION)).await;
         shares.inspect_err(|error| tracing::warn!(%error, "stored shares are unreadable")).ok()?
     }
 

@@ -6,6 +6,7 @@ mod properties;
 mod reencoding;
 mod rules;
 mod snapshots;
+mod upgrade;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -64,6 +65,13 @@ fn create_admission(id: u16, operator: &str) -> ServerAdmission {
 }
 
 fn create_genesis_state(server_count: u16) -> LedgerState {
+    let mut state = create_released_state(server_count);
+    state.apply_upgrade();
+    state
+}
+
+/// Returns a genesis state with the rules of 0.1.0.
+fn create_released_state(server_count: u16) -> LedgerState {
     let parameters = Parameters {
         retention_rounds: 50,
         ..Parameters::derive_defaults(server_count.into(), 8, Duration::from_millis(ROUND_MILLIS), 0)
