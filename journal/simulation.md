@@ -31,10 +31,30 @@ rest is tokio's timer and the stepping. A larger `min_latency` means fewer steps
   ones that survive.
 - `snow` draws ephemeral keys from the operating system by default. Its resolver now uses `Entropy`.
 
+## Packet loss and processor time
+
+On 125 machines, 0.5% packet loss took the commit of 0.1.0 from 25 s to 40, 65 and 81 s. The simulator lost nothing, and
+had even favored a prototype with shorter timeouts that stopped all commits on those machines.
+
+A write now draws the loss of each segment. A loss before the last segment costs 1.25 round trips, and that of the last one
+a timeout of one round trip plus 200 ms, which doubles. Later writes wait behind it, and a congestion window limits long
+ones. Simulating acknowledgements would have doubled the events, and a lost one is covered by the next.
+
+Processor time is a queue behind the downlink: 62 µs per message, and 90 ns per byte, which together give the 2.7 s per
+round that real servers took. Charging the measured thread time would be more exact, but a seed would not repeat.
+
+Seconds from the deadline to the commit for the protocol of 0.1.0, with 100 servers, 200 clients, 4 Mbit/s (1 for a tenth),
+100 ms and processor time. This loads each link like the reference network. One run of 4 rounds each.
+
+| loss | 0 | 0.5% | 1% | 2% |
+|---|---|---|---|---|
+| median | 16.1 | 23.2 | 27.1 | 32.4 |
+| worst | 16.4 | 24.2 | 28.6 | 41.6 |
+
 ## Not modelled
 
-Computation takes no virtual time, so a crash never falls between a write and a sync inside one blocking call. There is
-no bandwidth limit, and a partition never makes TCP itself give up.
+A crash never falls between a write and a sync inside one blocking call. Losses are independent, full queues drop nothing,
+and a partition never makes TCP itself give up.
 
 ## Several threads
 

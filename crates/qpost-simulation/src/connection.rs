@@ -10,6 +10,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::io::ReadBuf;
 
 use crate::HostId;
+use crate::loss::CongestionWindow;
 
 pub(crate) enum Segment {
     Connect { port: u16 },
@@ -40,6 +41,8 @@ pub(crate) struct Socket {
     pub(crate) window_used_bytes: usize,
     /// Keeps the packets to this socket in order.
     pub(crate) last_arrival: u64,
+    /// That of the packets to this socket.
+    pub(crate) congestion_window: CongestionWindow,
     pub(crate) read_waker: Option<Waker>,
     pub(crate) write_waker: Option<Waker>,
 }

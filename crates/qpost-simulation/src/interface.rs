@@ -10,7 +10,7 @@ use qpost_runtime::Rng;
 
 use crate::HostId;
 use crate::connection::{Endpoint, Packet};
-use crate::link::LinkQueue;
+use crate::link::{LinkQueue, ProcessorQueue};
 
 /// The arrival time and a sequence number.
 type PacketKey = (u64, u64);
@@ -30,6 +30,7 @@ pub(crate) struct ListenerState {
 #[derive(Default)]
 pub(crate) struct Egress {
     pub(crate) extra_delay: u64,
+    pub(crate) loss_probability: f64,
     pub(crate) uplink: LinkQueue,
 }
 
@@ -37,10 +38,11 @@ pub(crate) struct Egress {
 #[derive(Default)]
 pub(crate) struct Ingress {
     pub(crate) downlink: LinkQueue,
+    pub(crate) processor: ProcessorQueue,
     pub(crate) blocked_sources: BTreeSet<HostId>,
     packet_count: u64,
     in_flight: BTreeMap<PacketKey, Packet>,
-    /// The packets in the queue of `downlink`, with the times at which they leave it.
+    /// The packets in the queues of `downlink` and `processor`, with the times at which they leave both.
     downlink_packets: VecDeque<(u64, Packet)>,
     /// Packets that a partition or a power loss stopped.
     held: Vec<Packet>,
@@ -63,6 +65,7 @@ impl Ingress {
             let ((arrival, _), packet) =
                 self.in_flight.first_entry().filter(|entry| entry.key().0 < end)?.remove_entry();
             let arrival = self.downlink.transmit_packet(arrival, packet.get_payload_bytes());
+            let arrival = self.processor.process_packet(arrival, packet.get_payload_bytes());
             self.downlink_packets.push_back((arrival, packet));
         }
         self.downlink_packets.pop_front()

@@ -5,6 +5,7 @@ mod fuzzing;
 mod host;
 mod interface;
 mod link;
+mod loss;
 mod network;
 mod panics;
 mod parallel;
@@ -12,4 +13,5 @@ mod simulation;
 mod sockets;
 
 pub use fuzzing::{TrackingAllocator, find_mutation, mutate_bytes, mutate_json, mutate_record};
+pub use link::ProcessingTime;
 pub use simulation::{HostId, Options, Simulation, SimulationError};

@@ -1,7 +1,7 @@
 //! The operations on simulated sockets that involve hosts. Times are Unix milliseconds without skew.
 //!
-//! Each host and each socket has its own locks, so that the hosts of a parallel step rarely contend. No lock is held
-//! while another is acquired. The time, the power state and the crash count change only between steps, so relaxed
+//! Each host and each socket has its own locks, so that the hosts of a parallel step rarely contend. Only a sampler's lock
+//! is held while another is acquired. The time, the power state and the crash count change only between steps, so relaxed
 //! ordering suffices.
 
 use std::collections::BTreeMap;
@@ -21,6 +21,8 @@ use rand::{RngExt, SeedableRng};
 use crate::HostId;
 use crate::connection::{Endpoint, Packet, Segment, Socket, wake_task};
 use crate::interface::{Interface, ListenerState, Sampler};
+use crate::link::count_segments;
+use crate::loss::LossyPath;
 
 /// The bytes that a socket may have sent and its peer not yet read.
 const WINDOW_BYTES: usize = 256 << 10;
@@ -83,17 +85,28 @@ impl Network {
 
     fn send_packet(&self, now: u64, packet: Packet) {
         let source = self.get_interface(packet.destination.get_remote_host());
-        let sampler = source.sampler.as_ref().unwrap_or(&self.sampler);
-        let mut arrival = sampler.lock().rng.random_range(self.latency.clone());
+        let mut sampler = source.sampler.as_ref().unwrap_or(&self.sampler).lock();
         let mut egress = source.egress.lock();
-        arrival += egress.extra_delay;
-        arrival += egress.uplink.transmit_packet(now.max(self.now.load(Relaxed)), packet.get_payload_bytes());
+        let latency = sampler.rng.random_range(self.latency.clone()) + egress.extra_delay;
+        let path = LossyPath { loss_probability: egress.loss_probability, round_trip: latency + self.latency.end() };
+        let departure = egress.uplink.transmit_packet(now.max(self.now.load(Relaxed)), packet.get_payload_bytes());
         drop(egress);
+        let (mut arrival, has_loss) = (departure + latency, path.loss_probability > 0.0);
+        if has_loss && matches!(packet.segment, Segment::Connect { .. } | Segment::Accept) {
+            arrival += path.draw_handshake_delay(&mut sampler.rng);
+        }
         if let Ok(mut socket) = packet.destination.lock_socket() {
+            if has_loss && let Segment::Data(data) = &packet.segment {
+                arrival += socket.congestion_window.draw_write_delay(
+                    path,
+                    departure,
+                    count_segments(data.len()),
+                    &mut sampler.rng,
+                );
+            }
             arrival = arrival.max(socket.last_arrival);
             socket.last_arrival = arrival;
         }
-        let mut sampler = sampler.lock();
         (arrival, packet.destination.get_id()).hash(&mut sampler.trace);
         if let Segment::Data(data) = &packet.segment {
             // An encrypted record ends with a tag of its whole content.

@@ -16,6 +16,7 @@ use qpost_runtime::{Environment, MemoryDisk, Rng};
 use rand::SeedableRng;
 
 use crate::host::Process;
+use crate::link::ProcessingTime;
 use crate::network::Network;
 use crate::panics::detect_panic;
 use crate::parallel::run_parallel_step;
@@ -344,6 +345,17 @@ impl Simulation {
         let interface = self.network.get_interface(host);
         interface.egress.lock().uplink.bits_per_second = bits_per_second;
         interface.ingress.lock().downlink.bits_per_second = bits_per_second;
+    }
+
+    /// Loses each TCP segment that the host sends from now on with `probability`. Panics unless that is in 0..1.
+    pub fn set_host_loss(&mut self, host: HostId, probability: f64) {
+        assert!((0.0..1.0).contains(&probability), "probability is {probability}, expected 0..1");
+        self.network.get_interface(host).egress.lock().loss_probability = probability;
+    }
+
+    /// Makes the data that the host receives queue for one processor. By default it takes no time.
+    pub fn set_host_processing_time(&mut self, host: HostId, time: ProcessingTime) {
+        self.network.get_interface(host).ingress.lock().processor.time = time;
     }
 
     /// Adds `delay` to the latency of each packet that the host sends from now on.

@@ -129,7 +129,12 @@ impl<F: Fleet> Driver<'_, F> {
             Action::ServerJoin { server } => self.start_server(server, index + 1)?,
             // The server's fault plan applies the corruption.
             Action::ServerCorrupt { .. } => {}
-            Action::NetworkPartition { .. } | Action::NetworkDelay { .. } | Action::NetworkHeal => {
+            Action::NetworkPartition { .. }
+            | Action::NetworkDelay { .. }
+            | Action::NetworkHeal
+            | Action::NetworkLoss { .. }
+            | Action::NetworkDisconnect { .. }
+            | Action::NetworkStall(_) => {
                 self.fleet.apply_fault(&event.action)?;
                 // Every machine applies the event. The first client host records it, since its record survives.
                 if clients.index != Some(0) {

@@ -20,7 +20,7 @@ use crate::node::client::ClientCommand;
 use crate::node::organizer::submit_with_retries;
 use crate::node::server::FaultPlan;
 use crate::record::{Shard, TimedObservation};
-use crate::workload::{Action, Partition, Workload};
+use crate::workload::{Action, Partition, Stall, Workload};
 
 /// A client has about 20 descriptors, so a process stays below a limit of 10,000.
 const MAX_CLIENTS_PER_PROCESS: usize = 400;
@@ -39,6 +39,7 @@ pub(super) struct ProcessFleet<'a> {
     killed_servers: BTreeMap<usize, ChildHandle>,
     client_processes: Vec<ChildHandle>,
     partitions: Vec<Partition>,
+    stall: Stall,
     sender: mpsc::Sender<TimedObservation>,
     receiver: mpsc::Receiver<TimedObservation>,
     _lock: DirectoryLock,
@@ -66,6 +67,7 @@ impl<'a> ProcessFleet<'a> {
             killed_servers: BTreeMap::new(),
             client_processes: Vec::new(),
             partitions: Vec::new(),
+            stall: Stall::default(),
             sender,
             receiver,
         };
@@ -114,7 +116,12 @@ impl Fleet for ProcessFleet<'_> {
         if unix_millis > self.get_unix_millis() {
             self.killed_servers.clear();
         }
-        std::thread::sleep(Duration::from_millis(unix_millis.saturating_sub(self.get_unix_millis())));
+        while let remaining_millis @ 1.. = unix_millis.saturating_sub(self.get_unix_millis()) {
+            for (&server, child) in &mut self.servers {
+                child.set_stalled(self.stall.is_stopped(server, unix_millis - remaining_millis))?;
+            }
+            std::thread::sleep(Duration::from_millis(if self.stall.servers.is_empty() { remaining_millis } else { 1 }));
+        }
         Ok(self.receiver.try_iter().collect())
     }
 
@@ -212,6 +219,7 @@ impl Fleet for ProcessFleet<'_> {
         match action {
             Action::NetworkPartition(partition) => self.partitions.push(partition.clone()),
             Action::NetworkHeal => self.partitions.clear(),
+            Action::NetworkStall(stall) => self.stall = stall.clone(),
             _ => bail!("real processes do not support {action:?}"),
         }
         let command = ChildCommand::SetPartitions(self.partitions.clone());

@@ -29,6 +29,7 @@ pub(super) struct ChildHandle {
     reader: Option<JoinHandle<()>>,
     is_exit_expected: Arc<AtomicBool>,
     is_paused: bool,
+    is_stalled: bool,
 }
 
 impl ChildHandle {
@@ -49,7 +50,8 @@ impl ChildHandle {
             .stdout(Stdio::piped())
             .stderr(log);
         let child = command.spawn().with_context(|| format!("cannot start {}", executable.display()))?;
-        let mut handle = Self { child, reader: None, is_exit_expected: Arc::default(), is_paused: false };
+        let mut handle =
+            Self { child, reader: None, is_exit_expected: Arc::default(), is_paused: false, is_stalled: false };
         let output = handle.child.stdout.take().context("the child has no standard output")?;
         let is_exit_expected = handle.is_exit_expected.clone();
         let forward = move || forward_observations(output, &observations, &is_exit_expected, &log_path);
@@ -72,7 +74,16 @@ impl ChildHandle {
     /// Sends SIGSTOP or SIGCONT without waiting.
     pub fn set_paused(&mut self, is_paused: bool) -> Result<()> {
         self.is_paused = is_paused;
-        Ok(kill(self.get_pid(), if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT })?)
+        Ok(kill(self.get_pid(), if is_paused || self.is_stalled { Signal::SIGSTOP } else { Signal::SIGCONT })?)
+    }
+
+    /// Stops the child for a stall, or continues it unless it is paused.
+    pub fn set_stalled(&mut self, is_stalled: bool) -> Result<()> {
+        if std::mem::replace(&mut self.is_stalled, is_stalled) == is_stalled {
+            Ok(())
+        } else {
+            self.set_paused(self.is_paused)
+        }
     }
 
     /// Calls `function` while every thread of the child is stopped.

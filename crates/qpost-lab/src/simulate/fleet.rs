@@ -15,6 +15,7 @@ use qpost_runtime::{Environment, MemoryDisk, Rng};
 use qpost_server::{ServerOptions, run_server};
 use qpost_simulation::{HostId, Simulation};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
 
 use super::logging::set_log_time;
@@ -26,7 +27,7 @@ use crate::node::client::{ClientCommand, ClientNode};
 use crate::node::organizer::submit_with_retries;
 use crate::node::server::{FaultPlan, LabObserver};
 use crate::record::{Observation, TimedObservation, Timeline};
-use crate::workload::{Action, Header, Partition};
+use crate::workload::{Action, Header, Partition, Stall};
 
 const SERVER_PORT: u16 = 7400;
 const MAX_SERVER_SKEW_ROUNDS: f64 = 0.02;
@@ -37,6 +38,7 @@ const POWER_LOSS_PROBABILITY: f64 = 0.3;
 
 struct Server {
     host: HostId,
+    is_paused: bool,
     plan: Arc<Mutex<FaultPlan>>,
     shutdown: Arc<Notify>,
     /// The disk of the next start, if it is not the host's current one.
@@ -58,6 +60,11 @@ pub(super) struct SimulatedFleet {
     client_backups: BTreeMap<usize, MemoryDisk>,
     /// The partitions in force, which also apply to a joining server.
     partitions: Vec<Partition>,
+    /// The pairs of servers that never connect, and those that the workload has disconnected.
+    unconnected_pairs: Vec<[usize; 2]>,
+    disconnected_pairs: Vec<[usize; 2]>,
+    loss_per_mille: u32,
+    stall: Stall,
     /// The start of the current step.
     unix_millis: Arc<Mutex<u64>>,
     observations: Arc<Mutex<Vec<TimedObservation>>>,
@@ -106,11 +113,19 @@ impl SimulatedFleet {
             disk_copies: BTreeMap::new(),
             client_backups: BTreeMap::new(),
             partitions: Vec::new(),
+            unconnected_pairs: Vec::new(),
+            disconnected_pairs: Vec::new(),
+            loss_per_mille: 0,
+            stall: Stall::default(),
             unix_millis: Arc::new(Mutex::new(genesis_unix_millis)),
             observations: Arc::default(),
         };
         server_hosts.into_iter().for_each(|host| fleet.install_server(host));
         client_hosts.into_iter().for_each(|host| fleet.install_client(host, seed));
+        let pairs = Vec::from_iter((0..header.servers).flat_map(|high| (0..high).map(move |low| [low, high])));
+        let unconnected_count = (pairs.len() as f64 * links.unconnected_percent / 100.0).ceil() as usize;
+        fleet.unconnected_pairs = pairs.sample(&mut fleet.rng, unconnected_count).copied().collect();
+        fleet.block_partitioned_paths();
         Ok(fleet)
     }
 
@@ -136,7 +151,15 @@ impl SimulatedFleet {
         let (sink, endpoints, plan) = (self.create_sink(), self.endpoints.clone(), Arc::<Mutex<FaultPlan>>::default());
         let (shutdown, upload_mbit_per_second) = (Arc::new(Notify::new()), self.links.get_mbit_per_second(server));
         self.simulation.set_host_bandwidth(host, self.links.get_bits_per_second(server));
-        self.servers.push(Server { host, plan: plan.clone(), shutdown: shutdown.clone(), next_disk: None });
+        self.simulation.set_host_loss(host, self.links.get_loss_probability(self.loss_per_mille));
+        self.simulation.set_host_processing_time(host, self.links.get_processing_time());
+        self.servers.push(Server {
+            host,
+            is_paused: false,
+            plan: plan.clone(),
+            shutdown: shutdown.clone(),
+            next_disk: None,
+        });
         self.simulation.start_program(host, move |environment| {
             let clock = environment.clock.with_offset(-offset_millis);
             let observer = Arc::new(LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone()));
@@ -165,7 +188,21 @@ impl SimulatedFleet {
         });
     }
 
+    /// Stops the servers that are paused or stalled, and resumes the others.
+    fn update_stopped_servers(&mut self) {
+        for (index, server) in self.servers.iter().enumerate() {
+            if server.is_paused || self.stall.is_stopped(index, self.simulation.get_unix_millis()) {
+                self.simulation.pause_host(server.host);
+            } else {
+                self.simulation.resume_host(server.host);
+            }
+        }
+    }
+
     fn block_partitioned_paths(&mut self) {
+        for &[left, right] in self.unconnected_pairs.iter().chain(&self.disconnected_pairs) {
+            self.simulation.partition_hosts(&[self.servers[left].host], &[self.servers[right].host]);
+        }
         for Partition { servers, clients, one_way } in &self.partitions {
             let mut inside = self.list_hosts(|server| servers.contains(&server));
             inside.extend(clients.iter().map(|&client| self.clients[client].0));
@@ -191,6 +228,7 @@ impl Fleet for SimulatedFleet {
         let (mut observations, step_duration) = (Vec::new(), self.links.build_simulation_options().min_latency);
         while let remaining_millis @ 1.. = unix_millis.saturating_sub(self.get_unix_millis()) {
             set_log_time(self.genesis_timeline.to_workload_time(self.get_unix_millis()));
+            self.update_stopped_servers();
             self.simulation.run_for(step_duration.min(Duration::from_millis(remaining_millis)))?;
             *self.unix_millis.lock() = self.get_unix_millis();
             let step_observations = std::mem::take(&mut *self.observations.lock());
@@ -215,7 +253,8 @@ impl Fleet for SimulatedFleet {
     }
 
     fn start_server(&mut self, server: usize) -> Result<()> {
-        let Server { host, next_disk, .. } = &mut self.servers[server];
+        let Server { host, is_paused, next_disk, .. } = &mut self.servers[server];
+        *is_paused = false;
         let disk = next_disk.take().unwrap_or_else(|| self.simulation.get_disk(*host));
         self.simulation.restart_host_with_disk(*host, disk);
         Ok(())
@@ -237,12 +276,7 @@ impl Fleet for SimulatedFleet {
     }
 
     fn set_server_paused(&mut self, server: usize, is_paused: bool) -> Result<()> {
-        let host = self.servers[server].host;
-        if is_paused {
-            self.simulation.pause_host(host);
-        } else {
-            self.simulation.resume_host(host);
-        }
+        self.servers[server].is_paused = is_paused;
         Ok(())
     }
 
@@ -314,8 +348,20 @@ impl Fleet for SimulatedFleet {
             Action::NetworkHeal => {
                 self.partitions.clear();
                 self.simulation.heal_partitions();
+                self.block_partitioned_paths();
                 self.servers.iter().for_each(|server| self.simulation.set_host_delay(server.host, Duration::ZERO));
             }
+            Action::NetworkLoss { per_mille } => {
+                self.loss_per_mille = *per_mille;
+                let probability = self.links.get_loss_probability(*per_mille);
+                self.servers.iter().for_each(|server| self.simulation.set_host_loss(server.host, probability));
+            }
+            Action::NetworkDisconnect { pairs } => {
+                self.disconnected_pairs = pairs.clone();
+                self.simulation.heal_partitions();
+                self.block_partitioned_paths();
+            }
+            Action::NetworkStall(stall) => self.stall = stall.clone(),
             _ => bail!("{action:?} is not a simulated fault"),
         }
         Ok(())

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use qpost_server::Phase;
 use serde::{Deserialize, Serialize};
 
+use super::Stall;
+
 /// What a restarted server finds on its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -117,6 +119,12 @@ pub enum Action {
     NetworkDelay { servers: Vec<usize>, millis: u64 },
     /// Ends every partition and delay.
     NetworkHeal,
+    /// Simulation only: servers lose this many in 1,000 of the packets that they send, until the next such action.
+    NetworkLoss { per_mille: u32 },
+    /// Simulation only: the servers of each pair cannot reach each other, until the next such action.
+    NetworkDisconnect { pairs: Vec<[usize; 2]> },
+    /// Servers are stopped repeatedly, until the next such action.
+    NetworkStall(Stall),
     /// The organizer submits an order that sets `min_threshold` or raises `client_capacity`.
     NetworkOrder {
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -172,6 +180,8 @@ impl Action {
                 | Self::ClientBackup { .. }
                 | Self::ClientRestore { .. }
                 | Self::NetworkDelay { .. }
+                | Self::NetworkLoss { .. }
+                | Self::NetworkDisconnect { .. }
         )
     }
 }

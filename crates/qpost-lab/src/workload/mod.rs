@@ -4,6 +4,7 @@ mod event;
 mod generate;
 mod resize;
 mod scenario;
+mod stall;
 
 use std::io::{self, Write};
 
@@ -16,6 +17,7 @@ pub use self::event::{Action, Corruption, CorruptionMode, DiskState, Event, Part
 pub use self::generate::{GeneratorOptions, Load, generate_workload};
 pub(crate) use self::scenario::PHASES;
 pub use self::scenario::{Scenario, generate_scenario};
+pub use self::stall::Stall;
 use crate::json_lines::{parse_header, parse_lines, write_line};
 
 const MAX_SERVERS: usize = 10_000;
@@ -88,6 +90,17 @@ impl Header {
             }
             Action::CommitteeKill { count, .. } => {
                 ensure!(*count <= COMMITTEE_SIZE, "count is {count}, but a committee has {COMMITTEE_SIZE} members");
+            }
+            Action::NetworkLoss { per_mille } => {
+                ensure!(*per_mille <= 500, "per_mille is {per_mille}, expected 0 to 500")
+            }
+            Action::NetworkDisconnect { pairs } => servers.extend(pairs.as_flattened()),
+            Action::NetworkStall(Stall { servers: group, stop_millis, period_millis }) => {
+                ensure!(
+                    group.is_empty() || stop_millis < period_millis,
+                    "stop_millis is {stop_millis}, expected less than period_millis ({period_millis})"
+                );
+                servers.extend(group);
             }
             Action::NetworkDelay { servers: group, .. } => servers.extend(group),
             _ => {}
