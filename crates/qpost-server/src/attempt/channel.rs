@@ -45,6 +45,8 @@ impl Channel for AttemptChannel<'_> {
         self.attempt.send_message(to, step.get_name(), MessageKind::Computation, &payload);
     }
 
+    fn pull(&self, _from: ServerId) {}
+
     async fn receive(&mut self) -> Event {
         let inbox = self.attempt.inbox;
         loop {

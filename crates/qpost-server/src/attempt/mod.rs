@@ -398,14 +398,18 @@ impl<'a> Attempt<'a> {
         };
         let threshold = self.state.threshold;
         let label = (self.state.network, self.topic as u8, self.id, leader, threshold, manifest, public_inputs);
+        let Timeouts { grace, step, .. } = self.context.timeouts;
         let config = SessionConfig {
             own_id: self.context.id,
             participants: manifest.participants.clone(),
             leader,
             threshold,
             label: hash_value("attempt", &label),
-            grace: self.context.timeouts.grace,
-            step_timeout: self.context.timeouts.step,
+            member_count: self.state.members.len(),
+            quorum: self.quorum,
+            light_servers: ServerSet::default(),
+            is_robust: self.id.index > 0,
+            timeouts: qpost_mpc::Timeouts { tick: grace / 10, straggler: grace / 2, overdue: step, step },
             min_bytes_per_second: self.collect_link_rates(&manifest.participants).get_min_awaited_rate(),
         };
         let channel = AttemptChannel::new(self, manifest.participants.clone());
