@@ -11,7 +11,7 @@ use crate::code::Code;
 use crate::epoch::{Epoch, KeyHolder};
 use crate::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
 use crate::parameters::{FETCH_CELLS, Parameters, get_degree, get_input_lanes, get_threshold};
-use crate::poll::{PollTarget, Window};
+use crate::poll::{FetchHeader, PollTarget, Window};
 use crate::{ClientId, ServerId, SubmissionId};
 
 pub const ID: SubmissionId = SubmissionId { round: 17, client: ClientId(43) };
@@ -63,11 +63,17 @@ impl Fixture {
     }
 }
 
-/// Returns polls that are not in the order of their columns, and repeat one.
-pub fn list_polls() -> [(PollTarget, u64); FETCH_CELLS] {
-    [(9, 0), (2, 74), (200, 75), (5, 5624), (9, 5625), (30, 40_000)]
-        .map(|(column, row)| (PollTarget { window: Window::Recent, column }, row))
-}
+pub const SHORT_HEADER: FetchHeader =
+    FetchHeader { window: Window { start: 1000, end: 6000 }, is_upper_half: true, is_narrow: false };
+
+pub const TARGETS: [Option<PollTarget>; FETCH_CELLS] = [
+    Some(PollTarget::Cell(1000)),
+    Some(PollTarget::Cell(5999)),
+    None,
+    Some(PollTarget::IndexPage(1000)),
+    Some(PollTarget::IndexPage(5999)),
+    Some(PollTarget::Cell(3000)),
+];
 
 pub fn generate_elements(rng: &mut ChaCha8Rng, count: usize) -> Vec<Fp> {
     (0..count).map(|_| Fp::random(rng)).collect()

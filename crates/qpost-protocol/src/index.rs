@@ -2,8 +2,8 @@
 //!
 //! The first element of a stored body is a tag that only its recipient can recognize, and the last
 //! is a public stamp of the rounds in which its row was submitted. A page lists both for one column of
-//! up to [`PAGE_ROWS`] rows. Pages are not stored: a page is a selection of stored elements, so each
-//! server derives its code share of it while it scans a window. They form one more line of that window.
+//! consecutive rows. Pages are not stored: a stored cell starts with its stamp and its tag, so a server obtains its code
+//! share of a page by copying the first codewords of each row while it scans a window.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -11,22 +11,15 @@ use std::ops::{Range, RangeInclusive};
 use qpost_field::{Fp, Prf};
 
 use crate::Round;
+use crate::code::Code;
 use crate::codec::encode;
 use crate::keys::Secret;
-use crate::parameters::{BODY_ELEMENTS, WINDOW_ROWS, WINDOW_SIDE};
-use crate::window::{INDEX_LINE_START, LINE_ROWS, open_filler_stream};
+use crate::parameters::BODY_ELEMENTS;
 
 /// The index of the tag in a body.
 pub const TAG_INDEX: usize = 0;
 /// The index of the stamp in a stored body. Publishing overwrites the submitted element.
 pub const STAMP_INDEX: usize = BODY_ELEMENTS - 1;
-/// The most rows of a page. The last page of an archive window has fewer.
-pub const PAGE_ROWS: u64 = 512;
-
-const PAGES_PER_WINDOW: u64 = WINDOW_ROWS.div_ceil(PAGE_ROWS);
-/// The leading elements of a page: a tag and a stamp for each row.
-const ENTRY_ELEMENTS: usize = 2 * PAGE_ROWS as usize;
-const _: () = assert!(ENTRY_ELEMENTS + WINDOW_SIDE <= BODY_ELEMENTS, "pages must be linearly independent");
 
 /// The rounds whose tags come from one PRF stream, which makes a search cost a few cycles per tag.
 const TAG_BLOCK_ROUNDS: u64 = 256;
@@ -69,38 +62,20 @@ fn decode_stamp(stamp: Fp, plausible_rounds: &RangeInclusive<Round>) -> Option<R
     Some(newest_round.saturating_sub((1 << span_exponent) - 1)..=newest_round)
 }
 
-/// Returns the number of the page that lists `row`.
-pub fn get_page(row: u64) -> u64 {
-    row / WINDOW_ROWS * PAGES_PER_WINDOW + row % WINDOW_ROWS / PAGE_ROWS
+/// Returns the leading codewords of a row that hold its stamps and tags.
+pub fn get_entry_codewords(code: Code) -> usize {
+    2_usize.div_ceil(code.get_stripe_lanes())
 }
 
-/// Returns the rows that `page` lists. They belong to one archive window.
-pub fn get_page_rows(page: u64) -> Range<u64> {
-    let window_start = page / PAGES_PER_WINDOW * WINDOW_ROWS;
-    let start = window_start + page % PAGES_PER_WINDOW * PAGE_ROWS;
-    start..(start + PAGE_ROWS).min(window_start + WINDOW_ROWS)
+/// Returns the number of rows that a page lists.
+pub fn get_page_length(code: Code) -> u64 {
+    (code.get_group_codewords() / get_entry_codewords(code)) as u64
 }
 
-/// Returns the row of the index line that a poll names in order to read `page`.
-pub fn get_index_row(page: u64) -> u64 {
-    INDEX_LINE_START + page % LINE_ROWS
-}
-
-/// Returns the body of `index_row` before any entry is written. It is the same in every column.
-pub fn create_empty_page(index_row: u64) -> Vec<Fp> {
-    let mut body = vec![Fp::ZERO; BODY_ELEMENTS];
-    open_filler_stream(index_row).fill(&mut body[ENTRY_ELEMENTS..]);
-    body
-}
-
-/// Copies the tag and the stamp of `body`, which is stored in `row`, to the page that lists the row.
-/// It is linear, so it applies to code shares as well.
-pub fn write_entry(page_body: &mut [Fp], row: u64, body: &[Fp]) {
-    page_body[get_entry_offset(row)..][..2].copy_from_slice(&[body[TAG_INDEX], body[STAMP_INDEX]]);
-}
-
-fn get_entry_offset(row: u64) -> usize {
-    2 * (row % WINDOW_ROWS % PAGE_ROWS) as usize
+/// Returns the rows of the page that lists `row`. A poll reads those that are in its window.
+pub fn get_page_rows(code: Code, row: u64) -> Range<u64> {
+    let start = row - row % get_page_length(code);
+    start..start.saturating_add(get_page_length(code))
 }
 
 /// What a page states about one cell.
@@ -112,10 +87,18 @@ pub struct IndexEntry {
     stamp: Fp,
 }
 
-/// Returns the entries of those of `rows` that the polled window stored. `page_body` must list `rows`.
-pub fn read_entries(page_body: &[Fp], rows: Range<u64>) -> Vec<IndexEntry> {
+impl IndexEntry {
+    /// Returns the entry of `body`, which is stored in `row`. Panics unless it has [`BODY_ELEMENTS`] elements.
+    pub fn from_body(row: u64, body: &[Fp]) -> Self {
+        Self { row, tag: body[TAG_INDEX], stamp: body[STAMP_INDEX] }
+    }
+}
+
+/// Returns the entries of those of `rows` that are stored. `page` is in stored order, and must list `rows`.
+pub(crate) fn read_entries(code: Code, page: &[Fp], rows: Range<u64>) -> Vec<IndexEntry> {
+    let entry_length = get_entry_codewords(code) * code.get_stripe_lanes();
     let read_entry = |row| {
-        let &[tag, stamp] = page_body.get(get_entry_offset(row)..)?.first_chunk()?;
+        let &[stamp, tag] = page.get((row % get_page_length(code)) as usize * entry_length..)?.first_chunk()?;
         (stamp != Fp::ZERO).then_some(IndexEntry { row, tag, stamp })
     };
     rows.filter_map(read_entry).collect()
@@ -152,25 +135,7 @@ pub fn find_tagged_rows(entries: &[IndexEntry], keys: &[TagKey], plausible_round
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
-    use crate::window::{Window, get_row_digits};
-
-    #[test]
-    fn pages_partition_the_rows_and_have_distinct_digits_within_a_window() {
-        for row in 0..3 * WINDOW_ROWS {
-            assert!(get_page_rows(get_page(row)).contains(&row));
-        }
-        for page in 0..40 {
-            assert_eq!(get_page_rows(page).end, get_page_rows(page + 1).start);
-        }
-        for row_count in (0..9 * WINDOW_ROWS).step_by(997) {
-            let pages: BTreeSet<u64> = Window::Recent.get_rows(0, row_count).map(get_page).collect();
-            let digits: BTreeSet<_> = pages.iter().map(|&page| get_row_digits(get_index_row(page))).collect();
-            assert!(digits.len() == pages.len() && digits.iter().all(|digits| digits[0] == WINDOW_SIDE));
-        }
-    }
 
     #[test]
     fn stamp_covers_its_rounds_across_the_period() {
@@ -187,26 +152,21 @@ mod tests {
     #[test]
     fn only_the_rows_with_a_known_key_and_a_stamped_round_are_found() {
         let [first_key, second_key, other_key] = [1, 2, 3].map(|byte| TagKey(Secret::from_bytes([byte; 32])));
-        let mut page_body = create_empty_page(get_index_row(12));
-        let start = get_page_rows(12).start;
-        for (offset, key, round) in
-            [(0, &first_key, 255), (7, &other_key, 256), (8, &first_key, 9), (511, &second_key, 256)]
-        {
+        let cells = [(0, &first_key, 255), (7, &other_key, 256), (8, &first_key, 9), (511, &second_key, 256)];
+        let entries = cells.map(|(row, key, round)| {
             let mut body = [Fp::ONE; BODY_ELEMENTS];
             (body[TAG_INDEX], body[STAMP_INDEX]) = (key.compute_tag(round), encode_stamp(255..=256));
-            write_entry(&mut page_body, start + offset, &body);
-        }
-        let entries = read_entries(&page_body, get_page_rows(12));
-        assert_eq!(entries.len(), 4);
-        assert_eq!(find_tagged_rows(&entries, &[first_key, second_key], 0..=300), [start, start + 511]);
+            IndexEntry::from_body(row, &body)
+        });
+        assert_eq!(find_tagged_rows(&entries, &[first_key, second_key], 0..=300), [0, 511]);
     }
 
     #[test]
     fn random_and_truncated_pages_match_nothing() {
-        let keys = [TagKey(Secret::from_bytes([1; 32]))];
+        let (keys, code) = ([TagKey(Secret::from_bytes([1; 32]))], crate::fixtures::Fixture::new(10).epoch.get_code());
         for seed in 0..=u8::MAX {
             let page_body = Prf::new(&[seed; 32], b"page").take_elements(BODY_ELEMENTS - 4 * usize::from(seed));
-            let entries = read_entries(&page_body, get_page_rows(seed.into()));
+            let entries = read_entries(code, &page_body, get_page_rows(code, 100 * u64::from(seed)));
             assert!(find_tagged_rows(&entries, &keys, 0..=100_000).is_empty());
         }
     }

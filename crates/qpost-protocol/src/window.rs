@@ -1,57 +1,73 @@
-//! The ranges of dropbox rows that polls cover, and the two digits that select a row.
+//! The ranges of dropbox rows that fetches cover, and the selectors that name one row of them.
 //!
-//! A line is [`WINDOW_SIDE`] consecutive rows that start at a multiple of [`WINDOW_SIDE`]. The high
-//! digit of a row selects its line within the window, and the low digit its offset in the line.
-//! Every window has one further line, which holds its [index pages](crate::index).
+//! The *entries* of a window are its rows, and then its [index pages](crate::index). Entry `b (b - 1) / 2 + a` is named
+//! by the pair a < b. A *selector* x is nonzero at a and b only, so the sum of `x[a] x[b] entry[a, b]` over all pairs is a
+//! multiple of that entry.
 
 use std::ops::Range;
 
-use qpost_field::Prf;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::encode;
-use crate::parameters::{WINDOW_ROWS, WINDOW_SIDE};
+use crate::code::Code;
+use crate::index::get_page_length;
 
-/// The rows of a line.
-pub const LINE_ROWS: u64 = WINDOW_SIDE as u64;
-/// The first row of the index line. No stored row reaches it.
-pub const INDEX_LINE_START: u64 = (1 << 56) * LINE_ROWS;
-/// The values of the high digit: one for each line of stored rows, and one for the index line.
-pub const HIGH_DIGIT_BASE: usize = WINDOW_SIDE + 1;
+/// The length of each of the four one-hot digits from which servers compute the selector of a long window.
+pub const DIGIT_BASE: usize = 55;
+/// The most rows of a window. With their index pages they fit a selector of [`DIGIT_BASE`] squared elements.
+pub const MAX_WINDOW_ROWS: u64 = 4_200_000;
 
-/// The rows that a poll covers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Window {
-    /// The newest [`WINDOW_SIDE`] lines, of which the last may be partly stored. They include at
-    /// least the newest `WINDOW_ROWS - LINE_ROWS + 1` rows.
-    Recent,
-    /// The [`WINDOW_ROWS`] rows that start at this multiple of [`WINDOW_ROWS`].
-    Archive(u64),
+/// The rows that a fetch covers. Those that the dropbox does not store read as zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Window {
+    /// The first row.
+    pub start: u64,
+    /// The row after the last.
+    pub end: u64,
 }
 
-impl Window {
-    /// Returns the rows of the window in a dropbox that stores `first_row..row_count`.
-    pub fn get_rows(self, first_row: u64, row_count: u64) -> Range<u64> {
-        let start = match self {
-            Self::Recent => row_count.div_ceil(LINE_ROWS).saturating_sub(LINE_ROWS) * LINE_ROWS,
-            Self::Archive(index) => index.saturating_mul(WINDOW_ROWS),
-        };
-        let end = start.saturating_add(WINDOW_ROWS).min(row_count);
-        start.max(first_row).min(end)..end
+impl From<Range<u64>> for Window {
+    fn from(rows: Range<u64>) -> Self {
+        Self { start: rows.start, end: rows.end }
     }
 }
 
-/// Returns the high and the low digit of `row`, which are the same in every window.
-pub fn get_row_digits(row: u64) -> [usize; 2] {
-    let high_digit = if row < INDEX_LINE_START { (row % WINDOW_ROWS / LINE_ROWS) as usize } else { WINDOW_SIDE };
-    [high_digit, (row % LINE_ROWS) as usize]
+impl Window {
+    /// Returns whether the window has between 0 and [`MAX_WINDOW_ROWS`] rows, all below 2^48.
+    pub fn is_valid(self) -> bool {
+        self.end.checked_sub(self.start).is_some_and(|row_count| row_count <= MAX_WINDOW_ROWS) && self.end < 1 << 48
+    }
+
+    /// Returns the rows.
+    pub fn get_rows(self) -> Range<u64> {
+        self.start..self.end
+    }
+
+    /// Returns the number of rows.
+    pub fn get_row_count(self) -> u64 {
+        self.end.saturating_sub(self.start)
+    }
+
+    /// Returns the rows that are also in `rows`. The result's start never exceeds its end.
+    pub fn intersect_rows(self, rows: &Range<u64>) -> Range<u64> {
+        let start = self.start.max(rows.start);
+        start..self.end.min(rows.end).max(start)
+    }
+
+    /// Returns the entry of the index page that lists `row`, which must not precede the window.
+    pub fn get_page_entry(self, code: Code, row: u64) -> u64 {
+        self.get_row_count() + row / get_page_length(code) - self.start / get_page_length(code)
+    }
+
+    /// Returns the number of elements of a selector.
+    pub fn get_selector_length(self, code: Code) -> usize {
+        get_entry_pair(self.get_page_entry(code, self.end.saturating_sub(1).max(self.start)))[1] + 1
+    }
 }
 
-/// Returns the stream of the public body that stands in for each cell of `row` while the row is
-/// absent from a partly stored line. If absent rows counted as zero, a server could alter a poll so
-/// that the reply changes for some rows only.
-pub fn open_filler_stream(row: u64) -> Prf {
-    Prf::new(&[0; 32], &encode(&("filler body", row)))
+/// Returns the indices a < b at which the selector of `entry` is nonzero.
+pub fn get_entry_pair(entry: u64) -> [usize; 2] {
+    let high_index = (8 * entry + 1).isqrt().div_ceil(2);
+    [(entry - high_index * (high_index - 1) / 2) as usize, high_index as usize]
 }
 
 #[cfg(test)]
@@ -59,18 +75,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn recent_window_has_at_most_75_lines() {
-        assert_eq!(Window::Recent.get_rows(0, 0), 0..0);
-        assert_eq!(Window::Recent.get_rows(3, 100), 3..100);
-        assert_eq!(Window::Recent.get_rows(0, 5625), 0..5625);
-        assert_eq!(Window::Recent.get_rows(0, 5626), 75..5626);
+    fn entries_enumerate_all_pairs_in_order() {
+        let pairs = (1..DIGIT_BASE * DIGIT_BASE).flat_map(|high| (0..high).map(move |low| [low, high]));
+        assert!((0..).zip(pairs).all(|(entry, pair)| get_entry_pair(entry) == pair));
     }
 
     #[test]
-    fn archive_window_is_clamped_to_the_stored_rows() {
-        assert_eq!(Window::Archive(1).get_rows(0, 20_000), 5625..11_250);
-        assert_eq!(Window::Archive(1).get_rows(6000, 7000), 6000..7000);
-        assert!(Window::Archive(0).get_rows(6000, 7000).is_empty());
-        assert!(Window::Archive(u64::MAX).get_rows(0, 7000).is_empty());
+    fn reversed_and_oversized_windows_are_invalid() {
+        assert!(Window::from(5..5).is_valid() && Window::from(5..5 + MAX_WINDOW_ROWS).is_valid());
+        assert!(!Window { start: 5, end: 4 }.is_valid() && !Window::from(5..6 + MAX_WINDOW_ROWS).is_valid());
+        assert!(!Window::from(u64::MAX..u64::MAX).is_valid());
     }
 }

@@ -10,7 +10,7 @@ use crate::chain::{ChainPosition, EpochProof};
 use crate::inquiry::Inquiry;
 use crate::keys::Signed;
 use crate::poll::FetchUpload;
-use crate::reply::{PaddedReply, ReplyEncoding};
+use crate::reply::{MailboxReply, PollReply};
 use crate::restart::{ServerReport, SurveyPermit};
 use crate::submission::{EntryShare, ShareDigest, SubmissionUpload};
 use crate::{ClientId, Round};
@@ -72,7 +72,7 @@ pub enum Request {
         /// The rounds of earlier submissions, real or dummy, whose outcome the client lacks.
         queries: Vec<Round>,
     },
-    /// To the gateway, before the round's deadline. After the deadline the gateway sends
+    /// To one of the [gateways](crate::poll::list_gateways), before the round's deadline. After the deadline it sends
     /// [`Response::Polls`] and one or two [`Response::Mailbox`], unless the servers fail.
     Fetch {
         /// The number of the epoch among whose key holders the polls are shared.
@@ -81,8 +81,6 @@ pub enum Request {
         round: Round,
         /// The polls.
         upload: FetchUpload,
-        /// How the gateway passes on the replies.
-        encoding: ReplyEncoding,
     },
     /// The answer is [`Response::Epoch`].
     GetEpoch {
@@ -141,14 +139,14 @@ pub enum Response {
         /// The round of the fetch.
         round: Round,
         /// The padded mailbox.
-        reply: PaddedReply,
+        reply: MailboxReply,
     },
     /// The cells that the client polled.
     Polls {
         /// The round of the fetch.
         round: Round,
         /// The padded cells.
-        reply: PaddedReply,
+        reply: PollReply,
     },
     /// The latest certified epoch, or a page of the links before it.
     Epoch {

@@ -1,175 +1,165 @@
-use qpost_field::PackedDealer;
+use qpost_field::{Matrix, PackedDealer, get_lane_point};
 
 use super::*;
-use crate::codec::decode;
-use crate::fixtures::{Fixture, ID, generate_elements, list_polls, mutate_bytes};
-use crate::parameters::BODY_ELEMENTS;
-use crate::poll::{FetchSecrets, split_fetch};
-use crate::position::{Position, compute_checksum};
+use crate::codec::{decode, encode};
+use crate::fixtures::{Fixture, ID, SHORT_HEADER, generate_elements, mutate_bytes};
+use crate::input::Packing;
+use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS};
+use crate::poll::{FetchHeader, FetchSecrets, FetchUpload, PollTarget, split_fetch};
 
-const SERVER_COUNT: usize = 20;
-const THRESHOLD: usize = 4;
-const MAILBOX_FORMAT: ReplyFormat =
-    ReplyFormat { kind: ReplyKind::Mailbox { version: 3, first_row: 0 }, degree: 6, lanes: 3 };
-const POLL_FORMAT: ReplyFormat = ReplyFormat { kind: ReplyKind::Polls, degree: 15, lanes: 12 };
+const MAILBOX_FORMAT: MailboxFormat = MailboxFormat { version: 3, first_row: 0, commit_round: 9, degree: 6, lanes: 3 };
 
 struct Exchange {
     fixture: Fixture,
+    upload: FetchUpload,
     secrets: FetchSecrets,
+    bodies: [Vec<Fp>; FETCH_CELLS],
 }
 
 impl Exchange {
-    fn new() -> Self {
-        let mut fixture = Fixture::new(SERVER_COUNT);
-        let (_, secrets) = split_fetch(&fixture.epoch, ID, &fixture.keys, &list_polls(), &mut fixture.rng);
-        Self { fixture, secrets }
+    fn new(holder_count: usize, is_narrow: bool) -> Self {
+        let (mut fixture, header) = (Fixture::new(holder_count), FetchHeader { is_narrow, ..SHORT_HEADER });
+        let targets = [Some(PollTarget::Cell(header.window.start)); FETCH_CELLS];
+        let (upload, secrets) = split_fetch(&fixture.epoch, ID, &fixture.keys, header, &targets, &mut fixture.rng);
+        let bodies = std::array::from_fn(|_| generate_elements(&mut fixture.rng, BODY_ELEMENTS));
+        Self { fixture, upload, secrets, bodies }
     }
 
-    /// Shares and pads `values`. The first `liar_count` servers authenticate a wrong share.
-    fn share_values(&mut self, format: ReplyFormat, values: &[Fp], liar_count: usize) -> Vec<Vec<Fp>> {
-        let fixture = &mut self.fixture;
-        let values = format.get_packing().unwrap().pack_elements(values);
-        let random_shares = Matrix::from_fn(THRESHOLD, values.column_count(), |_, _| Fp::random(&mut fixture.rng));
-        let points = fixture.list_points();
-        let shares = PackedDealer::new(format.lanes, &points[..THRESHOLD], &points).deal(&values, &random_shares);
-        let targets = list_polls().map(|poll| poll.0);
-        let fetch = FetchShare { nonce: self.secrets.nonce, targets, digit_shares: vec![] };
+    /// Returns every holder's shares of random polynomials of `degree` that have `secrets` from `first_lane`.
+    fn deal_secrets(&mut self, secrets: &Matrix, first_lane: usize, degree: usize) -> Matrix {
+        let (points, random_count) = (self.fixture.list_points(), degree + 1 - secrets.row_count());
+        let random_shares = Matrix::from_fn(random_count, secrets.column_count(), |_, _| Fp::random(&mut self.fixture.rng));
+        let lane_points = Vec::from_iter((first_lane..first_lane + secrets.row_count()).map(get_lane_point));
+        PackedDealer::from_lane_points(&lane_points, &points[..random_count], &points).deal(secrets, &random_shares)
+    }
+
+    fn label_shares(&self, shares: impl IntoIterator<Item = Vec<Fp>>) -> PaddedShares {
+        self.fixture.epoch.holders.iter().map(|holder| holder.id).zip(shares).collect()
+    }
+
+    fn share_bodies(&mut self) -> PaddedShares {
+        let context @ crate::poll::FetchContext { scheme, header, .. } = self.secrets.context;
+        let (mut shares, stripe_lanes) = (vec![Vec::new(); scheme.holder_count], scheme.code.get_stripe_lanes());
+        for batch in scheme.list_batches(&header) {
+            let secrets = Matrix::from_fn(batch.lanes.len(), scheme.code.get_group_codewords(), |lane, codeword| {
+                let (poll, index) = (batch.polls.start + lane / stripe_lanes, codeword * stripe_lanes + lane % stripe_lanes);
+                let factors = self.secrets.polls[poll].as_ref().unwrap().factors;
+                self.bodies[poll][(index + BODY_ELEMENTS - 1) % BODY_ELEMENTS] * factors[0] * factors[1]
+            });
+            let dealt = self.deal_secrets(&secrets, batch.lanes.start, scheme.get_reply_quorum(header.is_narrow) - 1);
+            shares.iter_mut().zip(dealt.iter_rows()).for_each(|(share, row)| share.extend(row));
+        }
+        shares.iter_mut().zip(&self.fixture.keys).for_each(|(share, key)| pad_poll_share(key, &context, share));
+        self.label_shares(shares)
+    }
+
+    /// Returns the gateway's outcome, and whether the client reads all bodies.
+    fn relay_polls(&self, shares: &PaddedShares) -> (PollOutcome, bool) {
+        let Fixture { epoch, keys, .. } = &self.fixture;
+        let bytes = encode(&PollReply::from_shares(epoch, &self.upload, shares));
+        assert_eq!(bytes.len(), encode(&PollReply::from_outcome(epoch, PollOutcome::Deferred)).len());
+        let reply: PollReply = decode(&bytes).unwrap();
+        let expected = self.bodies.clone().map(|body| Some(Polled::Cell(body)));
+        (reply.outcome, self.secrets.open_polls(epoch, keys, &reply) == Some(expected))
+    }
+
+    /// Returns a mailbox and its reply, in which the first `wrong_count` servers authenticate a wrong share.
+    fn relay_mailbox(&mut self, wrong_count: usize, missing_count: usize) -> (Vec<Fp>, MailboxReply) {
+        let sums = generate_elements(&mut self.fixture.rng, MAILBOX_ELEMENTS);
+        let packing = Packing { segment_count: 1, segment_length: MAILBOX_ELEMENTS, lanes: MAILBOX_FORMAT.lanes };
+        let shares = self.deal_secrets(&packing.pack_elements(&sums), 0, MAILBOX_FORMAT.degree);
         let pad_share = |(index, key)| {
             let mut share = shares.row(index).to_vec();
-            share[index] += Fp::new((index < liar_count).into());
-            pad_reply_share(key, &fetch, ID, format, &mut share);
+            share[index] += Fp::new((index < wrong_count).into());
+            pad_mailbox_share(key, &self.secrets.context, MAILBOX_FORMAT, &mut share);
             share
         };
-        fixture.keys.iter().enumerate().map(pad_share).collect()
+        let keys = &self.fixture.keys[..self.fixture.keys.len() - missing_count];
+        let shares = self.label_shares(keys.iter().enumerate().map(pad_share));
+        (sums, MailboxReply::from_shares(&self.fixture.epoch, MAILBOX_FORMAT, &shares).unwrap())
     }
 
-    /// Pairs `shares` with the first servers, in descending order.
-    fn label_shares<'a>(&self, shares: &'a [Vec<Fp>]) -> Vec<(ServerId, &'a [Fp])> {
-        self.fixture.epoch.holders.iter().zip(shares).map(|(holder, share)| (holder.id, &share[..])).rev().collect()
-    }
-
-    fn open_mailbox(&self, reply: &PaddedReply) -> Option<Vec<Fp>> {
+    fn open_mailbox(&self, reply: &MailboxReply) -> Option<Vec<Fp>> {
         self.secrets.open_mailbox(&self.fixture.epoch, &self.fixture.keys, reply)
     }
+}
 
-    fn open_polls(&self, reply: &PaddedReply) -> Vec<Option<Vec<Fp>>> {
-        self.secrets.open_polls(&self.fixture.epoch, &self.fixture.keys, reply)
-    }
-
-    fn correct_shares(&self, format: ReplyFormat, shares: &[Vec<Fp>]) -> Option<(PaddedReply, usize)> {
-        let reply = concatenate_reply(format, &self.label_shares(shares))?;
-        self.secrets.correct_reply(&self.fixture.epoch, &self.fixture.keys, &reply)
-    }
-
-    /// Returns the scaled cells of a poll reply, and their bodies.
-    fn generate_cells(&mut self) -> (Vec<Fp>, Vec<Option<Vec<Fp>>>) {
-        let (mut cells, mut bodies) = (vec![vec![]; FETCH_CELLS], Vec::new());
-        for poll in &self.secrets.polls {
-            let body = generate_elements(&mut self.fixture.rng, BODY_ELEMENTS);
-            let checksum = compute_checksum(Position { row: poll.row, column: poll.column }, 256, &body);
-            let scale = poll.inverse_scale.inverse().unwrap();
-            cells[poll.wire_index] = body.iter().chain(&checksum).map(|&element| element * scale).collect();
-            bodies.push(Some(body));
+#[test]
+fn gateway_corrects_up_to_half_of_the_surplus_shares() {
+    for (holder_count, is_narrow, missing_count, max_wrong_count) in
+        [(10, false, 0, 2), (10, false, 2, 1), (500, false, 0, 79), (500, false, 100, 29), (500, true, 0, 103)]
+    {
+        let mut exchange = Exchange::new(holder_count, is_narrow);
+        let mut shares: PaddedShares = exchange.share_bodies().into_iter().skip(missing_count).collect();
+        assert_eq!(exchange.relay_polls(&shares), (PollOutcome::Decoded { wrong_count: 0 }, true));
+        for (index, share) in shares.values_mut().rev().step_by(2).take(max_wrong_count).enumerate() {
+            share[index] += Fp::ONE;
         }
-        (cells.concat(), bodies)
-    }
-
-    /// Returns an empty mailbox, and one without any redundancy, as after an overflow.
-    fn list_mailboxes(&mut self) -> [Vec<Fp>; 2] {
-        [vec![Fp::ZERO; MAILBOX_ELEMENTS], generate_elements(&mut self.fixture.rng, MAILBOX_ELEMENTS)]
+        assert_eq!(exchange.relay_polls(&shares), (PollOutcome::Decoded { wrong_count: max_wrong_count }, true));
+        *shares.values_mut().next().unwrap().last_mut().unwrap() += Fp::ONE;
+        assert_eq!(exchange.relay_polls(&shares), (PollOutcome::Undecodable, false));
     }
 }
 
 #[test]
-fn mailbox_opens_only_with_threshold_surplus_servers() {
-    let mut exchange = Exchange::new();
-    for mailbox in exchange.list_mailboxes() {
-        let shares = exchange.share_values(MAILBOX_FORMAT, &mailbox, 0);
-        assert_eq!(combine_reply(MAILBOX_FORMAT, &exchange.label_shares(&shares[..6])), None);
-        for server_count in [7, 10, 11, 20] {
-            let reply = combine_reply(MAILBOX_FORMAT, &exchange.label_shares(&shares[..server_count])).unwrap();
-            assert_eq!(exchange.open_mailbox(&reply), (server_count >= 11).then(|| mailbox.clone()));
-            assert_eq!(exchange.open_polls(&reply), vec![None; FETCH_CELLS]);
+fn errors_that_decode_to_another_codeword_cause_a_narrow_fetch_which_corrects_them() {
+    for (is_narrow, expected_wrong_count) in [(false, 59), (true, 100)] {
+        let mut exchange = Exchange::new(500, is_narrow);
+        let (mut shares, points) = (exchange.share_bodies(), exchange.fixture.list_points());
+        let roots = &points[100..][..exchange.secrets.context.scheme.get_reply_quorum(is_narrow) - 1];
+        for (share, &point) in shares.values_mut().zip(&points[..100]) {
+            share[0] += roots.iter().fold(Fp::ONE, |product, &root| product * (point - root));
         }
+        let (outcome, is_read) = exchange.relay_polls(&shares);
+        assert_eq!((outcome, is_read), (PollOutcome::Decoded { wrong_count: expected_wrong_count }, is_narrow));
+        assert!(outcome.needs_narrow_fetch(&exchange.fixture.epoch));
+        assert!(!PollOutcome::Decoded { wrong_count: 58 }.needs_narrow_fetch(&exchange.fixture.epoch));
     }
 }
 
 #[test]
-fn mailbox_altered_by_the_gateway_or_by_servers_never_opens() {
-    let mut exchange = Exchange::new();
-    for mailbox in exchange.list_mailboxes() {
-        let shares = exchange.share_values(MAILBOX_FORMAT, &mailbox, 0);
-        let reply = combine_reply(MAILBOX_FORMAT, &exchange.label_shares(&shares[..11])).unwrap();
-        for index in (0..reply.values.len()).rev().step_by(29) {
-            let mut altered = reply.clone();
-            altered.values[index] += Fp::ONE;
-            assert_eq!(exchange.open_mailbox(&altered), None);
-        }
-        for liar_count in 1..=THRESHOLD {
-            let shares = exchange.share_values(MAILBOX_FORMAT, &mailbox, liar_count);
-            let reply = combine_reply(MAILBOX_FORMAT, &exchange.label_shares(&shares[..11])).unwrap();
-            assert_eq!(exchange.open_mailbox(&reply), None);
-        }
+fn client_sends_exactly_as_many_syndromes_as_the_code_has() {
+    for (is_narrow, expected_count) in [(false, 158), (true, 206)] {
+        let values = &Exchange::new(500, is_narrow).upload.pad_syndromes.values;
+        assert_eq!(values.iter().filter(|&&value| value != Fp::ZERO).count(), expected_count);
     }
 }
 
 #[test]
-fn raw_mailbox_shifted_by_a_codeword_is_refused() {
-    let mut exchange = Exchange::new();
-    let mut shares = exchange.share_values(MAILBOX_FORMAT, &[Fp::ZERO; MAILBOX_ELEMENTS], 0);
-    shares.iter_mut().for_each(|share| share[0] += Fp::ONE);
-    assert_eq!(exchange.correct_shares(MAILBOX_FORMAT, &shares), None);
-}
-
-#[test]
-fn raw_replies_open_despite_lying_servers() {
-    let mut exchange = Exchange::new();
-    let ([_, mailbox], (cells, bodies)) = (exchange.list_mailboxes(), exchange.generate_cells());
-    for liar_count in 0..=THRESHOLD {
-        let mut shares = exchange.share_values(MAILBOX_FORMAT, &mailbox, liar_count);
-        *shares[19].last_mut().unwrap() += Fp::ONE;
-        let (reply, wrong_count) = exchange.correct_shares(MAILBOX_FORMAT, &shares).unwrap();
-        assert_eq!((exchange.open_mailbox(&reply).as_ref(), wrong_count), (Some(&mailbox), liar_count + 1));
-
-        let shares = exchange.share_values(POLL_FORMAT, &cells, liar_count);
-        let corrected = exchange.correct_shares(POLL_FORMAT, &shares);
-        let opened = corrected.map(|(reply, wrong_count)| (exchange.open_polls(&reply), wrong_count));
-        assert_eq!(opened, (liar_count <= 2).then(|| (bodies.clone(), liar_count)));
+fn mailbox_opens_with_one_size_despite_a_fifth_of_wrong_or_missing_shares() {
+    let mut exchange = Exchange::new(20, false);
+    let size = encode(&exchange.relay_mailbox(0, 0).1).len();
+    for (wrong_count, missing_count, is_open) in
+        [(0, 0, true), (4, 0, true), (4, 5, true), (0, 9, true), (0, 10, false), (1, 9, false), (0, 20, false)]
+    {
+        let (sums, reply) = exchange.relay_mailbox(wrong_count, missing_count);
+        assert_eq!(encode(&reply).len(), size);
+        assert!(exchange.open_mailbox(&reply) == is_open.then_some(sums), "{wrong_count} and {missing_count}");
     }
 }
 
 #[test]
-fn altered_cell_fails_alone() {
-    let mut exchange = Exchange::new();
-    let (cells, mut expected) = exchange.generate_cells();
-    let shares = exchange.share_values(POLL_FORMAT, &cells, 0);
-    let mut reply = combine_reply(POLL_FORMAT, &exchange.label_shares(&shares[..17])).unwrap();
-    assert!(reply.values.iter().zip(&cells).all(|(padded, value)| padded != value));
-    assert_eq!(exchange.open_polls(&reply), expected);
-    assert_eq!(exchange.open_mailbox(&reply), None);
-    reply.values[exchange.secrets.polls[2].wire_index * STORED_CELL_ELEMENTS] += Fp::ONE;
-    expected[2] = None;
-    assert_eq!(exchange.open_polls(&reply), expected);
+fn gateway_can_neither_add_a_codeword_to_a_mailbox_nor_change_its_version() {
+    let mut exchange = Exchange::new(20, false);
+    let (_, mut reply) = exchange.relay_mailbox(0, 0);
+    let format = MailboxFormat { version: 4, ..MAILBOX_FORMAT };
+    assert!(exchange.open_mailbox(&MailboxReply { format, ..reply.clone() }).is_none());
+    reply.values.chunks_mut(MAILBOX_FORMAT.get_share_length().unwrap()).for_each(|share| share[0] += Fp::ONE);
+    assert!(exchange.open_mailbox(&reply).is_none());
 }
 
 #[test]
-fn reply_with_a_mutated_header_never_opens() {
-    let mut exchange = Exchange::new();
-    let [_, mailbox] = exchange.list_mailboxes();
-    let shares = exchange.share_values(MAILBOX_FORMAT, &mailbox, 0);
-    for encode_reply in [combine_reply, concatenate_reply] {
-        let reply = encode_reply(MAILBOX_FORMAT, &exchange.label_shares(&shares[..11])).unwrap();
-        let header = encode(&(reply.format, reply.encoding, &reply.servers));
-        let rng = &mut exchange.fixture.rng;
-        let mut headers: Vec<_> = (0..1000).filter_map(|_| decode(&mutate_bytes(rng, header.clone())).ok()).collect();
-        for (degree, lanes) in [(usize::MAX, usize::MAX), (6, 0), (6, 8), (6, 3)] {
-            headers.push((ReplyFormat { degree, lanes, ..MAILBOX_FORMAT }, reply.encoding, reply.servers.clone()));
-        }
-        for (format, encoding, servers) in headers {
-            let altered = PaddedReply { format, encoding, servers, values: reply.values.clone() };
-            let corrected = exchange.secrets.correct_reply(&exchange.fixture.epoch, &exchange.fixture.keys, &altered);
-            let opened = exchange.open_mailbox(corrected.as_ref().map_or(&altered, |(reply, _)| reply));
-            assert_eq!(opened.as_ref(), (altered == reply).then_some(&mailbox));
+fn mutated_replies_cause_no_panic_and_no_wrong_mailbox() {
+    let mut exchange = Exchange::new(20, false);
+    let ((sums, mailbox), shares) = (exchange.relay_mailbox(0, 0), exchange.share_bodies());
+    let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, &shares);
+    for _ in 0..300 {
+        // The first bytes hold the lengths, the format and the servers.
+        let mut mutate_prefix = |bytes: Vec<u8>| [mutate_bytes(&mut exchange.fixture.rng, bytes[..12].to_vec()), bytes[12..].to_vec()].concat();
+        let (mailbox, polls) = (decode(&mutate_prefix(encode(&mailbox))), decode(&mutate_prefix(encode(&polls))));
+        assert!(mailbox.ok().and_then(|reply| exchange.open_mailbox(&reply)).is_none_or(|opened| opened == sums));
+        if let Ok(reply) = polls {
+            exchange.secrets.open_polls(&exchange.fixture.epoch, &exchange.fixture.keys, &reply);
         }
     }
 }

@@ -1,0 +1,224 @@
+//! A fetch on its way from the client, through its gateway, to the key holders.
+
+mod gateways;
+mod scheme;
+#[cfg(test)]
+mod tests;
+
+use qpost_field::{Elements, Fp};
+use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+
+pub use self::gateways::list_gateways;
+pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch};
+use crate::SubmissionId;
+use crate::epoch::Epoch;
+use crate::input::{InputSharing, generate_nonce};
+pub use crate::input::{NONCE_ELEMENTS, Nonce};
+use crate::keys::LinkKey;
+use crate::parameters::FETCH_CELLS;
+use crate::reply::PadSyndromes;
+pub use crate::window::Window;
+use crate::window::{DIGIT_BASE, get_entry_pair};
+
+/// 31 bits. A holder verifies one part per client, candidate gateway and attempt. A right guess gives that holder a
+/// wrong share, which any client can do to its own fetch, and whose effect does not depend on the polled row.
+pub const FETCH_MAC_ELEMENTS: usize = 1;
+
+/// What one poll reads from its column. It is secret.
+#[derive(Clone, Copy, PartialEq, Eq, Zeroize)]
+pub enum PollTarget {
+    /// The cell in this row.
+    Cell(u64),
+    /// The index page that lists this row.
+    IndexPage(u64),
+}
+
+/// Everything to which the MACs of a fetch and the pads of its replies are bound. It is public.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct FetchContext {
+    /// The round and the client.
+    pub id: SubmissionId,
+    /// Makes the PRF streams unique.
+    pub nonce: Nonce,
+    /// The parameters of the client's epoch.
+    pub scheme: FetchScheme,
+    /// The client's choices.
+    pub header: FetchHeader,
+}
+
+/// What a client sends to its gateway. Its size depends only on the epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchUpload {
+    nonce: Nonce,
+    #[serde(with = "fixed_width_header")]
+    header: FetchHeader,
+    pub(crate) pad_syndromes: PadSyndromes,
+    /// The envelopes, and then zeros.
+    #[serde(with = "qpost_field::dense")]
+    envelopes: Elements,
+}
+
+/// What a gateway forwards to one key holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchPart {
+    nonce: Nonce,
+    header: FetchHeader,
+    #[serde(with = "qpost_field::dense")]
+    envelope: Elements,
+}
+
+/// A key holder's authenticated view of a fetch. A malicious client can give holders different views.
+#[derive(Clone)]
+pub struct FetchShare {
+    /// The public part.
+    pub context: FetchContext,
+    /// One share for each of the [input rows](FetchScheme::get_input_rows).
+    pub shares: Vec<Fp>,
+}
+
+/// What a client keeps in order to open the replies to a fetch.
+#[derive(Clone, Zeroize, ZeroizeOnDrop)]
+pub struct FetchSecrets {
+    #[zeroize(skip)]
+    pub(crate) context: FetchContext,
+    /// The key of the random combination in which wrong shares of a mailbox are located.
+    pub(crate) challenge_key: [u8; 32],
+    pub(crate) polls: [Option<PollSecret>; FETCH_CELLS],
+}
+
+#[derive(Clone, Zeroize)]
+pub(crate) struct PollSecret {
+    pub target: PollTarget,
+    /// The two nonzero elements of the selector.
+    pub factors: [Fp; 2],
+}
+
+impl PollSecret {
+    /// Writes the selector, or its digits, to the zeros in `elements`.
+    fn write_selector(&self, scheme: &FetchScheme, window: Window, elements: &mut [Fp]) {
+        let (PollTarget::Cell(row) | PollTarget::IndexPage(row)) = self.target;
+        assert!(window.get_rows().contains(&row), "the row of a target must be in header.window");
+        let entry = match self.target {
+            PollTarget::Cell(_) => row - window.start,
+            PollTarget::IndexPage(_) => window.get_page_entry(scheme.code, row),
+        };
+        for (term, (index, factor)) in get_entry_pair(entry).into_iter().zip(self.factors).enumerate() {
+            if scheme.is_long(window) {
+                elements[2 * term * DIGIT_BASE + index / DIGIT_BASE] = factor;
+                elements[(2 * term + 1) * DIGIT_BASE + index % DIGIT_BASE] = Fp::ONE;
+            } else {
+                elements[index] = factor;
+            }
+        }
+    }
+}
+
+fn describe_sharing(epoch: &Epoch, id: SubmissionId, row_count: usize) -> InputSharing<'_> {
+    InputSharing { epoch, id, domain: "fetch", mac_length: FETCH_MAC_ELEMENTS, lanes: epoch.input_lanes, row_count }
+}
+
+/// Shares one poll for each column of `header` among the key holders. A target of `None` is a dummy.
+///
+/// Each selector is scaled by secret factors, so an altered reply is a uniformly random one. Panics unless
+/// `header.window` is valid and contains the row of each target, and `keys` is parallel to `epoch.holders`.
+pub fn split_fetch(
+    epoch: &Epoch,
+    id: SubmissionId,
+    keys: &[LinkKey],
+    header: FetchHeader,
+    targets: &[Option<PollTarget>; FETCH_CELLS],
+    rng: &mut impl CryptoRng,
+) -> (FetchUpload, FetchSecrets) {
+    assert!(header.window.is_valid(), "header.window {:?} is invalid", header.window);
+    let context = FetchContext { id, nonce: generate_nonce(rng), scheme: FetchScheme::from_epoch(epoch), header };
+    let polls = targets.map(|target| {
+        let factors = std::array::from_fn(|_| Fp::random_nonzero(rng));
+        target.map(|target| PollSecret { target, factors })
+    });
+    let packing = context.scheme.get_packing(header.window);
+    let poll_length = packing.segment_count * packing.segment_length / FETCH_CELLS;
+    let mut elements = Zeroizing::new(vec![Fp::ZERO; FETCH_CELLS * poll_length]);
+    for (poll, elements) in polls.iter().zip(elements.chunks_mut(poll_length)) {
+        poll.iter().for_each(|poll| poll.write_selector(&context.scheme, header.window, elements));
+    }
+    let upload = FetchUpload::new(epoch, &context, keys, &elements, rng.random());
+    (upload, FetchSecrets { context, challenge_key: rng.random(), polls })
+}
+
+impl FetchSecrets {
+    /// Returns the public part of the fetch.
+    pub fn get_context(&self) -> &FetchContext {
+        &self.context
+    }
+}
+
+impl FetchUpload {
+    /// Shares `elements`: for each poll its selector, or its digits if the window is long.
+    ///
+    /// `context.nonce` must be fresh, and `challenge_seed` secret. Panics if `elements` or `keys` has a wrong length.
+    pub fn new(
+        epoch: &Epoch,
+        context: &FetchContext,
+        keys: &[LinkKey],
+        elements: &[Fp],
+        challenge_seed: [u8; 32],
+    ) -> Self {
+        let FetchContext { id, nonce, scheme, header } = *context;
+        let secrets = Zeroizing::new(scheme.get_packing(header.window).pack_elements(elements));
+        let sharing = describe_sharing(epoch, id, secrets.column_count());
+        let mut envelopes = sharing.seal_envelopes(keys, &nonce, context, &secrets);
+        envelopes.resize(describe_sharing(epoch, id, scheme.get_max_input_rows()).get_total_length(), Fp::ZERO);
+        let pad_syndromes = PadSyndromes::new(epoch, context, keys, challenge_seed);
+        Self { nonce, header, pad_syndromes, envelopes: envelopes.into() }
+    }
+
+    /// Returns whether the lengths are right and the window is valid.
+    pub fn is_well_formed(&self, epoch: &Epoch, id: SubmissionId) -> bool {
+        let scheme = FetchScheme::from_epoch(epoch);
+        self.envelopes.len() == describe_sharing(epoch, id, scheme.get_max_input_rows()).get_total_length()
+            && self.header.window.is_valid()
+            && self.pad_syndromes.is_well_formed(&scheme)
+    }
+
+    /// Returns the client's public choices.
+    pub fn get_header(&self) -> FetchHeader {
+        self.header
+    }
+
+    /// Returns the part of one holder, without the padding. Unless the upload is well formed, the part may not open.
+    pub fn get_part(&self, epoch: &Epoch, id: SubmissionId, holder_index: usize) -> FetchPart {
+        let row_count = FetchScheme::from_epoch(epoch).get_input_rows(self.header.window);
+        let envelope = self.envelopes.get(describe_sharing(epoch, id, row_count).get_envelope_range(holder_index));
+        FetchPart { nonce: self.nonce, header: self.header, envelope: envelope.unwrap_or_default().to_vec().into() }
+    }
+}
+
+impl FetchPart {
+    /// Verifies the window and the MAC, and decrypts the holder's share.
+    pub fn open_part(&self, epoch: &Epoch, id: SubmissionId, holder_index: usize, key: &LinkKey) -> Option<FetchShare> {
+        let (nonce, header, scheme) = (self.nonce, self.header, FetchScheme::from_epoch(epoch));
+        let context = header.window.is_valid().then_some(FetchContext { id, nonce, scheme, header })?;
+        let sharing = describe_sharing(epoch, id, scheme.get_input_rows(header.window));
+        Some(FetchShare { context, shares: sharing.open_envelope(holder_index, key, &nonce, &context, &self.envelope)? })
+    }
+}
+
+/// Encodes the rows of a header in 8 bytes each, so that the size of an upload does not depend on them.
+mod fixed_width_header {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{FetchHeader, Window};
+
+    pub fn serialize<S: Serializer>(header: &FetchHeader, serializer: S) -> Result<S::Ok, S::Error> {
+        let FetchHeader { window, is_upper_half, is_narrow } = header;
+        (window.start.to_le_bytes(), window.end.to_le_bytes(), is_upper_half, is_narrow).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<FetchHeader, D::Error> {
+        let (start, end, is_upper_half, is_narrow) = Deserialize::deserialize(deserializer)?;
+        let window = Window { start: u64::from_le_bytes(start), end: u64::from_le_bytes(end) };
+        Ok(FetchHeader { window, is_upper_half, is_narrow })
+    }
+}

@@ -1,0 +1,163 @@
+//! The public part of a fetch, and the dimensions that follow from it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::code::Code;
+use crate::epoch::Epoch;
+use crate::index::get_page_length;
+use crate::input::Packing;
+use crate::parameters::{FETCH_CELLS, get_degree};
+use crate::window::{DIGIT_BASE, Window};
+
+/// The elements of a poll on a long window: the digits u, v, u' and v' of the selector u ⊗ v + u' ⊗ v'.
+pub const LONG_POLL_ELEMENTS: usize = 4 * DIGIT_BASE;
+
+/// What a client chooses in public. It must not depend on the client's mail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FetchHeader {
+    /// The rows that every poll covers.
+    pub window: Window,
+    /// Whether the polls read the last [`FETCH_CELLS`] columns instead of the first.
+    pub is_upper_half: bool,
+    /// Whether a batch has so few columns that the gateway corrects t wrong shares. It costs up to six times as much.
+    pub is_narrow: bool,
+}
+
+impl FetchHeader {
+    /// Returns the column of each poll.
+    pub fn get_columns(&self) -> Range<usize> {
+        let first_column = usize::from(self.is_upper_half) * FETCH_CELLS;
+        first_column..first_column + FETCH_CELLS
+    }
+}
+
+/// The parameters of an epoch on which its fetches depend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct FetchScheme {
+    /// t, the privacy threshold.
+    pub threshold: usize,
+    /// The dropbox code in which the fetches are answered.
+    pub code: Code,
+    /// The lanes of a client's sharing.
+    pub input_lanes: usize,
+    /// The number of key holders.
+    pub holder_count: usize,
+}
+
+/// The polls of a fetch whose selectors share one sharing, and whose replies share one codeword.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PollBatch {
+    /// The indices of the polls in their fetch.
+    pub polls: Range<usize>,
+    /// The group of codewords that holds their columns.
+    pub group: usize,
+    /// The lanes of their columns.
+    pub lanes: Range<usize>,
+}
+
+impl FetchScheme {
+    /// Returns the scheme of the fetches of `epoch`.
+    pub fn from_epoch(epoch: &Epoch) -> Self {
+        let Epoch { threshold, input_lanes, .. } = *epoch;
+        Self { threshold, code: epoch.get_code(), input_lanes, holder_count: epoch.holders.len() }
+    }
+
+    /// Returns the degree of a client's sharing.
+    pub fn get_input_degree(&self) -> usize {
+        get_degree(self.threshold, self.input_lanes)
+    }
+
+    /// Returns the most rows of a client's sharing. Every upload is padded to them.
+    pub fn get_max_input_rows(&self) -> usize {
+        (FETCH_CELLS * LONG_POLL_ELEMENTS).div_ceil(self.input_lanes).max(FETCH_CELLS)
+    }
+
+    /// Returns the most rows of a short window, whose selectors fit an upload.
+    pub fn get_max_short_rows(&self) -> u64 {
+        let selector_length = (self.get_max_input_rows() / FETCH_CELLS * self.input_lanes) as u64;
+        let (entry_count, page_length) = (selector_length * (selector_length - 1) / 2, get_page_length(self.code));
+        // A window can end in two partial pages.
+        (entry_count - 2) * page_length / (page_length + 1)
+    }
+
+    /// Returns whether a client shares digits instead of selectors for `window`.
+    pub fn is_long(&self, window: Window) -> bool {
+        window.get_row_count() > self.get_max_short_rows()
+    }
+
+    /// Each selector of a short window starts a new row. The digits of a long window are contiguous.
+    pub(crate) fn get_packing(&self, window: Window) -> Packing {
+        let (segment_count, segment_length) = if self.is_long(window) {
+            (1, FETCH_CELLS * LONG_POLL_ELEMENTS)
+        } else {
+            (FETCH_CELLS, window.get_selector_length(self.code))
+        };
+        Packing { segment_count, segment_length, lanes: self.input_lanes }
+    }
+
+    /// Returns the rows of a client's sharing for `window`.
+    pub fn get_input_rows(&self, window: Window) -> usize {
+        self.get_packing(window).get_row_count()
+    }
+
+    fn get_batch_quorum(&self, column_count: usize) -> usize {
+        2 * get_degree(self.threshold, column_count * self.code.get_stripe_lanes()) + self.code.get_lanes()
+    }
+
+    fn get_batch_columns(&self, is_narrow: bool) -> usize {
+        let is_suitable = |&count: &usize| {
+            let corrects_threshold = self.get_batch_quorum(count) + 2 * self.threshold <= self.holder_count;
+            self.code.get_group_columns().is_multiple_of(count) && (corrects_threshold || !is_narrow)
+        };
+        (1..=FETCH_CELLS).rev().filter(|&count| FETCH_CELLS.is_multiple_of(count)).find(is_suitable).unwrap_or(1)
+    }
+
+    /// Returns the shares that determine a reply: one more than its degree.
+    pub fn get_reply_quorum(&self, is_narrow: bool) -> usize {
+        self.get_batch_quorum(self.get_batch_columns(is_narrow))
+    }
+
+    /// Returns the length of a server's share of a reply: one element for each batch and codeword of a group.
+    pub fn get_reply_share_length(&self, is_narrow: bool) -> usize {
+        FETCH_CELLS / self.get_batch_columns(is_narrow) * self.code.get_group_codewords()
+    }
+
+    /// Returns the batches of a fetch, in the order of their polls.
+    pub fn list_batches(&self, header: &FetchHeader) -> Vec<PollBatch> {
+        let (column_count, stripe_lanes) = (self.get_batch_columns(header.is_narrow), self.code.get_stripe_lanes());
+        let create_batch = |(poll, column): (usize, usize)| {
+            let first_lane = column % self.code.get_group_columns() * stripe_lanes;
+            PollBatch {
+                polls: poll..poll + column_count,
+                group: column / self.code.get_group_columns(),
+                lanes: first_lane..first_lane + column_count * stripe_lanes,
+            }
+        };
+        header.get_columns().enumerate().step_by(column_count).map(create_batch).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::Fixture;
+    use crate::parameters::MIN_SERVERS;
+    use crate::window::MAX_WINDOW_ROWS;
+
+    #[test]
+    fn every_size_survives_a_fifth_down_or_wrong_and_fits_its_longest_windows() {
+        for holder_count in (MIN_SERVERS..200).chain((200..3000).step_by(50)) {
+            let scheme = FetchScheme::from_epoch(&Fixture::new(holder_count).epoch);
+            assert!(scheme.get_reply_quorum(false) + scheme.threshold <= holder_count, "{holder_count}");
+            assert!(scheme.get_reply_quorum(true) + 2 * scheme.threshold <= holder_count, "{holder_count}");
+            for start in 0..get_page_length(scheme.code) {
+                let short_window = Window::from(start..start + scheme.get_max_short_rows());
+                assert!(scheme.get_input_rows(short_window) <= scheme.get_max_input_rows(), "{holder_count}");
+                let long_window = Window::from(start..start + MAX_WINDOW_ROWS);
+                assert!(long_window.get_selector_length(scheme.code) <= DIGIT_BASE * DIGIT_BASE, "{holder_count}");
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::codec::{decode, encode};
+use crate::fixtures::{Fixture, ID, SHORT_HEADER, TARGETS, mutate_bytes};
+use crate::window::MAX_WINDOW_ROWS;
+
+const LONG_HEADER: FetchHeader = FetchHeader { window: Window { start: 9, end: 9 + MAX_WINDOW_ROWS }, ..SHORT_HEADER };
+
+/// Returns the selector u ⊗ v + u' ⊗ v'.
+fn expand_digits(digits: &[Fp]) -> Vec<Fp> {
+    let (terms, _) = digits.as_chunks::<{ 2 * DIGIT_BASE }>();
+    let compute_element =
+        |index| terms.iter().map(|term| term[index / DIGIT_BASE] * term[DIGIT_BASE + index % DIGIT_BASE]).sum();
+    (0..DIGIT_BASE * DIGIT_BASE).map(compute_element).collect()
+}
+
+#[test]
+fn holders_obtain_a_sharing_of_scaled_pair_selectors() {
+    for (holder_count, header) in [10, 20, 60, 500].into_iter().flat_map(|n| [(n, SHORT_HEADER), (n, LONG_HEADER)]) {
+        let mut fixture = Fixture::new(holder_count);
+        let (upload, secrets) = split_fetch(&fixture.epoch, ID, &fixture.keys, header, &TARGETS, &mut fixture.rng);
+        let (Fixture { epoch, keys, .. }, scheme, window) = (&fixture, secrets.context.scheme, header.window);
+        assert!(upload.is_well_formed(epoch, ID));
+        let open_share = |index| upload.get_part(epoch, ID, index).open_part(epoch, ID, index, &keys[index]);
+        let shares: Vec<_> = (0..holder_count).map(|index| open_share(index).unwrap().shares).collect();
+        let elements =
+            scheme.get_packing(window).unpack_elements(&fixture.reconstruct_secrets(&shares, scheme.input_lanes));
+        for (poll, elements) in secrets.polls.iter().zip(elements.chunks(elements.len() / FETCH_CELLS)) {
+            let selector = if scheme.is_long(window) { expand_digits(elements) } else { elements.to_vec() };
+            let expected = poll.iter().flat_map(|poll| {
+                let entry = match poll.target {
+                    PollTarget::Cell(row) => row - window.start,
+                    PollTarget::IndexPage(row) => window.get_page_entry(scheme.code, row),
+                };
+                get_entry_pair(entry).into_iter().zip(poll.factors)
+            });
+            assert!(selector.into_iter().enumerate().filter(|&(_, element)| element != Fp::ZERO).eq(expected));
+        }
+    }
+}
+
+#[test]
+fn upload_has_one_size_for_every_header() {
+    for holder_count in [10, 60, 500] {
+        let Fixture { epoch, keys, mut rng } = Fixture::new(holder_count);
+        let headers = [FetchHeader::default(), SHORT_HEADER, FetchHeader { is_narrow: true, ..LONG_HEADER }];
+        let sizes = headers.map(|header| encode(&split_fetch(&epoch, ID, &keys, header, &[None; 6], &mut rng).0).len());
+        assert_eq!(BTreeSet::from(sizes).len(), 1, "{sizes:?}");
+    }
+}
+
+#[test]
+fn invalid_window_is_refused_despite_a_valid_mac() {
+    let Fixture { epoch, keys, .. } = Fixture::new(10);
+    let header = FetchHeader { window: Window::from(0..MAX_WINDOW_ROWS + 1), ..SHORT_HEADER };
+    let context = FetchContext { id: ID, nonce: Nonce::default(), scheme: FetchScheme::from_epoch(&epoch), header };
+    let upload = FetchUpload::new(&epoch, &context, &keys, &[Fp::ZERO; FETCH_CELLS * LONG_POLL_ELEMENTS], [0; 32]);
+    assert!(!upload.is_well_formed(&epoch, ID));
+    assert!(upload.get_part(&epoch, ID, 0).open_part(&epoch, ID, 0, &keys[0]).is_none());
+}
+
+#[test]
+fn truncated_upload_is_refused() {
+    let Fixture { epoch, keys, mut rng } = Fixture::new(10);
+    let (mut upload, _) = split_fetch(&epoch, ID, &keys, SHORT_HEADER, &TARGETS, &mut rng);
+    upload.envelopes.truncate(1);
+    assert!(!upload.is_well_formed(&epoch, ID));
+    assert!(upload.get_part(&epoch, ID, 0).open_part(&epoch, ID, 0, &keys[0]).is_none());
+}
+
+#[test]
+fn part_opens_only_unmodified_and_under_its_own_code() {
+    let Fixture { epoch, keys, mut rng } = Fixture::new(500);
+    let part = split_fetch(&epoch, ID, &keys, SHORT_HEADER, &TARGETS, &mut rng).0.get_part(&epoch, ID, 0);
+    assert!(encode(&part).len() <= 44);
+    for _ in 0..2000 {
+        if let Ok(mutated) = decode::<FetchPart>(&mutate_bytes(&mut rng, encode(&part))) {
+            assert_eq!(mutated.open_part(&epoch, ID, 0, &keys[0]).is_some(), mutated == part);
+        }
+    }
+    assert!(part.open_part(&Epoch { code_lanes: 60, ..epoch }, ID, 0, &keys[0]).is_none());
+}

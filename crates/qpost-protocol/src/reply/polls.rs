@@ -1,0 +1,183 @@
+//! The polled cells: padded by the servers, decoded by the gateway, and opened by the client.
+
+use qpost_field::{Elements, Fp, Matrix, add_assign, add_scaled, compute_interpolation_matrix, get_lane_point};
+use serde::{Deserialize, Serialize};
+
+use super::{PaddedShares, decode_holders, encode_holders, find_keys, generate_pad, list_points};
+use crate::ServerSet;
+use crate::code::Code;
+use crate::codec::encode;
+use crate::epoch::Epoch;
+use crate::index::{IndexEntry, get_page_rows, read_entries};
+use crate::keys::LinkKey;
+use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS};
+use crate::poll::{FetchContext, FetchHeader, FetchScheme, FetchSecrets, FetchUpload, PollSecret, PollTarget};
+
+/// A gateway's report on a fetch. It depends on the servers' errors and on public headers, and never on a polled cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "[u8; 2]", into = "[u8; 2]")]
+pub enum PollOutcome {
+    /// The reply has the cells.
+    Decoded {
+        /// The shares that were not on the decoded codeword. It is below 2^15.
+        wrong_count: usize,
+    },
+    /// Too many shares were wrong.
+    Undecodable,
+    /// The servers did not scan the window, for example because the round's budget of long fetches was used up.
+    Deferred,
+}
+
+const UNDECODABLE_CODE: u16 = u16::MAX;
+const DEFERRED_CODE: u16 = u16::MAX - 1;
+
+impl From<PollOutcome> for [u8; 2] {
+    fn from(outcome: PollOutcome) -> Self {
+        u16::to_le_bytes(match outcome {
+            PollOutcome::Decoded { wrong_count } => wrong_count as u16,
+            PollOutcome::Undecodable => UNDECODABLE_CODE,
+            PollOutcome::Deferred => DEFERRED_CODE,
+        })
+    }
+}
+
+impl From<[u8; 2]> for PollOutcome {
+    fn from(bytes: [u8; 2]) -> Self {
+        match u16::from_le_bytes(bytes) {
+            UNDECODABLE_CODE => Self::Undecodable,
+            DEFERRED_CODE => Self::Deferred,
+            wrong_count => Self::Decoded { wrong_count: wrong_count.into() },
+        }
+    }
+}
+
+impl PollOutcome {
+    /// Returns whether the errors suffice to spoil a fetch that is not narrow.
+    ///
+    /// t servers that move their shares to another codeword make some honest shares look wrong instead of their own.
+    /// Those are all honest shares but fewer than a reply quorum, so fewer wrong shares rule that out.
+    pub fn needs_narrow_fetch(self, epoch: &Epoch) -> bool {
+        let quorum = FetchScheme::from_epoch(epoch).get_reply_quorum(false);
+        match self {
+            Self::Decoded { wrong_count } => wrong_count > epoch.holders.len().saturating_sub(epoch.threshold + quorum),
+            Self::Undecodable => true,
+            Self::Deferred => false,
+        }
+    }
+}
+
+/// The polled cells as a gateway sends them. Its size depends only on the epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PollReply {
+    /// The gateway's report.
+    pub outcome: PollOutcome,
+    /// One bit for each key holder, which is set if its share was interpolated.
+    pub holder_bits: Vec<u8>,
+    /// The padded cells in stored order, or zeros unless they were decoded.
+    #[serde(with = "qpost_field::dense")]
+    pub values: Elements,
+}
+
+/// What one poll has read.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Polled {
+    /// A body. Only its decryption shows whether a server has altered it, but two altered bodies are never equal.
+    Cell(Vec<Fp>),
+    /// The entries of the page's stored rows within the window, on the same terms.
+    IndexPage(Vec<IndexEntry>),
+}
+
+pub(super) fn encode_pad_label(context: &FetchContext) -> Vec<u8> {
+    encode(&("poll pad", context))
+}
+
+/// Adds this server's pad to its `share` of the polled cells.
+///
+/// The pad depends only on `key` and `context`. All honest servers must therefore pad shares of the same polynomials,
+/// and only those: the gateway would see the difference from any other share.
+pub fn pad_poll_share(key: &LinkKey, context: &FetchContext, share: &mut [Fp]) {
+    add_assign(share, &generate_pad(key, &encode_pad_label(context), share.len()));
+}
+
+/// Returns the elements of a cell, including the unused lanes of its last codeword.
+fn get_cell_length(code: Code) -> usize {
+    code.get_group_codewords() * code.get_stripe_lanes()
+}
+
+/// Interpolates `shares`, one from each of `servers`, to the polled cells in stored order.
+fn interpolate_cells(scheme: &FetchScheme, header: &FetchHeader, servers: &ServerSet, shares: &[&[Fp]]) -> Vec<Fp> {
+    let (codeword_count, stripe_lanes) = (scheme.code.get_group_codewords(), scheme.code.get_stripe_lanes());
+    let (points, cell_length) = (list_points(servers.iter()), get_cell_length(scheme.code));
+    let mut cells = Vec::with_capacity(FETCH_CELLS * cell_length);
+    for (batch_index, batch) in scheme.list_batches(header).into_iter().enumerate() {
+        let shares = shares.iter().flat_map(|share| &share[batch_index * codeword_count..][..codeword_count]);
+        let weights = compute_interpolation_matrix(&points, &Vec::from_iter(batch.lanes.map(get_lane_point)));
+        let lanes = weights.multiply(&Matrix::from_vec(points.len(), codeword_count, shares.copied().collect()));
+        for first_lane in (0..lanes.row_count()).step_by(stripe_lanes) {
+            cells.extend((0..cell_length).map(|index| lanes[(first_lane + index % stripe_lanes, index / stripe_lanes)]));
+        }
+    }
+    cells
+}
+
+impl PollReply {
+    /// Returns the reply without cells that reports `outcome`.
+    pub fn from_outcome(epoch: &Epoch, outcome: PollOutcome) -> Self {
+        let values = vec![Fp::ZERO; FETCH_CELLS * get_cell_length(epoch.get_code())].into();
+        Self { outcome, holder_bits: encode_holders(epoch, &ServerSet::default()), values }
+    }
+
+    /// Locates the wrong `shares` of the reply to `upload`, and interpolates a quorum of the others.
+    pub fn from_shares(epoch: &Epoch, upload: &FetchUpload, shares: &PaddedShares) -> Self {
+        let (scheme, header) = (FetchScheme::from_epoch(epoch), upload.get_header());
+        let Some(correct) = upload.pad_syndromes.find_correct_servers(epoch, header.is_narrow, shares) else {
+            return Self::from_outcome(epoch, PollOutcome::Undecodable);
+        };
+        let servers: ServerSet = correct.iter().copied().take(scheme.get_reply_quorum(header.is_narrow)).collect();
+        let selected = Vec::from_iter(servers.iter().map(|server| &shares[&server][..]));
+        Self {
+            outcome: PollOutcome::Decoded { wrong_count: shares.len() - correct.len() },
+            holder_bits: encode_holders(epoch, &servers),
+            values: interpolate_cells(&scheme, &header, &servers, &selected).into(),
+        }
+    }
+}
+
+impl FetchSecrets {
+    /// Returns what each poll has read, which is `None` for a dummy and for a row that is not stored.
+    ///
+    /// Returns `None` if `reply` has no cells or is malformed. That does not depend on the targets or on any cell.
+    pub fn open_polls(&self, epoch: &Epoch, keys: &[LinkKey], reply: &PollReply) -> Option<[Option<Polled>; FETCH_CELLS]> {
+        let FetchContext { scheme, header, .. } = &self.context;
+        let (servers, cell_length) = (decode_holders(epoch, &reply.holder_bits)?, get_cell_length(scheme.code));
+        let is_well_formed = matches!(reply.outcome, PollOutcome::Decoded { .. })
+            && servers.len() == scheme.get_reply_quorum(header.is_narrow)
+            && reply.values.len() == FETCH_CELLS * cell_length;
+        let keys = find_keys(epoch, keys, &servers).filter(|_| is_well_formed)?;
+        let (label, share_length) = (encode_pad_label(&self.context), scheme.get_reply_share_length(header.is_narrow));
+        let pads = Vec::from_iter(keys.into_iter().map(|key| generate_pad(key, &label, share_length)));
+        let pads = interpolate_cells(scheme, header, &servers, &Vec::from_iter(pads.iter().map(Vec::as_slice)));
+        let mut cells = reply.values.to_vec();
+        add_scaled(&mut cells, -Fp::ONE, &pads);
+        Some(std::array::from_fn(|index| {
+            self.open_cell(self.polls[index].as_ref()?, &cells[index * cell_length..][..cell_length])
+        }))
+    }
+
+    fn open_cell(&self, poll: &PollSecret, scaled_cell: &[Fp]) -> Option<Polled> {
+        let (code, inverse_scale) = (self.context.scheme.code, (poll.factors[0] * poll.factors[1]).inverse()?);
+        let mut cell = Vec::from_iter(scaled_cell.iter().map(|&element| element * inverse_scale));
+        match poll.target {
+            PollTarget::Cell(_) => {
+                // A stored cell starts with the last element of its body.
+                cell.truncate(BODY_ELEMENTS);
+                cell.rotate_left(1);
+                cell.iter().any(|&element| element != Fp::ZERO).then_some(Polled::Cell(cell))
+            }
+            PollTarget::IndexPage(row) => {
+                let entries = read_entries(code, &cell, self.context.header.window.intersect_rows(&get_page_rows(code, row)));
+                (!entries.is_empty()).then_some(Polled::IndexPage(entries))
+            }
+        }
+    }
+}
