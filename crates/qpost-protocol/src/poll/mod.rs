@@ -1,5 +1,6 @@
 //! A fetch on its way from the client, through its gateway, to the key holders.
 
+mod budget;
 mod gateways;
 mod scheme;
 #[cfg(test)]
@@ -10,6 +11,7 @@ use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
+pub use self::budget::{get_long_budget, select_deferred_fetches};
 pub use self::gateways::list_gateways;
 pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch};
 use crate::SubmissionId;
