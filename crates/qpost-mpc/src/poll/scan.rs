@@ -1,144 +1,129 @@
-//! The local product of the digit shares and the stored code shares.
+//! The local product of the selector shares and the stored code shares.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
-use qpost_field::{Fp, Matrix, add_assign, add_scaled, get_party_point, multiply_matrices};
-use qpost_protocol::parameters::{BODY_ELEMENTS, CHECKSUM_ELEMENTS, STORED_CELL_ELEMENTS, WINDOW_SIDE};
-use qpost_protocol::position::{Position, compute_body_checksum, compute_code_weights, compute_position_checksum};
-use qpost_protocol::window::{HIGH_DIGIT_BASE, INDEX_LINE_START, LINE_ROWS, get_row_digits, open_filler_stream};
+use qpost_field::{Fp, Matrix, add_assign, add_scaled};
+use qpost_protocol::code::Code;
+use qpost_protocol::index::{get_entry_codewords, get_page_length, get_page_rows};
+use qpost_protocol::window::{Window, get_entry_pair};
 
-use super::digits::DigitShares;
-use super::index_line::{INDEX_ROWS, IndexLine};
-use super::plan::{PollPlan, WindowPlan};
+use super::plan::PollPlan;
+use super::selectors::SelectorShares;
 
-/// One server's shares of the polled cells, before they are reshared.
-pub struct ScannedReplies {
-    /// For each window of the plan that this server holds, one cell per reply plane.
-    pub(super) windows: Vec<Option<Vec<Fp>>>,
+/// The most stored elements that are in memory at once.
+const BLOCK_ELEMENTS: usize = 1 << 20;
+/// The most batches in one matrix product.
+const PRODUCT_BATCHES: usize = 240;
+
+/// One server's verified code shares of the dropbox.
+pub trait RowSource {
+    /// Returns whether all of `rows` are stored.
+    fn has_rows(&self, rows: Range<u64>) -> bool;
+
+    /// Returns the concatenated shares of `rows`, or `None` if one is missing or damaged.
+    fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>>;
 }
 
-/// The reason that a scan failed.
-#[derive(Debug, thiserror::Error, PartialEq, Eq)]
-pub enum ScanError<E> {
-    /// `read_rows` returned an error.
-    #[error("cannot read the dropbox: {0}")]
-    Read(E),
-    /// `read_rows` succeeded, but did not pass exactly the requested rows in ascending order.
-    #[error("the dropbox did not return exactly the rows {0:?}")]
-    WrongRows(Range<u64>),
+/// The scan of one batch of a fetch.
+struct BatchScan<'a> {
+    fetch_index: usize,
+    group: usize,
+    window: Window,
+    /// The rows of `window` that are in the plan.
+    rows: Range<u64>,
+    selector: &'a [Fp],
+    reply: &'a mut [Fp],
 }
 
-/// Multiplies the digits by every window of `plan` that this server holds. It blocks.
+/// Returns this server's share of the reply to each fetch of `plan`. It blocks, and reads each row at most once.
 ///
-/// `read_rows(range, consume)` must pass the rows of `range` in ascending order to
-/// `consume(first_row, rows)`, whole rows at a time. A row is one stored cell per group. Each stored
-/// row is read once per window, and at most [`LINE_ROWS`] rows are in memory.
-pub fn scan_windows<E>(
-    plan: &PollPlan,
-    digits: &DigitShares,
-    mut read_rows: impl FnMut(Range<u64>, &mut dyn FnMut(u64, &[Fp])) -> Result<(), E>,
-) -> Result<ScannedReplies, ScanError<E>> {
-    let mut line = Line {
-        groups: vec![Matrix::zeros(WINDOW_SIDE, STORED_CELL_ELEMENTS); plan.group_count],
-        code_weights: (0..plan.group_count)
-            .map(|group| compute_code_weights(plan.code_lanes, group, get_party_point(digits.own_id.0)))
-            .collect(),
-    };
-    let scan_window = |window: &WindowPlan| {
-        if !window.holders.contains(digits.own_id) {
-            return Ok(None);
+/// The share is `None` unless the server has the fetch's selectors and every row of its window. Any other value would be
+/// an error that depends on the selector, and the gateway sees errors.
+pub fn scan_windows(plan: &PollPlan, selectors: &SelectorShares, source: &impl RowSource) -> Vec<Option<Vec<Fp>>> {
+    let mut replies = vec![None; plan.fetches.len()];
+    let mut pending = Vec::new();
+    for (fetch_index, (fetch, reply)) in plan.fetches.iter().zip(&mut replies).enumerate() {
+        let (window, rows) = (fetch.header.window, fetch.header.window.intersect_rows(&plan.rows));
+        let Some(selectors) = selectors.find_selectors(fetch_index).filter(|_| source.has_rows(rows.clone())) else { continue };
+        let reply = reply.insert(vec![Fp::ZERO; fetch.scheme.get_reply_share_length(fetch.header.is_narrow)]);
+        let batches = fetch.scheme.list_batches(&fetch.header).into_iter().zip(selectors);
+        for ((batch, selector), reply) in batches.zip(reply.chunks_mut(plan.code.get_group_codewords())) {
+            pending.push(BatchScan { fetch_index, group: batch.group, window, rows: rows.clone(), selector, reply });
         }
-        let mut replies = vec![Fp::ZERO; window.batches.len() * STORED_CELL_ELEMENTS];
-        let mut index_line = IndexLine::new(plan.group_count);
-        for line_index in window.rows.start / LINE_ROWS..window.rows.end.div_ceil(LINE_ROWS) {
-            let rows = line_index * LINE_ROWS..(line_index + 1) * LINE_ROWS;
-            let stored_rows = rows.start.max(window.rows.start)..rows.end.min(window.rows.end);
-            line.load_rows(stored_rows.clone(), &mut read_rows)?;
-            index_line.add_rows(stored_rows, &line.groups);
-            rows.clone().filter(|row| !window.rows.contains(row)).for_each(|row| line.write_filler(row));
-            line.add_products(plan, window, &digits.shares, get_row_digits(rows.start)[0], &mut replies);
-        }
-        for row in INDEX_ROWS {
-            (0..plan.group_count).for_each(|group| line.write_cell(row, group, index_line.get_body(row, group)));
-        }
-        line.add_products(plan, window, &digits.shares, get_row_digits(INDEX_LINE_START)[0], &mut replies);
-        let mut planes = vec![Fp::ZERO; window.reply_plane_count * STORED_CELL_ELEMENTS];
-        for (reply, plane) in replies.chunks(STORED_CELL_ELEMENTS).zip(&window.reply_planes) {
-            add_assign(&mut planes[plane * STORED_CELL_ELEMENTS..][..STORED_CELL_ELEMENTS], reply);
-        }
-        Ok(Some(planes))
-    };
-    Ok(ScannedReplies { windows: plan.windows.iter().map(scan_window).collect::<Result<_, _>>()? })
+    }
+    for fetch_index in scan_batches(plan.code, pending, source) {
+        replies[fetch_index] = None;
+    }
+    replies
 }
 
-/// This server's code shares of the rows that have one high digit.
-struct Line {
-    /// For each group, one cell per low digit.
-    groups: Vec<Matrix>,
-    /// For each group, turns one public value per column into this server's code share.
-    code_weights: Vec<Vec<Fp>>,
+/// Sweeps over the rows in blocks, none of which spans two index pages. Returns the fetches whose rows were unreadable.
+fn scan_batches(code: Code, mut pending: Vec<BatchScan<'_>>, source: &impl RowSource) -> Vec<usize> {
+    pending.retain(|scan| !scan.rows.is_empty());
+    pending.sort_by_key(|scan| Reverse(scan.rows.start));
+    let (mut active, mut failed_fetches, mut start) = (Vec::<BatchScan<'_>>::new(), Vec::new(), 0);
+    while let Some(first_row) = active.first().map(|_| start).or(pending.last().map(|scan| scan.rows.start)) {
+        let limit = get_page_rows(code, first_row).end.min(first_row + (BLOCK_ELEMENTS / code.get_row_elements()) as u64);
+        // The block has no row outside the windows, since the server may lack that row.
+        let mut end = active.iter().map(|scan| scan.rows.end).fold(first_row, u64::max);
+        while let Some(scan) = pending.pop_if(|scan| scan.rows.start <= end && scan.rows.start < limit) {
+            end = end.max(scan.rows.end);
+            active.push(scan);
+        }
+        let rows = first_row..end.min(limit);
+        let expected_length = (rows.end - rows.start) as usize * code.get_row_elements();
+        match source.read_rows(rows.clone()).filter(|elements| elements.len() == expected_length) {
+            Some(elements) => scan_block(code, &rows, &elements, &mut active),
+            None => failed_fetches.extend(active.drain(..).map(|scan| scan.fetch_index)),
+        }
+        start = rows.end;
+        active.retain(|scan| scan.rows.end > start);
+    }
+    failed_fetches
 }
 
-impl Line {
-    fn load_rows<E>(
-        &mut self,
-        rows: Range<u64>,
-        read_rows: &mut impl FnMut(Range<u64>, &mut dyn FnMut(u64, &[Fp])) -> Result<(), E>,
-    ) -> Result<(), ScanError<E>> {
-        let row_length = self.groups.len() * STORED_CELL_ELEMENTS;
-        let (mut next_row, mut is_in_order) = (rows.start, true);
-        let mut consume = |first_row: u64, elements: &[Fp]| {
-            is_in_order &= first_row == next_row && elements.len().is_multiple_of(row_length);
-            for row in elements.chunks_exact(row_length) {
-                for (group, cell) in self.groups.iter_mut().zip(row.chunks_exact(STORED_CELL_ELEMENTS)) {
-                    group.row_mut(get_row_digits(next_row)[1]).copy_from_slice(cell);
-                }
-                next_row += 1;
-            }
-        };
-        read_rows(rows.clone(), &mut consume).map_err(ScanError::Read)?;
-        if is_in_order && next_row == rows.end { Ok(()) } else { Err(ScanError::WrongRows(rows)) }
-    }
-
-    /// Writes the code shares of `row` as if each of its cells held the row's filler body.
-    fn write_filler(&mut self, row: u64) {
-        // All columns have the same body, so its codeword is constant.
-        let body = open_filler_stream(row).take_elements(BODY_ELEMENTS);
-        (0..self.groups.len()).for_each(|group| self.write_cell(row, group, &body));
-    }
-
-    /// Writes the code share `body` of a row that is not stored, and the code share of its checksum.
-    fn write_cell(&mut self, row: u64, group: usize, body: &[Fp]) {
-        let mut checksum: [Fp; CHECKSUM_ELEMENTS] = compute_body_checksum(body);
-        for (lane, &weight) in self.code_weights[group].iter().enumerate() {
-            let column = group * self.code_weights[group].len() + lane;
-            add_scaled(&mut checksum, weight, &compute_position_checksum(Position { row, column }));
+/// Adds the terms of `rows`, and of their part of an index page, to the replies of `scans`.
+fn scan_block(code: Code, rows: &Range<u64>, elements: &[Fp], scans: &mut [BatchScan<'_>]) {
+    let (row_count, codeword_count) = ((rows.end - rows.start) as usize, code.get_group_codewords());
+    scans.sort_by_key(|scan| scan.group);
+    for scans in scans.chunk_by_mut(|left, right| left.group == right.group) {
+        let mut codewords = Matrix::zeros(row_count, codeword_count);
+        for (index, row) in elements.chunks(code.get_row_elements()).enumerate() {
+            codewords.row_mut(index).copy_from_slice(&row[scans[0].group * codeword_count..][..codeword_count]);
         }
-        let cell = self.groups[group].row_mut(get_row_digits(row)[1]);
-        cell[..BODY_ELEMENTS].copy_from_slice(body);
-        cell[BODY_ELEMENTS..].copy_from_slice(&checksum);
+        for scans in scans.chunks_mut(PRODUCT_BATCHES) {
+            let mut weights = Matrix::zeros(scans.len(), row_count);
+            scans.iter().enumerate().for_each(|(index, scan)| scan.write_weights(rows, weights.row_mut(index)));
+            for (scan, product) in scans.iter_mut().zip(weights.multiply(&codewords).iter_rows()) {
+                add_assign(scan.reply, product);
+                scan.add_page_entries(code, rows, &codewords);
+            }
+        }
+    }
+}
+
+impl BatchScan<'_> {
+    /// Writes `x[a] x[b]` for each of `block_rows` that is in the window to the zeros in `weights`.
+    fn write_weights(&self, block_rows: &Range<u64>, weights: &mut [Fp]) {
+        let rows = self.window.intersect_rows(block_rows);
+        let mut weights = &mut weights[(rows.start - block_rows.start) as usize..(rows.end - block_rows.start) as usize];
+        let [mut low_index, mut high_index] = get_entry_pair(rows.start - self.window.start);
+        while !weights.is_empty() {
+            let (run, remainder) = weights.split_at_mut((high_index - low_index).min(weights.len()));
+            add_scaled(run, self.selector[high_index], &self.selector[low_index..][..run.len()]);
+            (weights, low_index, high_index) = (remainder, 0, high_index + 1);
+        }
     }
 
-    /// Adds this line's terms to `replies`, with one matrix product per group.
-    fn add_products(
-        &self,
-        plan: &PollPlan,
-        window: &WindowPlan,
-        digits: &Matrix,
-        high_digit: usize,
-        replies: &mut [Fp],
-    ) {
-        let mut offset = 0;
-        for batches in plan.batches[window.batches.clone()].chunk_by(|left, right| left.group == right.group) {
-            let mut selectors = Matrix::zeros(batches.len(), WINDOW_SIDE);
-            for index in 0..batches.len() {
-                let (high, low) = digits.row(window.batches.start + offset + index).split_at(HIGH_DIGIT_BASE);
-                add_scaled(selectors.row_mut(index), high[high_digit], low);
-            }
-            let cells = self.groups[batches[0].group].as_slice();
-            let output = &mut replies[offset * STORED_CELL_ELEMENTS..][..batches.len() * STORED_CELL_ELEMENTS];
-            multiply_matrices(selectors.as_slice(), cells, output, batches.len(), WINDOW_SIDE, STORED_CELL_ELEMENTS);
-            offset += batches.len();
+    fn add_page_entries(&mut self, code: Code, block_rows: &Range<u64>, codewords: &Matrix) {
+        let (rows, entry_codewords) = (self.window.intersect_rows(block_rows), get_entry_codewords(code));
+        let [low_index, high_index] = get_entry_pair(self.window.get_page_entry(code, rows.start));
+        let weight = self.selector[low_index] * self.selector[high_index];
+        let entries = self.reply.chunks_mut(entry_codewords).skip((rows.start % get_page_length(code)) as usize);
+        for (row, entry) in rows.zip(entries) {
+            let stored = codewords.row((row - block_rows.start) as usize);
+            entry.iter_mut().zip(stored).for_each(|(sum, &element)| *sum += weight * element);
         }
     }
 }
