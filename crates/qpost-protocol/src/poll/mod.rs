@@ -203,7 +203,10 @@ impl FetchPart {
         let (nonce, header, scheme) = (self.nonce, self.header, FetchScheme::from_epoch(epoch));
         let context = header.window.is_valid().then_some(FetchContext { id, nonce, scheme, header })?;
         let sharing = describe_sharing(epoch, id, scheme.get_input_rows(header.window));
-        Some(FetchShare { context, shares: sharing.open_envelope(holder_index, key, &nonce, &context, &self.envelope)? })
+        Some(FetchShare {
+            context,
+            shares: sharing.open_envelope(holder_index, key, &nonce, &context, &self.envelope)?,
+        })
     }
 }
 

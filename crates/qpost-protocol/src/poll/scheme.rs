@@ -103,7 +103,7 @@ impl FetchScheme {
     }
 
     fn get_batch_quorum(&self, column_count: usize) -> usize {
-        2 * get_degree(self.threshold, column_count * self.code.get_stripe_lanes()) + self.code.get_lanes()
+        self.code.get_reply_quorum(self.threshold, column_count * self.code.get_stripe_lanes())
     }
 
     fn get_batch_columns(&self, is_narrow: bool) -> usize {
@@ -128,7 +128,7 @@ impl FetchScheme {
     pub fn list_batches(&self, header: &FetchHeader) -> Vec<PollBatch> {
         let (column_count, stripe_lanes) = (self.get_batch_columns(header.is_narrow), self.code.get_stripe_lanes());
         let create_batch = |(poll, column): (usize, usize)| {
-            let first_lane = column % self.code.get_group_columns() * stripe_lanes;
+            let first_lane = self.code.get_column_lanes(column).start;
             PollBatch {
                 polls: poll..poll + column_count,
                 group: column / self.code.get_group_columns(),

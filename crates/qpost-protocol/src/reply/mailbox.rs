@@ -30,6 +30,9 @@ pub struct MailboxFormat {
     pub first_row: u64,
     /// The round that committed the sharing. A round without cells changes the sharing, but not the version.
     pub commit_round: Round,
+    /// Bit i is set if the ledger has committed this client's submission of round `commit_round - i`.
+    #[serde(with = "postcard::fixint::le")]
+    pub delivered: u32,
     /// The degree of the sharing.
     pub degree: usize,
     /// The secrets per row.
@@ -108,7 +111,9 @@ impl FetchSecrets {
         let (packing, label) = (format.get_packing()?, format.encode_pad_label(&self.context));
         let (row_count, keys) = (packing.get_row_count(), find_keys(epoch, keys, &servers)?);
         let mut shares = Vec::with_capacity(keys.len());
-        for ((server, key), share) in servers.iter().zip(keys).zip(reply.values.chunks_exact(format.get_share_length()?)) {
+        for ((server, key), share) in
+            servers.iter().zip(keys).zip(reply.values.chunks_exact(format.get_share_length()?))
+        {
             let (padded_share, authenticator) = share.split_at(row_count);
             if authenticator == compute_authenticator(key, &label, padded_share) {
                 let mut share = padded_share.to_vec();

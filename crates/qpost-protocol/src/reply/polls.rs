@@ -114,7 +114,8 @@ fn interpolate_cells(scheme: &FetchScheme, header: &FetchHeader, servers: &Serve
         let weights = compute_interpolation_matrix(&points, &Vec::from_iter(batch.lanes.map(get_lane_point)));
         let lanes = weights.multiply(&Matrix::from_vec(points.len(), codeword_count, shares.copied().collect()));
         for first_lane in (0..lanes.row_count()).step_by(stripe_lanes) {
-            cells.extend((0..cell_length).map(|index| lanes[(first_lane + index % stripe_lanes, index / stripe_lanes)]));
+            cells
+                .extend((0..cell_length).map(|index| lanes[(first_lane + index % stripe_lanes, index / stripe_lanes)]));
         }
     }
     cells
@@ -147,7 +148,12 @@ impl FetchSecrets {
     /// Returns what each poll has read, which is `None` for a dummy and for a row that is not stored.
     ///
     /// Returns `None` if `reply` has no cells or is malformed. That does not depend on the targets or on any cell.
-    pub fn open_polls(&self, epoch: &Epoch, keys: &[LinkKey], reply: &PollReply) -> Option<[Option<Polled>; FETCH_CELLS]> {
+    pub fn open_polls(
+        &self,
+        epoch: &Epoch,
+        keys: &[LinkKey],
+        reply: &PollReply,
+    ) -> Option<[Option<Polled>; FETCH_CELLS]> {
         let FetchContext { scheme, header, .. } = &self.context;
         let (servers, cell_length) = (decode_holders(epoch, &reply.holder_bits)?, get_cell_length(scheme.code));
         let is_well_formed = matches!(reply.outcome, PollOutcome::Decoded { .. })
@@ -175,7 +181,8 @@ impl FetchSecrets {
                 cell.iter().any(|&element| element != Fp::ZERO).then_some(Polled::Cell(cell))
             }
             PollTarget::IndexPage(row) => {
-                let entries = read_entries(code, &cell, self.context.header.window.intersect_rows(&get_page_rows(code, row)));
+                let entries =
+                    read_entries(code, &cell, self.context.header.window.intersect_rows(&get_page_rows(code, row)));
                 (!entries.is_empty()).then_some(Polled::IndexPage(entries))
             }
         }

@@ -34,9 +34,11 @@ impl PadSyndromes {
         let mut syndromes = Self { challenge_seed, values: vec![Fp::ZERO; count_syndromes(scheme, true)].into() };
         let challenges = syndromes.generate_challenges(scheme, is_narrow);
         let combine_pad = |key| dot_product(&challenges, &generate_pad(key, &label, challenges.len()));
-        let (pads, points) = (Vec::from_iter(keys.iter().map(combine_pad)), list_points(epoch.holders.iter().map(|holder| holder.id)));
+        let (pads, points) =
+            (Vec::from_iter(keys.iter().map(combine_pad)), list_points(epoch.holders.iter().map(|holder| holder.id)));
         let quorum = keys.len() - count_syndromes(scheme, is_narrow);
-        let codeword = compute_interpolation_matrix(&points[..quorum], &points[quorum..]).multiply_vector(&pads[..quorum]);
+        let codeword =
+            compute_interpolation_matrix(&points[..quorum], &points[quorum..]).multiply_vector(&pads[..quorum]);
         for (value, (&pad, interpolated)) in syndromes.values.iter_mut().zip(pads[quorum..].iter().zip(codeword)) {
             *value = pad - interpolated;
         }

@@ -7,7 +7,8 @@ use crate::input::Packing;
 use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS};
 use crate::poll::{FetchHeader, FetchSecrets, FetchUpload, PollTarget, split_fetch};
 
-const MAILBOX_FORMAT: MailboxFormat = MailboxFormat { version: 3, first_row: 0, commit_round: 9, degree: 6, lanes: 3 };
+const MAILBOX_FORMAT: MailboxFormat =
+    MailboxFormat { version: 3, first_row: 0, commit_round: 9, delivered: 5, degree: 6, lanes: 3 };
 
 struct Exchange {
     fixture: Fixture,
@@ -28,7 +29,8 @@ impl Exchange {
     /// Returns every holder's shares of random polynomials of `degree` that have `secrets` from `first_lane`.
     fn deal_secrets(&mut self, secrets: &Matrix, first_lane: usize, degree: usize) -> Matrix {
         let (points, random_count) = (self.fixture.list_points(), degree + 1 - secrets.row_count());
-        let random_shares = Matrix::from_fn(random_count, secrets.column_count(), |_, _| Fp::random(&mut self.fixture.rng));
+        let random_shares =
+            Matrix::from_fn(random_count, secrets.column_count(), |_, _| Fp::random(&mut self.fixture.rng));
         let lane_points = Vec::from_iter((first_lane..first_lane + secrets.row_count()).map(get_lane_point));
         PackedDealer::from_lane_points(&lane_points, &points[..random_count], &points).deal(secrets, &random_shares)
     }
@@ -42,7 +44,8 @@ impl Exchange {
         let (mut shares, stripe_lanes) = (vec![Vec::new(); scheme.holder_count], scheme.code.get_stripe_lanes());
         for batch in scheme.list_batches(&header) {
             let secrets = Matrix::from_fn(batch.lanes.len(), scheme.code.get_group_codewords(), |lane, codeword| {
-                let (poll, index) = (batch.polls.start + lane / stripe_lanes, codeword * stripe_lanes + lane % stripe_lanes);
+                let (poll, index) =
+                    (batch.polls.start + lane / stripe_lanes, codeword * stripe_lanes + lane % stripe_lanes);
                 let factors = self.secrets.polls[poll].as_ref().unwrap().factors;
                 self.bodies[poll][(index + BODY_ELEMENTS - 1) % BODY_ELEMENTS] * factors[0] * factors[1]
             });
@@ -155,7 +158,9 @@ fn mutated_replies_cause_no_panic_and_no_wrong_mailbox() {
     let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, &shares);
     for _ in 0..300 {
         // The first bytes hold the lengths, the format and the servers.
-        let mut mutate_prefix = |bytes: Vec<u8>| [mutate_bytes(&mut exchange.fixture.rng, bytes[..12].to_vec()), bytes[12..].to_vec()].concat();
+        let mut mutate_prefix = |bytes: Vec<u8>| {
+            [mutate_bytes(&mut exchange.fixture.rng, bytes[..12].to_vec()), bytes[12..].to_vec()].concat()
+        };
         let (mailbox, polls) = (decode(&mutate_prefix(encode(&mailbox))), decode(&mutate_prefix(encode(&polls))));
         assert!(mailbox.ok().and_then(|reply| exchange.open_mailbox(&reply)).is_none_or(|opened| opened == sums));
         if let Ok(reply) = polls {
