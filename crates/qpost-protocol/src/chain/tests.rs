@@ -86,7 +86,7 @@ fn corrupt_servers_and_all_that_missed_a_handover_are_no_quorum() {
             keys: vec![get_network(); server_count],
         };
         assert!(signers.threshold + (server_count - signers.get_quorum()) < signers.get_quorum());
-        assert!(signers.get_quorum() <= crate::parameters::get_round_quorum(server_count, signers.threshold, 1));
+        assert!(signers.get_quorum() <= crate::parameters::get_round_quorum(server_count, signers.threshold));
     }
 }
 
