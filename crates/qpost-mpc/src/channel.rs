@@ -89,10 +89,14 @@ define_steps! {
     Results = "results",
     /// Deals and opens a public vector of one server: the headers of fetches.
     Broadcast = "broadcast",
-    /// Reshares the row digits of polls.
-    PollDigits = "poll_digits",
-    /// Reshares the replies to polls.
-    PollReplies = "poll_replies",
+    /// Reshares the selectors of short windows, and the digits of long ones.
+    PollSelectors = "poll_selectors",
+    /// Reshares the products of those digits.
+    PollProducts = "poll_products",
+    /// Reshares those products to the lanes of the polled columns.
+    PollLongSelectors = "poll_long_selectors",
+    /// Endorses the one transcript under which a round's fetches are answered.
+    PollEndorsement = "poll_endorsement",
     /// Deals random combinations of the slices that the sender did not deal.
     Witnesses = "witnesses",
     /// Tells the leader which dealings arrived.
@@ -111,8 +115,6 @@ define_steps! {
     Digests = "digests",
     /// Opens syndromes that locate the dealers of wrong values.
     DealerSyndromes = "dealer_syndromes",
-    /// Lets the leader check the dealings of the replies to polls.
-    Audit = "audit",
     /// Announces that the sender has left the attempt.
     Abort = "abort",
 }

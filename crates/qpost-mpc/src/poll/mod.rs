@@ -1,33 +1,22 @@
-//! Private retrieval from the dropbox: the servers' side of a poll.
+//! Private retrieval from the dropbox: the servers' side of a fetch.
 //!
 //! | step | function | result |
 //! |---|---|---|
-//! | Batch polls on distinct columns of one codeword | [`PollPlan::new`] | public |
-//! | Reshare the row digits | [`share_digits`] | `[batch, digit; column]`, degree t + k - 1 |
-//! | Sum `high[a] * low[b] * cell[a, b]` over the window | [`scan_windows`] | `[batch, element; column]`, degree 2t + 3k - 3 |
-//! | Reshare to one poll per row | [`reshare_replies`] | `[plane, column; element]`; batches with disjoint lanes share a plane, and lane sets are merged |
+//! | Decide which fetches are answered | [`PollPlan::new`] | public |
+//! | Reshare and check the selectors | [`share_selectors`] | c lanes at the polled columns, degree t + c - 1 |
+//! | Fix the round's one transcript | [`endorse_selectors`] | public |
+//! | Sum `x[a] x[b] row[a, b]` over the window | [`scan_windows`] | degree 2t + 2c + k - 3 |
 //!
-//! A nonzero syndrome never aborts a session, so a client's malformed digits affect only their own lane, and
-//! `2t + 3k - 2` servers suffice. Further servers correct wrong dealings.
-//!
-//! A dealer that is not corrected adds an error to a reply. The secret factors of the
-//! digits, the filler rows and the form of the checksum make the effect independent of the polled row.
+//! The gateway sees the syndromes of the replies. They reveal nothing only if all honest replies lie on one polynomial,
+//! so a server replies only with selector shares that it has verified, under the endorsed transcript.
 
-mod audit;
-mod crowding;
-mod digits;
-mod index_line;
-mod inputs;
+mod expansion;
 mod plan;
-mod planes;
-mod replies;
 mod scan;
+mod selectors;
 #[cfg(test)]
 mod tests;
 
-pub use digits::{DigitShares, share_digits};
-pub use inputs::DigitInputs;
-pub use plan::{FetchHeader, PollPlan};
-pub use replies::reshare_replies;
-pub(crate) use replies::{select_component_count, select_format};
-pub use scan::{ScanError, ScannedReplies, scan_windows};
+pub use plan::{PlannedFetch, PollPlan};
+pub use scan::{RowSource, scan_windows};
+pub use selectors::{FetchInputs, SelectorShares, UnendorsedSelectors, endorse_selectors, share_selectors};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use qpost_protocol::SubmissionId;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::get_product_quorum;
-use qpost_protocol::poll::{FetchHeader, FetchScheme, select_deferred_fetches};
+use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, select_deferred_fetches};
 use serde::Serialize;
 
 use crate::SessionConfig;
@@ -22,6 +22,11 @@ pub struct PlannedFetch {
 }
 
 impl PlannedFetch {
+    /// Returns the description of the fetch that has `context`.
+    pub fn from_context(context: &FetchContext) -> Self {
+        Self { id: context.id, scheme: context.scheme, header: context.header }
+    }
+
     pub(super) fn is_long(&self) -> bool {
         self.scheme.is_long(self.header.window)
     }
@@ -44,7 +49,13 @@ impl PollPlan {
     /// Keeps those of `fetches` that suit `code` and the session, and fit `long_budget`.
     ///
     /// Under another threshold or code than the client's, a reply would not have the degree that its pad syndromes assume.
-    pub fn new(config: &SessionConfig, code: Code, rows: Range<u64>, mut fetches: Vec<PlannedFetch>, long_budget: u64) -> Self {
+    pub fn new(
+        config: &SessionConfig,
+        code: Code,
+        rows: Range<u64>,
+        mut fetches: Vec<PlannedFetch>,
+        long_budget: u64,
+    ) -> Self {
         let can_multiply = config.participants.len() >= get_product_quorum(config.threshold, 1);
         fetches.retain(|fetch| {
             (fetch.scheme.threshold, fetch.scheme.code) == (config.threshold, code)

@@ -45,7 +45,10 @@ pub fn scan_windows(plan: &PollPlan, selectors: &SelectorShares, source: &impl R
     let mut pending = Vec::new();
     for (fetch_index, (fetch, reply)) in plan.fetches.iter().zip(&mut replies).enumerate() {
         let (window, rows) = (fetch.header.window, fetch.header.window.intersect_rows(&plan.rows));
-        let Some(selectors) = selectors.find_selectors(fetch_index).filter(|_| source.has_rows(rows.clone())) else { continue };
+        let selectors = &selectors.fetches[fetch_index];
+        if selectors.is_empty() || !source.has_rows(rows.clone()) {
+            continue;
+        }
         let reply = reply.insert(vec![Fp::ZERO; fetch.scheme.get_reply_share_length(fetch.header.is_narrow)]);
         let batches = fetch.scheme.list_batches(&fetch.header).into_iter().zip(selectors);
         for ((batch, selector), reply) in batches.zip(reply.chunks_mut(plan.code.get_group_codewords())) {
@@ -64,7 +67,8 @@ fn scan_batches(code: Code, mut pending: Vec<BatchScan<'_>>, source: &impl RowSo
     pending.sort_by_key(|scan| Reverse(scan.rows.start));
     let (mut active, mut failed_fetches, mut start) = (Vec::<BatchScan<'_>>::new(), Vec::new(), 0);
     while let Some(first_row) = active.first().map(|_| start).or(pending.last().map(|scan| scan.rows.start)) {
-        let limit = get_page_rows(code, first_row).end.min(first_row + (BLOCK_ELEMENTS / code.get_row_elements()) as u64);
+        let limit =
+            get_page_rows(code, first_row).end.min(first_row + (BLOCK_ELEMENTS / code.get_row_elements()) as u64);
         // The block has no row outside the windows, since the server may lack that row.
         let mut end = active.iter().map(|scan| scan.rows.end).fold(first_row, u64::max);
         while let Some(scan) = pending.pop_if(|scan| scan.rows.start <= end && scan.rows.start < limit) {
@@ -107,7 +111,8 @@ impl BatchScan<'_> {
     /// Writes `x[a] x[b]` for each of `block_rows` that is in the window to the zeros in `weights`.
     fn write_weights(&self, block_rows: &Range<u64>, weights: &mut [Fp]) {
         let rows = self.window.intersect_rows(block_rows);
-        let mut weights = &mut weights[(rows.start - block_rows.start) as usize..(rows.end - block_rows.start) as usize];
+        let mut weights =
+            &mut weights[(rows.start - block_rows.start) as usize..(rows.end - block_rows.start) as usize];
         let [mut low_index, mut high_index] = get_entry_pair(rows.start - self.window.start);
         while !weights.is_empty() {
             let (run, remainder) = weights.split_at_mut((high_index - low_index).min(weights.len()));

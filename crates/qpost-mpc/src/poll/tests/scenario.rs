@@ -1,211 +1,206 @@
-//! The clients, servers and dropbox of a test of polls.
+//! Real fetches, a pseudorandom dropbox, and servers and gateways that answer them in memory.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
-use qpost_field::{Fp, Prf, add_scaled, get_party_point};
+use qpost_field::{Fp, Prf, get_party_point};
 use qpost_protocol::admission::Endpoint;
-use qpost_protocol::codec::encode;
+use qpost_protocol::code::Code;
 use qpost_protocol::epoch::{Epoch, KeyHolder};
+use qpost_protocol::index::{IndexEntry, get_page_rows};
 use qpost_protocol::keys::{ExchangeKey, LinkKey, Secret, SigningKey};
-use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS, Parameters, STORED_CELL_ELEMENTS, get_reply_degree};
-use qpost_protocol::poll::{DigitLayout, FetchSecrets, FetchShare, PollTarget, Window, split_fetch};
-use qpost_protocol::position::{Position, compute_checksum, compute_code_weights};
-use qpost_protocol::reply::{combine_reply, pad_reply_share};
+use qpost_protocol::parameters::{
+    BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_input_lanes, get_threshold,
+};
+use qpost_protocol::poll::{FetchHeader, FetchSecrets, FetchShare, FetchUpload, PollTarget, split_fetch};
+use qpost_protocol::reply::{PaddedShares, PollOutcome, PollReply, Polled, pad_poll_share};
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::MpcError;
 use crate::memory::MemoryNetwork;
-use crate::poll::*;
+use crate::poll::{FetchInputs, PlannedFetch, PollPlan, RowSource, endorse_selectors, scan_windows, share_selectors};
 
-pub(super) type AlterReplies = dyn Fn(ServerId, &mut [Fp]);
-pub(super) type Bodies = Vec<Option<Vec<Fp>>>;
+/// They span the boundary of an index page in every code of these tests.
+pub const STORED_ROWS: Range<u64> = 56_080..56_120;
 
-pub(super) struct Fetch {
-    pub id: SubmissionId,
+fn generate_cells(row: u64) -> Vec<Fp> {
+    Prf::new(&[0; 32], &row.to_le_bytes()).take_elements(COLUMN_COUNT * BODY_ELEMENTS)
+}
+
+pub struct Fetch {
+    upload: FetchUpload,
+    secrets: FetchSecrets,
+    targets: [Option<PollTarget>; FETCH_CELLS],
+    /// Each key holder's share.
+    pub shares: Vec<Option<FetchShare>>,
+    /// What the gateway has received.
+    pub replies: PaddedShares,
+}
+
+#[derive(Clone, Copy)]
+pub enum RowFault {
+    Missing(u64),
+    Damaged(u64),
+}
+
+struct Store {
+    code: Code,
+    id: ServerId,
+    fault: Option<RowFault>,
+}
+
+impl RowSource for Store {
+    fn has_rows(&self, rows: Range<u64>) -> bool {
+        !matches!(self.fault, Some(RowFault::Missing(row)) if rows.contains(&row))
+    }
+
+    fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>> {
+        let has_fault =
+            matches!(self.fault, Some(RowFault::Missing(row) | RowFault::Damaged(row)) if rows.contains(&row));
+        let cells = Vec::from_iter(rows.flat_map(generate_cells));
+        (!has_fault).then(|| self.code.encode_cells(&cells, &[get_party_point(self.id.0)]).into_vec())
+    }
+}
+
+pub struct Scenario {
     pub epoch: Epoch,
-    pub keys: Vec<LinkKey>,
-    pub secrets: FetchSecrets,
-    /// One per server.
-    pub shares: Vec<FetchShare>,
-    /// The servers whose share has a wrong MAC.
-    pub lacking: ServerSet,
-    pub expected: Bodies,
-}
-
-pub(super) struct Scenario {
-    pub parameters: Parameters,
-    pub servers: ServerSet,
-    pub participants: ServerSet,
-    pub stored_rows: Range<u64>,
-    pub window_holders: BTreeMap<Window, ServerSet>,
-    pub fetches: Vec<Fetch>,
-    /// Participants that have neither digit shares nor a readable dropbox.
-    pub abstaining: ServerSet,
-    /// Participants that deal digits, and then find a row that fails its checksum.
-    pub unreadable: ServerSet,
-    /// Changes a server's scanned planes of a window.
-    pub alter_replies: Box<AlterReplies>,
     pub network: MemoryNetwork,
-    pub rng: ChaCha20Rng,
-}
-
-pub(super) fn collect_servers(ids: Range<usize>) -> ServerSet {
-    ids.map(|id| ServerId(id as u16)).collect()
-}
-
-pub(super) fn generate_body(row: u64, column: usize) -> Vec<Fp> {
-    Prf::new(&[1; 32], &encode(&(row, column))).take_elements(BODY_ELEMENTS)
+    pub participants: ServerSet,
+    pub dealers: ServerSet,
+    pub rows: Range<u64>,
+    pub row_faults: BTreeMap<ServerId, RowFault>,
+    pub long_budget: u64,
+    pub fetches: Vec<Fetch>,
+    keys: Vec<LinkKey>,
+    rng: ChaCha20Rng,
 }
 
 impl Scenario {
-    pub fn new(server_count: usize, stored_rows: Range<u64>) -> Self {
-        let servers = collect_servers(0..server_count);
-        Self {
-            parameters: Parameters::derive_defaults(server_count, 100, Duration::from_secs(60), 0),
-            participants: servers.clone(),
-            stored_rows,
-            window_holders: BTreeMap::from([(Window::Recent, servers.clone())]),
-            servers,
-            fetches: Vec::new(),
-            abstaining: ServerSet::default(),
-            unreadable: ServerSet::default(),
-            alter_replies: Box::new(|_, _| {}),
-            network: MemoryNetwork::new(server_count as u64),
-            rng: ChaCha20Rng::seed_from_u64(server_count as u64),
-        }
-    }
-
-    pub fn get_dealer_minimum(&self) -> usize {
-        get_reply_degree(self.parameters.min_threshold, self.parameters.code_lanes) + 1
-    }
-
-    /// Adds a fetch in an epoch with `threshold`, and expects the stored body at each position.
-    pub fn add_fetch(&mut self, threshold: usize, polls: [(Window, u64, usize); FETCH_CELLS]) -> &mut Fetch {
-        let organizer = SigningKey::from_seed(&Secret::generate(&mut self.rng));
-        let endpoint = Endpoint { address: String::new(), transport_key: ExchangeKey([0; 32]) };
-        let create_holder = |id| KeyHolder { id, endpoint: endpoint.clone(), epoch_key: ExchangeKey([0; 32]) };
+    pub fn new(server_count: usize) -> Self {
+        let (mut rng, threshold) = (ChaCha20Rng::seed_from_u64(1), get_threshold(server_count));
+        let organizer = SigningKey::from_seed(&Secret::generate(&mut rng));
+        let parameters = Parameters::derive_defaults(server_count, 5000, Duration::from_secs(60), 0);
+        let (participants, key): (ServerSet, _) =
+            ((0..server_count as u16).map(ServerId).collect(), ExchangeKey([0; 32]));
+        let endpoint = Endpoint { address: String::new(), transport_key: key };
         let epoch = Epoch {
-            code_lanes: self.parameters.code_lanes,
-            number: threshold as u64,
-            first_round: 0,
-            parameters: organizer.sign_value(organizer.get_verifying_key(), self.parameters.clone()),
+            holders: participants
+                .iter()
+                .map(|id| KeyHolder { id, endpoint: endpoint.clone(), epoch_key: key })
+                .collect(),
+            parameters: organizer.sign_value(organizer.get_verifying_key(), parameters),
+            code_lanes: Code::from_membership(server_count, threshold).get_lanes(),
+            input_lanes: get_input_lanes(server_count, threshold),
             threshold,
-            input_lanes: 1,
-            holders: self.servers.iter().map(create_holder).collect(),
+            number: 0,
+            first_round: 0,
             committee_coin: [0; 32],
         };
-        let id = SubmissionId { round: 5, client: ClientId(self.fetches.len() as u32) };
-        let keys: Vec<LinkKey> = self.servers.iter().map(|_| LinkKey(Secret::generate(&mut self.rng))).collect();
-        let expected = polls.iter().map(|&(_, row, column)| Some(generate_body(row, column))).collect();
-        let polls = polls.map(|(window, row, column)| (PollTarget { window, column }, row));
-        let (upload, secrets) = split_fetch(&epoch, id, &keys, &polls, &mut self.rng);
-        let open_share = |(index, key)| upload.get_part(&epoch, id, index).open_part(&epoch, id, index, key).unwrap();
-        let shares = keys.iter().enumerate().map(open_share).collect();
-        self.fetches.push_mut(Fetch { id, epoch, keys, secrets, shares, lacking: ServerSet::default(), expected })
-    }
-
-    /// Adds a fetch of `rows` in the recent window, on columns 0 to 5.
-    pub fn add_recent_fetch(&mut self, rows: [u64; FETCH_CELLS]) -> &mut Fetch {
-        self.add_fetch(self.parameters.min_threshold, std::array::from_fn(|index| (Window::Recent, rows[index], index)))
-    }
-
-    pub fn add_random_fetches(&mut self, count: usize) {
-        let rows = Window::Recent.get_rows(self.stored_rows.start, self.stored_rows.end);
-        for _ in 0..count {
-            let columns: [usize; FETCH_CELLS] =
-                rand::seq::index::sample_array(&mut self.rng, self.parameters.column_count).unwrap();
-            let polls = columns.map(|column| (Window::Recent, self.rng.random_range(rows.clone()), column));
-            self.add_fetch(self.parameters.min_threshold, polls);
+        let mut network = MemoryNetwork::new(1);
+        network.set_configuration(move |config| config.member_count = server_count);
+        Self {
+            epoch,
+            network,
+            dealers: participants.clone(),
+            participants,
+            rows: STORED_ROWS,
+            row_faults: BTreeMap::new(),
+            long_budget: u64::MAX,
+            fetches: Vec::new(),
+            keys: (0..server_count).map(|_| LinkKey(Secret::generate(&mut rng))).collect(),
+            rng,
         }
     }
 
-    /// Returns the code shares of `row`, given a server's weights for each group.
-    pub fn encode_row(parameters: &Parameters, weights: &[Vec<Fp>], row: u64) -> Vec<Fp> {
-        let mut shares = vec![Fp::ZERO; parameters.get_group_count() * STORED_CELL_ELEMENTS];
-        for column in 0..parameters.column_count {
-            let mut cell = generate_body(row, column);
-            cell.extend(compute_checksum(Position { row, column }, parameters.column_count, &cell));
-            let (group, lane) = (column / parameters.code_lanes, column % parameters.code_lanes);
-            add_scaled(
-                &mut shares[group * STORED_CELL_ELEMENTS..][..STORED_CELL_ELEMENTS],
-                weights[group][lane],
-                &cell,
-            );
-        }
-        shares
-    }
-
-    pub fn create_plan(&self) -> PollPlan {
-        let describe = |fetch: &Fetch| FetchHeader {
-            layout: DigitLayout::from_epoch(&fetch.epoch),
-            targets: fetch.shares[0].targets,
-        };
-        let headers: Vec<FetchHeader> = self.fetches.iter().map(describe).collect();
-        let threshold = self.parameters.min_threshold;
-        PollPlan::new(&self.parameters, threshold, &headers, self.stored_rows.clone(), &self.window_holders)
-    }
-
-    /// Runs a session in which every server passes its digit shares through `alter_digits`. Returns
-    /// each server's error, and the bodies that each client opens.
-    pub async fn run_session(
-        &mut self,
-        alter_digits: impl Fn(&mut DigitShares),
-    ) -> (Vec<(ServerId, MpcError)>, Vec<Bodies>) {
-        let plan = self.create_plan();
-        let Self { parameters, fetches, abstaining, unreadable, participants, alter_replies, network, .. } = self;
-        let results = network.run_attempt(participants, ServerId(0), parameters.min_threshold, async |session| {
-            let own_id = session.get_config().own_id;
-            let (index, is_dealer) = (usize::from(own_id.0), !abstaining.contains(own_id));
-            let get_shares =
-                |fetch: &Fetch| (!fetch.lacking.contains(own_id)).then(|| fetch.shares[index].digit_shares.clone());
-            let shares = is_dealer.then(|| fetches.iter().map(get_shares).collect());
-            let is_complete = fetches.iter().all(|fetch| fetch.lacking.is_empty());
-            let dealers = if is_complete { participants.clone() } else { ServerSet::default() };
-            let nonces = vec![Default::default(); shares.as_ref().map_or(0, Vec::len)];
-            let mut digits = share_digits(session, &plan, DigitInputs { dealers, shares, nonces }).await?;
-            alter_digits(&mut digits);
-            let compute_weights = |group| compute_code_weights(parameters.code_lanes, group, get_party_point(own_id.0));
-            let weights = Vec::from_iter((0..parameters.get_group_count()).map(compute_weights));
-            let scanned = scan_windows::<Infallible>(&plan, &digits, |rows, consume| {
-                rows.for_each(|row| consume(row, &Self::encode_row(parameters, &weights, row)));
-                Ok(())
+    /// Has short and long, wide and narrow fetches of both halves, whose windows start and end in and beyond the dropbox.
+    pub fn with_mixed_fetches(server_count: usize) -> Self {
+        let mut scenario = Self::new(server_count);
+        for (index, rows) in
+            [56_090..56_110, 55_000..56_200, 0..56_120, 56_119..56_120, 30_000..56_101].into_iter().enumerate()
+        {
+            scenario.add_fetch(FetchHeader {
+                window: rows.into(),
+                is_upper_half: index % 2 == 0,
+                is_narrow: index % 3 == 1,
             });
-            let mut scanned = scanned.unwrap();
-            scanned.windows.iter_mut().flatten().for_each(|planes| alter_replies(own_id, planes));
-            let (format, mut replies) = reshare_replies(
-                session,
-                &plan,
-                &digits,
-                (is_dealer && !unreadable.contains(own_id)).then_some(scanned),
-            )
-            .await?;
-            for (fetch, reply) in fetches.iter().zip(&mut replies) {
-                pad_reply_share(&fetch.keys[index], &fetch.shares[index], fetch.id, format, reply);
-            }
-            Ok((format, replies))
-        });
-        let results = results.await;
-        let outputs: Vec<_> = results.iter().filter_map(|(&id, result)| Some((id, result.as_ref().ok()?))).collect();
-        let open_fetch = |(index, fetch): (usize, &Fetch)| {
-            let shares: Vec<_> = outputs.iter().map(|(id, (_, replies))| (*id, &replies[index][..])).collect();
-            let reply = outputs.first().and_then(|(_, (format, _))| combine_reply(*format, &shares));
-            reply.map_or_else(Vec::new, |reply| fetch.secrets.open_polls(&fetch.epoch, &fetch.keys, &reply))
-        };
-        let errors = results.iter().filter_map(|(&id, result)| Some((id, result.as_ref().err()?.clone()))).collect();
-        (errors, fetches.iter().enumerate().map(open_fetch).collect())
+        }
+        scenario
     }
 
-    /// Asserts that every client gets its expected bodies, and returns each server's error.
-    pub async fn assert_replies(&mut self) -> Vec<(ServerId, MpcError)> {
-        let (errors, replies) = self.run_session(|_| {}).await;
-        for (index, (fetch, bodies)) in self.fetches.iter().zip(replies).enumerate() {
-            assert!(bodies == fetch.expected, "fetch {index} has a wrong reply; errors: {errors:?}");
+    /// Polls the first, the last and a random stored row of the window, two index pages, and a dummy.
+    pub fn add_fetch(&mut self, header: FetchHeader) {
+        let rows = header.window.intersect_rows(&STORED_ROWS);
+        let cells = [rows.start, rows.end - 1, self.rng.random_range(rows.clone())].map(PollTarget::Cell);
+        let pages = [rows.start, rows.end - 1].map(PollTarget::IndexPage);
+        let targets = [Some(cells[0]), Some(pages[0]), None, Some(cells[1]), Some(pages[1]), Some(cells[2])];
+        let (epoch, id) = (&self.epoch, SubmissionId { round: 1, client: ClientId(self.fetches.len() as u32) });
+        let (upload, secrets) = split_fetch(epoch, id, &self.keys, header, &targets, &mut self.rng);
+        let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key);
+        let shares = self.keys.iter().enumerate().map(open_part).collect();
+        self.fetches.push(Fetch { upload, secrets, targets, shares, replies: PaddedShares::new() });
+    }
+
+    /// Runs one attempt, which the last participant leads, and gives the replies to the gateways.
+    pub async fn answer_fetches(&mut self) -> BTreeMap<ServerId, Result<(), MpcError>> {
+        let Self { epoch, network, participants, dealers, rows, row_faults, long_budget, fetches, keys, .. } = self;
+        let planned =
+            Vec::from_iter(fetches.iter().map(|fetch| PlannedFetch::from_context(fetch.secrets.get_context())));
+        let (leader, code) = (participants.iter().last().unwrap(), epoch.get_code());
+        let results = network.run_attempt(participants, leader, epoch.threshold, async |session| {
+            let id = session.config.own_id;
+            let plan = PollPlan::new(&session.config, code, rows.clone(), planned.clone(), *long_budget);
+            let clients = Vec::from_iter(plan.fetches.iter().map(|fetch| fetch.id.client.0 as usize));
+            let shares = clients.iter().map(|&client| fetches[client].shares[usize::from(id.0)].as_ref()).collect();
+            let inputs =
+                FetchInputs { holders: participants.clone(), dealers: dealers.intersection(participants), shares };
+            let selectors = share_selectors(session, &plan, inputs).await?;
+            let selectors = endorse_selectors(session, selectors).await?;
+            Ok(clients.into_iter().zip(scan_windows(
+                &plan,
+                &selectors,
+                &Store { code, id, fault: row_faults.get(&id).copied() },
+            )))
+        });
+        let mut outcomes = BTreeMap::new();
+        for (id, result) in results.await {
+            outcomes.insert(id, result.as_ref().map(drop).map_err(Clone::clone));
+            for (client, reply) in result.into_iter().flatten() {
+                let Some(mut reply) = reply else { continue };
+                pad_poll_share(&keys[usize::from(id.0)], fetches[client].secrets.get_context(), &mut reply);
+                fetches[client].replies.insert(id, reply);
+            }
         }
-        errors
+        outcomes
+    }
+
+    /// Asserts that the gateway of fetch `index` sees only zero syndromes, and that its client reads every target.
+    pub fn assert_read(&self, index: usize) {
+        let Fetch { upload, secrets, targets, replies, .. } = &self.fetches[index];
+        let (header, reply) = (upload.get_header(), PollReply::from_shares(&self.epoch, upload, replies));
+        assert_eq!(reply.outcome, PollOutcome::Decoded { wrong_count: 0 }, "fetch {index}");
+        let expected = targets.iter().zip(header.get_columns()).map(|(target, column)| {
+            let get_body = |row| generate_cells(row)[column * BODY_ELEMENTS..][..BODY_ELEMENTS].to_vec();
+            target.map(|target| match target {
+                PollTarget::Cell(row) => Polled::Cell(get_body(row)),
+                PollTarget::IndexPage(row) => {
+                    let rows = header.window.intersect_rows(&get_page_rows(self.epoch.get_code(), row));
+                    let rows = rows.filter(|row| STORED_ROWS.contains(row));
+                    Polled::IndexPage(rows.map(|row| IndexEntry::from_body(row, &get_body(row))).collect())
+                }
+            })
+        });
+        assert!(expected.eq(secrets.open_polls(&self.epoch, &self.keys, &reply).unwrap()), "fetch {index}");
+    }
+
+    pub fn assert_all_read(&self) {
+        (0..self.fetches.len()).for_each(|index| self.assert_read(index));
+    }
+
+    /// Returns the fetches to which `server` has replied.
+    pub fn list_answered_fetches(&self, server: u16) -> Vec<usize> {
+        (0..self.fetches.len()).filter(|&index| self.fetches[index].replies.contains_key(&ServerId(server))).collect()
     }
 }
