@@ -5,6 +5,7 @@ use qpost_net::{Limits, MAX_FRAME_BYTES};
 use qpost_protocol::parameters::{FETCH_CELLS, MAX_PENDING_SUBMISSIONS, Parameters, STORED_CELL_ELEMENTS};
 use qpost_protocol::wire::{MAX_REQUEST_BYTES, MAX_SNAPSHOT_BYTES};
 
+use crate::gateway::{get_max_dealing_elements, get_max_reply_elements};
 use crate::topic::Topic;
 
 const ELEMENT_BYTES: usize = 4;
@@ -24,7 +25,6 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
     let cell_bytes = parameters.get_cell_layout().get_element_count() * ELEMENT_BYTES;
     let backlog_bytes = (MAX_PENDING_SUBMISSIONS * client_capacity + column_count) * cell_bytes;
     let stored_cell_bytes = STORED_CELL_ELEMENTS * ELEMENT_BYTES;
-    let polled_bytes = client_capacity * FETCH_CELLS * stored_cell_bytes;
     let get_limit = |topic| {
         let payload_bytes = match topic {
             Topic::Consensus | Topic::Transaction => MAX_BLOCK_BYTES,
@@ -34,10 +34,8 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
             Topic::Forward | Topic::Pieces | Topic::Fetch => backlog_bytes.min(BATCH_BUDGET_BYTES / member_count),
             // A resharing packs twice. An attempt that locates cheaters has two thirds of the lanes.
             Topic::Round | Topic::Preparation => 3 * backlog_bytes / (lanes * lanes),
-            // The busiest lane of the dropbox code may get eight times its part. A reply has at least t / 2 lanes.
-            Topic::Poll => 2 * polled_bytes / (code_lanes.div_ceil(4) * (threshold / 2).max(1)),
-            // A gateway may serve 16 times its part of the clients.
-            Topic::Reply => 16 * polled_bytes / (member_count * lanes),
+            Topic::Poll => get_max_dealing_elements(parameters, member_count, threshold) * ELEMENT_BYTES,
+            Topic::Reply => get_max_reply_elements(parameters, member_count, code) * ELEMENT_BYTES,
             Topic::Repair => 4 * parameters.get_group_count() * stored_cell_bytes,
         };
         (payload_bytes + MARGIN_BYTES).min(MAX_FRAME_BYTES)
@@ -83,7 +81,7 @@ mod tests {
                 for (step, sent_bytes) in
                     predict_traffic(&parameters, server_count, live_count, client_count).share_bytes
                 {
-                    let is_poll = matches!(step, Step::PollDigits | Step::PollReplies);
+                    let is_poll = matches!(step, Step::PollSelectors);
                     let (topic, round_count) =
                         if is_poll { (Topic::Poll, 1) } else { (Topic::Round, MAX_PENDING_SUBMISSIONS) };
                     let frame_bytes = round_count * sent_bytes / (live_count - threshold - 1);

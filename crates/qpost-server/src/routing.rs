@@ -12,7 +12,7 @@ use crate::attempt::UnresponsiveServers;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::entry::{Entry, answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
-use crate::gateway::{Polls, deliver_reply_message};
+use crate::gateway::Polls;
 use crate::round::Rounds;
 use crate::topic::Topic;
 
@@ -47,7 +47,7 @@ impl Router {
             Topic::Round => self.rounds.driver.inbox.deliver_message(from, &message),
             Topic::Fetch => self.polls.forwarded_fetches.deliver_batch(from, message),
             Topic::Poll => self.polls.driver.inbox.deliver_message(from, &message),
-            Topic::Reply => deliver_reply_message(&self.polls, from, &message),
+            Topic::Reply => self.polls.deliver_reply_shares(from, &message),
             Topic::Repair => self.repair.deliver_message(from, message),
         }
     }

@@ -16,7 +16,7 @@ pub enum Topic {
     Fetch = 5,
     /// Attempts to answer polls.
     Poll = 6,
-    /// Padded shares of replies, to gateways, and their reports that they need no more.
+    /// Padded shares of replies, to gateways.
     Reply = 7,
     Repair = 8,
     /// Gateways' shares of submissions, to the members of entry committees.

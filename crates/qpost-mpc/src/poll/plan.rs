@@ -68,6 +68,11 @@ impl PollPlan {
         Self { code, rows, fetches }
     }
 
+    /// Returns the code in which the fetches are answered.
+    pub fn get_code(&self) -> Code {
+        self.code
+    }
+
     /// Returns the fetches that are answered, in their original order.
     pub fn get_fetches(&self) -> &[PlannedFetch] {
         &self.fetches

@@ -10,7 +10,7 @@ use crate::parameters::Parameters;
 /// The budget for each millisecond of a round. One core scans that much in about a tenth of the time.
 const MULTIPLICATIONS_PER_MILLISECOND: u64 = 1_500_000;
 /// The multiplications that count as much as the 9 bytes which each server sends for one element of a selector.
-const SELECTOR_ELEMENT_COST: u64 = 90_000;
+pub const SELECTOR_ELEMENT_COST: u64 = 90_000;
 
 /// Returns the total [cost](FetchScheme::get_fetch_cost) of the fetches that servers answer in one round.
 pub fn get_long_budget(parameters: &Parameters) -> u64 {

@@ -11,7 +11,7 @@ use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-pub use self::budget::{get_long_budget, select_deferred_fetches};
+pub use self::budget::{SELECTOR_ELEMENT_COST, get_long_budget, select_deferred_fetches};
 pub use self::gateways::list_gateways;
 pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch};
 use crate::SubmissionId;

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qpost_mpc::poll::FetchHeader;
+use qpost_protocol::code::Code;
 use qpost_protocol::keys::LinkKey;
-use qpost_protocol::poll::{DigitLayout, FetchPart, FetchShare};
+use qpost_protocol::poll::{FetchPart, FetchShare, list_gateways};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 
 use super::Polls;
+use super::headers::{EPOCH_PERIOD, EpochHeader};
 use crate::attempt::encode_batch;
-use crate::ledger::{LedgerState, LedgerView};
+use crate::ledger::LedgerState;
 use crate::topic::Topic;
 
 /// A client, the number of its epoch, and one key holder's part of its fetch.
@@ -17,15 +18,15 @@ type ForwardedPart = (ClientId, u64, FetchPart);
 
 /// This server's share of a client's fetch.
 pub struct OpenedFetch {
-    pub layout: DigitLayout,
+    pub epoch: u64,
     pub gateway: ServerId,
     pub link_key: LinkKey,
     pub share: FetchShare,
 }
 
 impl OpenedFetch {
-    pub fn get_header(&self) -> FetchHeader {
-        FetchHeader { layout: self.layout, targets: self.share.targets }
+    pub fn get_header(&self) -> EpochHeader {
+        (self.epoch % EPOCH_PERIOD, self.share.context.header)
     }
 }
 
@@ -33,6 +34,15 @@ impl OpenedFetch {
 pub struct OpenedFetches {
     pub round: Round,
     pub fetches: BTreeMap<ClientId, OpenedFetch>,
+}
+
+impl OpenedFetches {
+    /// Returns the stored code that the most fetches name. They differ only in the rounds after a change of the code.
+    pub fn select_code(&self, state: &LedgerState) -> Code {
+        let count_fetches =
+            |&code: &Code| self.fetches.values().filter(|fetch| fetch.share.context.scheme.code == code).count();
+        state.codes.list_stored_codes().into_iter().max_by_key(count_fetches).unwrap_or(state.epoch.get_code())
+    }
 }
 
 /// Forwards the fetches of `round` for which this server is the gateway.
@@ -66,8 +76,7 @@ fn select_first_parts<T>(parts: Vec<(ClientId, u64, T)>) -> impl Iterator<Item =
 }
 
 /// Opens the parts that were forwarded at the deadline of `round`, at most one per client.
-pub fn open_fetches(polls: &Polls, view: &LedgerView, round: Round) -> OpenedFetches {
-    let state = &view.state;
+pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedFetches {
     let epochs: BTreeMap<_, _> = state
         .iter_open_epochs()
         .filter_map(|epoch| Some((epoch.number, (epoch, polls.epoch_keys.find_epoch_key(epoch)?))))
@@ -77,12 +86,12 @@ pub fn open_fetches(polls: &Polls, view: &LedgerView, round: Round) -> OpenedFet
         for (client, number, part) in select_first_parts(parts) {
             let open_part = || {
                 let (epoch, (holder_index, epoch_key)) = epochs.get(&number)?;
-                view.get_committees(epoch).is_serving(gateway, client).then_some(())?;
+                list_gateways(epoch, SubmissionId { round, client }).contains(&gateway).then_some(())?;
                 let link_key = epoch_key.get_link_key(state, client)?;
                 let mut share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
                 polls.context.observer.observe_fetch_share(SubmissionId { round, client }, &share);
-                polls.context.observer.intercept_input_share(&mut share.digit_shares);
-                Some((client, OpenedFetch { layout: DigitLayout::from_epoch(epoch), gateway, link_key, share }))
+                polls.context.observer.intercept_input_share(&mut share.shares);
+                Some((client, OpenedFetch { epoch: number, gateway, link_key, share }))
             };
             if !fetches.contains_key(&client) {
                 fetches.extend(open_part());

@@ -1,17 +1,16 @@
-//! Step 9, read the mailbox: every client that fetched in a round gets its mailbox.
+//! Every client that fetched in a round gets its mailbox.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_field::Fp;
-use qpost_protocol::Round;
-use qpost_protocol::reply::{ReplyFormat, ReplyKind};
+use qpost_protocol::reply::MailboxFormat;
+use qpost_protocol::{Round, SubmissionId};
 use tokio::sync::watch;
 
 use super::Polls;
 use super::fetches::OpenedFetches;
-use super::replies::{run_raw_reply_timeouts, send_reply_shares};
-use super::spare_shares::run_deferred_messages;
+use super::replies::{ReplyKind, send_reply_shares};
 use crate::round::CommittedMailboxes;
 use crate::{Phase, ServerError};
 
@@ -25,18 +24,22 @@ const REPEAT_FRACTION: f64 = 0.9;
 fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {
     polls.context.report_phase(opened.round, Phase::Mailbox);
     let layout = mailboxes.shares.get_layout();
-    let kind = ReplyKind::Mailbox { version: mailboxes.version, first_row: mailboxes.first_row };
-    let format = ReplyFormat { kind, degree: layout.degree, lanes: layout.lanes };
+    let CommittedMailboxes { round: commit_round, version, first_row, .. } = *mailboxes;
+    let format =
+        MailboxFormat { version, first_row, commit_round, delivered: 0, degree: layout.degree, lanes: layout.lanes };
     let shares = opened.fetches.keys().map(|&client| {
         // A mailbox that was added after the commit is empty.
         let mut share = mailboxes.shares.get_share(client).to_vec();
         share.resize(layout.get_row_count(), Fp::ZERO);
-        (client, share)
+        let is_delivered =
+            |&age: &Round| mailboxes.delivered.contains(SubmissionId { round: commit_round - age, client });
+        let delivered = (0..=commit_round).take(u32::BITS as usize).filter(is_delivered).map(|age| 1_u32 << age).sum();
+        (client, Some(delivered), share)
     });
-    send_reply_shares(polls, opened, format, shares);
+    send_reply_shares(&polls.context, opened, ReplyKind::Mailbox(format), shares);
 }
 
-/// Answers mailbox reads as a key holder, and sends the deferred shares and raw replies that are due.
+/// Answers mailbox reads as a key holder, and sends the replies that are due as a gateway.
 pub async fn run_mailbox_reads(
     polls: &Polls,
     mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
@@ -45,8 +48,7 @@ pub async fn run_mailbox_reads(
     tokio::select! {
         biased;
         never = answer_mailbox_reads(polls, mailboxes, fetches) => Ok(never),
-        never = run_deferred_messages(polls) => Ok(never),
-        never = run_raw_reply_timeouts(polls) => Ok(never),
+        never = polls.run_reply_timeouts() => Ok(never),
     }
 }
 

@@ -1,5 +1,7 @@
-//! Steps 9 and 10: clients read their mailboxes and poll the dropbox, through a gateway.
+//! Clients read their mailboxes and poll the dropbox, through a gateway.
 
+mod collector;
+mod endorsement;
 mod fetches;
 mod headers;
 mod mailbox;
@@ -7,25 +9,27 @@ mod poll_manifest;
 mod polls;
 mod replies;
 mod row_reader;
-mod spare_shares;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
-use qpost_protocol::epoch::Epoch;
-use qpost_protocol::poll::FetchUpload;
-use qpost_protocol::reply::ReplyEncoding;
+use qpost_protocol::code::Code;
+use qpost_protocol::codec::decode;
+use qpost_protocol::parameters::{FETCH_CELLS, Parameters, get_input_lanes};
+use qpost_protocol::poll::{FetchUpload, LONG_POLL_ELEMENTS, SELECTOR_ELEMENT_COST, get_long_budget, list_gateways};
+use qpost_protocol::window::DIGIT_BASE;
 use qpost_protocol::wire::{Refusal, Response};
-use qpost_protocol::{ClientId, Round, SubmissionId};
-use tokio::sync::mpsc;
+use qpost_protocol::{Round, ServerId, SubmissionId};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::timeout_at;
 
+use self::collector::{RelayedFetch, RelayedRound};
 pub use self::mailbox::run_mailbox_reads;
 pub use self::polls::run_polls;
-pub use self::replies::deliver_reply_message;
-use self::replies::{RawReplyQueue, ReplyCollector};
-use self::spare_shares::SpareShares;
+use self::replies::ReplyShares;
 use crate::attempt::{AttemptDriver, BatchInbox};
 use crate::context::Context;
 use crate::entry::find_accepting_epoch;
@@ -34,21 +38,19 @@ use crate::membership::EpochKeys;
 /// The rounds after its own for which a fetch can still get replies.
 const REPLY_ROUNDS: Round = 2;
 
-/// A fetch that a client has given to this gateway.
-struct RelayedFetch {
-    epoch: Arc<Epoch>,
-    upload: FetchUpload,
-    encoding: ReplyEncoding,
-    /// The connection on which the fetch arrived.
-    responses: mpsc::Sender<Response>,
+/// Returns a bound on the elements that one server deals to another in a layer of the polls.
+pub fn get_max_dealing_elements(parameters: &Parameters, member_count: usize, threshold: usize) -> usize {
+    let long_elements = (get_long_budget(parameters) / SELECTOR_ELEMENT_COST) as usize + DIGIT_BASE * DIGIT_BASE;
+    let poll_elements = parameters.client_capacity * LONG_POLL_ELEMENTS + long_elements;
+    // The factor covers partly filled sharings, and an epoch with fewer key holders than members.
+    3 * FETCH_CELLS * poll_elements / get_input_lanes(member_count, threshold).min(LONG_POLL_ELEMENTS)
 }
 
-/// The fetches of one round, and the shares of their replies.
-#[derive(Default)]
-struct RelayedRound {
-    fetches: BTreeMap<ClientId, RelayedFetch>,
-    is_forwarded: bool,
-    replies: ReplyCollector,
+/// Returns a bound on the elements that a key holder returns to a gateway, which may serve 16 times its part of the clients.
+pub fn get_max_reply_elements(parameters: &Parameters, member_count: usize, code: Code) -> usize {
+    (16 * parameters.client_capacity.div_ceil(member_count)).min(parameters.client_capacity)
+        * FETCH_CELLS
+        * code.get_group_codewords()
 }
 
 /// This server's work as the gateway of some clients, and as a key holder that answers fetches.
@@ -59,14 +61,13 @@ pub struct Polls {
     pub driver: AttemptDriver,
     pub forwarded_fetches: BatchInbox,
     rounds: Mutex<BTreeMap<Round, RelayedRound>>,
-    raw_replies: RawReplyQueue,
-    spare_shares: SpareShares,
+    shares_added: Notify,
 }
 
 impl Polls {
     pub fn new(context: Arc<Context>, epoch_keys: Arc<EpochKeys>, dropbox: Dropbox, driver: AttemptDriver) -> Self {
-        let (forwarded_fetches, rounds, raw_replies, spare_shares) = Default::default();
-        Self { context, epoch_keys, dropbox, driver, forwarded_fetches, rounds, raw_replies, spare_shares }
+        let (forwarded_fetches, rounds, shares_added) = Default::default();
+        Self { context, epoch_keys, dropbox, driver, forwarded_fetches, rounds, shares_added }
     }
 
     /// Keeps a fetch until its round's deadline. Its replies go to `responses`.
@@ -75,7 +76,6 @@ impl Polls {
         id: SubmissionId,
         epoch: u64,
         upload: FetchUpload,
-        encoding: ReplyEncoding,
         responses: mpsc::Sender<Response>,
     ) -> Result<(), Refusal> {
         let (view, current_round) = (self.context.get_view(), self.context.get_round());
@@ -83,8 +83,10 @@ impl Polls {
             return Err(Refusal::WrongRound);
         }
         let accepting_epoch = find_accepting_epoch(&view.state, epoch, id.round)?;
-        if !view.get_committees(accepting_epoch).is_serving(self.context.id, id.client)
-            || !upload.is_well_formed(accepting_epoch, id)
+        if !view.state.codes.stored_lanes.contains(&accepting_epoch.code_lanes) {
+            return Err(Refusal::WrongEpoch);
+        }
+        if !list_gateways(accepting_epoch, id).contains(&self.context.id) || !upload.is_well_formed(accepting_epoch, id)
         {
             return Err(Refusal::Malformed);
         }
@@ -99,7 +101,29 @@ impl Polls {
         }
         relayed
             .fetches
-            .insert(id.client, RelayedFetch { epoch: Arc::clone(accepting_epoch), upload, encoding, responses });
+            .insert(id.client, RelayedFetch { round: id.round, epoch: Arc::clone(accepting_epoch), upload, responses });
         Ok(())
+    }
+
+    /// Handles a key holder's shares of the replies to this gateway's clients.
+    pub fn deliver_reply_shares(&self, from: ServerId, message: &[u8]) {
+        let Ok(message) = decode::<ReplyShares>(message) else { return };
+        let excluded = self.context.get_view().state.exclusions.get_excluded();
+        let live_servers = self.context.mesh.get_connected().difference(&excluded);
+        if let Some(relayed) = self.rounds.lock().get_mut(&message.round) {
+            relayed.add_shares(from, &message, &live_servers, self.context.timeouts.grace);
+            self.shares_added.notify_one();
+        }
+    }
+
+    /// Sends each reply that has waited long enough for further shares.
+    async fn run_reply_timeouts(&self) -> Infallible {
+        loop {
+            let next_deadline = self.rounds.lock().values_mut().filter_map(RelayedRound::send_due_replies).min();
+            match next_deadline {
+                Some(deadline) => _ = timeout_at(deadline, self.shares_added.notified()).await,
+                None => self.shares_added.notified().await,
+            }
+        }
     }
 }

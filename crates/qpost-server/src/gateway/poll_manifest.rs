@@ -1,11 +1,10 @@
 //! Agreement on the fetches of a poll attempt, and on the servers that answer them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::parameters::WINDOW_ROWS;
-use qpost_protocol::poll::Window;
+use qpost_protocol::poll::FetchScheme;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
@@ -14,14 +13,13 @@ use super::fetches::{OpenedFetch, OpenedFetches};
 use crate::attempt::{
     Attempt, AttemptId, Holdings, HoldingsReport, InputComparison, Manifest, select_dealers, select_inputs,
 };
+use crate::ledger::LedgerState;
 
 #[derive(Serialize, Deserialize)]
 pub struct PollReport {
     fetches: Holdings,
     /// The hash of the fetches and their headers.
     digest: Digest,
-    /// The polled windows of which the server holds every row.
-    windows: BTreeSet<Window>,
 }
 
 impl HoldingsReport for PollReport {
@@ -33,7 +31,9 @@ impl HoldingsReport for PollReport {
 #[derive(Serialize, Deserialize)]
 pub struct PollInputs {
     pub fetches: SubmissionSet,
-    /// The participants that deal digits first. Without any, the attempt starts with a correction.
+    /// The participants that deal in a correction.
+    pub holders: ServerSet,
+    /// The holders that deal selectors first. Without any, the attempt starts with a correction.
     pub dealers: ServerSet,
     /// The [`Holdings::nonce_digest`] of every dealer.
     pub nonce_digest: Digest,
@@ -42,17 +42,9 @@ pub struct PollInputs {
     pub rows: Range<u64>,
     /// The leader's choice, since servers learn of a change of the polled code at different times.
     pub code_lanes: usize,
-    pub window_holders: BTreeMap<Window, ServerSet>,
 }
 
-pub fn build_report(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetches, quorum: usize) -> PollReport {
-    let (rows, code_lanes) = (&attempt.state.rows, attempt.state.codes.polled_lanes);
-    let mut windows: BTreeSet<_> =
-        opened.fetches.values().flat_map(|fetch| fetch.share.targets.map(|target| target.window)).collect();
-    windows.retain(|window| {
-        let window_rows = window.get_rows(rows.start, rows.end);
-        !window_rows.is_empty() && polls.dropbox.count_missing_rows(code_lanes, window_rows) == 0
-    });
+pub fn build_report(polls: &Polls, opened: &OpenedFetches, quorum: usize) -> PollReport {
     let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
     let nonces =
         opened.fetches.iter().map(|(&client, fetch)| (SubmissionId { round: opened.round, client }, fetch.share.nonce));
@@ -60,12 +52,11 @@ pub fn build_report(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetches
     PollReport {
         fetches: Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default()),
         digest: hash_value("fetches", &headers),
-        windows,
     }
 }
 
 /// Returns `None` if all `reports` are equal. Otherwise `attempt` selects one of the half that holds the most of
-/// `fetches`, so a cheater gains little by claiming all.
+/// `fetches`, so a Byzantine server gains little by claiming all.
 fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetches: &SubmissionSet) -> Option<ServerId> {
     reports.iter().find(|(_, report)| report.digest != reports[0].1.digest)?;
     let count_held = |report: &PollReport| report.fetches.inputs.intersection(fetches).len();
@@ -75,52 +66,53 @@ fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetche
     candidates.min_by_key(|id| hash_value("header source", &(attempt, id)))
 }
 
+/// The sizes that a poll attempt needs.
+#[derive(Clone, Copy)]
+pub struct Quorums {
+    /// The servers that must hold a fetch in order to check and answer it.
+    pub holder_count: usize,
+    /// The servers that must take part, with or without fetches.
+    pub participant_count: usize,
+    threshold: usize,
+}
+
+impl Quorums {
+    pub fn from_state(state: &LedgerState) -> Self {
+        let holder_count =
+            state.epoch.get_input_quorum().max(FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true));
+        let endorser_count = (state.members.len() + state.threshold) / 2 + 1;
+        Self { holder_count, participant_count: holder_count.max(endorser_count), threshold: state.threshold }
+    }
+}
+
 /// `rows` is the leader's latest view of the dropbox.
 pub fn build_manifest(
     attempt: AttemptId,
     reports: &BTreeMap<ServerId, PollReport>,
-    quorum: usize,
-    threshold: usize,
+    Quorums { holder_count: quorum, participant_count, threshold }: Quorums,
     rows: Range<u64>,
     code_lanes: usize,
 ) -> Manifest<PollInputs> {
     let holdings: Vec<_> = reports.iter().map(|(&id, report)| (id, &report.fetches)).collect();
     let selection = select_inputs(&holdings, quorum, threshold, |_| false).unwrap_or_default();
-    let participants = if selection.inputs.is_empty() { reports.keys().copied().collect() } else { selection.holders };
+    let holders = selection.holders;
+    let participants =
+        if holders.len() < participant_count { reports.keys().copied().collect() } else { holders.clone() };
     let reports = Vec::from_iter(participants.iter().map(|id| (id, &reports[&id])));
-    let mut window_holders: BTreeMap<Window, ServerSet> = BTreeMap::new();
-    for &(id, report) in &reports {
-        for &window in report.windows.iter().filter(|window| !window.get_rows(rows.start, rows.end).is_empty()) {
-            window_holders.entry(window).or_default().insert(id);
-        }
-    }
     let source = select_source(attempt, &reports, &selection.inputs);
     // A server whose headers differ from the source's treats those shares as missing.
     let digest = reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.digest);
     let matching: ServerSet = reports.iter().filter(|(_, own)| Some(own.digest) == digest).map(|&(id, _)| id).collect();
-    let dealers = select_dealers(selection.dealers.intersection(&matching), &participants, quorum + threshold);
+    let dealers = select_dealers(selection.dealers.intersection(&matching), &holders, quorum + threshold);
     let nonce_digest = selection.nonce_digest;
-    let inputs =
-        PollInputs { fetches: selection.inputs, dealers, nonce_digest, source, rows, code_lanes, window_holders };
+    let inputs = PollInputs { fetches: selection.inputs, holders, dealers, nonce_digest, source, rows, code_lanes };
     Manifest { participants, inputs }
 }
 
-/// Refuses a range of rows that hides stored ones, since the polls that then fail would show who wants the newest
-/// or the oldest. `earliest` and `latest` are the rows at the start of the attempt and now.
-fn check_windows(inputs: &PollInputs, earliest: &Range<u64>, latest: &Range<u64>) -> Result<(), &'static str> {
-    if inputs.rows.end < earliest.end || inputs.rows.start > latest.start {
-        return Err("it leaves out stored rows");
-    }
-    // The leader's view of the ledger can differ from this server's, but not by a window.
-    let max_rows = earliest.start.saturating_sub(WINDOW_ROWS)..latest.end.saturating_add(WINDOW_ROWS);
-    let is_empty = |window: &Window| window.get_rows(inputs.rows.start, inputs.rows.end).is_empty();
-    if inputs.rows.start < max_rows.start
-        || inputs.rows.end > max_rows.end
-        || inputs.window_holders.keys().any(is_empty)
-    {
-        return Err("it names rows or windows that are not stored");
-    }
-    Ok(())
+/// Returns whether `rows` leaves out stored rows, which clients would then count as covered. `earliest` and `latest`
+/// are the stored rows at the start of the attempt and now.
+fn hides_rows(rows: &Range<u64>, earliest: &Range<u64>, latest: &Range<u64>) -> bool {
+    rows.end < earliest.end || rows.start > latest.start
 }
 
 /// Returns this server's version of each fetch of `inputs`.
@@ -131,7 +123,9 @@ pub fn check_manifest<'a>(
     report: &PollReport,
 ) -> Result<Vec<Option<&'a OpenedFetch>>, &'static str> {
     let latest = attempt.context.get_view();
-    check_windows(inputs, &attempt.state.rows, &latest.state.rows)?;
+    if hides_rows(&inputs.rows, &attempt.state.rows, &latest.state.rows) {
+        return Err("it leaves out stored rows");
+    }
     if ![attempt.state, &latest.state].iter().any(|state| state.codes.stored_lanes.contains(&inputs.code_lanes)) {
         return Err("it names a dropbox code that is not stored");
     }
@@ -171,10 +165,15 @@ mod tests {
                 ..Holdings::default()
             },
             digest: [digest; 32],
-            windows: BTreeSet::from([Window::Recent, Window::Archive(9)]),
         };
         let reports = (0..10).map(|server| (ServerId(server), create_report(describe_report(server)))).collect();
-        build_manifest(AttemptId::from_round(0, 3), &reports, 5, 2, 0..5, 1)
+        build_manifest(
+            AttemptId::from_round(0, 3),
+            &reports,
+            Quorums { holder_count: 5, participant_count: 7, threshold: 2 },
+            0..5,
+            1,
+        )
     }
 
     #[test]
@@ -195,20 +194,8 @@ mod tests {
     }
 
     #[test]
-    fn rows_and_windows_are_bounded_by_the_stored_rows() {
-        let stored = 10 * WINDOW_ROWS..11 * WINDOW_ROWS;
-        let is_accepted = |rows: Range<u64>, index: u64| {
-            let window_holders = BTreeMap::from([(Window::Archive(index), ServerSet::default())]);
-            check_windows(
-                &PollInputs { rows, window_holders, ..create_manifest(|_| (0..1, 0)).inputs },
-                &stored,
-                &stored,
-            )
-            .is_ok()
-        };
-        assert!(is_accepted(stored.clone(), 10) && is_accepted(stored.start - 1..stored.end + 1, 11));
-        assert!(!is_accepted(stored.clone(), 11));
-        assert!(!is_accepted(stored.start..u64::MAX, 10) && !is_accepted(0..stored.end, 10));
-        assert!(!is_accepted(stored.start + 1..stored.end, 10) && !is_accepted(stored.start..stored.end - 1, 10));
+    fn rows_must_include_those_stored_throughout_the_attempt() {
+        let are_hidden = [10..20, 12..20, 10..22, 13..22, 10..19].map(|rows| hides_rows(&rows, &(10..20), &(12..22)));
+        assert_eq!(are_hidden, [false, false, false, true, true]);
     }
 }

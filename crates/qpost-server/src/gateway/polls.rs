@@ -1,21 +1,28 @@
-//! Step 10, poll: the servers answer each round's polls on shares, after that round's commit.
+//! The servers answer each round's polls on shares, after that round's commit.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
-use qpost_field::Fp;
-use qpost_mpc::poll::{DigitInputs, PollPlan, reshare_replies, scan_windows, share_digits};
-use qpost_protocol::parameters::get_reply_degree;
-use qpost_protocol::reply::ReplyFormat;
+use qpost_mpc::poll::{
+    FetchInputs, PlannedFetch, PollPlan, SelectorShares, UnendorsedSelectors, endorse_selectors, scan_windows,
+    share_selectors,
+};
+use qpost_mpc::{Channel, Session};
+use qpost_protocol::code::Code;
+use qpost_protocol::poll::{FetchScheme, get_long_budget};
 use qpost_protocol::{Digest, Round, ServerId};
 use tokio::sync::watch;
 
 use super::Polls;
+use super::endorsement::record_endorsement;
 use super::fetches::{OpenedFetch, OpenedFetches, forward_fetches, open_fetches};
-use super::headers::HeaderCode;
-use super::poll_manifest::{PollInputs, PollReport, build_manifest, build_report, check_manifest, compare_fetches};
-use super::replies::send_reply_shares;
+use super::headers::{EPOCH_PERIOD, broadcast_headers};
+use super::poll_manifest::{
+    PollInputs, PollReport, Quorums, build_manifest, build_report, check_manifest, compare_fetches,
+};
+use super::replies::{ReplyKind, send_reply_shares};
 use super::row_reader::open_row_reader;
 use crate::attempt::{
     Attempt, AttemptError, AttemptId, Manifest, wait_for_accusations, wait_for_due_attempt, wait_if_excluded,
@@ -32,7 +39,7 @@ async fn wait_for_poll_start(polls: &Polls, round: Round, stored: &mut watch::Re
     let is_committed = |state: &LedgerState| state.committed.as_ref().is_some_and(|commit| commit.round >= round);
     let wait_for_rows = async {
         let row_count = polls.context.ledger.wait_for_state(is_committed).await.state.rows.end;
-        // The report names only the windows whose rows are all in the dropbox.
+        // A server answers only the windows whose rows are all in its dropbox.
         _ = stored.wait_for(|view| view.rows.end >= row_count).await;
     };
     tokio::select! {
@@ -42,40 +49,49 @@ async fn wait_for_poll_start(polls: &Polls, round: Round, stored: &mut watch::Re
     }
 }
 
-/// Returns the fewest servers that can answer a poll.
-fn get_poll_quorum(state: &LedgerState) -> usize {
-    get_reply_degree(state.threshold, state.codes.polled_lanes) + 1
+/// Reshares the selectors of `inputs`. `fetches` has this server's version of each of its fetches.
+async fn compute_selectors<C: Channel>(
+    polls: &Polls,
+    session: &mut Session<C>,
+    inputs: &PollInputs,
+    opened: &OpenedFetches,
+    fetches: &[Option<&OpenedFetch>],
+) -> Result<(PollPlan, UnendorsedSelectors), AttemptError> {
+    let mut headers = Vec::from_iter(fetches.iter().map(|fetch| fetch.map(OpenedFetch::get_header)));
+    if let Some(source) = inputs.source {
+        headers = broadcast_headers(session, source, &headers).await?;
+    }
+    let state = &polls.context.get_view().state;
+    let schemes = BTreeMap::from_iter(
+        state.iter_open_epochs().map(|epoch| (epoch.number % EPOCH_PERIOD, FetchScheme::from_epoch(epoch))),
+    );
+    let planned = inputs.fetches.iter().zip(headers).filter_map(|(id, header)| {
+        let (epoch, header) = header?;
+        Some(PlannedFetch { id, scheme: *schemes.get(&epoch)?, header })
+    });
+    let (code, long_budget) = (Code::from_lanes(inputs.code_lanes), get_long_budget(state.get_parameters()));
+    let plan = PollPlan::new(session.get_config(), code, inputs.rows.clone(), planned.collect(), long_budget);
+    let shares = plan.get_fetches().iter().map(|fetch| Some(&opened.fetches.get(&fetch.id.client)?.share)).collect();
+    let inputs = FetchInputs { holders: inputs.holders.clone(), dealers: inputs.dealers.clone(), shares };
+    let selectors = share_selectors(session, &plan, inputs).await?;
+    Ok((plan, selectors))
 }
 
-/// Computes this server's shares of the replies to `fetches`, which has its version of each fetch of `manifest`.
-async fn compute_replies(
+/// Scans the dropbox off the I/O thread, and sends the gateways this server's shares.
+async fn send_poll_replies(
     polls: &Polls,
-    attempt: &Attempt<'_>,
-    leader: ServerId,
-    manifest: &Manifest<PollInputs>,
-    mut fetches: Vec<Option<&OpenedFetch>>,
-) -> Result<(ReplyFormat, Vec<Vec<Fp>>), AttemptError> {
-    let (state, inputs) = (attempt.state, &manifest.inputs);
-    polls.context.report_phase(attempt.id.round, Phase::Poll);
-    let mut session = attempt.start_session(leader, manifest, Digest::default());
-    let headers = match inputs.source {
-        Some(source) => HeaderCode::new(state, inputs).broadcast_headers(&mut session, source, &mut fetches).await?,
-        None => fetches.iter().flatten().map(|fetch| fetch.get_header()).collect(),
-    };
-    let parameters = state.get_parameters().with_code_lanes(inputs.code_lanes);
-    let plan = PollPlan::new(&parameters, state.threshold, &headers, inputs.rows.clone(), &inputs.window_holders);
-    let shares = Some(fetches.iter().map(|fetch| fetch.map(|fetch| fetch.share.digit_shares.clone())).collect());
-    let nonces = fetches.iter().map(|fetch| fetch.map(|fetch| fetch.share.nonce).unwrap_or_default()).collect();
-    let digits =
-        share_digits(&mut session, &plan, DigitInputs { dealers: inputs.dealers.clone(), shares, nonces }).await?;
-
-    let (reader, _scan_guard) = open_row_reader(&polls.dropbox, inputs.code_lanes);
-    let scan = move || {
-        let scanned = scan_windows(&plan, &digits, |rows, visit| reader.read_rows(rows, visit));
-        (scanned.inspect_err(|error| tracing::warn!(%error, "cannot scan the dropbox")).ok(), plan, digits)
-    };
-    let (scanned, plan, digits) = polls.context.environment.run_blocking(scan).await;
-    Ok(reshare_replies(&mut session, &plan, &digits, scanned).await?)
+    opened: &OpenedFetches,
+    plan: PollPlan,
+    selectors: SelectorShares,
+) -> Result<(), ServerError> {
+    let clients = Vec::from_iter(plan.get_fetches().iter().map(|fetch| fetch.id.client));
+    let (reader, _scan_guard) = open_row_reader(polls.dropbox.open_code(plan.get_code())?);
+    let replies = polls.context.environment.run_blocking(move || scan_windows(&plan, &selectors, &reader)).await;
+    let shares = clients.into_iter().zip(replies).filter_map(|(client, share)| Some((client, None, share?)));
+    send_reply_shares(&polls.context, opened, ReplyKind::Polls, shares);
+    let millis_after_deadline = polls.context.get_millis_after_deadline(opened.round);
+    tracing::debug!(round = opened.round, millis_after_deadline, "polls answered");
+    Ok(())
 }
 
 async fn answer_polls(
@@ -84,32 +100,35 @@ async fn answer_polls(
     opened: &OpenedFetches,
     leader: ServerId,
 ) -> Result<(), AttemptError> {
-    let (state, quorum) = (attempt.state, get_poll_quorum(attempt.state));
-    let report = build_report(polls, attempt, opened, quorum);
+    let (quorums, round) = (Quorums::from_state(attempt.state), opened.round);
+    let report = build_report(polls, opened, quorums.holder_count);
     let build_manifest = |reports: &_| {
         let rows = polls.context.get_view().state.rows.clone();
-        Ok(build_manifest(attempt.id, reports, quorum, state.threshold, rows, state.codes.polled_lanes))
+        Ok(build_manifest(attempt.id, reports, quorums, rows, opened.select_code(attempt.state).get_lanes()))
     };
     let manifest = attempt.agree_on_manifest(leader, &report, build_manifest).await?;
     let inputs = &manifest.inputs;
     let fetches = check_manifest(attempt, inputs, opened, &report)
         .map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
-    let replies = async {
+    let mut session = attempt.start_session(leader, &manifest, Digest::default());
+    let selectors = async {
         if fetches.is_empty() {
-            Ok(None)
-        } else {
-            compute_replies(polls, attempt, leader, &manifest, fetches).await.map(Some)
+            return Ok(None);
         }
+        polls.context.report_phase(round, Phase::Poll);
+        compute_selectors(polls, &mut session, inputs, opened, &fetches).await.map(Some)
     };
-    let comparisons = vec![compare_fetches(inputs, &report, quorum)];
-    let (Some((format, replies)), _) =
-        attempt.run_with_comparison::<PollReport, _>(leader, comparisons, replies).await?
+    let comparisons = vec![compare_fetches(inputs, &report, quorums.holder_count)];
+    let (Some((plan, selectors)), _) =
+        attempt.run_with_comparison::<PollReport, _>(leader, comparisons, selectors).await?
     else {
         return Ok(());
     };
-    send_reply_shares(polls, opened, format, inputs.fetches.iter().map(|id| id.client).zip(replies));
-    let millis_after_deadline = polls.context.get_millis_after_deadline(opened.round);
-    tracing::debug!(round = opened.round, millis_after_deadline, "polls answered");
+    let disk = polls.context.environment.disk.clone();
+    if polls.context.environment.run_blocking(move || record_endorsement(&*disk, round)).await? {
+        let selectors = endorse_selectors(&mut session, selectors).await?;
+        send_poll_replies(polls, opened, plan, selectors).await?;
+    }
     Ok(())
 }
 
@@ -126,21 +145,19 @@ pub async fn run_polls(
         polls.context.wait_for_membership().await;
         let deadline = polls.context.sleep_until_round_time(earliest.round, 1.0);
         let id = wait_for_due_attempt(&polls.driver, earliest, deadline).await;
-        if forwarded_round != Some(id.round) {
+        if forwarded_round.replace(id.round) != Some(id.round) {
             // The next commit's mailboxes answer this round's fetches, and need not answer the previous round's too.
             opened_fetches.send_replace(None);
+            forward_fetches(polls, &polls.context.get_view().state, id.round);
         }
         wait_for_poll_start(polls, id.round, &mut stored).await;
         let view = polls.context.get_view();
-        if forwarded_round.replace(id.round) != Some(id.round) {
-            forward_fetches(polls, &view.state, id.round);
-        }
         if wait_if_excluded(&polls.driver, id.round).await {
             continue;
         }
-        let attempt = Attempt::new(&polls.driver, &view.state, id, get_poll_quorum(&view.state));
+        let attempt = Attempt::new(&polls.driver, &view.state, id, Quorums::from_state(&view.state).participant_count);
         let result = attempt.run_work(async |leader| {
-            let opened = Arc::new(open_fetches(polls, &view, id.round));
+            let opened = Arc::new(open_fetches(polls, &view.state, id.round));
             opened_fetches.send_replace(Some(opened.clone()));
             answer_polls(polls, &attempt, &opened, leader).await
         });

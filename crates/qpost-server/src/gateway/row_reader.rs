@@ -5,48 +5,46 @@
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use qpost_dropbox::{Dropbox, DropboxError};
+use qpost_dropbox::CodeStore;
 use qpost_field::Fp;
-
-#[derive(Debug, thiserror::Error)]
-pub enum ReadError {
-    #[error(transparent)]
-    Dropbox(#[from] DropboxError),
-    #[error("the poll attempt has ended")]
-    Cancelled,
-}
+use qpost_mpc::poll::RowSource;
 
 pub struct RowReader {
-    dropbox: Dropbox,
-    code_lanes: usize,
+    store: Arc<CodeStore>,
     guard: Weak<()>,
 }
 
-/// Returns a reader of the code with `code_lanes`, and a guard after whose drop every read fails.
-pub fn open_row_reader(dropbox: &Dropbox, code_lanes: usize) -> (RowReader, Arc<()>) {
+/// Returns a reader of `store`, and a guard after whose drop every read fails.
+pub fn open_row_reader(store: Arc<CodeStore>) -> (RowReader, Arc<()>) {
     let guard = Arc::new(());
-    (RowReader { dropbox: dropbox.clone(), code_lanes, guard: Arc::downgrade(&guard) }, guard)
+    (RowReader { store, guard: Arc::downgrade(&guard) }, guard)
 }
 
-impl RowReader {
-    pub fn read_rows(&self, rows: Range<u64>, visit: &mut dyn FnMut(u64, &[Fp])) -> Result<(), ReadError> {
-        self.guard.upgrade().ok_or(ReadError::Cancelled)?;
-        Ok(self.dropbox.get_store(self.code_lanes)?.read_rows(rows, visit)?)
+impl RowSource for RowReader {
+    fn has_rows(&self, rows: Range<u64>) -> bool {
+        self.store.has_rows(rows)
+    }
+
+    fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>> {
+        self.guard.upgrade()?;
+        self.store.read_rows(rows).inspect_err(|error| tracing::warn!(%error, "cannot scan the dropbox")).ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use qpost_dropbox::DropboxStore;
+    use qpost_protocol::code::Code;
     use qpost_runtime::{Environment, MemoryDisk};
 
     use super::*;
 
     #[test]
     fn reads_fail_once_the_guard_is_dropped() {
-        let dropbox = Dropbox::open(&Environment::from_disk(Arc::new(MemoryDisk::new())), 4).unwrap();
-        let (reader, guard) = open_row_reader(&dropbox, 2);
-        assert!(reader.read_rows(0..0, &mut |_, _| {}).is_ok());
+        let dropbox = DropboxStore::open(&Environment::from_disk(Arc::new(MemoryDisk::new()))).unwrap();
+        let (reader, guard) = open_row_reader(dropbox.open_code(Code::from_lanes(2)).unwrap());
+        assert!(reader.read_rows(0..0).is_some());
         drop(guard);
-        assert!(matches!(reader.read_rows(0..0, &mut |_, _| {}), Err(ReadError::Cancelled)));
+        assert!(reader.read_rows(0..0).is_none());
     }
 }

@@ -137,11 +137,11 @@ async fn handle_request(
             let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
             return relay_upload(&inbound.entry, header, upload).err().map(Response::Refused);
         }
-        (Request::Fetch { epoch, round, upload, encoding }, _) => {
+        (Request::Fetch { epoch, round, upload }, _) => {
             let id = SubmissionId { round, client };
             return inbound
                 .polls
-                .accept_fetch(id, epoch, upload, encoding, responses.clone())
+                .accept_fetch(id, epoch, upload, responses.clone())
                 .err()
                 .map(Response::Refused);
         }

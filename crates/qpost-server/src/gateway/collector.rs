@@ -1,0 +1,168 @@
+//! A gateway collects the shares of its clients' replies, and sends each reply once more shares would not help.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::poll::{FetchScheme, FetchUpload};
+use qpost_protocol::reply::{MailboxReply, PaddedShares, PollOutcome, PollReply};
+use qpost_protocol::wire::Response;
+use qpost_protocol::{ClientId, Round, ServerId, ServerSet};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::replies::{ReplyKind, ReplyShares};
+
+/// The messages that a gateway takes from one server for one round: polls, and two mailboxes.
+const MAX_MESSAGES_PER_SERVER: usize = 3;
+/// The straggler timeouts for which a reply with a quorum of senders waits while more than t key holders are missing.
+const QUORUM_TIMEOUT_COUNT: u32 = 3;
+
+/// A fetch that a client has given to this gateway.
+pub struct RelayedFetch {
+    pub round: Round,
+    pub epoch: Arc<Epoch>,
+    pub upload: FetchUpload,
+    /// The connection on which the fetch arrived.
+    pub responses: mpsc::Sender<Response>,
+}
+
+/// The shares of one reply.
+struct PendingReply {
+    shares: PaddedShares,
+    /// The key holders that have sent a share, or stated that they have none.
+    senders: ServerSet,
+    /// The key holders that were live when the first share arrived, and have not sent yet.
+    awaited: ServerSet,
+    /// The number of shares at which the reply may be complete.
+    sufficient_count: usize,
+    deadline: Option<Instant>,
+}
+
+impl RelayedFetch {
+    fn get_share_length(&self, kind: ReplyKind) -> Option<usize> {
+        match kind {
+            ReplyKind::Polls => {
+                Some(FetchScheme::from_epoch(&self.epoch).get_reply_share_length(self.upload.get_header().is_narrow))
+            }
+            ReplyKind::Mailbox(format) => format.get_share_length(),
+        }
+    }
+
+    fn get_quorum(&self, kind: ReplyKind) -> usize {
+        match kind {
+            ReplyKind::Polls => {
+                FetchScheme::from_epoch(&self.epoch).get_reply_quorum(self.upload.get_header().is_narrow)
+            }
+            ReplyKind::Mailbox(format) => format.get_quorum(&self.epoch),
+        }
+    }
+
+    /// Sends the reply if `is_final`, or if t servers cannot have altered it. Returns whether the reply is finished.
+    fn try_reply(&self, kind: ReplyKind, pending: &mut PendingReply, is_final: bool) -> bool {
+        let (Self { round, epoch, .. }, shares, quorum) = (self, &pending.shares, self.get_quorum(kind));
+        if !is_final && shares.len() < pending.sufficient_count {
+            return false;
+        }
+        let response = match kind {
+            ReplyKind::Mailbox(_) if shares.len() < quorum => None,
+            ReplyKind::Mailbox(format) => {
+                MailboxReply::from_shares(epoch, format, shares).map(|reply| Response::Mailbox { round: *round, reply })
+            }
+            ReplyKind::Polls if shares.len() < quorum => {
+                Some(Response::Polls { round: *round, reply: PollReply::from_outcome(epoch, PollOutcome::Deferred) })
+            }
+            ReplyKind::Polls => {
+                let reply = PollReply::from_shares(epoch, &self.upload, shares);
+                // A codeword on which a quorum and t further shares lie is that of the honest servers.
+                pending.sufficient_count = match reply.outcome {
+                    PollOutcome::Decoded { wrong_count } => quorum + epoch.threshold + wrong_count,
+                    _ => usize::MAX,
+                };
+                if !is_final && shares.len() < pending.sufficient_count {
+                    return false;
+                }
+                Some(Response::Polls { round: *round, reply })
+            }
+        };
+        // A client that has left, or does not read, covers the same rows in a later pass.
+        response.into_iter().for_each(|response| _ = self.responses.try_send(response));
+        true
+    }
+}
+
+/// The fetches of one round, and the shares of their replies.
+#[derive(Default)]
+pub struct RelayedRound {
+    pub fetches: BTreeMap<ClientId, RelayedFetch>,
+    pub is_forwarded: bool,
+    message_counts: BTreeMap<ServerId, usize>,
+    pending: BTreeMap<(ClientId, ReplyKind), PendingReply>,
+    finished: BTreeSet<(ClientId, ReplyKind)>,
+}
+
+impl RelayedRound {
+    /// Adds the shares of `sender`, and sends each reply that is now complete. Only `live_servers` are awaited.
+    pub fn add_shares(
+        &mut self,
+        sender: ServerId,
+        message: &ReplyShares,
+        live_servers: &ServerSet,
+        straggler_timeout: Duration,
+    ) {
+        let message_count = self.message_counts.entry(sender).or_default();
+        *message_count += 1;
+        if *message_count > MAX_MESSAGES_PER_SERVER {
+            return;
+        }
+        let abstentions = self.fetches.keys().filter(|_| message.kind == ReplyKind::Polls);
+        let mut shares = BTreeMap::from_iter(abstentions.map(|&client| (client, (ReplyKind::Polls, None))));
+        let mut unread = &message.shares[..];
+        shares.extend(message.clients.iter().map_while(|&(client, undelivered)| {
+            let share = unread.split_off(..self.fetches.get(&client)?.get_share_length(message.kind)?)?;
+            Some((client, (message.kind.with_delivered(!undelivered), Some(share))))
+        }));
+
+        for (client, (kind, share)) in shares {
+            let (fetch, key) = (&self.fetches[&client], (client, kind));
+            let (epoch, quorum) = (&fetch.epoch, fetch.get_quorum(kind));
+            // The client has no key with a server outside its epoch, and could not remove that pad.
+            if self.finished.contains(&key) || epoch.find_holder_index(sender).is_none() {
+                continue;
+            }
+            let pending = self.pending.entry(key).or_insert_with(|| PendingReply {
+                shares: PaddedShares::new(),
+                senders: ServerSet::default(),
+                awaited: epoch.holders.iter().map(|holder| holder.id).filter(|&id| live_servers.contains(id)).collect(),
+                sufficient_count: quorum + epoch.threshold,
+                deadline: None,
+            });
+            pending.shares.extend(share.map(|share| (sender, share.to_vec())));
+            pending.senders.insert(sender);
+            pending.awaited.remove(sender);
+            if pending.senders.len() < quorum {
+                continue;
+            }
+            let is_nearly_complete = pending.senders.len() + epoch.threshold >= epoch.holders.len();
+            let deadline =
+                Instant::now() + straggler_timeout * if is_nearly_complete { 1 } else { QUORUM_TIMEOUT_COUNT };
+            pending.deadline = Some(pending.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+            if fetch.try_reply(kind, pending, pending.awaited.is_empty()) {
+                self.pending.remove(&key);
+                self.finished.insert(key);
+            }
+        }
+    }
+
+    /// Sends the replies whose deadline has passed, and returns the next deadline.
+    pub fn send_due_replies(&mut self) -> Option<Instant> {
+        let is_due =
+            |_: &_, pending: &mut PendingReply| pending.deadline.is_some_and(|deadline| deadline <= Instant::now());
+        for (key @ (client, kind), mut pending) in self.pending.extract_if(.., is_due) {
+            self.fetches[&client].try_reply(kind, &mut pending, true);
+            self.finished.insert(key);
+        }
+        self.pending.values().filter_map(|pending| pending.deadline).min()
+    }
+}
