@@ -16,21 +16,13 @@ pub enum DropboxError {
     /// A row failed its checksum or could not be read. It now counts as missing.
     #[error("dropbox row {0} is corrupt on this server's disk, and is queued for repair")]
     CorruptRow(u64),
-    /// The caller passed a row of the wrong length.
-    #[error("API misuse: a dropbox row has {found} elements, but the parameters require {expected}")]
+    /// The caller passed elements that are not whole rows.
+    #[error("API misuse: {found} elements are not whole dropbox rows of {expected} elements")]
     InvalidRowLength {
-        /// The length of the caller's row.
+        /// The number of the caller's elements.
         found: usize,
-        /// The length that the parameters require.
+        /// The elements of one row.
         expected: usize,
-    },
-    /// The parameters do not describe a code.
-    #[error("code_lanes {code_lanes} and column_count {column_count} must be powers of two, in ascending order")]
-    InvalidParameters {
-        /// The columns of a row.
-        column_count: usize,
-        /// The columns of a codeword.
-        code_lanes: usize,
     },
     /// The stored rows belong to another code.
     #[error("the stored dropbox has column_count {column_count} and code_lanes {code_lanes}, unlike the parameters")]

@@ -1,9 +1,13 @@
 #![doc = include_str!("../README.md")]
 
+mod encoding;
 mod error;
+mod released;
 mod repair;
 mod store;
 
+pub use encoding::Encoding;
 pub use error::DropboxError;
+pub use released::ReleasedCode;
 pub use repair::{RepairConfig, RepairHandle, RepairInbox, RepairView, create_repair_channel, run_repair};
 pub use store::{CodeStore, Dropbox};

@@ -1,63 +1,82 @@
-//! The assignment of rows to decoders, and each decoder's cache of decoded rows.
+//! The assignment of chunks to decoders, and each decoder's cache of decoded chunks.
 //!
-//! Decoding a row downloads k shares. The cache makes that a one-time cost, after which the share of any server costs
-//! one transfer, in any code. Its files can be deleted at any time.
+//! Decoding downloads k shares. The cache makes that a one-time cost, after which the share of any server costs one
+//! transfer. Its files can be deleted at any time.
 
 use std::convert::Infallible;
 use std::io;
 
+use qpost_field::{Elements, Matrix};
+use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_protocol::{ServerId, ServerSet};
 use qpost_runtime::Disk;
 use twox_hash::XxHash3_64;
 
-use super::codeword::Codeword;
+use super::codeword::compute_share;
+use super::message::{Span, get_chunk_rows};
 use super::{Context, RepairView};
-use crate::store::list_numbered_files;
 
-/// The decoders of a row. A later one is asked only when the earlier ones fail.
-const DECODERS_PER_ROW: usize = 4;
+/// The decoders of a chunk. A later one is asked only when the earlier ones fail.
+const DECODERS_PER_CHUNK: usize = 4;
 pub(super) const NAME_PREFIX: &str = "dropbox/decoded/";
-const CACHE_VERSION: u8 = 1;
+const CACHE_VERSION: u8 = 2;
 const PRUNE_INTERVAL_ROUNDS: u32 = 16;
 
-/// Returns the decoders of `row` in order of preference. Rendezvous hashing moves only the rows of the server that
+/// Returns the decoders of `chunk` in order of preference. Rendezvous hashing moves only the chunks of the server that
 /// joins or leaves.
-pub(super) fn select_decoders(members: &ServerSet, row: u64) -> Vec<ServerId> {
-    let row_seed = XxHash3_64::oneshot(&row.to_le_bytes());
-    let compute_score = |server: ServerId| XxHash3_64::oneshot_with_seed(row_seed, &u64::from(server.0).to_le_bytes());
+pub(super) fn select_decoders(members: &ServerSet, chunk: u64) -> Vec<ServerId> {
+    let seed = XxHash3_64::oneshot(&chunk.to_le_bytes());
+    let compute_score = |server: ServerId| XxHash3_64::oneshot_with_seed(seed, &u64::from(server.0).to_le_bytes());
     let mut scores: Vec<(u64, ServerId)> = members.iter().map(|server| (compute_score(server), server)).collect();
     scores.sort_unstable();
-    scores.into_iter().take(DECODERS_PER_ROW).map(|(_, server)| server).collect()
+    scores.into_iter().take(DECODERS_PER_CHUNK).map(|(_, server)| server).collect()
 }
 
-/// Returns whether `server` is a decoder of `row`. The row may be newer than `view`.
-pub(super) fn is_decoder(view: &RepairView, server: ServerId, row: u64) -> bool {
-    row >= view.rows.start && select_decoders(&view.members, row).contains(&server)
+/// Returns whether `server` is a decoder of `chunk` of `code`. The chunk may be newer than `view`.
+pub(super) fn is_decoder(view: &RepairView, server: ServerId, code: Code, chunk: u64) -> bool {
+    view.codes.stored_lanes.contains(&code.get_lanes())
+        && chunk >= view.rows.start / get_chunk_rows(code)
+        && select_decoders(&view.members, chunk).contains(&server)
 }
 
-fn get_file_name(row: u64) -> String {
-    format!("{NAME_PREFIX}{row:012}")
+fn get_file_name(code: Code, span: Span) -> String {
+    format!("{NAME_PREFIX}{}-{:012}", code.get_lanes(), span.get_chunk(code))
 }
 
-/// Returns the cached codeword of `row`, unless it is absent or corrupt.
-pub(super) fn load_codeword(disk: &dyn Disk, column_count: usize, row: u64) -> Option<Codeword> {
-    let record = disk.read_file(&get_file_name(row)).ok()??;
-    let (stored_row, codeword): (u64, Codeword) = decode_record(CACHE_VERSION, &record).ok()?;
-    (stored_row == row && codeword.has_shape(column_count)).then_some(codeword)
+/// Returns the code and the chunk of a cache file.
+fn parse_file_name(name: &str) -> Option<(Code, u64)> {
+    let (lanes, chunk) = name.strip_prefix(NAME_PREFIX)?.split_once('-')?;
+    Some((lanes.parse::<usize>().ok()?.try_into().ok()?, chunk.parse().ok()?))
 }
 
-/// Caches the verified `codeword` of `row`.
-pub(super) fn save_codeword(disk: &dyn Disk, row: u64, codeword: &Codeword) -> io::Result<()> {
-    disk.replace_file(&get_file_name(row), &encode_record(CACHE_VERSION, &(row, codeword)))
+/// Returns the share of `server` of `span` in `code`, unless the cache lacks a row of `span` or is corrupt.
+pub(super) fn load_share(disk: &dyn Disk, code: Code, span: Span, server: ServerId) -> Option<Elements> {
+    let record = disk.read_file(&get_file_name(code, span)).ok()??;
+    let (cached_code, cached_span, values): (Code, Span, Elements) = decode_record(CACHE_VERSION, &record).ok()?;
+    let codeword_count = cached_span.get_row_count() * code.get_row_elements();
+    let (rows, cached_rows) = (span.get_rows(), cached_span.get_rows());
+    let has_rows = cached_rows.start <= rows.start && rows.end <= cached_rows.end;
+    (has_rows && cached_code == code && values.len() == code.get_lanes() * codeword_count).then(|| {
+        let share = compute_share(&Matrix::from_vec(code.get_lanes(), codeword_count, values.0), code, server);
+        let [start, end] =
+            [rows.start, rows.end].map(|row| (row - cached_rows.start) as usize * code.get_row_elements());
+        share[start..end].to_vec().into()
+    })
 }
 
-/// Deletes the cached rows that have left retention or moved to other decoders.
+/// Caches the verified `lane_values` of `span`, in place of any other span of its chunk.
+pub(super) fn save_lane_values(disk: &dyn Disk, code: Code, span: Span, lane_values: &Matrix) -> io::Result<()> {
+    let values = Elements::from(lane_values.as_slice().to_vec());
+    disk.replace_file(&get_file_name(code, span), &encode_record(CACHE_VERSION, &(code, span, values)))
+}
+
+/// Deletes the cached chunks that have left retention, moved to other decoders, or belong to a deleted code.
 pub(super) async fn prune_periodically(context: &Context) -> Infallible {
     loop {
         tokio::time::sleep(context.config.round_duration * PRUNE_INTERVAL_ROUNDS).await;
         let (disk, view, own_id) = (context.environment.disk.clone(), context.get_view(), context.config.own_id);
-        // A server that is rejoining is about to get its rows back.
+        // A server that is rejoining is about to get its chunks back.
         if view.members.contains(own_id)
             && let Err(error) = context.environment.run_blocking(move || prune_cache(&*disk, &view, own_id)).await
         {
@@ -67,69 +86,82 @@ pub(super) async fn prune_periodically(context: &Context) -> Infallible {
 }
 
 fn prune_cache(disk: &dyn Disk, view: &RepairView, own_id: ServerId) -> io::Result<()> {
-    let mut obsolete_rows =
-        list_numbered_files(disk, NAME_PREFIX)?.into_iter().filter(|&row| !is_decoder(view, own_id, row));
-    obsolete_rows.try_for_each(|row| disk.remove_file(&get_file_name(row)))
+    let is_assigned =
+        |name: &str| parse_file_name(name).is_some_and(|(code, chunk)| is_decoder(view, own_id, code, chunk));
+    disk.list_files(NAME_PREFIX)?.iter().filter(|name| !is_assigned(name)).try_for_each(|name| disk.remove_file(name))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use qpost_field::Fp;
     use qpost_protocol::code::DropboxCodes;
-    use qpost_protocol::parameters::STORED_CELL_ELEMENTS;
     use qpost_runtime::MemoryDisk;
 
     use super::*;
 
-    fn create_codeword() -> Codeword {
-        Codeword::new(vec![(ServerId(0), vec![Fp::ONE; STORED_CELL_ELEMENTS].into())])
+    /// Caches `rows` with the row number in every lane, and returns the file name.
+    fn save_rows(disk: &MemoryDisk, code: Code, rows: Range<u64>) -> String {
+        let (span, row_elements) = (Span::from_rows(rows.clone()), code.get_row_elements());
+        let get_row = |_, codeword| Fp::from_u64(rows.start + (codeword / row_elements) as u64);
+        let lane_values = Matrix::from_fn(code.get_lanes(), span.get_row_count() * row_elements, get_row);
+        save_lane_values(disk, code, span, &lane_values).unwrap();
+        get_file_name(code, span)
     }
 
     #[test]
-    fn rows_are_spread_evenly_and_move_only_to_a_new_member() {
+    fn chunks_are_spread_evenly_and_move_only_to_a_new_member() {
         let (before, after) = ((0..60).map(ServerId).collect(), (0..61).map(ServerId).collect());
-        let mut row_counts = [0; 61];
-        for row in 0..6100 {
-            let decoder = select_decoders(&after, row)[0];
-            assert!(decoder == ServerId(60) || decoder == select_decoders(&before, row)[0]);
-            row_counts[usize::from(decoder.0)] += 1;
+        let mut chunk_counts = [0; 61];
+        for chunk in 0..6100 {
+            let decoder = select_decoders(&after, chunk)[0];
+            assert!(decoder == ServerId(60) || decoder == select_decoders(&before, chunk)[0]);
+            chunk_counts[usize::from(decoder.0)] += 1;
         }
-        assert!(row_counts.iter().all(|count| (60..140).contains(count)), "{row_counts:?}");
+        assert!(chunk_counts.iter().all(|count| (60..140).contains(count)), "{chunk_counts:?}");
     }
 
     #[test]
-    fn a_corrupt_truncated_or_misnamed_file_is_a_cache_miss() {
-        let disk = MemoryDisk::new();
-        save_codeword(&disk, 5, &create_codeword()).unwrap();
-        assert!(load_codeword(&disk, 1, 5).is_some());
-        assert!(load_codeword(&disk, 2, 5).is_none());
-        let record = disk.read_file(&get_file_name(5)).unwrap().unwrap();
-        disk.replace_file(&get_file_name(6), &record).unwrap();
-        assert!(load_codeword(&disk, 1, 6).is_none());
-        for offset in (0..record.len()).step_by(37) {
+    fn other_rows_and_a_corrupt_truncated_or_misnamed_file_are_a_cache_miss() {
+        let (disk, code) = (MemoryDisk::new(), Code::from_lanes(6));
+        let load_rows = |rows| load_share(&disk, code, Span::from_rows(rows), ServerId(3));
+        let name = save_rows(&disk, code, 7..9);
+        assert_eq!(load_rows(8..9), Some(vec![Fp::new(8); code.get_row_elements()].into()));
+        assert_eq!([6..8, 8..10].map(load_rows), [None, None]);
+        let record = disk.read_file(&name).unwrap().unwrap();
+        disk.replace_file(&save_rows(&disk, code, 13..15), &record).unwrap();
+        assert!(load_rows(13..15).is_none());
+        for offset in (0..record.len()).step_by(937) {
             let mut corrupt = record.clone();
             corrupt[offset] ^= 1;
             for content in [&corrupt, &record[..offset]] {
-                disk.replace_file(&get_file_name(5), content).unwrap();
-                assert!(load_codeword(&disk, 1, 5).is_none());
+                disk.replace_file(&name, content).unwrap();
+                assert!(load_rows(7..9).is_none());
             }
         }
     }
 
     #[test]
-    fn pruning_keeps_exactly_the_assigned_rows_within_retention() {
-        let disk = MemoryDisk::new();
-        (0..100).for_each(|row| save_codeword(&disk, row, &create_codeword()).unwrap());
+    fn pruning_keeps_exactly_the_assigned_chunks_within_retention() {
+        let (disk, members) = (MemoryDisk::new(), (0..20).map(ServerId).collect());
         let view = RepairView {
-            rows: 40..90,
-            members: (0..20).map(ServerId).collect(),
+            rows: 81..180,
+            members,
             threshold: 4,
-            codes: DropboxCodes::from_lanes(1),
+            codes: DropboxCodes::from_lanes(2),
+            released_codes: Vec::new(),
         };
+        let mut expected = Vec::new();
+        for chunk in 0..100 {
+            let name = save_rows(&disk, Code::from_lanes(2), 2 * chunk + 1..2 * chunk + 2);
+            save_rows(&disk, Code::from_lanes(1), chunk..chunk + 1);
+            expected
+                .extend((chunk >= 40 && select_decoders(&view.members, chunk).contains(&ServerId(3))).then_some(name));
+        }
+        disk.replace_file(&format!("{NAME_PREFIX}000000000090"), b"a cache file of 0.1.0").unwrap();
         prune_cache(&disk, &view, ServerId(3)).unwrap();
-        let expected: Vec<u64> =
-            (40..100).filter(|&row| select_decoders(&view.members, row).contains(&ServerId(3))).collect();
         assert!(!expected.is_empty());
-        assert_eq!(list_numbered_files(&disk, NAME_PREFIX).unwrap(), expected);
+        assert_eq!(disk.list_files(NAME_PREFIX).unwrap(), expected);
     }
 }

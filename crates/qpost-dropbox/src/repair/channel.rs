@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,11 +14,12 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Context;
 use super::message::{
-    MAX_BATCH_ROWS, Message, Query, Request, Response, encode_request, encode_response, parse_message, parse_response,
+    MAX_BATCH_SPANS, Message, Query, Request, Response, encode_request, encode_response, parse_message, parse_response,
 };
+use crate::Encoding;
 
-/// The quota of a peer's queued requests, each weighted by one more than its row count.
-const MAX_QUEUE_WEIGHT: usize = 4 * MAX_BATCH_ROWS;
+/// The quota of a peer's queued requests, each weighted by one more than its span count.
+const MAX_QUEUE_WEIGHT: usize = 4 * MAX_BATCH_SPANS;
 /// Responses to a peer with a longer send queue are dropped, so that a peer that does not read costs little memory.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
 
@@ -40,6 +42,8 @@ struct SharedState {
     queues: Mutex<BTreeMap<ServerId, PeerQueue>>,
     request_arrival: Notify,
     pending: Mutex<BTreeMap<RequestKey, PendingRequest>>,
+    /// For each peer, the time of the first request since its latest response.
+    unanswered_since: Mutex<BTreeMap<ServerId, Instant>>,
 }
 
 /// Names a request by its id and the server at the other end.
@@ -82,6 +86,7 @@ impl RepairHandle {
                 }
             }
             Some(Message::Response { id, body }) => {
+                self.0.unanswered_since.lock().remove(&from);
                 if let Some(PendingRequest { tag, sender }) =
                     self.0.pending.lock().remove(&RequestKey { peer: from, id })
                 {
@@ -95,7 +100,7 @@ impl RepairHandle {
 }
 
 fn get_weight(request: &Request) -> usize {
-    1 + request.get_row_count()
+    1 + request.query.get_spans().len()
 }
 
 pub(super) struct Channel {
@@ -113,6 +118,13 @@ impl Channel {
 
     pub fn get_connected(&self) -> ServerSet {
         self.mesh.get_connected()
+    }
+
+    /// Returns the peers that have owed a response for between `min_delay` and `max_delay`, and have sent none.
+    pub fn find_slow_peers(&self, min_delay: Duration, max_delay: Duration) -> ServerSet {
+        let mut unanswered_since = self.state.unanswered_since.lock();
+        unanswered_since.retain(|_, time| time.elapsed() < max_delay);
+        unanswered_since.iter().filter(|(_, time)| time.elapsed() >= min_delay).map(|(&peer, _)| peer).collect()
     }
 
     /// Returns the peers that have a queued request.
@@ -153,18 +165,17 @@ impl Channel {
 /// Requests that are in flight together. Each gets at most one response, and dropping the set cancels them.
 pub(super) struct RequestSet<'a> {
     context: &'a Context,
-    /// The code of the requests.
-    code_lanes: usize,
+    /// The encoding of the requests.
+    encoding: Encoding,
     keys: Vec<RequestKey>,
-    response_count: usize,
     sender: mpsc::UnboundedSender<(usize, ServerId, Bytes)>,
     receiver: mpsc::UnboundedReceiver<(usize, ServerId, Bytes)>,
 }
 
 impl<'a> RequestSet<'a> {
-    pub fn new(context: &'a Context, code_lanes: usize) -> Self {
+    pub fn new(context: &'a Context, encoding: Encoding) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        Self { context, code_lanes, keys: Vec::new(), response_count: 0, sender, receiver }
+        Self { context, encoding, keys: Vec::new(), sender, receiver }
     }
 
     /// Sends `query` to `peer`. Its response carries `tag`.
@@ -172,21 +183,17 @@ impl<'a> RequestSet<'a> {
         let channel = &self.context.channel;
         let key = RequestKey { peer, id: channel.next_id.fetch_add(1, Ordering::Relaxed) };
         self.keys.push(key);
+        channel.state.unanswered_since.lock().entry(peer).or_insert_with(Instant::now);
         channel.state.pending.lock().insert(key, PendingRequest { tag, sender: self.sender.clone() });
-        let request = Request { code_lanes: self.code_lanes, query: query.clone() };
+        let request = Request { encoding: self.encoding, query: query.clone() };
         channel.mesh.send(peer, channel.topic, encode_request(key.id, &request));
-    }
-
-    pub fn count_pending(&self) -> usize {
-        self.keys.len() - self.response_count
     }
 
     /// Returns the next response with its tag and sender, or `None` at `deadline`. A malformed response excludes its
     /// sender, and is returned as [`Response::Unavailable`].
     pub async fn receive_response(&mut self, deadline: Instant) -> Option<(usize, ServerId, Response)> {
         let (tag, peer, body) = timeout_at(deadline, self.receiver.recv()).await.ok()??;
-        self.response_count += 1;
-        let response = parse_response(&body, self.context.get_geometry(self.code_lanes).get_row_bytes());
+        let response = parse_response(&body);
         if response.is_none() {
             self.context.exclude_server(peer, "malformed response");
         }
@@ -205,21 +212,25 @@ impl Drop for RequestSet<'_> {
 
 #[cfg(test)]
 mod tests {
+    use qpost_protocol::code::Code;
+
     use super::*;
+    use crate::repair::message::Span;
 
     #[test]
     fn a_full_queue_affects_only_its_peer() {
         let (handle, inbox) = create_repair_channel();
+        let encoding = Encoding::Striped(Code::from_lanes(1));
         for id in 0..10_000 {
             handle.deliver_message(
                 ServerId(1),
-                encode_request(id, &Request { code_lanes: 1, query: Query::StoredShare { row: id } }),
+                encode_request(id, &Request { encoding, query: Query::StoredShare(Span::from_rows(id..id + 1)) }),
             );
             handle.deliver_message(ServerId(3), encode_response(id, &Response::Unavailable));
         }
         handle.deliver_message(
             ServerId(2),
-            encode_request(0, &Request { code_lanes: 1, query: Query::StoredShare { row: 0 } }),
+            encode_request(0, &Request { encoding, query: Query::StoredShare(Span::from_rows(0..1)) }),
         );
         let lengths: Vec<_> =
             inbox.0.queues.lock().iter().map(|(peer, queue)| (peer.0, queue.requests.len())).collect();

@@ -1,194 +1,249 @@
-//! The algebra of repair: interpolation, and verification by fingerprints.
+//! The algebra of repair: interpolation, conversion between encodings, and verification by fingerprints.
 //!
-//! A row is split into blocks of columns, and a fingerprint is a random linear combination of a share's blocks. So the
-//! fingerprints of a row's shares are the shares of a row of one block, in every code whose lane points are the same in all blocks.
+//! A challenge cuts every cell into blocks that hold whole stripes of both encodings, and combines the blocks linearly.
+//! The fingerprint of a share is the share of these short cells, so it converts between the encodings like any share.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::{
-    Elements, Fp, Prf, add_scaled, compute_interpolation_matrix, dot_product, get_party_point, locate_errors,
+    Elements, Fp, Matrix, Prf, add_scaled, compute_interpolation_matrix, dot_product, get_lane_point, get_party_point,
+    locate_errors,
 };
 use qpost_protocol::ServerId;
-use qpost_protocol::parameters::STORED_CELL_ELEMENTS;
-use qpost_protocol::position::{compute_code_weights, get_code_points, get_lane_set_count};
-use serde::{Deserialize, Serialize};
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::BODY_ELEMENTS;
 
-use super::message::{FINGERPRINT_ELEMENTS, Fingerprint};
+use super::message::Span;
+use crate::Encoding;
+
+/// The independent combinations of a challenge. A wrong share passes each with probability 2^-30.
+const REPETITION_COUNT: usize = 2;
 
 /// The shares of k distinct servers, which determine the share of every server in every code.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Codeword(Vec<(ServerId, Elements)>);
+pub(super) struct Codewords {
+    points: Vec<Fp>,
+    shares: Matrix,
+}
 
-impl Codeword {
-    /// The `shares` must have equal lengths and distinct servers.
-    pub fn new(shares: Vec<(ServerId, Elements)>) -> Self {
-        Self(shares)
+impl Codewords {
+    /// The `shares` must be at least one, with equal lengths and distinct servers.
+    pub fn new(shares: &[(ServerId, Elements)]) -> Self {
+        let points = shares.iter().map(|(server, _)| get_party_point(server.0)).collect();
+        let elements = shares.iter().flat_map(|(_, share)| share.iter().copied()).collect();
+        Self { points, shares: Matrix::from_vec(shares.len(), shares[0].1.len(), elements) }
     }
 
-    /// Returns whether the codeword is that of a row of `column_count` stored cells.
-    pub fn has_shape(&self, column_count: usize) -> bool {
-        let (lanes, row_elements) = (self.0.len(), column_count * STORED_CELL_ELEMENTS);
-        column_count.is_multiple_of(lanes) && self.0.iter().all(|(_, share)| share.len() == row_elements / lanes)
+    /// Returns the share of `server` in the same encoding.
+    fn interpolate_share(&self, server: ServerId) -> Vec<Fp> {
+        compute_interpolation_matrix(&self.points, &[get_party_point(server.0)]).multiply(&self.shares).into_vec()
     }
 
-    /// Returns the share of `server` in the code with `code_lanes`, for a row of `column_count` columns. Both the
-    /// codeword's lanes and `code_lanes` must be powers of two that divide `column_count`.
-    pub fn compute_share(&self, server: ServerId, code_lanes: usize, column_count: usize) -> Elements {
-        let source_lanes = self.0.len();
-        let cell_length = self.0.first().map_or(0, |(_, share)| share.len()) * source_lanes / column_count;
-        let source_points: Vec<Fp> = self.0.iter().map(|(source, _)| get_party_point(source.0)).collect();
-        let iter_lane_sets = |lanes: usize| 0..get_lane_set_count(lanes).min(column_count / lanes);
-        let create_decoder =
-            |group| compute_interpolation_matrix(&source_points, &get_code_points(source_lanes, group));
-        let create_encoder = |group| compute_code_weights(code_lanes, group, get_party_point(server.0));
-        let decoders = Vec::from_iter(iter_lane_sets(source_lanes).map(create_decoder));
-        let encoders = Vec::from_iter(iter_lane_sets(code_lanes).map(create_encoder));
-        let mut output = vec![Fp::ZERO; column_count / code_lanes * cell_length];
-        // The columns of a run are in one group of each code.
-        let run_length = code_lanes.min(source_lanes);
-        for first_column in (0..column_count).step_by(run_length) {
-            let decoder = &decoders[first_column / source_lanes % decoders.len()];
-            let encoder = &encoders[first_column / code_lanes % encoders.len()];
-            let mut weights = vec![Fp::ZERO; source_lanes];
-            for column in first_column..first_column + run_length {
-                add_scaled(&mut weights, encoder[column % code_lanes], decoder.row(column % source_lanes));
-            }
-            let cell = &mut output[first_column / code_lanes * cell_length..][..cell_length];
-            for (weight, (_, share)) in weights.into_iter().zip(&self.0) {
-                add_scaled(cell, weight, &share[first_column / source_lanes * cell_length..][..cell_length]);
+    /// Returns the lanes x codewords matrix of `span` in `code`. The shares must be those of the groups of `source` that
+    /// hold `span`, whose cells have `cell_elements` elements.
+    pub fn decode_lane_values(&self, source: Encoding, code: Code, span: Span, cell_elements: usize) -> Matrix {
+        let (source_stripe, source_columns) = (source.get_stripe_lanes(), source.get_group_columns());
+        let (stripe, group_codewords) = (code.get_stripe_lanes(), cell_elements.div_ceil(code.get_stripe_lanes()));
+        let (source_codewords, cells) = (cell_elements.div_ceil(source_stripe), span.get_cells());
+        let mut output =
+            Matrix::zeros(code.get_lanes(), span.get_row_count() * code.get_group_count() * group_codewords);
+        let mut decoders = BTreeMap::new();
+        for (index, group) in source.get_groups(span.get_rows()).enumerate() {
+            let decoder = decoders.entry(source.get_first_lane(group)).or_insert_with_key(|&first_lane| {
+                let lane_points = Vec::from_iter((first_lane..first_lane + source.get_lanes()).map(get_lane_point));
+                compute_interpolation_matrix(&self.points, &lane_points)
+            });
+            let shares =
+                self.shares.iter_rows().flat_map(|share| &share[index * source_codewords..][..source_codewords]);
+            let values =
+                decoder.multiply(&Matrix::from_vec(self.points.len(), source_codewords, shares.copied().collect()));
+            let group_cells = (group * source_columns as u64..).take(source_columns).enumerate();
+            for (source_column, cell) in group_cells.filter(|(_, cell)| cells.contains(cell)) {
+                let cell_index = (cell - cells.start) as usize;
+                let first_lane = cell_index % code.get_group_columns() * stripe;
+                let first_codeword = cell_index / code.get_group_columns() * group_codewords;
+                let slots = iter_stripe_slots(stripe, group_codewords);
+                for ((lane, codeword), (source_lane, source_codeword)) in
+                    slots.zip(iter_stripe_slots(source_stripe, source_codewords))
+                {
+                    output.row_mut(first_lane + lane)[first_codeword + codeword] =
+                        values.row(source_column * source_stripe + source_lane)[source_codeword];
+                }
             }
         }
-        output.into()
+        output
     }
 }
 
-/// Returns the columns of a block with which the fingerprints in one code determine those in the other.
-pub(super) fn get_block_columns(source_lanes: usize, code_lanes: usize, column_count: usize) -> usize {
-    let get_period = |lanes: usize| lanes * get_lane_set_count(lanes);
-    // Interpolation within one code does not depend on its lane points.
-    if source_lanes == code_lanes {
-        code_lanes
-    } else {
-        get_period(source_lanes).max(get_period(code_lanes)).min(column_count)
-    }
+/// Iterates over the lane and the codeword of each slot of a cell, relative to its first slot.
+fn iter_stripe_slots(stripe_lanes: usize, codeword_count: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..codeword_count).flat_map(move |codeword| (0..stripe_lanes).map(move |lane| (lane, codeword)))
 }
 
-/// The random linear forms of one verification. Each has one cell of coefficients per block.
-pub(super) struct Challenge([Vec<Fp>; FINGERPRINT_ELEMENTS]);
+/// Returns the share of `server` of the codewords of `code` that have `lane_values`.
+pub(super) fn compute_share(lane_values: &Matrix, code: Code, server: ServerId) -> Vec<Fp> {
+    let weights = code.compute_share_weights(get_party_point(server.0));
+    Matrix::from_vec(1, code.get_lanes(), weights).multiply(lane_values).into_vec()
+}
+
+/// The random linear forms with which stored shares in `source` verify a share in `target`. Unless the two are equal,
+/// `target` is striped.
+pub(super) struct Challenge {
+    source: Encoding,
+    target: Encoding,
+    /// A multiple of both stripe widths.
+    block_elements: usize,
+    /// The weights of the rows and of the blocks in each repetition.
+    weights: [(Vec<Fp>, Vec<Fp>); REPETITION_COUNT],
+}
 
 impl Challenge {
-    pub fn from_seed(seed: &[u8; 32], block_count: usize) -> Self {
+    /// Returns the challenge of `seed` for `spans`.
+    pub fn from_seed(seed: &[u8; 32], source: Encoding, target: Encoding, spans: &[Span]) -> Self {
+        let block_elements = source.get_stripe_lanes() * if source == target { 1 } else { target.get_stripe_lanes() };
+        let row_count = spans.iter().map(|span| span.get_row_count()).max().unwrap_or(0);
         let mut prf = Prf::new(seed, b"dropbox fingerprint");
-        Self(std::array::from_fn(|_| prf.take_elements(block_count * STORED_CELL_ELEMENTS)))
+        let draw_weights =
+            |_| (prf.take_elements(row_count), prf.take_elements(BODY_ELEMENTS.div_ceil(block_elements)));
+        Self { source, target, block_elements, weights: std::array::from_fn(draw_weights) }
     }
 
-    /// `share` must have the same positive number of cells in each block.
-    pub fn compute_fingerprint(&self, share: &[Fp]) -> Fingerprint {
-        let groups_per_block = share.len() / self.0[0].len();
-        let apply_form = |group: usize, form: &[Fp]| -> Fp {
-            let cells = share.chunks(STORED_CELL_ELEMENTS).skip(group).step_by(groups_per_block);
-            form.chunks(STORED_CELL_ELEMENTS).zip(cells).map(|(weights, cell)| dot_product(weights, cell)).sum()
+    /// Returns the rows of short cells to which `span` is reduced. The groups of 0.1.0 are not aligned with rows, so
+    /// only with a striped source are the rows combined into one.
+    fn reduce_span(&self, span: Span) -> Span {
+        if matches!(self.source, Encoding::Striped(_)) { Span::from_rows(0..1) } else { span }
+    }
+
+    /// Returns the length of the fingerprint of a stored share of `span`.
+    pub fn get_fingerprint_elements(&self, span: Span) -> usize {
+        let group_count = self.source.get_groups(self.reduce_span(span).get_rows()).count();
+        group_count * REPETITION_COUNT * self.block_elements / self.source.get_stripe_lanes()
+    }
+
+    /// Returns the fingerprint of `share`, which must be a share of `span` in `encoding`, the source or the target.
+    pub fn compute_fingerprint(&self, encoding: Encoding, span: Span, share: &[Fp]) -> Vec<Fp> {
+        let combined_length = share.len() * self.reduce_span(span).get_row_count() / span.get_row_count();
+        let (group_codewords, width) =
+            (encoding.get_group_codewords(), self.block_elements / encoding.get_stripe_lanes());
+        let mut fingerprint = vec![Fp::ZERO; combined_length / group_codewords * REPETITION_COUNT * width];
+        for (repetition, (row_weights, block_weights)) in self.weights.iter().enumerate() {
+            let mut combined = vec![Fp::ZERO; combined_length];
+            for (&weight, row) in row_weights.iter().zip(share.chunks(combined_length)) {
+                add_scaled(&mut combined, weight, row);
+            }
+            let outputs = fingerprint.chunks_mut(width).skip(repetition).step_by(REPETITION_COUNT);
+            for (output, group) in outputs.zip(combined.chunks(group_codewords)) {
+                match output {
+                    [element] => *element = dot_product(block_weights, group),
+                    _ => (block_weights.iter().zip(group.chunks(width)))
+                        .for_each(|(&weight, block)| add_scaled(&mut output[..block.len()], weight, block)),
+                }
+            }
+        }
+        fingerprint
+    }
+
+    /// Returns whether `share` is the share of `owner` in the target, given the decoded `fingerprints` of `span`.
+    pub fn verify_share(&self, fingerprints: &Codewords, span: Span, owner: ServerId, share: &[Fp]) -> bool {
+        let expected = match self.target {
+            Encoding::Striped(code) if self.source != self.target => {
+                let cell_elements = REPETITION_COUNT * self.block_elements;
+                let lane_values =
+                    fingerprints.decode_lane_values(self.source, code, self.reduce_span(span), cell_elements);
+                compute_share(&lane_values, code, owner)
+            }
+            _ => fingerprints.interpolate_share(owner),
         };
-        let values = (0..groups_per_block).flat_map(|group| self.0.each_ref().map(|form| apply_form(group, form)));
-        values.collect::<Vec<_>>().into()
+        expected == self.compute_fingerprint(self.target, span, share)
     }
 }
 
-/// Returns a codeword of `code_lanes` lanes on which at least `quorum` of the `fingerprints` lie, and the servers whose
-/// fingerprints do not. With at most `quorum - code_lanes` wrong fingerprints, that codeword is the true one, and it is
-/// found as soon as `quorum` correct fingerprints are present. All must have the same length.
+/// Returns codewords of `code_lanes` lanes on which at least `quorum` of the `fingerprints` lie, and the servers whose
+/// fingerprints do not. With at most `quorum - code_lanes` wrong fingerprints, those codewords are the true ones, and
+/// they are found as soon as `quorum` correct fingerprints are present. All must have the same length.
 pub(super) fn decode_fingerprints(
-    fingerprints: &[(ServerId, Fingerprint)],
+    fingerprints: &[(ServerId, Elements)],
     code_lanes: usize,
     quorum: usize,
-) -> Option<(Codeword, Vec<ServerId>)> {
+) -> Option<(Codewords, Vec<ServerId>)> {
     let max_errors = fingerprints.len().checked_sub(quorum)?;
     let points: Vec<Fp> = fingerprints.iter().map(|(server, _)| get_party_point(server.0)).collect();
-    let mut wrong_servers = Vec::new();
+    let mut wrong_servers = BTreeSet::new();
     for element_index in 0..fingerprints.first()?.1.len() {
         let values: Vec<Fp> = fingerprints.iter().map(|(_, fingerprint)| fingerprint[element_index]).collect();
         wrong_servers
             .extend(locate_errors(&points, &values, code_lanes - 1)?.iter().map(|&index| fingerprints[index].0));
     }
-    wrong_servers.sort_unstable();
-    wrong_servers.dedup();
     if wrong_servers.len() > max_errors {
         return None;
     }
     let agreeing = fingerprints.iter().filter(|(server, _)| !wrong_servers.contains(server));
-    let shares = agreeing.take(code_lanes).cloned().collect();
-    Some((Codeword(shares), wrong_servers))
+    let codewords = Codewords::new(&Vec::from_iter(agreeing.take(code_lanes).cloned()));
+    Some((codewords, wrong_servers.into_iter().collect()))
 }
 
 #[cfg(test)]
 mod tests {
-    use qpost_field::Matrix;
+    use std::ops::Range;
+
+    use qpost_protocol::parameters::COLUMN_COUNT;
 
     use super::*;
 
-    const CODE_LANES: usize = 32;
+    const CODE_LANES: usize = 72;
     const THRESHOLD: u16 = 100;
     const QUORUM: usize = CODE_LANES + THRESHOLD as usize;
 
-    /// Returns a codeword that agrees with that of every other `variant` on servers 1 to k - 1.
-    fn create_codeword(variant: u8) -> Codeword {
-        let create_share = |id: u16| {
-            Prf::new(&[if id == 0 { variant } else { 0 }; 32], &id.to_le_bytes()).take_elements(STORED_CELL_ELEMENTS)
-        };
-        Codeword((0..CODE_LANES as u16).map(|id| (ServerId(id), create_share(id).into())).collect())
-    }
-
-    fn compute_fingerprints(codeword: &Codeword, ids: std::ops::Range<u16>) -> Vec<(ServerId, Fingerprint)> {
-        let challenge = Challenge::from_seed(&[5; 32], 1);
-        ids.map(ServerId)
-            .map(|server| {
-                (server, challenge.compute_fingerprint(&codeword.compute_share(server, CODE_LANES, CODE_LANES)))
-            })
-            .collect()
+    /// Returns shares of codewords that agree with those of every other `variant` on servers 1 to k - 1.
+    fn create_fingerprints(variant: u8, ids: Range<u16>) -> Vec<(ServerId, Elements)> {
+        let create_share =
+            |id: u16| Prf::new(&[if id == 0 { variant } else { 0 }; 32], &id.to_le_bytes()).take_elements(2);
+        let shares = Vec::from_iter((0..CODE_LANES as u16).map(|id| (ServerId(id), create_share(id).into())));
+        ids.map(ServerId).map(|server| (server, Codewords::new(&shares).interpolate_share(server).into())).collect()
     }
 
     #[test]
     fn colluding_servers_cannot_substitute_the_nearest_codeword() {
-        let (correct, forged) = (create_codeword(0), create_codeword(1));
-        let expected = compute_fingerprints(&correct, 499..500).remove(0).1;
-        let mut fingerprints = compute_fingerprints(&forged, 300..300 + THRESHOLD);
-        for (index, honest) in compute_fingerprints(&correct, 1..1 + QUORUM as u16).into_iter().enumerate() {
+        let expected = create_fingerprints(0, 499..500).remove(0).1;
+        let mut fingerprints = create_fingerprints(1, 300..300 + THRESHOLD);
+        for (index, honest) in create_fingerprints(0, 1..1 + QUORUM as u16).into_iter().enumerate() {
             assert!(decode_fingerprints(&fingerprints, CODE_LANES, QUORUM).is_none(), "{index} honest servers");
             fingerprints.push(honest);
         }
         let (decoded, wrong_servers) = decode_fingerprints(&fingerprints, CODE_LANES, QUORUM).unwrap();
-        assert_eq!(decoded.compute_share(ServerId(499), CODE_LANES, CODE_LANES), expected);
+        assert!(decoded.interpolate_share(ServerId(499)) == expected.0);
         assert_eq!(wrong_servers, (300..300 + THRESHOLD).map(ServerId).collect::<Vec<_>>());
     }
 
     #[test]
     fn shares_and_fingerprints_of_one_code_determine_those_of_every_other() {
-        const COLUMN_COUNT: usize = 32;
-        let cells = Prf::new(&[3; 32], b"").take_elements(COLUMN_COUNT * STORED_CELL_ELEMENTS);
-        let encode_row = |server: u16, lanes: usize| -> Elements {
-            let encode_group = |(group, cells): (usize, &[Fp])| {
-                let weights = Matrix::from_vec(1, lanes, compute_code_weights(lanes, group, get_party_point(server)));
-                weights.multiply(&Matrix::from_vec(lanes, STORED_CELL_ELEMENTS, cells.to_vec())).into_vec()
-            };
-            cells.chunks(lanes * STORED_CELL_ELEMENTS).enumerate().flat_map(encode_group).collect::<Vec<_>>().into()
-        };
-        for (source_lanes, lanes) in [1, 2, 8, 16].into_iter().flat_map(|source| [1, 4, 8].map(|lanes| (source, lanes)))
-        {
-            let shares =
-                Vec::from_iter((0..source_lanes as u16).map(|id| (ServerId(id), encode_row(id, source_lanes))));
-            let block_columns = get_block_columns(source_lanes, lanes, COLUMN_COUNT);
-            let challenge = Challenge::from_seed(&[5; 32], COLUMN_COUNT / block_columns);
-            let fingerprints = shares.iter().map(|(server, share)| (*server, challenge.compute_fingerprint(share)));
-            let expected = Codeword(fingerprints.collect()).compute_share(ServerId(40), lanes, block_columns);
-            let mut share = Codeword(shares).compute_share(ServerId(40), lanes, COLUMN_COUNT);
-            assert!(share == encode_row(40, lanes));
-            assert_eq!(challenge.compute_fingerprint(&share), expected);
-            *share.last_mut().unwrap() += Fp::ONE;
-            assert_ne!(challenge.compute_fingerprint(&share), expected);
+        let span = Span::from_rows(7..10);
+        let cells = Prf::new(&[3; 32], b"").take_elements(3 * COLUMN_COUNT * BODY_ELEMENTS);
+        let (codes, owner) = ([1, 2, 3, 6, 12, 24, 48, 60, 72, 84].map(Code::from_lanes), ServerId(400));
+        for (source_code, code) in codes.into_iter().flat_map(|source| codes.map(|code| (source, code))) {
+            let source = Encoding::Striped(source_code);
+            let points = Vec::from_iter((0..source.get_lanes() as u16).map(get_party_point));
+            let shares = source_code.encode_cells(&cells, &points);
+            let challenge = Challenge::from_seed(&[5; 32], source, Encoding::Striped(code), &[span]);
+            let fingerprints =
+                shares.iter_rows().map(|share| challenge.compute_fingerprint(source, span, share).into());
+            let fingerprints = Codewords::new(&Vec::from_iter((0..).map(ServerId).zip(fingerprints)));
+            assert_eq!(fingerprints.shares.column_count(), challenge.get_fingerprint_elements(span));
+
+            let lane_values = Codewords { points, shares }.decode_lane_values(source, code, span, BODY_ELEMENTS);
+            let share = compute_share(&lane_values, code, owner);
+            assert!(share == code.encode_cells(&cells, &[get_party_point(owner.0)]).into_vec());
+            assert!(challenge.verify_share(&fingerprints, span, owner, &share));
+            for index in [0, share.len() / 2, share.len() - 1] {
+                let mut wrong_share = share.clone();
+                wrong_share[index] += Fp::ONE;
+                assert!(!challenge.verify_share(&fingerprints, span, owner, &wrong_share));
+            }
         }
     }
 
     #[test]
     fn an_error_in_any_element_is_located() {
-        let mut fingerprints = compute_fingerprints(&create_codeword(0), 0..QUORUM as u16 + 2);
+        let mut fingerprints = create_fingerprints(0, 0..QUORUM as u16 + 2);
         fingerprints[3].1[0] += Fp::ONE;
         fingerprints[8].1[1] += Fp::ONE;
         assert_eq!(decode_fingerprints(&fingerprints, CODE_LANES, QUORUM).unwrap().1, [ServerId(3), ServerId(8)]);

@@ -1,104 +1,96 @@
-//! The decoder role: reconstructs a row from k stored shares, and computes the shares of those who asked for it.
+//! The decoder role: reconstructs a span from k stored shares, and computes the shares of those who asked for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qpost_field::Elements;
+use qpost_field::{Elements, Matrix};
 use qpost_protocol::ServerId;
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::BODY_ELEMENTS;
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 
-use super::cache::{is_decoder, load_codeword, save_codeword};
+use super::cache::{is_decoder, save_lane_values};
 use super::channel::RequestKey;
-use super::codeword::Codeword;
+use super::codeword::{Codewords, compute_share};
 use super::fetch::{Download, fetch_shares};
-use super::message::{Query, Response};
-use super::schedule::list_source_lanes;
-use super::survey::{UnverifiedShare, find_holders, verify_shares};
+use super::message::{Query, Response, Span};
+use super::quorum::{UnverifiedShare, find_holders, verify_shares};
+use super::schedule::list_sources;
 use super::{Context, MAX_DECODER_REQUESTS};
+use crate::Encoding;
 
-const MAX_CONCURRENT_ROWS: usize = 4;
+const MAX_CONCURRENT_SPANS: usize = 4;
 /// Each pass replaces the shares that were wrong or did not arrive.
 const MAX_PASSES: usize = 6;
 
 /// A request for the share of a peer.
 pub(super) struct ShareRequest {
     pub key: RequestKey,
-    pub code_lanes: usize,
+    pub span: Span,
+    pub code: Code,
 }
 
-/// Answers each request for a row that was not in the cache. Requests for one row share one decoding.
-pub(super) async fn decode_requested_rows(
+/// Answers each request for a span that was not in the cache. Requests for one span share one decoding.
+pub(super) async fn decode_requested_spans(
     context: &Context,
-    mut requests: mpsc::Receiver<(u64, ShareRequest)>,
+    mut requests: mpsc::Receiver<ShareRequest>,
 ) -> Infallible {
-    let mut waiting: BTreeMap<u64, Vec<ShareRequest>> = BTreeMap::new();
-    let mut queued_rows = BTreeSet::new();
+    let mut waiting: BTreeMap<(Span, Code), Vec<RequestKey>> = BTreeMap::new();
+    let mut queued_spans = BTreeSet::new();
     let mut decodings = FuturesUnordered::new();
     loop {
-        while decodings.len() < MAX_CONCURRENT_ROWS
-            && let Some(row) = queued_rows.pop_last()
+        while decodings.len() < MAX_CONCURRENT_SPANS
+            && let Some((span, code)) = queued_spans.pop_last()
         {
-            decodings.push(async move { (row, obtain_codeword(context, row).await) });
+            decodings.push(async move { (span, code, obtain_lane_values(context, span, code).await) });
         }
         let has_capacity = waiting.values().map(Vec::len).sum::<usize>() < MAX_DECODER_REQUESTS;
         tokio::select! {
             biased;
-            Some((row, codeword)) = decodings.next() => {
-                let column_count = context.dropbox.get_column_count();
-                for ShareRequest { key, code_lanes } in waiting.remove(&row).unwrap_or_default() {
-                    let share = codeword.as_ref().map(|codeword| codeword.compute_share(key.peer, code_lanes, column_count));
+            Some(ShareRequest { key, span, code }) = requests.recv(), if has_capacity => {
+                if !waiting.contains_key(&(span, code)) {
+                    queued_spans.insert((span, code));
+                }
+                waiting.entry((span, code)).or_default().push(key);
+            }
+            Some((span, code, lane_values)) = decodings.next() => {
+                for key in waiting.remove(&(span, code)).unwrap_or_default() {
+                    let share = lane_values.as_ref().map(|values| compute_share(values, code, key.peer).into());
                     context.channel.send_response(key, &share.map_or(Response::Unavailable, Response::Share));
                 }
-            }
-            Some((row, request)) = requests.recv(), if has_capacity => {
-                if !waiting.contains_key(&row) {
-                    queued_rows.insert(row);
-                }
-                waiting.entry(row).or_default().push(request);
             }
             else => return std::future::pending().await,
         }
     }
 }
 
-/// Decodes and caches `row`, unless that has happened since the request was queued.
-async fn obtain_codeword(context: &Context, row: u64) -> Option<Codeword> {
-    let (disk, column_count) = (context.environment.disk.clone(), context.dropbox.get_column_count());
-    if let Some(codeword) = context.environment.run_blocking(move || load_codeword(&*disk, column_count, row)).await {
-        return Some(codeword);
-    }
-    let codeword = decode_any_code(context, row).await?;
-    if !is_decoder(&context.get_view(), context.config.own_id, row) {
-        return Some(codeword);
-    }
-    let disk = context.environment.disk.clone();
-    let save = move || {
-        if let Err(error) = save_codeword(&*disk, row, &codeword) {
-            tracing::debug!(row, %error, "cannot cache a decoded dropbox row");
-        }
-        Some(codeword)
-    };
-    context.environment.run_blocking(save).await
-}
-
-async fn decode_any_code(context: &Context, row: u64) -> Option<Codeword> {
-    let codes = context.get_view().codes;
-    for code_lanes in list_source_lanes(&codes, codes.polled_lanes, row) {
-        if let Some(codeword) = decode_row(context, code_lanes, row).await {
-            return Some(codeword);
-        }
+/// Returns the lane values of `span` in `code`, and caches them if this server is one of its decoders.
+async fn obtain_lane_values(context: &Context, span: Span, code: Code) -> Option<Matrix> {
+    let view = context.get_view();
+    for source in list_sources(&view, code, span) {
+        let Some(codewords) = download_codewords(context, source, span).await else { continue };
+        let is_cached = is_decoder(&view, context.config.own_id, code, span.get_chunk(code));
+        let disk = context.environment.disk.clone();
+        let decode_span = move || {
+            let lane_values = codewords.decode_lane_values(source, code, span, BODY_ELEMENTS);
+            if is_cached && let Err(error) = save_lane_values(&*disk, code, span, &lane_values) {
+                tracing::debug!(?span, %error, "cannot cache decoded dropbox rows");
+            }
+            lane_values
+        };
+        return Some(context.environment.run_blocking(decode_span).await);
     }
     None
 }
 
-/// Downloads and verifies k shares of `row`. The requester verifies the result again; this check keeps a source that
+/// Downloads and verifies k shares of `span`. The requester verifies the result again; this check keeps a source that
 /// sends wrong data from discrediting the decoder.
-async fn decode_row(context: &Context, code_lanes: usize, row: u64) -> Option<Codeword> {
-    let holders = find_holders(context, code_lanes, &[row]).await.holders.pop()?;
-    if holders.len() < context.get_quorum(code_lanes) {
+async fn download_codewords(context: &Context, encoding: Encoding, span: Span) -> Option<Codewords> {
+    let holders = find_holders(context, encoding, &[span]).await.holders.pop()?;
+    if holders.len() < context.get_quorum(encoding) {
         return None;
     }
     let mut verified: Vec<(ServerId, Elements)> = Vec::new();
@@ -111,34 +103,33 @@ async fn decode_row(context: &Context, code_lanes: usize, row: u64) -> Option<Co
         sources.sort_by_key(|&server| server != context.config.own_id);
 
         // The candidates of the downloads are disjoint, so all shares come from distinct servers.
-        let missing_count = code_lanes - verified.len();
+        let missing_count = encoding.get_lanes() - verified.len();
         let downloads = (0..missing_count).map(|index| {
             Download::new(
-                Query::StoredShare { row },
+                Query::StoredShare(span),
                 sources.iter().copied().skip(index).step_by(missing_count).collect(),
             )
         });
-        let fetched = fetch_shares(context, code_lanes, downloads.collect(), context.get_hedge_delay())
-            .await
-            .into_iter()
-            .flatten();
+        let fetched =
+            fetch_shares(context, encoding, downloads.collect(), context.get_hedge_delay()).await.into_iter().flatten();
         let shares: Vec<_> = fetched
-            .map(|(sender, elements)| UnverifiedShare { row_index: 0, owner: sender, sender, elements })
+            .map(|(sender, elements)| UnverifiedShare { span_index: 0, owner: sender, sender, elements })
             .collect();
         let senders: Vec<ServerId> = shares.iter().map(|share| share.sender).collect();
         if shares.is_empty() {
             return None;
         }
-        context.charge_download(senders.iter().filter(|&&sender| sender != context.config.own_id).count() as f64);
-        let correct_shares = verify_shares(context, code_lanes, code_lanes, &[row], &holders, shares).await;
+        let download_count = senders.iter().filter(|&&sender| sender != context.config.own_id).count();
+        context.charge_download(download_count as f64 * span.count_chunks(encoding));
+        let correct_shares = verify_shares(context, encoding, encoding, &[span], &holders, shares).await;
         let usable_servers = context.get_usable_servers();
         if correct_shares.is_empty() && senders.iter().all(|&sender| usable_servers.contains(sender)) {
-            // No share was accepted or refuted, so no quorum agrees on the row.
+            // No share was accepted or refuted, so no quorum agrees on the span.
             return None;
         }
         verified.extend(correct_shares.into_iter().map(|share| (share.owner, share.elements)));
-        if verified.len() == code_lanes {
-            return Some(Codeword::new(verified));
+        if verified.len() == encoding.get_lanes() {
+            return Some(Codewords::new(&verified));
         }
     }
     None

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::Context;
 use super::channel::RequestSet;
 use super::message::{Query, Response};
+use crate::Encoding;
 
 /// One share to download.
 pub(super) struct Download {
@@ -42,13 +43,12 @@ impl Download {
 /// A download moves to its next candidate on a refusal, or after `hedge_delay`; a late share is still accepted.
 pub(super) async fn fetch_shares(
     context: &Context,
-    code_lanes: usize,
+    encoding: Encoding,
     mut downloads: Vec<Download>,
     hedge_delay: Duration,
 ) -> Vec<Option<(ServerId, Elements)>> {
-    let row_elements = context.get_geometry(code_lanes).get_row_elements();
     let count_active = |downloads: &[Download]| downloads.iter().filter(|download| download.is_active()).count();
-    let mut requests = RequestSet::new(context, code_lanes);
+    let mut requests = RequestSet::new(context, encoding);
     let mut is_last_wait = false;
     while !is_last_wait {
         is_last_wait = true;
@@ -62,8 +62,10 @@ pub(super) async fn fetch_shares(
         {
             let download = &mut downloads[tag];
             download.pending_count -= 1;
+            let spans = download.query.get_spans().iter();
+            let share_elements = spans.map(|span| encoding.get_share_elements(span.get_rows())).sum();
             match response {
-                Response::Share(share) if share.len() == row_elements => {
+                Response::Share(share) if share.len() == share_elements => {
                     _ = download.result.get_or_insert((server, share))
                 }
                 _ => _ = download.ask_next_candidate(tag, &mut requests),

@@ -3,57 +3,100 @@
 //! A message is one byte for its direction, an 8-byte request id and the encoded body. The fixed header lets a
 //! receiver discard an unsolicited response without parsing it.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use qpost_field::Elements;
+use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::parameters::COLUMN_COUNT;
 use serde::{Deserialize, Serialize};
 
-/// The most rows that one request may name.
-pub(super) const MAX_BATCH_ROWS: usize = 256;
-/// A wrong share passes a check with probability 2^(-31 * FINGERPRINT_ELEMENTS).
-pub(super) const FINGERPRINT_ELEMENTS: usize = 2;
-const MAX_REQUEST_BYTES: usize = 64 + 10 * MAX_BATCH_ROWS;
+use crate::Encoding;
+
+/// The most spans that one request may name. Their shares, 14 MB, are in memory until they are verified.
+pub(super) const MAX_BATCH_SPANS: usize = 256;
+const MAX_REQUEST_BYTES: usize = 128 + 12 * MAX_BATCH_SPANS;
+/// No request names a later row, so the index of a cell cannot overflow.
+const MAX_FIRST_ROW: u64 = 1 << 56;
 const REQUEST_MARKER: u8 = 0;
 const RESPONSE_MARKER: u8 = 1;
 
-/// Random linear forms of one share of a row: [`FINGERPRINT_ELEMENTS`] for each group of a block.
-pub(super) type Fingerprint = Elements;
+/// Returns the rows of a chunk, the unit of repair. A server's share of it has 54 KB in every code.
+pub(super) fn get_chunk_rows(code: Code) -> u64 {
+    code.get_lanes() as u64
+}
+
+/// Consecutive rows within one chunk of the code that is being repaired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Span {
+    first_row: u64,
+    row_count: u16,
+}
+
+impl Span {
+    pub fn from_rows(rows: Range<u64>) -> Self {
+        Self { first_row: rows.start, row_count: (rows.end - rows.start) as u16 }
+    }
+
+    pub fn get_rows(self) -> Range<u64> {
+        self.first_row..self.first_row.saturating_add(self.row_count.into())
+    }
+
+    pub fn get_row_count(self) -> usize {
+        self.row_count.into()
+    }
+
+    /// Returns the linear indices of the span's cells.
+    pub fn get_cells(self) -> Range<u64> {
+        self.first_row * COLUMN_COUNT as u64..self.get_rows().end * COLUMN_COUNT as u64
+    }
+
+    /// Returns the index of the chunk of `code` in which the span starts.
+    pub fn get_chunk(self, code: Code) -> u64 {
+        self.first_row / get_chunk_rows(code)
+    }
+
+    /// Returns the size of a share of the span in `encoding`, in shares of a whole chunk.
+    pub fn count_chunks(self, encoding: Encoding) -> f64 {
+        f64::from(self.row_count) / encoding.get_lanes() as f64
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Request {
-    /// The code that `query` is about.
-    pub code_lanes: usize,
+    /// The encoding of the shares that `query` is about.
+    pub encoding: Encoding,
     pub query: Query,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Query {
-    /// Asks which of `rows` the responder holds.
-    Inventory { rows: Vec<u64> },
-    /// Asks for the fingerprints of the responder's shares under the challenge that `seed` generates.
-    Fingerprints { seed: [u8; 32], block_columns: usize, rows: Vec<u64> },
-    /// Asks for the responder's share of `row`.
-    StoredShare { row: u64 },
-    /// Asks a decoder of `row` for the requester's share.
-    RepairedShare { row: u64 },
+    /// Asks which of the spans the responder holds completely.
+    Inventory(Vec<Span>),
+    /// Asks for the fingerprints of the responder's shares, under the challenge of `seed` for shares in `target`.
+    Fingerprints { seed: [u8; 32], target: Encoding, spans: Vec<Span> },
+    /// Asks for the responder's share.
+    StoredShare(Span),
+    /// Asks a decoder for the requester's share.
+    RepairedShare(Span),
 }
 
-impl Request {
-    /// Returns the number of rows that the request names.
-    pub fn get_row_count(&self) -> usize {
-        match &self.query {
-            Query::Inventory { rows } | Query::Fingerprints { rows, .. } => rows.len(),
-            Query::StoredShare { .. } | Query::RepairedShare { .. } => 1,
+impl Query {
+    pub fn get_spans(&self) -> &[Span] {
+        match self {
+            Self::Inventory(spans) | Self::Fingerprints { spans, .. } => spans,
+            Self::StoredShare(span) | Self::RepairedShare(span) => std::slice::from_ref(span),
         }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Response {
-    /// Whether each requested row is held.
+    /// Whether each requested span is held.
     Inventory(Vec<bool>),
-    /// The fingerprint of each requested row that is held.
-    Fingerprints(Vec<Option<Fingerprint>>),
+    /// Whether each requested span is held, and the concatenated fingerprints of those that are.
+    Fingerprints(Vec<bool>, Elements),
     Share(Elements),
     /// The responder cannot supply the share.
     Unavailable,
@@ -82,55 +125,43 @@ pub(super) fn parse_message(payload: &Bytes) -> Option<Message> {
     match marker {
         REQUEST_MARKER if body.len() <= MAX_REQUEST_BYTES => {
             let request: Request = decode(body).ok()?;
-            (request.get_row_count() <= MAX_BATCH_ROWS).then_some(Message::Request { id, request })
+            let (spans, is_valid) =
+                (request.query.get_spans(), |span: &Span| span.row_count > 0 && span.first_row <= MAX_FIRST_ROW);
+            (spans.len() <= MAX_BATCH_SPANS && spans.iter().all(is_valid)).then_some(Message::Request { id, request })
         }
         RESPONSE_MARKER => Some(Message::Response { id, body: payload.slice_ref(body) }),
         _ => None,
     }
 }
 
-/// Returns `None` if `body` is malformed, or longer than any response for shares of `row_bytes`.
-pub(super) fn parse_response(body: &[u8], row_bytes: usize) -> Option<Response> {
-    // The fingerprints of a batch are shorter than one share.
-    let max_bytes = 16 + row_bytes;
-    if body.len() <= max_bytes { decode(body).ok() } else { None }
+/// Returns `None` if `body` is malformed. The result takes no more memory than `body`.
+pub(super) fn parse_response(body: &[u8]) -> Option<Response> {
+    decode(body).ok()
 }
 
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
-    use qpost_field::Fp;
 
     use super::*;
 
     #[test]
-    fn accepts_the_largest_batch_and_refuses_a_larger_one() {
-        let query =
-            Query::Fingerprints { seed: [7; 32], block_columns: usize::MAX, rows: vec![u64::MAX; MAX_BATCH_ROWS] };
-        let request = Request { code_lanes: usize::MAX, query };
-        assert_eq!(parse_message(&encode_request(9, &request)), Some(Message::Request { id: 9, request }));
-        assert_eq!(
-            parse_message(&encode_request(
-                9,
-                &Request { code_lanes: 1, query: Query::Inventory { rows: vec![0; MAX_BATCH_ROWS + 1] } }
-            )),
-            None
-        );
-    }
-
-    #[test]
-    fn accepts_the_largest_responses_and_refuses_a_larger_one() {
-        let parse = |response: &Response| match parse_message(&encode_response(3, response)) {
-            Some(Message::Response { id: 3, body }) => parse_response(&body, 4000),
-            _ => None,
-        };
-        let fingerprints =
-            Response::Fingerprints(vec![Some(vec![-Fp::ONE; FINGERPRINT_ELEMENTS].into()); MAX_BATCH_ROWS]);
-        for response in [fingerprints, Response::Share(vec![Fp::ONE; 1000].into())] {
-            assert_eq!(parse(&response), Some(response));
+    fn accepts_the_largest_batch_and_refuses_a_larger_one_and_invalid_spans() {
+        let encoding = Encoding::Striped(Code::from_lanes(usize::MAX));
+        let span = Span { first_row: MAX_FIRST_ROW, row_count: u16::MAX };
+        for (spans, is_valid) in [
+            (vec![span; MAX_BATCH_SPANS], true),
+            (vec![Span::from_rows(0..1); MAX_BATCH_SPANS + 1], false),
+            (vec![Span { row_count: 0, ..span }], false),
+            (vec![Span { first_row: u64::MAX, ..span }], false),
+        ] {
+            let request = Request { encoding, query: Query::Fingerprints { seed: [7; 32], target: encoding, spans } };
+            assert_eq!(
+                parse_message(&encode_request(9, &request)),
+                is_valid.then_some(Message::Request { id: 9, request })
+            );
         }
-        assert_eq!(parse(&Response::Share(vec![Fp::ONE; 1010].into())), None);
     }
 
     proptest! {
@@ -138,10 +169,10 @@ mod tests {
 
         #[test]
         fn parses_arbitrary_bytes_without_panic(marker in 0..3u8, variant in 0..5u8, rest: Vec<u8>) {
-            let payload = [[marker].as_slice(), &[0; 8], &[variant; 2], &rest].concat();
+            let payload = [[marker].as_slice(), &[0; 8], &[0, 1][..2 * usize::from(marker == REQUEST_MARKER)], &[variant], &rest].concat();
             match parse_message(&payload.into()) {
-                Some(Message::Request { request, .. }) => prop_assert!(request.get_row_count() <= MAX_BATCH_ROWS),
-                Some(Message::Response { body, .. }) => drop(parse_response(&body, 4000)),
+                Some(Message::Request { request, .. }) => prop_assert!(request.query.get_spans().len() <= MAX_BATCH_SPANS),
+                Some(Message::Response { body, .. }) => drop(parse_response(&body)),
                 None => prop_assert_ne!(marker, RESPONSE_MARKER),
             }
         }

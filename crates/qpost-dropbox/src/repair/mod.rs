@@ -11,10 +11,10 @@ mod decoder;
 mod fetch;
 mod limits;
 mod message;
+mod quorum;
 mod requester;
 mod responder;
 mod schedule;
-mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -35,11 +35,12 @@ use tokio::time::Instant;
 use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
 use self::limits::{RateLimiter, get_download_rate};
-use crate::store::Geometry;
-use crate::{Dropbox, DropboxError};
+use crate::{Dropbox, DropboxError, Encoding, ReleasedCode};
 
 /// The number of rounds for which a server that sent wrong data is not asked again.
 const EXCLUSION_ROUNDS: u32 = 60;
+/// The number of rounds for which a server that does not respond is asked last.
+const SLOW_SERVER_ROUNDS: u32 = 8;
 /// The decoder requests that may be queued or in progress.
 const MAX_DECODER_REQUESTS: usize = 1024;
 
@@ -54,6 +55,16 @@ pub struct RepairView {
     pub threshold: usize,
     /// The codes in use.
     pub codes: DropboxCodes,
+    /// The codes of 0.1.0 that servers keep until they have re-encoded its rows.
+    pub released_codes: Vec<ReleasedCode>,
+}
+
+impl RepairView {
+    /// Returns the encodings in which servers keep rows.
+    pub fn list_encodings(&self) -> Vec<Encoding> {
+        let released = self.released_codes.iter().copied().map(Encoding::Released);
+        self.codes.list_stored_codes().into_iter().map(Encoding::Striped).chain(released).collect()
+    }
 }
 
 /// The fixed settings of repair.
@@ -95,7 +106,7 @@ pub async fn run_repair(
     tokio::select! {
         biased;
         result = requester::repair_missing_rows(&context) => result,
-        never = decoder::decode_requested_rows(&context, decoder_receiver) => match never {},
+        never = decoder::decode_requested_spans(&context, decoder_receiver) => match never {},
         never = responder::serve_requests(&context, decoder_sender) => match never {},
         never = cache::prune_periodically(&context) => match never {},
     }
@@ -120,13 +131,9 @@ impl Context {
         self.view.borrow().clone()
     }
 
-    fn get_geometry(&self, code_lanes: usize) -> Geometry {
-        Geometry { column_count: self.dropbox.get_column_count(), code_lanes }
-    }
-
     /// Returns k + t, the number of agreeing servers among which k honest ones determine a codeword.
-    fn get_quorum(&self, code_lanes: usize) -> usize {
-        code_lanes + self.view.borrow().threshold
+    fn get_quorum(&self, encoding: Encoding) -> usize {
+        encoding.get_lanes() + self.view.borrow().threshold
     }
 
     /// Returns the connected members that are not excluded.
@@ -137,6 +144,11 @@ impl Context {
         connected.difference(&excluded.keys().copied().collect())
     }
 
+    /// Returns the servers that are asked last, because they have not responded in time.
+    fn find_slow_servers(&self) -> ServerSet {
+        self.channel.find_slow_peers(self.get_hedge_delay() * 2, self.config.round_duration * SLOW_SERVER_ROUNDS)
+    }
+
     fn exclude_server(&self, server: ServerId, reason: &str) {
         let end = Instant::now() + self.config.round_duration * EXCLUSION_ROUNDS;
         if self.excluded.lock().insert(server, end).is_none() {
@@ -144,8 +156,8 @@ impl Context {
         }
     }
 
-    fn charge_download(&self, row_count: f64) {
-        let round_count = row_count / get_download_rate(&self.view.borrow());
+    fn charge_download(&self, chunk_count: f64) {
+        let round_count = chunk_count / get_download_rate(&self.view.borrow());
         self.download_limiter.lock().charge_cost(self.config.round_duration.mul_f64(round_count));
     }
 

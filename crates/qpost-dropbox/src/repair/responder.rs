@@ -8,17 +8,18 @@ use qpost_protocol::ServerId;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::Context;
-use super::cache::{is_decoder, load_codeword};
+use super::cache::{is_decoder, load_share};
 use super::channel::{QueuedRequest, RequestKey};
 use super::codeword::Challenge;
 use super::decoder::ShareRequest;
-use super::limits::{RateLimiter, get_peer_upload_rate, get_request_cost, get_upload_rate};
-use super::message::{Query, Request, Response};
+use super::limits::{RateLimiter, SMALL_RESPONSE_COST, get_peer_upload_rate, get_request_cost, get_upload_rate};
+use super::message::{Query, Request, Response, Span};
+use super::{Context, RepairView};
+use crate::Encoding;
 
 /// Serves one request at a time, from the peer that has used least of its rate. Passes requests for rows that must be
 /// decoded first to `decoder`, so that it never waits for another server.
-pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<(u64, ShareRequest)>) -> Infallible {
+pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<ShareRequest>) -> Infallible {
     let round_duration = context.config.round_duration;
     let mut total_limiter = RateLimiter::default();
     let mut peer_limiters: BTreeMap<ServerId, RateLimiter> = BTreeMap::new();
@@ -44,51 +45,68 @@ pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<(u64
         if arrival_time.elapsed() > context.get_request_timeout() {
             continue;
         }
-        let (view, cost) = (context.get_view(), get_request_cost(&request.query));
+        let view = context.get_view();
+        let request = Some(request).filter(|request| is_request_valid(&view, request));
+        let cost = request.as_ref().map_or(SMALL_RESPONSE_COST, get_request_cost);
         total_limiter.charge_cost(round_duration.mul_f64(cost / get_upload_rate(&view)));
         peer_limiters.entry(peer).or_default().charge_cost(round_duration.mul_f64(cost / get_peer_upload_rate(&view)));
-        if let Some(response) = compute_response(context, &decoder, key, request).await {
-            context.channel.send_response(key, &response);
-        }
+        let response = match request {
+            Some(request) => compute_response(context, &decoder, key, request).await,
+            None => Some(Response::Unavailable),
+        };
+        response.inspect(|response| context.channel.send_response(key, response));
     }
+}
+
+/// Returns whether `request` names only stored encodings, and no span that exceeds a chunk of the widest stored code.
+fn is_request_valid(view: &RepairView, Request { encoding, query }: &Request) -> bool {
+    let (encodings, max_row_count) = (view.list_encodings(), view.codes.stored_lanes.last().copied().unwrap_or(1));
+    let is_query_valid = match query {
+        Query::Fingerprints { target: target @ Encoding::Striped(_), .. } => encodings.contains(target),
+        Query::Fingerprints { target, .. } => target == encoding,
+        Query::RepairedShare(span) => span.get_row_count() <= encoding.get_lanes(),
+        Query::Inventory(_) | Query::StoredShare(_) => true,
+    };
+    let are_spans_valid = query.get_spans().iter().all(|span| span.get_row_count() <= max_row_count);
+    encodings.contains(encoding) && is_query_valid && are_spans_valid
 }
 
 /// Returns `None` if `decoder` will respond instead.
 async fn compute_response(
     context: &Context,
-    decoder: &mpsc::Sender<(u64, ShareRequest)>,
+    decoder: &mpsc::Sender<ShareRequest>,
     key: RequestKey,
-    Request { code_lanes, query }: Request,
+    Request { encoding, query }: Request,
 ) -> Option<Response> {
-    let (environment, column_count) = (&context.environment, context.dropbox.get_column_count());
-    let Ok(store) = context.dropbox.get_store(code_lanes).cloned() else { return Some(Response::Unavailable) };
-    let share = match query {
-        Query::Inventory { rows } => {
-            return Some(Response::Inventory(rows.into_iter().map(|row| store.has_row(row)).collect()));
+    let (environment, dropbox) = (&context.environment, context.dropbox.clone());
+    let share = match (query, encoding) {
+        (Query::Inventory(spans), _) => {
+            let has_span = |span: &Span| dropbox.has_rows(encoding, span.get_rows());
+            return Some(Response::Inventory(spans.iter().map(has_span).collect()));
         }
-        Query::Fingerprints { block_columns, .. }
-            if !block_columns.is_power_of_two() || !(code_lanes..=column_count).contains(&block_columns) =>
-        {
-            None
-        }
-        Query::Fingerprints { seed, block_columns, rows } => {
+        (Query::Fingerprints { seed, target, spans }, _) => {
             let compute_fingerprints = move || {
-                let challenge = Challenge::from_seed(&seed, column_count / block_columns);
-                rows.into_iter().map(|row| Some(challenge.compute_fingerprint(&store.read_row(row)?))).collect()
+                let (challenge, mut elements) = (Challenge::from_seed(&seed, encoding, target, &spans), Vec::new());
+                let append_fingerprint = |span: Span| {
+                    let share = dropbox.read_share(encoding, span.get_rows());
+                    share
+                        .inspect(|share| elements.extend(challenge.compute_fingerprint(encoding, span, share)))
+                        .is_some()
+                };
+                Response::Fingerprints(spans.into_iter().map(append_fingerprint).collect(), elements.into())
             };
-            return Some(Response::Fingerprints(environment.run_blocking(compute_fingerprints).await));
+            return Some(environment.run_blocking(compute_fingerprints).await);
         }
-        Query::StoredShare { row } => environment.run_blocking(move || store.read_row(row).map(Into::into)).await,
-        // The limits count rows, so a code with fewer lanes than any in use would exceed their bytes.
-        Query::RepairedShare { .. } if !context.view.borrow().codes.stored_lanes.contains(&code_lanes) => None,
-        Query::RepairedShare { row } => {
+        (Query::StoredShare(span), _) => {
+            environment.run_blocking(move || dropbox.read_share(encoding, span.get_rows()).map(Into::into)).await
+        }
+        (Query::RepairedShare(_), Encoding::Released(_)) => None,
+        (Query::RepairedShare(span), Encoding::Striped(code)) => {
             let (disk, own_id) = (environment.disk.clone(), context.config.own_id);
-            let compute_share = move || {
-                Some(load_codeword(&*disk, column_count, row)?.compute_share(key.peer, code_lanes, column_count))
-            };
-            let share = environment.run_blocking(compute_share).await;
-            let may_decode = || key.peer == own_id || is_decoder(&context.get_view(), own_id, row);
-            if share.is_none() && may_decode() && decoder.try_send((row, ShareRequest { key, code_lanes })).is_ok() {
+            let share = environment.run_blocking(move || load_share(&*disk, code, span, key.peer)).await;
+            let may_decode =
+                || key.peer == own_id || is_decoder(&context.get_view(), own_id, code, span.get_chunk(code));
+            if share.is_none() && may_decode() && decoder.try_send(ShareRequest { key, span, code }).is_ok() {
                 return None;
             }
             share

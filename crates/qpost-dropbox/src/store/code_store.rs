@@ -9,20 +9,15 @@ use parking_lot::Mutex;
 use qpost_field::Fp;
 use qpost_runtime::Disk;
 
+use super::geometry::Geometry;
 use super::index::Index;
-use super::segment::{Geometry, SEGMENT_ROWS, Segment, list_segments, split_by_segment};
+use super::segment::{Segment, list_segments, split_rows};
 use crate::DropboxError;
 
-/// The largest chunk that [`CodeStore::read_rows`] visits, unless one row is larger. It fits in an L2 cache.
-const CHUNK_BYTES: usize = 256 << 10;
-
-/// This server's shares of the dropbox rows in one code. Clones share their state.
+/// This server's shares of the dropbox rows in one code.
 ///
-/// [`Self::count_missing_rows`] never waits for the disk. The other methods block.
-#[derive(Clone)]
-pub struct CodeStore(Arc<Store>);
-
-struct Store {
+/// The methods that test, count or list missing rows never wait for the disk. The others block.
+pub struct CodeStore {
     disk: Arc<dyn Disk>,
     geometry: Geometry,
     /// Never held during disk I/O.
@@ -32,42 +27,42 @@ struct Store {
 }
 
 impl CodeStore {
-    pub(super) fn open(disk: Arc<dyn Disk>, geometry: Geometry) -> Result<Self, DropboxError> {
-        let index = Mutex::new(Index::load(&*disk, geometry)?);
-        let has_files = Mutex::new(!disk.list_files(&geometry.get_directory())?.is_empty());
-        Ok(Self(Arc::new(Store { disk, geometry, index, has_files })))
+    /// `index` is `None` if the code has no files.
+    pub(super) fn new(disk: Arc<dyn Disk>, geometry: Geometry, index: Option<Index>) -> Self {
+        Self { disk, geometry, has_files: index.is_some().into(), index: index.unwrap_or_default().into() }
     }
 
-    /// Durably stores consecutive committed `rows`, each in group-major order. Skips rows that are already held or
-    /// have left retention.
-    pub fn write_rows(&self, first_row: u64, rows: &[Vec<Fp>]) -> Result<(), DropboxError> {
-        self.write_numbered_rows((first_row..u64::MAX).zip(rows.iter().map(Vec::as_slice)))
+    /// Durably stores the consecutive committed rows that are concatenated in `elements`. Skips rows that are already
+    /// held or have left retention.
+    pub fn write_rows(&self, first_row: u64, elements: &[Fp]) -> Result<(), DropboxError> {
+        self.write_ranges([(first_row, elements)])
     }
 
-    /// Like [`Self::write_rows`], for rows with any numbers below `u64::MAX`.
-    pub(crate) fn write_numbered_rows<'a>(
+    /// Like [`Self::write_rows`] for each of `ranges`, with one fsync for each segment.
+    pub(crate) fn write_ranges<'a>(
         &self,
-        rows: impl Iterator<Item = (u64, &'a [Fp])>,
+        ranges: impl IntoIterator<Item = (u64, &'a [Fp])>,
     ) -> Result<(), DropboxError> {
-        let Store { disk, geometry, index, has_files } = &*self.0;
-        let mut has_files = has_files.lock();
+        let Self { disk, geometry, index, has_files } = self;
+        let (mut has_files, row_elements) = (has_files.lock(), geometry.get_row_elements());
         let mut updated_index = index.lock().clone();
         let (mut segments, mut written_rows) = (BTreeMap::new(), Vec::new());
-        for (row, elements) in rows {
-            let (found, expected) = (elements.len(), geometry.get_row_elements());
-            if found != expected {
-                return Err(DropboxError::InvalidRowLength { found, expected });
+        for (first_row, elements) in ranges {
+            if !elements.len().is_multiple_of(row_elements) {
+                return Err(DropboxError::InvalidRowLength { found: elements.len(), expected: row_elements });
             }
-            if row < updated_index.first_row || updated_index.held_rows.contains(&row) {
-                continue;
+            let rows = first_row..first_row.saturating_add((elements.len() / row_elements) as u64);
+            let gaps = updated_index.find_retained_gaps(rows).into_iter();
+            for (segment_index, part) in gaps.flat_map(|gap| split_rows(gap, geometry.get_segment_rows())) {
+                *has_files = true;
+                let segment = match segments.entry(segment_index) {
+                    Entry::Occupied(entry) => entry.into_mut(),
+                    Entry::Vacant(entry) => entry.insert(Segment::open(&**disk, *geometry, segment_index)?),
+                };
+                let [start, end] = [part.start, part.end].map(|row| (row - first_row) as usize * row_elements);
+                segment.write_rows(part.start, &elements[start..end])?;
+                written_rows.push(part);
             }
-            *has_files = true;
-            let segment = match segments.entry(row / SEGMENT_ROWS) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(Segment::open(&**disk, *geometry, row / SEGMENT_ROWS)?),
-            };
-            segment.write_row(row, elements)?;
-            written_rows.push(row..row + 1);
         }
         if written_rows.is_empty() {
             return Ok(());
@@ -81,57 +76,68 @@ impl CodeStore {
         Ok(())
     }
 
-    /// Calls `visit(first_row, elements)` for chunks of consecutive whole rows, in ascending order.
+    /// Returns the concatenated elements of `rows`, each of which has passed its checksum.
     ///
-    /// If a row is missing, nothing is visited. If a row is corrupt, no later row is visited, and every corrupt row
-    /// of `rows` is marked as missing, so that repair replaces them all at once.
-    pub fn read_rows(&self, rows: Range<u64>, visit: &mut dyn FnMut(u64, &[Fp])) -> Result<(), DropboxError> {
-        let Store { disk, geometry, index, .. } = &*self.0;
-        if let Some(gap) = index.lock().find_gaps(rows.clone()).first() {
+    /// If a row is corrupt, every corrupt row of its segment is marked as missing, so that repair replaces them at once.
+    pub fn read_rows(&self, rows: Range<u64>) -> Result<Vec<Fp>, DropboxError> {
+        if let Some(gap) = self.index.lock().find_gaps(rows.clone()).first() {
             return Err(DropboxError::MissingRow(gap.start));
         }
-        let chunk_rows = (CHUNK_BYTES / geometry.get_row_bytes()).max(1);
-        let (mut chunk, mut first_corrupt_row) = (Vec::new(), None);
-        for (segment_index, part) in split_by_segment(rows) {
-            let mut segment = Segment::open(&**disk, *geometry, segment_index)?;
-            for first_row in part.clone().step_by(chunk_rows) {
-                chunk.clear();
-                for row in (first_row..part.end).take(chunk_rows) {
-                    if let Err(error) = segment.read_row(row, &mut chunk) {
-                        index.lock().held_rows.remove(row..row + 1);
-                        if first_corrupt_row.is_none() {
-                            tracing::warn!(row, %error, "a dropbox row is corrupt on disk");
-                            first_corrupt_row = Some(row);
-                        }
-                    }
-                }
-                if first_corrupt_row.is_none() {
-                    visit(first_row, &chunk);
-                }
+        let segment_rows = self.geometry.get_segment_rows();
+        let mut elements = Vec::with_capacity(rows.clone().count() * self.geometry.get_row_elements());
+        for (segment_index, part) in split_rows(rows, segment_rows) {
+            let (segment, mut corrupt_row) = (Segment::open(&*self.disk, self.geometry, segment_index)?, None);
+            // The mask changes no stored element, and reduces `Fp::new` to a few vector instructions.
+            let decode_word = |&word| Fp::new(u32::from_le_bytes(word) & Fp::MODULUS);
+            segment.visit_slots(part, |row, content| match content {
+                Some(content) => elements.extend(content.as_chunks::<4>().0.iter().map(decode_word)),
+                None => _ = corrupt_row.get_or_insert(row),
+            });
+            if let Some(row) = corrupt_row {
+                tracing::warn!(row, "a dropbox row is unreadable or fails its checksum");
+                self.forget_corrupt_rows(&segment, segment_index * segment_rows..(segment_index + 1) * segment_rows);
+                return Err(DropboxError::CorruptRow(row));
             }
         }
-        first_corrupt_row.map_or(Ok(()), |row| Err(DropboxError::CorruptRow(row)))
+        Ok(elements)
+    }
+
+    fn forget_corrupt_rows(&self, segment: &Segment, rows: Range<u64>) {
+        // Without the lock, a row that is written meanwhile would be forgotten.
+        let _has_files = self.has_files.lock();
+        segment.visit_slots(rows, |row, content| {
+            if content.is_none() {
+                self.index.lock().held_rows.remove(row..row + 1);
+            }
+        });
+    }
+
+    /// Returns whether this server holds all of `rows`.
+    pub fn has_rows(&self, rows: Range<u64>) -> bool {
+        self.count_missing_rows(rows) == 0
     }
 
     /// Returns how many of `rows` this server does not hold.
     pub fn count_missing_rows(&self, rows: Range<u64>) -> u64 {
-        self.0.index.lock().find_gaps(rows).iter().map(|gap| gap.end - gap.start).sum()
+        self.index.lock().find_gaps(rows).iter().map(|gap| gap.end - gap.start).sum()
     }
 
     /// Forgets the rows below `first_row`, and deletes the segment files that hold no other slot. It needs no free
     /// space, and touches the disk only when `first_row` enters another segment. The rest of a partly retained
     /// segment can count as held again after a restart.
     pub fn remove_rows_before(&self, first_row: u64) -> Result<(), DropboxError> {
-        let Store { disk, geometry, index, has_files } = &*self.0;
+        let Self { disk, geometry, index, has_files } = self;
         let has_files = has_files.lock();
         let previous_first_row = index.lock().first_row;
         if first_row <= previous_first_row {
             return Ok(());
         }
         index.lock().held_rows.remove(0..first_row);
-        let first_segment = first_row / SEGMENT_ROWS;
-        if *has_files && first_segment > previous_first_row / SEGMENT_ROWS {
-            for segment_index in list_segments(&**disk, *geometry)?.into_iter().filter(|&index| index < first_segment) {
+        let first_segment = first_row / geometry.get_segment_rows();
+        if *has_files && first_segment > previous_first_row / geometry.get_segment_rows() {
+            for (segment_index, _) in
+                list_segments(&**disk, *geometry)?.into_iter().filter(|(_, rows)| rows.end <= first_row)
+            {
                 disk.remove_file(&geometry.get_segment_name(segment_index))?;
             }
         }
@@ -141,7 +147,7 @@ impl CodeStore {
 
     /// Deletes all files. The index goes first, so that a crash leaves segments from which it is rebuilt.
     pub(super) fn remove_all_rows(&self) -> Result<(), DropboxError> {
-        let Store { disk, geometry, index, has_files } = &*self.0;
+        let Self { disk, geometry, index, has_files } = self;
         let mut has_files = has_files.lock();
         if *has_files {
             index.lock().held_rows.clear();
@@ -152,24 +158,8 @@ impl CodeStore {
         Ok(())
     }
 
-    /// Returns the elements of `row`, or `None` if it is missing or unreadable.
-    pub(crate) fn read_row(&self, row: u64) -> Option<Vec<Fp>> {
-        let mut elements = Vec::new();
-        self.read_rows(row..row.checked_add(1)?, &mut |_, chunk| elements.extend_from_slice(chunk)).ok()?;
-        Some(elements)
-    }
-
-    /// Returns whether this server holds `row`.
-    pub(crate) fn has_row(&self, row: u64) -> bool {
-        self.0.index.lock().held_rows.contains(&row)
-    }
-
     /// Returns the missing parts of `rows` that are within retention, in ascending order.
     pub fn find_missing_rows(&self, rows: Range<u64>) -> Vec<Range<u64>> {
-        self.0.index.lock().find_retained_gaps(rows)
-    }
-
-    pub(crate) fn get_geometry(&self) -> Geometry {
-        self.0.geometry
+        self.index.lock().find_retained_gaps(rows)
     }
 }

@@ -7,7 +7,8 @@ use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_runtime::Disk;
 use rangemap::RangeSet;
 
-use super::segment::{Geometry, Segment, get_segment_rows, list_segments};
+use super::geometry::Geometry;
+use super::segment::{Segment, list_segments};
 use crate::DropboxError;
 
 const INDEX_VERSION: u8 = 1;
@@ -23,36 +24,30 @@ pub(super) struct Index {
 impl Index {
     /// Reads the index, or rebuilds it from the segments if it is absent or corrupt.
     pub fn load(disk: &dyn Disk, geometry: Geometry) -> Result<Self, DropboxError> {
-        let segment_indices = list_segments(disk, geometry)?;
+        let segments = list_segments(disk, geometry)?;
         let record = disk.read_file(&geometry.get_index_name())?.unwrap_or_default();
-        let (stored_geometry, ranges): (Geometry, Vec<Range<u64>>) = match decode_record(INDEX_VERSION, &record) {
+        let (shape, ranges): (_, Vec<Range<u64>>) = match decode_record(INDEX_VERSION, &record) {
             Ok(content) => content,
             Err(error @ DecodeError::UnsupportedVersion { .. }) => return Err(DropboxError::UnsupportedIndex(error)),
-            Err(_) => return Ok(Self::rebuild(disk, geometry, &segment_indices)?),
+            Err(_) => return Ok(Self::rebuild(disk, geometry, segments)?),
         };
-        if stored_geometry != geometry {
-            let Geometry { column_count, code_lanes } = stored_geometry;
+        if shape != geometry.get_shape() {
+            let (column_count, code_lanes) = shape;
             return Err(DropboxError::ParameterMismatch { column_count, code_lanes });
         }
         let listed_rows: RangeSet<u64> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
-        let existing_slots: RangeSet<u64> = segment_indices.into_iter().map(get_segment_rows).collect();
+        let existing_slots: RangeSet<u64> = segments.into_iter().map(|(_, rows)| rows).collect();
         Ok(Self { first_row: 0, held_rows: listed_rows.intersection(&existing_slots).collect() })
     }
 
     /// Only committed rows are ever written, so every slot with a valid checksum is correct.
-    fn rebuild(disk: &dyn Disk, geometry: Geometry, segment_indices: &[u64]) -> io::Result<Self> {
+    fn rebuild(disk: &dyn Disk, geometry: Geometry, segments: Vec<(u64, Range<u64>)>) -> io::Result<Self> {
         let mut index = Self::default();
-        let mut elements = Vec::new();
-        for &segment_index in segment_indices {
-            let mut segment = Segment::open(disk, geometry, segment_index)?;
+        for (segment_index, rows) in segments {
+            let segment = Segment::open(disk, geometry, segment_index)?;
             // The page cache may hold writes of a process that was killed before it synced them.
             segment.sync()?;
-            for row in get_segment_rows(segment_index) {
-                elements.clear();
-                if segment.read_row(row, &mut elements).is_ok() {
-                    index.held_rows.insert(row..row + 1);
-                }
-            }
+            segment.visit_slots(rows, |row, content| index.held_rows.extend(content.map(|_| row..row + 1)));
         }
         if !index.held_rows.is_empty() {
             tracing::warn!("the dropbox index was absent or corrupt, and was rebuilt from the segment files");
@@ -67,7 +62,7 @@ impl Index {
     /// Replaces the index file atomically.
     pub fn save(&self, disk: &dyn Disk, geometry: Geometry) -> io::Result<()> {
         let ranges: Vec<&Range<u64>> = self.held_rows.iter().collect();
-        disk.replace_file(&geometry.get_index_name(), &encode_record(INDEX_VERSION, &(geometry, ranges)))
+        disk.replace_file(&geometry.get_index_name(), &encode_record(INDEX_VERSION, &(geometry.get_shape(), ranges)))
     }
 
     /// Returns the parts of `rows` that are not held, in ascending order.

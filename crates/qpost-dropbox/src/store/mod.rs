@@ -1,70 +1,108 @@
 //! This server's shares of the dropbox rows, on disk.
 
 mod code_store;
+mod geometry;
 mod index;
 mod segment;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use qpost_runtime::Environment;
+use parking_lot::Mutex;
+use qpost_field::Fp;
+use qpost_protocol::code::Code;
+use qpost_runtime::{Disk, Environment};
 
 pub use self::code_store::CodeStore;
-pub(crate) use self::segment::{Geometry, list_numbered_files};
-use crate::DropboxError;
+use self::geometry::Geometry;
+use self::index::Index;
+pub(crate) use self::segment::split_rows;
+use crate::{DropboxError, Encoding};
 
-/// One [`CodeStore`] for each possible number of lanes. Most are empty, and have no files. Clones share their state.
+/// One [`CodeStore`] for each code in use. Clones share their state.
 #[derive(Clone)]
 pub struct Dropbox {
-    column_count: usize,
-    stores: Arc<[CodeStore]>,
+    disk: Arc<dyn Disk>,
+    /// Has an entry for every code that has files.
+    stores: Arc<Mutex<BTreeMap<Geometry, Arc<CodeStore>>>>,
 }
 
 impl Dropbox {
-    /// Opens the dropbox on the environment's disk. It blocks, but reads no row unless an index must be rebuilt.
-    pub fn open(environment: &Environment, column_count: usize) -> Result<Self, DropboxError> {
-        if !column_count.is_power_of_two() {
-            return Err(DropboxError::InvalidParameters { column_count, code_lanes: 1 });
+    /// Opens the dropbox on the environment's disk. Any rows that 0.1.0 stored have `founding_column_count` columns.
+    /// It blocks, but reads no row unless an index must be rebuilt.
+    pub fn open(environment: &Environment, founding_column_count: usize) -> Result<Self, DropboxError> {
+        let (disk, mut stores) = (environment.disk.clone(), BTreeMap::new());
+        let names = disk.list_files("dropbox/")?;
+        let geometries = names.iter().filter_map(|name| Geometry::from_file_name(name, founding_column_count));
+        for geometry in BTreeSet::from_iter(geometries) {
+            let index = Index::load(&*disk, geometry)?;
+            stores.insert(geometry, Arc::new(CodeStore::new(disk.clone(), geometry, Some(index))));
         }
-        let open_store = |exponent: u32| {
-            CodeStore::open(environment.disk.clone(), Geometry { column_count, code_lanes: 1 << exponent })
-        };
-        Ok(Self { column_count, stores: (0..=column_count.ilog2()).map(open_store).collect::<Result<_, _>>()? })
+        Ok(Self { disk, stores: Arc::new(stores.into()) })
     }
 
-    /// Returns the shares of the code with `code_lanes`.
-    pub fn get_store(&self, code_lanes: usize) -> Result<&CodeStore, DropboxError> {
-        let store = self.stores.iter().find(|store| store.get_geometry().code_lanes == code_lanes);
-        store.ok_or(DropboxError::InvalidParameters { column_count: self.column_count, code_lanes })
+    /// Returns the shares in `code`. It never waits for the disk.
+    pub fn open_code(&self, code: Code) -> Arc<CodeStore> {
+        self.open_store(Encoding::Striped(code))
     }
 
-    /// Returns how many of `rows` this server does not hold with `code_lanes`. It never waits for the disk.
-    pub fn count_missing_rows(&self, code_lanes: usize, rows: Range<u64>) -> u64 {
-        let row_count = rows.end.saturating_sub(rows.start);
-        self.get_store(code_lanes).map_or(row_count, |store| store.count_missing_rows(rows))
+    /// Returns the shares in `encoding`. The store of a code of 0.1.0 counts the rows of 0.1.0.
+    pub fn open_store(&self, encoding: Encoding) -> Arc<CodeStore> {
+        let geometry = Geometry::from(encoding);
+        let create_store = || Arc::new(CodeStore::new(self.disk.clone(), geometry, None));
+        self.stores.lock().entry(geometry).or_insert_with(create_store).clone()
     }
 
-    /// Returns the parts of `rows` that this server holds in none of the codes with `stored_lanes`, in ascending order.
-    pub fn find_absent_rows(&self, stored_lanes: &BTreeSet<usize>, rows: Range<u64>) -> Vec<Range<u64>> {
-        let stores = stored_lanes.iter().filter_map(|&lanes| self.get_store(lanes).ok());
-        stores.fold(vec![rows], |gaps, store| gaps.into_iter().flat_map(|gap| store.find_missing_rows(gap)).collect())
+    /// Returns how many of `rows` this server does not hold in `code`. It never waits for the disk.
+    pub fn count_missing_rows(&self, code: Code, rows: Range<u64>) -> u64 {
+        self.open_code(code).count_missing_rows(rows)
     }
 
-    /// Applies [`CodeStore::remove_rows_before`] to every code.
+    /// Returns the parts of `rows` that this server holds in none of `encodings`, in ascending order.
+    pub fn find_absent_rows(&self, encodings: &[Encoding], rows: Range<u64>) -> Vec<Range<u64>> {
+        encodings.iter().fold(vec![rows], |gaps, &encoding| {
+            let store = self.open_store(encoding);
+            let find_missing_rows = |gap| match encoding {
+                Encoding::Striped(_) => store.find_missing_rows(gap),
+                Encoding::Released(code) => code.find_missing_rows(&store, gap),
+            };
+            gaps.into_iter().flat_map(find_missing_rows).collect()
+        })
+    }
+
+    pub(crate) fn has_rows(&self, encoding: Encoding, rows: Range<u64>) -> bool {
+        match encoding {
+            Encoding::Striped(code) => self.open_code(code).has_rows(rows),
+            Encoding::Released(_) => self.find_absent_rows(&[encoding], rows).is_empty(),
+        }
+    }
+
+    /// Returns this server's share of the groups that hold `rows`, or `None` if a part is missing or unreadable.
+    pub(crate) fn read_share(&self, encoding: Encoding, rows: Range<u64>) -> Option<Vec<Fp>> {
+        let store = Some(self.open_store(encoding)).filter(|_| self.has_rows(encoding, rows.clone()))?;
+        match encoding {
+            Encoding::Striped(_) => store.read_rows(rows).ok(),
+            Encoding::Released(code) => code.read_share(&store, rows),
+        }
+    }
+
+    /// Applies [`CodeStore::remove_rows_before`] to every striped code.
     pub fn remove_rows_before(&self, first_row: u64) -> Result<(), DropboxError> {
-        self.stores.iter().try_for_each(|store| store.remove_rows_before(first_row))
+        let stores = self.list_stores(|geometry| matches!(geometry, Geometry::Striped(_)));
+        stores.iter().try_for_each(|store| store.remove_rows_before(first_row))
     }
 
-    /// Deletes the shares of every code but those with `kept_lanes`. It touches the disk only if there are any.
-    pub fn remove_other_codes(&self, kept_lanes: &BTreeSet<usize>) -> Result<(), DropboxError> {
-        let mut obsolete = self.stores.iter().filter(|store| !kept_lanes.contains(&store.get_geometry().code_lanes));
-        obsolete.try_for_each(CodeStore::remove_all_rows)
+    /// Deletes the shares in every encoding but `kept_encodings`. It touches the disk only if there are any.
+    pub fn remove_other_codes(&self, kept_encodings: &[Encoding]) -> Result<(), DropboxError> {
+        let stores = self.list_stores(|geometry| kept_encodings.iter().all(|&kept| geometry != kept.into()));
+        stores.iter().try_for_each(|store| store.remove_all_rows())
     }
 
-    pub(crate) fn get_column_count(&self) -> usize {
-        self.column_count
+    fn list_stores(&self, predicate: impl Fn(Geometry) -> bool) -> Vec<Arc<CodeStore>> {
+        let stores = self.stores.lock();
+        stores.iter().filter(|&(&geometry, _)| predicate(geometry)).map(|(_, store)| store.clone()).collect()
     }
 }
