@@ -1,7 +1,7 @@
 //! The dropbox of 0.1.0, as a source from which servers re-encode.
 //!
 //! A row of 0.1.0 has a power of two of columns, and each cell ends with a checksum. Every cell keeps its linear index,
-//! so mailboxes stay valid. Zero cells fill the last of the new rows.
+//! so mailboxes stay valid. Zero cells fill the first and the last of the new rows.
 
 use std::ops::Range;
 
@@ -23,6 +23,8 @@ pub struct ReleasedCode {
     pub column_count: usize,
     /// k, which divides `column_count`.
     pub lanes: usize,
+    /// The first row of `column_count` cells that had not expired at the upgrade.
+    pub first_row: u64,
     /// The rows of `column_count` cells that 0.1.0 committed.
     pub row_count: u64,
 }
@@ -36,10 +38,11 @@ impl ReleasedCode {
         (group % self.get_row_groups() % LANE_SET_COUNT) as usize * self.lanes
     }
 
-    /// Returns the committed rows of 0.1.0 that hold a cell of the new `rows`.
+    /// Returns the stored rows of 0.1.0 that hold a cell of the new `rows`.
     fn get_released_rows(self, rows: Range<u64>) -> Range<u64> {
         let groups = Encoding::Released(self).get_groups(rows);
-        groups.start / self.get_row_groups()..groups.end.div_ceil(self.get_row_groups()).min(self.row_count)
+        (groups.start / self.get_row_groups()).max(self.first_row)
+            ..groups.end.div_ceil(self.get_row_groups()).min(self.row_count)
     }
 
     /// Returns the new rows that hold a cell of `released_rows`.
@@ -60,12 +63,14 @@ impl ReleasedCode {
 
     /// Returns the share of each group that holds a cell of the new `rows`, in the element order of a striped code.
     pub(crate) fn read_share(self, store: &CodeStore, rows: Range<u64>) -> Option<Vec<Fp>> {
-        let (encoding, stored) =
-            (Encoding::Released(self), store.read_rows(self.get_released_rows(rows.clone())).ok()?);
-        let skipped_count = (encoding.get_groups(rows.clone()).start % self.get_row_groups()) as usize;
-        let mut share = vec![Fp::ZERO; encoding.get_share_elements(rows)];
-        let stored_groups = stored.chunks(RELEASED_CELL_ELEMENTS).skip(skipped_count);
-        for (group, stored_group) in share.chunks_mut(BODY_ELEMENTS).zip(stored_groups) {
+        let (encoding, released_rows) = (Encoding::Released(self), self.get_released_rows(rows.clone()));
+        let (first_stored_group, stored) =
+            (released_rows.start * self.get_row_groups(), store.read_rows(released_rows).ok()?);
+        let find_stored_group =
+            |index: u64| stored.chunks(RELEASED_CELL_ELEMENTS).nth(index.checked_sub(first_stored_group)? as usize);
+        let mut share = vec![Fp::ZERO; encoding.get_share_elements(rows.clone())];
+        for (group, index) in share.chunks_mut(BODY_ELEMENTS).zip(encoding.get_groups(rows)) {
+            let Some(stored_group) = find_stored_group(index) else { continue };
             group.copy_from_slice(&stored_group[..BODY_ELEMENTS]);
             group.rotate_right(1);
         }

@@ -55,7 +55,7 @@ impl Code {
     pub fn from_membership(server_count: usize, threshold: usize) -> Self {
         let is_suitable = |code: &Self| {
             100 * code.get_reply_quorum(threshold, code.get_fetch_lanes()) <= 70 * server_count
-                && code.count_correctable_replies(server_count, threshold) >= threshold
+                && code.get_reply_quorum(threshold, code.get_stripe_lanes()) + 2 * threshold <= server_count
                 && code.is_tolerable(server_count - server_count / 20, threshold)
         };
         Self::iter_codes().take_while(is_suitable).last().unwrap_or(Self(1))
@@ -66,11 +66,7 @@ impl Code {
     pub fn is_tolerable(self, server_count: usize, threshold: usize) -> bool {
         self.0 == 1
             || (100 * self.get_reply_quorum(threshold, self.get_fetch_lanes()) <= 76 * server_count
-                && self.count_correctable_replies(server_count, threshold) >= server_count / 5)
-    }
-
-    fn count_correctable_replies(self, server_count: usize, threshold: usize) -> usize {
-        server_count.saturating_sub(self.get_reply_quorum(threshold, self.get_stripe_lanes())) / 2
+                && 5 * self.get_reply_quorum(threshold, self.get_stripe_lanes()) <= 3 * server_count)
     }
 
     /// Returns k, the lanes of a codeword.
@@ -234,7 +230,7 @@ mod tests {
                 assert!(code.is_tolerable(other_count, threshold), "{server_count} servers, then {other_count}");
             }
         }
-        assert_eq!([469, 467].map(|server_count| Code(72).is_tolerable(server_count, 100)), [true, false]);
+        assert_eq!([470, 469].map(|server_count| Code(72).is_tolerable(server_count, 100)), [true, false]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::Context;
 use super::channel::RequestSet;
-use super::codewords::{Challenge, Codewords, decode_fingerprints};
+use super::codeword::{Challenge, Codewords, decode_fingerprints};
 use super::message::{Query, Response, Span};
 use crate::Encoding;
 

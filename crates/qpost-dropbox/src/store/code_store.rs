@@ -88,7 +88,7 @@ impl CodeStore {
         for (segment_index, part) in split_rows(rows, segment_rows) {
             let (segment, mut corrupt_row) = (Segment::open(&*self.disk, self.geometry, segment_index)?, None);
             // The mask changes no stored element, and reduces `Fp::new` to a few vector instructions.
-            let decode_word = |&word| Fp::new(u32::from_le_bytes(word) & Fp::MODULUS);
+            let decode_word = |&word: &[u8; 4]| Fp::new(u32::from_le_bytes(word) & Fp::MODULUS);
             segment.visit_slots(part, |row, content| match content {
                 Some(content) => elements.extend(content.as_chunks::<4>().0.iter().map(decode_word)),
                 None => _ = corrupt_row.get_or_insert(row),
