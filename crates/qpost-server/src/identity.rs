@@ -22,7 +22,7 @@ pub const IDENTITY_FILE: &str = "identity.key";
 /// The file with a founding server's copy of the genesis.
 pub const GENESIS_FILE: &str = "genesis.bin";
 /// The rows that `prefill_dropbox` writes at a time.
-const PREFILL_BATCH_ROWS: usize = 512;
+const PREFILL_BATCH_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
@@ -98,13 +98,17 @@ fn verify_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Resul
     genesis.is_signed_by(network, &network).then_some(()).ok_or(ServerError::ForeignGenesis)
 }
 
-/// Stores this server's code shares of the rows that the genesis declares, starting at row 0.
-pub fn prefill_dropbox(environment: &Environment, mut rows: impl Iterator<Item = Vec<Fp>>) -> Result<(), ServerError> {
+/// Stores this server's code shares of the rows that the genesis declares. `fill_rows` writes their elements in order.
+pub fn prefill_dropbox(environment: &Environment, mut fill_rows: impl FnMut(&mut [Fp])) -> Result<(), ServerError> {
     let genesis = read_genesis(environment)?.ok_or(ServerError::NoGenesis)?;
     let parameters = &genesis.parameters.value;
-    let store = Dropbox::open(environment, parameters.column_count)?.get_store(parameters.code_lanes)?.clone();
-    for first_row in (0..genesis.row_count).step_by(PREFILL_BATCH_ROWS) {
-        store.write_rows(first_row, &rows.by_ref().take(PREFILL_BATCH_ROWS).collect::<Vec<_>>())?;
+    let code = Code::from_lanes(parameters.founding_code_lanes);
+    let store = Dropbox::open(environment, parameters.founding_column_count)?.open_code(code);
+    let batch_rows = PREFILL_BATCH_BYTES / code.get_row_bytes();
+    for first_row in (0..genesis.row_count).step_by(batch_rows as usize) {
+        let mut elements = vec![Fp::ZERO; batch_rows.min(genesis.row_count - first_row) as usize * code.get_row_elements()];
+        fill_rows(&mut elements);
+        store.write_rows(first_row, &elements)?;
     }
     Ok(())
 }

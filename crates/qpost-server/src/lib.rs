@@ -11,6 +11,7 @@ mod identity;
 mod ledger;
 mod limits;
 mod membership;
+mod migration;
 mod monitoring;
 mod observer;
 mod outage;

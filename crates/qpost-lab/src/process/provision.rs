@@ -88,8 +88,7 @@ fn provision_nodes(workload: &Workload, options: &RunOptions, shard: Shard, base
     let layout = NetworkLayout::new(&options.directory);
     let addresses = Vec::from_iter((0..server_count).map(|server| options.format_address(base_port, server)));
     let round_duration = Duration::from_millis((options.round_seconds * 1000.0).round() as u64);
-    let column_count = Parameters::derive_defaults(server_count, client_count, round_duration, 0).column_count;
-    let row_count = prefill::count_rows(options.prefill_days, client_count, column_count);
+    let row_count = prefill::count_rows(options.prefill_days, client_count);
     let provision_options = ProvisionOptions {
         start: options.start_unix_millis.map_or(StartTime::After(START_DELAY), StartTime::At),
         client_capacity: Some(client_count),
@@ -112,14 +111,9 @@ fn provision_nodes(workload: &Workload, options: &RunOptions, shard: Shard, base
     };
     let parameters = network.genesis.value.parameters.value.clone();
     if row_count > 0 && shard.servers.index.is_some() {
-        let mut servers = Vec::from_iter(shard.servers.iter_nodes(server_count));
-        // With one code lane, all servers hold the same share.
-        let replicas = servers.split_off(if parameters.code_lanes == 1 { servers.len().min(1) } else { servers.len() });
-        let environments = servers.iter().map(|&server| Ok((server as u16, open_server(server)?)));
-        prefill::prefill_servers(&environments.collect::<Result<Vec<_>>>()?, &parameters, row_count)?;
-        for replica in replicas {
-            prefill::link_dropbox(&layout.get_server_directory(servers[0]), &layout.get_server_directory(replica))?;
-        }
+        eprintln!("prefilling {row_count} dropbox rows");
+        let servers = shard.servers.iter_nodes(server_count);
+        prefill::prefill_servers(&Vec::from_iter(servers.map(|server| layout.get_server_directory(server))))?;
     }
     let mut admissions = network.genesis.value.servers.clone();
     for server in server_count..workload.count_servers() {

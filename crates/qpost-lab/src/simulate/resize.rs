@@ -1,6 +1,7 @@
 //! Draws joins that raise k, and departures that lower it again.
 
-use qpost_protocol::parameters::{get_code_lanes, get_threshold};
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::get_threshold;
 use rand::{Rng, RngExt};
 
 use crate::workload::{Action, Event, Header};
@@ -18,7 +19,7 @@ pub(super) fn draw_resize(header: &Header, rng: &mut impl Rng) -> Vec<Event> {
     let order = Action::NetworkOrder { min_threshold: None, client_capacity };
     let mut events = vec![Event::from_time(rng.random_range(0.0..end_time), order)];
 
-    let get_lanes = |count| get_code_lanes(count, get_threshold(count));
+    let get_lanes = |count| Code::from_membership(count, get_threshold(count));
     let server_count =
         (founder_count..=founder_count * 3 / 2).find(|&count| get_lanes(count) > get_lanes(founder_count));
     let joined_servers = founder_count..server_count.unwrap_or(founder_count);

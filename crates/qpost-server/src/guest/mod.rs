@@ -65,6 +65,8 @@ enum GuestError {
     OverQuota,
     #[error("this server is about to stop")]
     Leaving,
+    #[error("the ledger still has the rules of 0.1.0")]
+    NotUpgraded,
 }
 
 /// The names under which [`Observer::intercept_response`] sees the responses to guests.
@@ -110,6 +112,7 @@ async fn serve_guest(inbound: &Inbound, quotas: &Quotas, guest: Guest) -> Result
     match decode(&hello)? {
         // Clients choose another gateway only if they have no connection.
         Hello::Client(_) | Hello::JoiningClient(_) if inbound.presence.is_leaving() => Err(GuestError::Leaving),
+        Hello::Client(_) | Hello::JoiningClient(_) if !inbound.context.get_view().state.is_upgraded() => Err(GuestError::NotUpgraded),
         Hello::Client(id) => {
             let admission = inbound.context.get_view().state.directory.find_client(id).cloned();
             let admission = admission.filter(|client| client.keys.value.transport_key == remote_key);

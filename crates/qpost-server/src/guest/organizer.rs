@@ -12,6 +12,7 @@ use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, SEND_TIMEOUT, send_response};
 use crate::chain::ensure_chain_key;
+use crate::migration::find_absent_rows;
 use crate::ledger::{LedgerView, Transaction};
 
 /// The limit per permit and round.
@@ -57,7 +58,7 @@ pub async fn serve_order(inbound: &Inbound, order: Signed<Order>, connection: Co
 
 async fn build_report(inbound: &Inbound) -> ServerReport {
     let state = &inbound.context.get_view().state;
-    let mut missing_rows = inbound.dropbox.find_absent_rows(&state.codes.stored_lanes, state.rows.clone());
+    let mut missing_rows = find_absent_rows(&inbound.dropbox, state);
     if let excess_count @ 1.. = missing_rows.len().saturating_sub(MAX_REPORTED_RANGES) {
         missing_rows[excess_count].start = missing_rows[0].start;
         missing_rows.drain(..excess_count);

@@ -10,7 +10,9 @@ mod exclusions;
 mod members;
 mod proposals;
 mod reencoding;
+mod released_codes;
 mod restart;
+mod retention;
 mod snapshot;
 mod state;
 #[cfg(test)]

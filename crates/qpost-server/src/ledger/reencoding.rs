@@ -2,12 +2,14 @@
 //!
 //! The codes change only with the stage, so all attempts of a commit publish in the same ones.
 
-use qpost_protocol::code::{DropboxCodes, is_code_tolerable, is_code_usable, select_code_lanes};
+use qpost_dropbox::RepairView;
+use qpost_protocol::code::{Code, DropboxCodes};
 use qpost_protocol::keys::Signable;
-use qpost_protocol::parameters::get_reply_degree;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
+use super::epochs::EPOCH_OVERLAP_ROUNDS;
+use super::released_codes::ReleasedCodeRules;
 use super::state::LedgerState;
 
 /// The consecutive commits with a quorum of complete members after which polls use the target code. The delay lets
@@ -40,10 +42,80 @@ pub struct Reencoding {
     quorum_commit_count: u32,
 }
 
+impl Reencoding {
+    pub(super) fn from_stage(start_stage: u64) -> Self {
+        Self { start_stage, ..Self::default() }
+    }
+}
+
+/// Which lanes suit a number of servers, under one privacy threshold.
+pub(super) trait CodeRules {
+    /// Returns the lanes to which a network changes.
+    fn select_lanes(&self, server_count: usize) -> usize;
+
+    /// Returns the servers that a poll needs.
+    fn get_reply_quorum(&self, lanes: usize) -> usize;
+
+    /// Returns whether a network keeps `lanes`.
+    fn is_tolerable(&self, server_count: usize, lanes: usize) -> bool;
+
+    /// Returns whether all servers together can answer polls.
+    fn is_usable(&self, server_count: usize, lanes: usize) -> bool;
+}
+
+struct StripedCodeRules {
+    threshold: usize,
+}
+
+impl CodeRules for StripedCodeRules {
+    fn select_lanes(&self, server_count: usize) -> usize {
+        Code::from_membership(server_count, self.threshold).get_lanes()
+    }
+
+    fn get_reply_quorum(&self, lanes: usize) -> usize {
+        let code = Code::from_lanes(lanes);
+        code.get_reply_quorum(self.threshold, code.get_fetch_lanes())
+    }
+
+    fn is_tolerable(&self, server_count: usize, lanes: usize) -> bool {
+        Code::from_lanes(lanes).is_tolerable(server_count, self.threshold)
+    }
+
+    fn is_usable(&self, server_count: usize, lanes: usize) -> bool {
+        self.get_reply_quorum(lanes) <= server_count
+    }
+}
+
 impl LedgerState {
+    fn get_code_rules(&self) -> Box<dyn CodeRules> {
+        let (threshold, column_count) = (self.threshold, self.get_parameters().founding_column_count);
+        match self.is_upgraded() {
+            true => Box::new(StripedCodeRules { threshold }),
+            false => Box::new(ReleasedCodeRules { threshold, column_count }),
+        }
+    }
+
+    /// Returns whether servers keep rows in any code but the target.
+    pub fn is_reencoding(&self) -> bool {
+        self.codes.is_reencoding() || !self.extension.released_codes.is_empty()
+    }
+
+    /// Returns what repair needs to know of an upgraded state.
+    pub fn build_repair_view(&self) -> RepairView {
+        let (rows, codes, released_codes) = (self.rows.clone(), self.codes.clone(), self.extension.released_codes.clone());
+        RepairView { rows, members: self.get_member_set(), threshold: self.threshold, codes, released_codes }
+    }
+
+    /// Returns whether an epoch with another code than the target may still have fetches.
+    fn is_earlier_code_polled(&self) -> bool {
+        let recent_epochs = self.earlier_epochs.iter().filter(|open| self.round - open.end_round <= EPOCH_OVERLAP_ROUNDS);
+        let mut epochs = recent_epochs.map(|open| &open.epoch).chain([&self.epoch]);
+        self.is_upgraded() && epochs.any(|epoch| epoch.code_lanes != self.codes.target_lanes)
+    }
+
     /// Returns whether the ledger waits for the report of `server`.
     pub fn needs_encoding_report(&self, server: ServerId) -> bool {
-        self.codes.is_reencoding()
+        self.is_reencoding()
             && self.members.contains_key(&server)
             && !self.reencoding.complete_members.contains(server)
     }
@@ -54,17 +126,17 @@ impl LedgerState {
         let is_active = |id: &ServerId| self.members.get(id).is_some_and(|member| member.is_active());
         let complete_count = self.reencoding.complete_members.iter().filter(is_active).count();
         10 * complete_count >= 7 * self.members.len()
-            && complete_count > get_reply_degree(self.threshold, self.codes.target_lanes)
+            && complete_count >= self.get_code_rules().get_reply_quorum(self.codes.target_lanes)
     }
 
     /// Counts a commit towards the end of a re-encoding.
     pub(super) fn advance_reencoding(&mut self) {
-        if !self.codes.is_reencoding() {
+        if !self.is_reencoding() {
             return;
         }
         let commit_count = if self.has_encoding_quorum() { self.reencoding.quorum_commit_count + 1 } else { 0 };
         self.reencoding.quorum_commit_count = commit_count;
-        if commit_count >= DELETION_COMMITS {
+        if commit_count >= DELETION_COMMITS && !self.is_earlier_code_polled() {
             (self.codes, self.reencoding) = (DropboxCodes::from_lanes(self.codes.target_lanes), Reencoding::default());
         } else if commit_count >= SWITCH_COMMITS {
             self.codes.polled_lanes = self.codes.target_lanes;
@@ -73,13 +145,13 @@ impl LedgerState {
 
     fn select_target_lanes(&self) -> usize {
         let DropboxCodes { polled_lanes, target_lanes, .. } = self.codes;
-        let select_lanes = |count| select_code_lanes(count, self.threshold, self.get_parameters().column_count);
-        if !is_code_tolerable(self.members.len(), self.threshold, target_lanes) {
-            return select_lanes(self.members.len());
+        let rules = self.get_code_rules();
+        if !rules.is_tolerable(self.members.len(), target_lanes) {
+            return rules.select_lanes(self.members.len());
         }
         // Members that are about to be removed do not justify more lanes.
-        let supported_lanes = select_lanes(self.get_active_members().len());
-        if !self.codes.is_reencoding() {
+        let supported_lanes = rules.select_lanes(self.get_active_members().len());
+        if !self.is_reencoding() {
             supported_lanes.max(target_lanes)
         } else if target_lanes < polled_lanes && polled_lanes <= supported_lanes {
             polled_lanes
@@ -95,9 +167,9 @@ impl LedgerState {
         if target_lanes != self.codes.target_lanes {
             (self.codes.target_lanes, self.codes.first_target_row) = (target_lanes, self.rows.end);
             self.codes.stored_lanes.insert(target_lanes);
-            self.reencoding = Reencoding { start_stage: self.stage, ..Reencoding::default() };
+            self.reencoding = Reencoding::from_stage(self.stage);
         }
-        if !is_code_usable(self.members.len(), self.threshold, self.codes.polled_lanes) {
+        if !self.get_code_rules().is_usable(self.members.len(), self.codes.polled_lanes) {
             self.codes.polled_lanes = target_lanes;
         }
     }

@@ -18,11 +18,12 @@ impl LedgerState {
     }
 
     pub fn build_summary(&self) -> LedgerSummary {
+        let released_lanes = self.extension.released_codes.iter().map(|code| code.lanes);
         LedgerSummary {
             id: self.compute_id(),
             stage: self.stage,
             threshold: self.threshold,
-            code_lanes: self.codes.stored_lanes.iter().copied().fold(1, usize::max),
+            code_lanes: released_lanes.chain(self.codes.stored_lanes.iter().copied()).fold(1, usize::max),
             members: self.members.iter().map(|(&id, member)| (id, member.get_endpoint().clone())).collect(),
             rows: self.rows.clone(),
             sealed_degree: self.sealed.as_ref().map(|sealed| sealed.seal.layout.get_degree()),

@@ -11,7 +11,7 @@ use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
-use qpost_protocol::parameters::{Parameters, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::parameters::{COLUMN_COUNT, Parameters, get_product_quorum, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold};
 use qpost_protocol::wire::Outcome;
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
@@ -109,10 +109,10 @@ impl LedgerState {
         let members: BTreeMap<_, _> =
             genesis.servers.iter().map(|server| (server.get_id(), Member::from_admission(server.clone()))).collect();
         let threshold = get_threshold(members.len()).max(genesis.parameters.value.min_threshold);
-        let (coin, code_lanes) = (hash_value("genesis", genesis), genesis.parameters.value.code_lanes);
+        let (coin, code_lanes) = (hash_value("genesis", genesis), genesis.parameters.value.founding_code_lanes);
         let epoch =
             super::epochs::build_epoch(0, 0, &genesis.parameters, (threshold, code_lanes), members.values(), coin);
-        Self {
+        let mut state = Self {
             network,
             height: 0,
             round: 0,
@@ -142,7 +142,11 @@ impl LedgerState {
             codes: DropboxCodes::from_lanes(code_lanes),
             reencoding: Reencoding::default(),
             extension: Extension::default(),
-        }
+        };
+        if genesis.parameters.value.founding_column_count == COLUMN_COUNT {
+ state.apply_upgrade();
+}
+state
     }
 
     pub fn compute_digest(&self) -> Digest {
@@ -152,13 +156,6 @@ impl LedgerState {
 
     pub fn get_parameters(&self) -> &Parameters {
         &self.parameters.value
-    }
-
-    /// Returns the size of one server's shares of the rows within retention, once it holds every stored code.
-    pub fn get_dropbox_bytes(&self) -> u64 {
-        let get_row_bytes = |&lanes: &usize| self.get_parameters().with_code_lanes(lanes).get_row_bytes();
-        let row_bytes = self.codes.stored_lanes.iter().map(get_row_bytes).sum();
-        self.rows.end.saturating_sub(self.find_first_pollable_row(self.round)).saturating_mul(row_bytes)
     }
 
     pub fn get_member_set(&self) -> ServerSet {
@@ -190,7 +187,7 @@ impl LedgerState {
 
     /// Returns the fewest servers with which a round can commit.
     pub fn get_round_quorum(&self) -> usize {
-        get_round_quorum(self.members.len(), self.threshold, self.codes.get_max_published_lanes())
+        get_round_quorum(self.members.len(), self.threshold).max(get_product_quorum(self.threshold, self.get_quorum_lanes()))
     }
 
     /// Returns the dealers that a client's sharing of `epoch` needs under the current threshold.

@@ -168,7 +168,7 @@ impl LedgerState {
 
     /// Refuses an order that changes the shape of stored data, or after which no round could commit.
     fn is_order_allowed(&self, order: &Order) -> bool {
-        let code_lanes = self.codes.get_max_published_lanes();
+        let code_lanes = self.get_quorum_lanes();
         match order {
             Order::RevokeServer(id) => {
                 !self.members.contains_key(id) || self.members.len() > get_product_quorum(self.threshold, code_lanes)
@@ -200,12 +200,13 @@ impl LedgerState {
             client_capacity: new.client_capacity,
             ..old.clone()
         };
+        let threshold = self.get_next_threshold(new, member_count);
         *new == expected
             && new.serial > old.serial
             && (old.client_capacity..=MAX_CLIENT_CAPACITY).contains(&new.client_capacity)
             && new.threshold_serial <= new.serial
             && (1..=member_count).contains(&new.min_threshold)
-            && get_round_quorum(member_count, self.get_next_threshold(new, member_count), code_lanes) <= member_count
+            && get_round_quorum(member_count, threshold).max(get_product_quorum(threshold, code_lanes)) <= member_count
             && (1..=u64::from(u32::MAX)).contains(&new.epoch_rounds)
             && new.retention_rounds > 0
     }

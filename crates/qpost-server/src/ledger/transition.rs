@@ -1,17 +1,10 @@
 //! The state transition of one block.
 
 use qpost_protocol::Round;
-use qpost_protocol::parameters::Parameters;
 use qpost_protocol::wire::Refusal;
 
 use super::block::{Action, ActionKind, Block, Commit, MAX_BLOCK_TRANSACTIONS, Seal};
 use super::state::{CommittedRound, LedgerState, SealedRound};
-
-/// The checkpoints per retention period. A row outlives retention by at most one interval.
-const RETENTION_CHECKPOINTS: u64 = 120;
-/// The rounds for which a row stays stored after retention. A client polls on a status that is up to 3 rounds
-/// old, and accepts the reply 2 rounds later. A poll that failed because its row expired would show that it was real.
-pub(super) const EXPIRY_GRACE_ROUNDS: u64 = 5;
 
 /// The reason that a block cannot follow a state. It is the proposer's fault.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,39 +85,5 @@ impl LedgerState {
             delivered: sealed.seal.accepted,
             mailbox_layout: commit.mailbox_layout,
         });
-    }
-
-    /// Returns the oldest row that is within retention in `round`, which may be later than the latest block's.
-    pub fn find_first_pollable_row(&self, round: Round) -> u64 {
-        let retention_rounds = self.get_parameters().retention_rounds;
-        let is_expired = |&&(checkpoint_round, _): &&_| round.saturating_sub(checkpoint_round) > retention_rounds;
-        self.row_checkpoints
-            .iter()
-            .take_while(is_expired)
-            .map(|&(_, row_count)| row_count)
-            .fold(self.rows.start, u64::max)
-    }
-
-    /// Returns whether submissions are refused. Even an empty round adds a row, so a refusal cannot shrink the dropbox
-    /// below one row per retained round. It ends there whatever the budget, which a lower k may have made too small.
-    pub fn is_storage_full(&self) -> bool {
-        let Parameters { retention_rounds, storage_budget_bytes, .. } = *self.get_parameters();
-        let slack_rounds = retention_rounds.div_ceil(RETENTION_CHECKPOINTS) + EXPIRY_GRACE_ROUNDS;
-        let row_count = self.rows.end.saturating_sub(self.find_first_pollable_row(self.round));
-        self.get_dropbox_bytes() >= storage_budget_bytes && row_count > retention_rounds.saturating_add(slack_rounds)
-    }
-
-    fn expire_rows(&mut self) {
-        let retention_rounds = self.get_parameters().retention_rounds;
-        let interval = retention_rounds.div_ceil(RETENTION_CHECKPOINTS);
-        if self.row_checkpoints.back().is_none_or(|&(round, _)| self.round - round >= interval) {
-            self.row_checkpoints.push_back((self.round, self.rows.end));
-        }
-        let (current_round, storage_rounds) = (self.round, retention_rounds.saturating_add(EXPIRY_GRACE_ROUNDS));
-        while let Some((_, row_count)) =
-            self.row_checkpoints.pop_front_if(|(round, _)| current_round - *round > storage_rounds)
-        {
-            self.rows.start = self.rows.start.max(row_count);
-        }
     }
 }

@@ -3,13 +3,24 @@
 //! The blocks of 0.1.0 are replayed, and the hashes of their states are signed. So they keep the rules of 0.1.0, and
 //! the first block that this release proposes after them starts with [`Transaction::Upgrade`](super::Transaction).
 
+use std::collections::VecDeque;
+
+use qpost_dropbox::ReleasedCode;
+use qpost_protocol::Round;
+use qpost_protocol::code::{Code, DropboxCodes};
+use qpost_protocol::parameters::COLUMN_COUNT;
 use serde::{Deserialize, Serialize};
 
+use super::reencoding::Reencoding;
 use super::state::LedgerState;
 
 /// The state that 0.1.0 lacks. Until the upgrade it has its default value, and is neither hashed nor stored.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Extension {
+    /// The codes of 0.1.0, which servers keep until a quorum of them has re-encoded its rows.
+    pub released_codes: Vec<ReleasedCode>,
+    /// Pairs of a recent round, and the row before which the storage budget then ended retention.
+    pub budget_expiries: VecDeque<(Round, u64)>,
     is_upgraded: bool,
 }
 
@@ -24,8 +35,39 @@ impl LedgerState {
         self.is_upgraded().then_some(&self.extension)
     }
 
-    /// Converts a state of 0.1.0.
+    /// Returns the lanes of the products on which the round quorum depends. In 0.1.0 they were those of the dropbox.
+    pub(super) fn get_quorum_lanes(&self) -> usize {
+        if self.is_upgraded() { 1 } else { self.codes.polled_lanes.max(self.codes.target_lanes) }
+    }
+
+    /// Returns the code with `lanes` of a state that is not upgraded.
+    pub fn get_released_code(&self, lanes: usize) -> ReleasedCode {
+        let column_count = self.get_parameters().founding_column_count;
+        ReleasedCode { column_count, lanes, first_row: self.rows.start, row_count: self.rows.end }
+    }
+
+    /// Cuts the cells into rows of [`COLUMN_COUNT`], and starts their re-encoding. No cell expires earlier.
+    fn convert_dropbox(&mut self) {
+        let code = self.get_released_code(self.codes.polled_lanes);
+        let stored_lanes = self.codes.stored_lanes.iter().filter(|_| !self.rows.is_empty());
+        self.extension.released_codes = stored_lanes.map(|&lanes| ReleasedCode { lanes, ..code }).collect();
+        self.rows = code.convert_rows(self.rows.clone());
+        if self.extension.released_codes.is_empty() {
+            self.rows.start = self.rows.end;
+        }
+        for row in self.row_checkpoints.iter_mut().map(|(_, row)| row).chain([&mut self.mailbox_first_row]) {
+            *row = code.convert_rows(*row..*row).start;
+        }
+        let lanes = Code::from_membership(self.members.len(), self.threshold).get_lanes();
+        self.codes = DropboxCodes { first_target_row: self.rows.end, ..DropboxCodes::from_lanes(lanes) };
+        self.reencoding = Reencoding::from_stage(self.stage);
+    }
+
+    /// Converts a state of 0.1.0, or completes a genesis state of a later release.
     pub(super) fn apply_upgrade(&mut self) {
+        if self.get_parameters().founding_column_count != COLUMN_COUNT {
+            self.convert_dropbox();
+        }
         self.extension.is_upgraded = true;
     }
 }

@@ -15,6 +15,7 @@ use self::history::{CommitHistory, record_commits};
 pub use self::probe::{ContactSummary, probe_bootstrap};
 use self::probe::{Contacts, run_probes};
 pub use self::status::{build_status, report_status, run_status_reports};
+use crate::migration::count_missing_rows;
 use crate::context::Context;
 use crate::membership::EpochKeys;
 
@@ -54,7 +55,7 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         last_committed_round: state.committed.as_ref().map(|committed| committed.round),
         dropbox_bytes: state.get_dropbox_bytes(),
         storage_budget_bytes: parameters.storage_budget_bytes,
-        missing_row_count: monitoring.dropbox.count_missing_rows(state.codes.polled_lanes, state.rows.clone()),
+        missing_row_count: count_missing_rows(&monitoring.dropbox, state, state.codes.polled_lanes),
         first_observed_round,
         commits,
     }

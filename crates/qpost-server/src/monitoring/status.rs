@@ -5,6 +5,7 @@ use std::convert::Infallible;
 
 use super::Monitoring;
 use super::run_monitoring;
+use crate::migration::count_missing_rows;
 use crate::topic::Topic;
 use crate::{ByteCounts, ReencodingStatus, ServerError, ServerStatus};
 
@@ -28,7 +29,7 @@ pub fn report_status(monitoring: &Monitoring) {
 pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
     let state = &monitoring.context.get_view().state;
     let codes = &state.codes;
-    let count_missing_rows = |lanes| monitoring.dropbox.count_missing_rows(lanes, state.rows.clone());
+    let count_missing_rows = |lanes| count_missing_rows(&monitoring.dropbox, state, lanes);
     let totals = monitoring.context.traffic.get_totals();
     let sent_bytes_by_step = count_sent_bytes_by_step(monitoring);
     let (rounds_served, waiting_reason, contacts) = {
@@ -64,7 +65,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         retained_row_count: state.rows.end - state.rows.start,
         missing_row_count: count_missing_rows(codes.polled_lanes),
         code_lanes: codes.polled_lanes,
-        reencoding: codes.is_reencoding().then(|| ReencodingStatus {
+        reencoding: state.is_reencoding().then(|| ReencodingStatus {
             target_lanes: codes.target_lanes,
             missing_row_count: count_missing_rows(codes.target_lanes),
             complete_member_count: state.reencoding.complete_members.len(),

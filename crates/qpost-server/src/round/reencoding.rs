@@ -1,5 +1,7 @@
 //! This server's part in a change of the dropbox code, apart from the downloads, which are repair's.
 
+use qpost_protocol::code::Code;
+
 use super::Rounds;
 use crate::ServerError;
 use crate::ledger::{EncodingReport, Transaction};
@@ -14,7 +16,7 @@ pub async fn settle_codes(rounds: &Rounds) -> Result<(), ServerError> {
     let (state, codes) = (&view.state, &view.state.codes);
     let reencoded_rows = state.rows.start..codes.first_target_row;
     if state.needs_encoding_report(rounds.context.id)
-        && rounds.dropbox.count_missing_rows(codes.target_lanes, reencoded_rows) == 0
+        && rounds.dropbox.count_missing_rows(Code::from_lanes(codes.target_lanes), reencoded_rows) == 0
     {
         let report = EncodingReport {
             server: rounds.context.id,
@@ -25,6 +27,6 @@ pub async fn settle_codes(rounds: &Rounds) -> Result<(), ServerError> {
         // After a refusal, the next block causes another call.
         _ = rounds.context.propose_transaction(&Transaction::ReportEncoding(report));
     }
-    let (dropbox, stored_lanes) = (rounds.dropbox.clone(), codes.stored_lanes.clone());
-    Ok(rounds.context.environment.run_blocking(move || dropbox.remove_other_codes(&stored_lanes)).await?)
+    let (dropbox, encodings) = (rounds.dropbox.clone(), state.build_repair_view().list_encodings());
+    Ok(rounds.context.environment.run_blocking(move || dropbox.remove_other_codes(&encodings)).await?)
 }

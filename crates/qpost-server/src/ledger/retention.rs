@@ -1,0 +1,92 @@
+//! When dropbox rows expire: after the retention period, or earlier if the dropbox exceeds its storage budget.
+
+use qpost_protocol::Round;
+use qpost_protocol::code::Code;
+
+use super::state::LedgerState;
+
+/// The checkpoints per retention period. A row outlives retention by at most one interval.
+const RETENTION_CHECKPOINTS: u64 = 120;
+/// The rounds for which a row stays stored after retention. A client polls on a status that is up to 3 rounds
+/// old, and accepts the reply 2 rounds later.
+pub(super) const EXPIRY_GRACE_ROUNDS: u64 = 5;
+
+impl LedgerState {
+    /// Returns the oldest row that is within retention in `round`, which may be later than the latest block's.
+    pub fn find_first_pollable_row(&self, round: Round) -> u64 {
+        let retention_rounds = self.get_parameters().retention_rounds;
+        let is_expired = |&&(checkpoint_round, _): &&_| round.saturating_sub(checkpoint_round) > retention_rounds;
+        (self.row_checkpoints.iter().take_while(is_expired).chain(&self.extension.budget_expiries))
+            .map(|&(_, row_count)| row_count)
+            .fold(self.rows.start, u64::max)
+    }
+
+    fn count_pollable_rows(&self) -> u64 {
+        self.rows.end.saturating_sub(self.find_first_pollable_row(self.round))
+    }
+
+    /// Returns the size of one server's shares of the rows within retention. It counts only the target code, so that
+    /// the copies of a re-encoding expire no row.
+    pub fn get_dropbox_bytes(&self) -> u64 {
+        self.count_pollable_rows().saturating_mul(Code::from_lanes(self.codes.target_lanes).get_row_bytes())
+    }
+
+    fn is_over_budget(&self) -> bool {
+        self.get_dropbox_bytes() >= self.get_parameters().storage_budget_bytes
+    }
+
+    fn get_checkpoint_interval(&self) -> u64 {
+        self.get_parameters().retention_rounds.div_ceil(RETENTION_CHECKPOINTS)
+    }
+
+    /// Returns whether submissions are refused. Even an empty round adds a row, so a refusal cannot shrink the dropbox
+    /// below one row per retained round. It ends there whatever the budget, which a lower k may have made too small.
+    pub fn is_storage_full(&self) -> bool {
+        let slack_rounds = self.get_checkpoint_interval() + EXPIRY_GRACE_ROUNDS;
+        let min_row_count = self.get_parameters().get_min_retention_rounds().saturating_add(slack_rounds);
+        self.is_over_budget() && self.count_pollable_rows() > min_row_count
+    }
+
+    /// Returns the rounds of rows that the storage budget holds, at the mean rate of the stored ones.
+    pub fn estimate_budget_rounds(&self) -> u64 {
+        let (first_round, first_row) = self.row_checkpoints.front().copied().unwrap_or((self.round, self.rows.end));
+        let row_bytes = Code::from_lanes(self.codes.target_lanes).get_row_bytes();
+        let added_bytes = u128::from(self.rows.end - first_row) * u128::from(row_bytes);
+        let budget = u128::from(self.get_parameters().storage_budget_bytes) * u128::from((self.round - first_round).max(1));
+        budget.checked_div(added_bytes).and_then(|round_count| round_count.try_into().ok()).unwrap_or(u64::MAX)
+    }
+
+    /// Returns the rounds for which a new row is kept if rows keep arriving at their mean rate.
+    pub fn estimate_retention_rounds(&self) -> u64 {
+        let parameters = self.get_parameters();
+        self.estimate_budget_rounds().clamp(parameters.get_min_retention_rounds(), parameters.retention_rounds)
+    }
+
+    pub(super) fn expire_rows(&mut self) {
+        if self.row_checkpoints.back().is_none_or(|&(round, _)| self.round - round >= self.get_checkpoint_interval()) {
+            self.row_checkpoints.push_back((self.round, self.rows.end));
+        }
+        while let Some(row_count) = self.find_budget_expiry() {
+            self.extension.budget_expiries.push_back((self.round, row_count));
+        }
+        let storage_rounds = self.get_parameters().retention_rounds.saturating_add(EXPIRY_GRACE_ROUNDS);
+        for (checkpoints, max_age) in
+            [(&mut self.row_checkpoints, storage_rounds), (&mut self.extension.budget_expiries, EXPIRY_GRACE_ROUNDS)]
+        {
+            while let Some((_, row_count)) = checkpoints.pop_front_if(|(round, _)| self.round - *round > max_age) {
+                self.rows.start = self.rows.start.max(row_count);
+            }
+        }
+        if self.is_upgraded() {
+            self.row_checkpoints.retain(|&(_, row_count)| row_count >= self.rows.start);
+        }
+    }
+
+    /// Returns the row count of the next checkpoint, if the budget requires its expiry and its age allows it.
+    fn find_budget_expiry(&self) -> Option<u64> {
+        let first_row = self.find_first_pollable_row(self.round);
+        let &(round, row_count) = self.row_checkpoints.iter().find(|&&(_, row_count)| row_count > first_row)?;
+        let is_old = self.round - round > self.get_parameters().get_min_retention_rounds();
+        (self.is_upgraded() && self.is_over_budget() && is_old).then_some(row_count)
+    }
+}
