@@ -189,7 +189,7 @@ impl Survey {
         }
         let min_threshold = get_threshold(survivor_count);
         // The ledger lowers k as far as the survivors need.
-        let is_feasible = |&threshold: &usize| get_round_quorum(survivor_count, threshold, 1) <= survivor_count;
+        let is_feasible = |&threshold: &usize| get_round_quorum(survivor_count, threshold) <= survivor_count;
         let max_threshold = (min_threshold..survivor_count).take_while(is_feasible).last().unwrap_or(min_threshold);
         let threshold = options.min_threshold.unwrap_or(ledger.threshold).max(min_threshold);
         if threshold > max_threshold {

@@ -9,5 +9,7 @@ mod store;
 pub use encoding::Encoding;
 pub use error::DropboxError;
 pub use released::ReleasedCode;
-pub use repair::{RepairConfig, RepairHandle, RepairInbox, RepairView, create_repair_channel, run_repair};
+pub use repair::{
+    MAX_REPAIR_PAYLOAD_BYTES, RepairConfig, RepairHandle, RepairInbox, RepairView, create_repair_channel, run_repair,
+};
 pub use store::{CodeStore, Dropbox};

@@ -68,7 +68,6 @@ impl Fleet {
             round_duration: Duration::from_millis(ROUND_MILLIS),
             start_unix_millis: 0,
             client_capacity: 3,
-            min_column_count: 1,
             row_count: 0,
             changes: Default::default(),
         };

@@ -165,13 +165,11 @@ impl Organizer {
                 round_duration,
                 start_unix_millis,
                 client_capacity,
-                min_column_count,
                 row_count,
                 changes,
             } = *options;
             record_admissions(registry, network, &servers)?;
             let mut parameters = derive_parameters(servers.len(), client_capacity, round_duration, start_unix_millis)?;
-            settings::widen_dropbox(&mut parameters, min_column_count)?;
             changes.apply_changes(&mut parameters, servers.len())?;
             registry.check_operator_limits()?;
             registry.parameters = Some(parameters.clone());

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use qpost_protocol::code::select_code_lanes;
+use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{MAX_CLIENT_CAPACITY, MIN_SERVERS, Parameters, get_threshold};
 
 use crate::error::AdminError;
 
 const ROUND_DURATIONS: std::ops::RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(3600);
 const MAX_SERVERS: usize = 1 << 16;
-const MAX_COLUMN_COUNT: usize = 1 << 16;
 const MIN_EPOCH_ROUNDS: u64 = 3;
 
 /// Returns the default number of mailboxes for `client_count` clients: a quarter more, and at least
@@ -37,17 +36,6 @@ pub(crate) fn derive_parameters(
     Err(AdminError::InvalidInput(message))
 }
 
-/// Raises Z to at least `min_column_count`.
-pub(super) fn widen_dropbox(parameters: &mut Parameters, min_column_count: usize) -> Result<(), AdminError> {
-    if !min_column_count.is_power_of_two() || min_column_count > MAX_COLUMN_COUNT {
-        let message =
-            format!("min_column_count must be a power of two up to {MAX_COLUMN_COUNT}, but is {min_column_count}");
-        return Err(AdminError::InvalidInput(message));
-    }
-    parameters.column_count = parameters.column_count.max(min_column_count);
-    Ok(())
-}
-
 /// New values for the parameters that may change in a running network. `None` keeps a value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ParameterChanges {
@@ -57,9 +45,9 @@ pub struct ParameterChanges {
     pub epoch_rounds: Option<u64>,
     /// The number of rounds for which the dropbox keeps a row.
     pub retention_rounds: Option<u64>,
-    /// The dropbox size per server at which the network refuses submissions.
+    /// The dropbox size per server at which retention is shortened, to 7 days at the least.
     pub storage_budget_bytes: Option<u64>,
-    /// The number of mailboxes, which can only rise.
+    /// The number of mailboxes, which can only rise. Without `storage_budget_bytes`, the budget rises to its default.
     pub client_capacity: Option<usize>,
 }
 
@@ -74,9 +62,12 @@ impl ParameterChanges {
         let capacities = parameters.client_capacity..=MAX_CLIENT_CAPACITY;
         parameters.client_capacity = self.client_capacity.unwrap_or(parameters.client_capacity);
 
-        let code_lanes = select_code_lanes(server_count, get_threshold(server_count), parameters.column_count.max(1));
-        let row_bytes = parameters.with_code_lanes(code_lanes).get_row_bytes();
-        let min_budget_bytes = row_bytes.saturating_mul(parameters.retention_rounds);
+        let code = Code::from_membership(server_count, get_threshold(server_count));
+        if self.storage_budget_bytes.is_none() && parameters.client_capacity > *capacities.start() {
+            parameters.storage_budget_bytes = parameters.storage_budget_bytes.max(parameters.derive_storage_budget(code));
+        }
+        let row_bytes = code.get_row_bytes();
+        let min_budget_bytes = row_bytes.saturating_mul(parameters.get_min_retention_rounds());
         let is_storage_changed = self.retention_rounds.or(self.storage_budget_bytes).is_some();
         // A checked product needs 3t + 1 servers.
         let max_threshold = server_count.saturating_sub(1) / 3;
@@ -113,8 +104,6 @@ pub struct FoundingOptions {
     pub start_unix_millis: u64,
     /// The number of mailboxes.
     pub client_capacity: usize,
-    /// The lower bound of Z, a power of two. It leaves room for more clients, and for a higher k.
-    pub min_column_count: usize,
     /// The dropbox rows that the founding servers already store.
     pub row_count: u64,
     /// Overrides of the default parameters.
@@ -131,13 +120,10 @@ mod tests {
     }
 
     #[test]
-    fn storage_budget_must_hold_one_row_per_retained_round() {
+    fn storage_budget_must_hold_one_row_per_round_of_the_minimum_retention() {
         let create_changes = |budget| ParameterChanges { storage_budget_bytes: Some(budget), ..Default::default() };
-        assert!(apply_to_defaults(create_changes(43_200 * 71_936)).is_ok());
-        assert!(apply_to_defaults(create_changes(43_200 * 71_936 - 1)).unwrap_err().contains("at least 3107635200"));
-        assert!(
-            apply_to_defaults(ParameterChanges { retention_rounds: Some(u64::MAX), ..Default::default() }).is_err()
-        );
+        assert!(apply_to_defaults(create_changes(10_080 * 53_856)).is_ok());
+        assert!(apply_to_defaults(create_changes(10_080 * 53_856 - 1)).unwrap_err().contains("at least 542868480"));
     }
 
     #[test]
@@ -150,13 +136,10 @@ mod tests {
     }
 
     #[test]
-    fn column_count_is_the_larger_of_the_default_and_a_valid_minimum() {
-        let mut parameters = derive_parameters(10, 30, Duration::from_secs(60), 0).unwrap();
-        for (min_column_count, expected) in [(1, Some(16)), (48, None), (1 << 17, None), (64, Some(64))] {
-            assert_eq!(
-                widen_dropbox(&mut parameters, min_column_count).ok().map(|()| parameters.column_count),
-                expected
-            );
-        }
+    fn default_storage_budget_follows_the_client_capacity() {
+        let changes = ParameterChanges { client_capacity: Some(120), ..Default::default() };
+        assert!(apply_to_defaults(changes).unwrap().storage_budget_bytes > 10 * 10_080 * 53_856);
+        let changes = ParameterChanges { storage_budget_bytes: Some(1 << 30), ..changes };
+        assert_eq!(apply_to_defaults(changes).unwrap().storage_budget_bytes, 1 << 30);
     }
 }

@@ -9,7 +9,6 @@ const OPTIONS: FoundingOptions = FoundingOptions {
     round_duration: Duration::from_secs(60),
     start_unix_millis: 0,
     client_capacity: 3,
-    min_column_count: 1,
     row_count: 0,
     changes: ParameterChanges {
         min_threshold: None,

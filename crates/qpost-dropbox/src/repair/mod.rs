@@ -35,6 +35,7 @@ use tokio::time::Instant;
 use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
 use self::limits::{RateLimiter, get_download_rate};
+pub use self::responder::MAX_REPAIR_PAYLOAD_BYTES;
 use crate::{Dropbox, DropboxError, Encoding, ReleasedCode};
 
 /// The number of rounds for which a server that sent wrong data is not asked again.

@@ -17,6 +17,10 @@ use super::message::{Query, Request, Response, Span};
 use super::{Context, RepairView};
 use crate::Encoding;
 
+/// The most bytes of shares or fingerprints in one response.
+pub const MAX_REPAIR_PAYLOAD_BYTES: usize = 1 << 20;
+const MAX_RESPONSE_ELEMENTS: usize = MAX_REPAIR_PAYLOAD_BYTES / size_of::<u32>();
+
 /// Serves one request at a time, from the peer that has used least of its rate. Passes requests for rows that must be
 /// decoded first to `decoder`, so that it never waits for another server.
 pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<ShareRequest>) -> Infallible {
@@ -61,14 +65,15 @@ pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<Shar
 /// Returns whether `request` names only stored encodings, and no span that exceeds a chunk of the widest stored code.
 fn is_request_valid(view: &RepairView, Request { encoding, query }: &Request) -> bool {
     let (encodings, max_row_count) = (view.list_encodings(), view.codes.stored_lanes.last().copied().unwrap_or(1));
-    let is_query_valid = match query {
+    let is_query_valid = || match query {
         Query::Fingerprints { target: target @ Encoding::Striped(_), .. } => encodings.contains(target),
         Query::Fingerprints { target, .. } => target == encoding,
         Query::RepairedShare(span) => span.get_row_count() <= encoding.get_lanes(),
-        Query::Inventory(_) | Query::StoredShare(_) => true,
+        Query::StoredShare(span) => encoding.get_share_elements(span.get_rows()) <= MAX_RESPONSE_ELEMENTS,
+        Query::Inventory(_) => true,
     };
     let are_spans_valid = query.get_spans().iter().all(|span| span.get_row_count() <= max_row_count);
-    encodings.contains(encoding) && is_query_valid && are_spans_valid
+    encodings.contains(encoding) && is_query_valid() && are_spans_valid
 }
 
 /// Returns `None` if `decoder` will respond instead.
@@ -88,7 +93,8 @@ async fn compute_response(
             let compute_fingerprints = move || {
                 let (challenge, mut elements) = (Challenge::from_seed(&seed, encoding, target, &spans), Vec::new());
                 let append_fingerprint = |span: Span| {
-                    let share = dropbox.read_share(encoding, span.get_rows());
+                    let has_room = elements.len() + challenge.get_fingerprint_elements(span) <= MAX_RESPONSE_ELEMENTS;
+                    let share = has_room.then(|| dropbox.read_share(encoding, span.get_rows())).flatten();
                     share
                         .inspect(|share| elements.extend(challenge.compute_fingerprint(encoding, span, share)))
                         .is_some()

@@ -181,10 +181,9 @@ pub struct FoundArgs {
     /// The exact number of mailboxes, which `set-parameters` can raise later
     #[arg(long, value_name = "COUNT")]
     pub client_capacity: Option<usize>,
-    /// The fewest columns of the dropbox, a power of two, which cannot change later; for growth, choose a twentieth of
-    /// the most clients that you expect
-    #[arg(long, value_name = "COUNT", default_value = "32")]
-    pub min_columns: usize,
+    /// Has no effect. Scripts for 0.1.0 may pass it.
+    #[arg(long, hide = true)]
+    min_columns: Option<usize>,
     /// The length of a round, which cannot change later
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     pub round_seconds: Duration,

@@ -159,7 +159,6 @@ fn found_network(organizer: &mut Organizer, args: &FoundArgs) -> Result<(String,
         round_duration: args.round_seconds,
         start_unix_millis: Clock::from_system().get_unix_millis(),
         client_capacity,
-        min_column_count: args.min_columns,
         row_count: 0,
         changes: ParameterChanges::default(),
     };
