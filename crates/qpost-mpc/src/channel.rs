@@ -91,9 +91,11 @@ define_steps! {
     Broadcast = "broadcast",
     /// Reshares the selectors of short windows, and the digits of long ones.
     PollSelectors = "poll_selectors",
-    /// Reshares the products of those digits.
+    /// Reshares the products of those digits, and random combinations of the clients' sharings.
     PollProducts = "poll_products",
-    /// Reshares those products to the lanes of the polled columns.
+    /// Opens the difference of those combinations from the same combinations of the selectors.
+    PollValueCheck = "poll_value_check",
+    /// Reshares the products to the lanes of the polled columns.
     PollLongSelectors = "poll_long_selectors",
     /// Endorses the one transcript under which a round's fetches are answered.
     PollEndorsement = "poll_endorsement",

@@ -19,6 +19,18 @@ pub(crate) struct ClientInputs {
     pub nonces: Vec<Nonce>,
 }
 
+impl ClientInputs {
+    /// Passes the dealers' shares of each input of each of `groups` to `operation`.
+    pub fn map_shares<T>(groups: &[Self], operation: impl FnOnce(&[Shared<Vec<&[Fp]>>]) -> T) -> T {
+        let zeros = vec![Fp::ZERO; groups.iter().map(|group| group.sharings.row_count).max().unwrap_or(0)];
+        let shares = groups.iter().map(|Self { sharings, dealers, .. }| {
+            let create_placeholder = || vec![&zeros[..sharings.row_count]; sharings.input_count];
+            Shared::from_option(dealers.clone(), sharings.get_complete_shares(), create_placeholder)
+        });
+        operation(&Vec::from_iter(shares))
+    }
+}
+
 /// Runs the requests that `create_requests` derives from this server's shares of each input of each of `groups`.
 ///
 /// A nonzero syndrome may be the fault of a client or of a dealer. The sharings are then corrected, which sets those
@@ -31,14 +43,7 @@ pub(crate) async fn run_input_layer<C: Channel>(
     create_requests: impl Fn(&[Shared<Vec<&[Fp]>>]) -> Vec<Request>,
 ) -> Result<(Layer, Vec<Correction>), MpcError> {
     groups.iter().try_for_each(|group| group.sharings.check_lengths())?;
-    let zeros = vec![Fp::ZERO; groups.iter().map(|group| group.sharings.row_count).max().unwrap_or(0)];
-    let request_inputs = |groups: &[ClientInputs]| {
-        let shares = groups.iter().map(|ClientInputs { sharings, dealers, .. }| {
-            let create_placeholder = || vec![&zeros[..sharings.row_count]; sharings.input_count];
-            Shared::from_option(dealers.clone(), sharings.get_complete_shares(), create_placeholder)
-        });
-        create_requests(&Vec::from_iter(shares))
-    };
+    let request_inputs = |groups: &[ClientInputs]| ClientInputs::map_shares(groups, &create_requests);
     if groups.iter().all(|group| !group.dealers.is_empty())
         && let Some(layer) = try_requests(session, step, request_inputs(&groups)).await?
     {

@@ -90,7 +90,7 @@ pub(crate) async fn run_requests<C: Channel>(
 }
 
 /// Like [`run_requests`], but returns `None` if a syndrome is nonzero.
-async fn try_requests<C: Channel>(
+pub(crate) async fn try_requests<C: Channel>(
     session: &mut Session<C>,
     step: Step,
     requests: Vec<Request>,

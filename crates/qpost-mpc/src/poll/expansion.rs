@@ -10,6 +10,7 @@ use qpost_protocol::parameters::{FETCH_CELLS, get_lanes};
 use qpost_protocol::poll::LONG_POLL_ELEMENTS;
 use qpost_protocol::window::DIGIT_BASE;
 
+use super::inputs::Transposition;
 use super::plan::PollPlan;
 use super::selectors::SelectorTile;
 use crate::layer::{Request, Shared};
@@ -43,20 +44,20 @@ impl Expansion {
         Some(Self { inputs, lanes, input_lanes: scheme.input_lanes, planes })
     }
 
-    /// Requests `[input row, digit element; fetch]` from the group's `shares`, which have the packing of `layout`.
-    pub fn request_digits(&self, layout: Layout, shares: &Shared<Vec<&[Fp]>>) -> Request {
+    /// Returns the transposition to `[input row, digit element; fetch]` from the group's `shares`, which have the packing of `layout`.
+    pub fn arrange_digits(&self, layout: Layout, shares: &Shared<Vec<&[Fp]>>) -> Transposition {
         let plane_count = (FETCH_CELLS * LONG_POLL_ELEMENTS).div_ceil(self.input_lanes);
         let layout = Layout { plane_count, row_count: self.inputs.len(), ..layout };
         let arrange_shares =
             |shares: &Vec<&[Fp]>| Tensor::from_fn(layout, |_, row, index| shares[self.inputs[index].0][row]);
-        Request::transpose(shares.as_ref().map(arrange_shares), self.lanes)
+        Transposition { source: shares.as_ref().map(arrange_shares), first_lane: 0, lanes: self.lanes }
     }
 
     /// Requests `[plane, fetch; selector element]`.
-    pub fn request_products(&self, digits: Shared) -> Request {
+    pub fn request_products(&self, digits: &Shared) -> Request {
         let degree = 2 * digits.get_layout().degree;
         let layout = Layout::new([self.planes.len(), self.input_lanes, self.lanes], self.lanes, degree);
-        let products = digits.map(|digits| {
+        let products = digits.as_ref().map(|digits| {
             Tensor::from_fn(layout, |_, plane, row| {
                 let [fetch_tile, element_tile, poll] = self.planes[plane];
                 let get_digit = |digit: usize, value: usize| {

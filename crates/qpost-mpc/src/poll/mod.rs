@@ -11,6 +11,7 @@
 //! so a server replies only with selector shares that it has verified, under the endorsed transcript.
 
 mod expansion;
+mod inputs;
 mod plan;
 mod scan;
 mod selectors;

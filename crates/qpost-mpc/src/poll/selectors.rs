@@ -7,10 +7,11 @@ use qpost_protocol::ServerSet;
 use qpost_protocol::poll::FetchShare;
 
 use super::expansion::Expansion;
+use super::inputs::{CheckedInputs, Transposition, reshare_inputs};
 use super::plan::{PlannedFetch, PollPlan};
 use crate::correction::ClientSharings;
 use crate::error::require_argument;
-use crate::layer::{ClientInputs, Request, Shared, exchange_endorsements, run_input_layer, run_requests};
+use crate::layer::{ClientInputs, Shared, exchange_endorsements, run_requests};
 use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
 
 /// One server's shares of the clients' sharings.
@@ -128,19 +129,19 @@ fn plan_spreads(plan: &PollPlan, inputs: &[(usize, usize)]) -> Vec<Spread> {
 
 impl Spread {
     /// `get_share(source, tile, poll)` returns this server's share, which has the packing of `layout`.
-    fn create_request<T>(
+    fn arrange_source<T>(
         &self,
         layout: Layout,
         source: Shared<T>,
         get_share: impl Fn(&T, &SelectorTile, usize) -> Fp,
-    ) -> Request {
+    ) -> Transposition {
         let layout = Layout { plane_count: self.tiles.len(), row_count: self.lanes, ..layout };
         let source = source.map(|source| {
             Tensor::from_fn(layout, |_, plane, lane| {
                 get_share(&source, &self.tiles[plane], self.tiles[plane].first_poll + lane / self.stripe_lanes)
             })
         });
-        Request::transpose(source, self.lanes).with_first_lane(self.first_lane)
+        Transposition { source, first_lane: self.first_lane, lanes: self.lanes }
     }
 
     fn store_result(&self, result: Shared, selectors: &mut SelectorShares) {
@@ -177,28 +178,34 @@ pub async fn share_selectors<C: Channel>(
         return Ok(UnendorsedSelectors(selectors));
     }
 
-    let create_requests = |sources: &[Shared<Vec<&[Fp]>>]| {
-        let short_requests = groups.iter().zip(sources).flat_map(|(group, source)| {
+    let arrange_inputs = |sources: &[Shared<Vec<&[Fp]>>]| {
+        let selectors = groups.iter().zip(sources).flat_map(|(group, source)| {
             let get_share =
                 |shares: &&Vec<&[Fp]>, tile: &SelectorTile, poll| shares[tile.input][poll * tile.count + tile.index];
             group
                 .short_spreads
                 .iter()
-                .map(move |spread| spread.create_request(group.layout, source.as_ref(), get_share))
+                .map(move |spread| spread.arrange_source(group.layout, source.as_ref(), get_share))
         });
-        let digit_requests = (groups.iter().zip(sources))
-            .filter_map(|(group, source)| Some(group.expansion.as_ref()?.request_digits(group.layout, source)));
-        short_requests.chain(digit_requests).collect()
+        let digits = (groups.iter().zip(sources))
+            .filter_map(|(group, source)| Some(group.expansion.as_ref()?.arrange_digits(group.layout, source)));
+        selectors.chain(digits).collect()
     };
     let client_inputs = groups.iter().map(|group| group.collect_inputs(plan, &inputs)).collect();
     let min_lanes = plan.code.get_fetch_lanes();
-    let (layer, corrections) =
-        run_input_layer(session, Step::PollSelectors, client_inputs, min_lanes, create_requests).await?;
-    let mut results = { layer }.results.into_iter();
-    for (spread, result) in groups.iter().flat_map(|group| &group.short_spreads).zip(results.by_ref()) {
+    let expansions = Vec::from_iter(groups.iter().filter_map(|group| Some((group.layout, group.expansion.as_ref()?))));
+    let request_products = |transposed: &[Shared]| {
+        let digits = &transposed[transposed.len() - expansions.len()..];
+        expansions.iter().zip(digits).map(|((_, expansion), digits)| expansion.request_products(digits)).collect()
+    };
+    let CheckedInputs { transposed, products, corrections } =
+        reshare_inputs(session, client_inputs, min_lanes, arrange_inputs, request_products).await?;
+    for (spread, result) in groups.iter().flat_map(|group| &group.short_spreads).zip(transposed) {
         spread.store_result(result, &mut selectors);
     }
-    share_long_selectors(session, plan, &groups, results.collect(), &mut selectors).await?;
+    if !products.is_empty() {
+        share_long_selectors(session, plan, expansions, products, &mut selectors).await?;
+    }
 
     let invalid = (groups.iter().zip(&corrections))
         .flat_map(|(group, correction)| correction.invalid.iter().map(|&input| group.fetches[input]));
@@ -207,27 +214,19 @@ pub async fn share_selectors<C: Channel>(
     Ok(UnendorsedSelectors(selectors))
 }
 
-/// Multiplies the `digits` of each group that has long fetches, and reshares the products like short selectors.
+/// Reshares the `products` of each of `expansions` like short selectors with that layout.
 async fn share_long_selectors<C: Channel>(
     session: &mut Session<C>,
     plan: &PollPlan,
-    groups: &[InputGroup],
-    digits: Vec<Shared>,
+    expansions: Vec<(Layout, &Expansion)>,
+    products: Vec<Shared>,
     selectors: &mut SelectorShares,
 ) -> Result<(), MpcError> {
-    if digits.is_empty() {
-        return Ok(());
-    }
-    let groups = Vec::from_iter(groups.iter().filter_map(|group| Some((group.layout, group.expansion.as_ref()?))));
-    let requests =
-        groups.iter().zip(digits).map(|((_, expansion), digits)| expansion.request_products(digits)).collect();
-    let products = run_requests(session, Step::PollProducts, requests).await?.results;
-
     let (mut spreads, mut requests) = (Vec::new(), Vec::new());
-    for ((layout, expansion), products) in groups.into_iter().zip(products) {
+    for ((layout, expansion), products) in expansions.into_iter().zip(products) {
         for spread in plan_spreads(plan, &expansion.list_outputs()) {
             let get_share = |products: &&Tensor, tile: &SelectorTile, poll| expansion.get_product(products, tile, poll);
-            requests.push(spread.create_request(layout, products.as_ref(), get_share));
+            requests.push(spread.arrange_source(layout, products.as_ref(), get_share).create_request(Tensor::clone));
             spreads.push(spread);
         }
     }

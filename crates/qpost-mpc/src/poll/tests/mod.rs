@@ -34,7 +34,7 @@ async fn cells_and_pages_are_read_in_every_code_with_a_fifth_of_the_servers_down
 
 #[tokio::test(start_paused = true)]
 async fn all_is_read_although_a_fifth_goes_silent_in_any_step() {
-    for step in DEALING_STEPS.into_iter().chain([Step::PollEndorsement]) {
+    for step in DEALING_STEPS.into_iter().chain([Step::PollValueCheck, Step::PollEndorsement]) {
         let mut scenario = Scenario::with_mixed_fetches(30);
         scenario.network.set_configuration(|config| config.is_robust = true);
         scenario.network.set_interceptor(move |envelope| {
@@ -55,6 +55,17 @@ async fn wrong_values_from_a_fifth_of_the_dealers_never_reach_a_reply() {
         scenario.answer_fetches().await;
         scenario.assert_all_read();
     }
+}
+
+/// These dealers deal their true shares in the second layer, so only the comparison of the layers shows their errors.
+#[tokio::test(start_paused = true)]
+async fn errors_in_one_lane_of_the_first_layer_are_found_before_any_reply() {
+    let mut scenario = Scenario::with_mixed_fetches(60);
+    super::inputs::WRONG_DEALERS.set((0..60).step_by(5).map(ServerId).collect());
+    scenario.answer_fetches().await;
+    super::inputs::WRONG_DEALERS.take();
+    scenario.assert_all_read();
+    assert!(scenario.network.get_sent_bytes().keys().any(|&(_, step)| step == Step::InputShares));
 }
 
 #[tokio::test(start_paused = true)]
@@ -148,7 +159,7 @@ async fn exhausted_budget_defers_only_long_fetches_and_an_empty_plan_completes()
 #[tokio::test(start_paused = true)]
 #[ignore = "a measurement, which needs minutes and 10 GB"]
 async fn measures_selector_bytes_on_the_reference_network() {
-    for (fetch_count, row_count) in [(5000, 1000), (5000, 2500), (5000, 11_000), (80, MAX_WINDOW_ROWS)] {
+    for (fetch_count, row_count) in [(5000, 11_000), (80, MAX_WINDOW_ROWS)] {
         let mut scenario = Scenario::new(500);
         scenario.rows = 0..0;
         for index in 0..fetch_count {
