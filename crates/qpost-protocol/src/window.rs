@@ -6,14 +6,17 @@
 
 use std::ops::Range;
 
+use qpost_field::Fp;
 use serde::{Deserialize, Serialize};
 
 use crate::code::Code;
 use crate::index::get_page_length;
 
-/// The length of each of the four one-hot digits from which servers compute the selector of a long window.
-pub const DIGIT_BASE: usize = 55;
-/// The most rows of a window. With their index pages they fit a selector of [`DIGIT_BASE`] squared elements.
+/// The length of a *digit*, which names an index of a selector as a selector names an entry.
+pub const DIGIT_LENGTH: usize = 78;
+/// The number of indices that a digit can name.
+pub const MAX_SELECTOR_LENGTH: usize = DIGIT_LENGTH * (DIGIT_LENGTH - 1) / 2;
+/// The most rows of a window. With their index pages they fit [`MAX_SELECTOR_LENGTH`].
 pub const MAX_WINDOW_ROWS: u64 = 4_200_000;
 
 /// The rows that a fetch covers. Those that the dropbox does not store read as zeros.
@@ -70,13 +73,19 @@ pub fn get_entry_pair(entry: u64) -> [usize; 2] {
     [(entry - high_index * (high_index - 1) / 2) as usize, high_index as usize]
 }
 
+/// Returns element `index` of the selector that two concatenated `digits` name. It applies to shares as well.
+pub fn multiply_digits(digits: &[Fp], index: usize) -> Fp {
+    let [low_index, high_index] = get_entry_pair((index % MAX_SELECTOR_LENGTH) as u64);
+    digits.chunks(DIGIT_LENGTH).map(|digit| digit[low_index] * digit[high_index]).sum()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn entries_enumerate_all_pairs_in_order() {
-        let pairs = (1..DIGIT_BASE * DIGIT_BASE).flat_map(|high| (0..high).map(move |low| [low, high]));
+        let pairs = (1..MAX_SELECTOR_LENGTH).flat_map(|high| (0..high).map(move |low| [low, high]));
         assert!((0..).zip(pairs).all(|(entry, pair)| get_entry_pair(entry) == pair));
     }
 

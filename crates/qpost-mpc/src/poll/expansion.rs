@@ -1,4 +1,4 @@
-//! The selectors x = u ⊗ v + u' ⊗ v' of long windows.
+//! The selectors of long windows, which servers compute from two digits each.
 //!
 //! A first layer gives each fetch its own lane, in which servers multiply its digits. A second layer checks the
 //! products, and packs them as a client would have packed the whole selector.
@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use qpost_field::Fp;
 use qpost_protocol::parameters::{FETCH_CELLS, get_lanes};
 use qpost_protocol::poll::LONG_POLL_ELEMENTS;
-use qpost_protocol::window::DIGIT_BASE;
+use qpost_protocol::window::multiply_digits;
 
 use super::inputs::Transposition;
 use super::plan::PollPlan;
@@ -55,21 +55,14 @@ impl Expansion {
 
     /// Requests `[plane, fetch; selector element]`.
     pub fn request_products(&self, digits: &Shared) -> Request {
-        let degree = 2 * digits.get_layout().degree;
-        let layout = Layout::new([self.planes.len(), self.input_lanes, self.lanes], self.lanes, degree);
+        let Layout { plane_count, row_count, degree, .. } = digits.get_layout();
+        let layout = Layout::new([self.planes.len(), self.input_lanes, self.lanes], self.lanes, 2 * degree);
         let products = digits.as_ref().map(|digits| {
             Tensor::from_fn(layout, |_, plane, row| {
                 let [fetch_tile, element_tile, poll] = self.planes[plane];
-                let get_digit = |digit: usize, value: usize| {
-                    let index = poll * LONG_POLL_ELEMENTS + digit * DIGIT_BASE + value % DIGIT_BASE;
-                    digits.get_share(fetch_tile, index / self.input_lanes, index % self.input_lanes)
-                };
+                let digits = &digits.get_shares()[fetch_tile * plane_count * row_count + poll * LONG_POLL_ELEMENTS..];
                 // The scan ignores the elements by which the last tile exceeds a selector.
-                let element = element_tile * self.input_lanes + row;
-                [0, 2]
-                    .into_iter()
-                    .map(|digit| get_digit(digit, element / DIGIT_BASE) * get_digit(digit + 1, element))
-                    .sum()
+                multiply_digits(&digits[..LONG_POLL_ELEMENTS], element_tile * self.input_lanes + row)
             })
         });
         Request::transpose(products, self.input_lanes)

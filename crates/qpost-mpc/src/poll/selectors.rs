@@ -156,7 +156,7 @@ impl Spread {
 
 /// Reshares the selectors of `plan`, and checks their degree and their syndromes.
 ///
-/// It takes one layer, and two more if a window is long. A fetch whose sharing does not decode gets no selectors.
+/// It takes two layers, and a third if a window is long. A fetch whose sharing does not decode gets no selectors.
 pub async fn share_selectors<C: Channel>(
     session: &mut Session<C>,
     plan: &PollPlan,

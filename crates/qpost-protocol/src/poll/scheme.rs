@@ -9,10 +9,12 @@ use crate::epoch::Epoch;
 use crate::index::get_page_length;
 use crate::input::Packing;
 use crate::parameters::{FETCH_CELLS, get_degree};
-use crate::window::{DIGIT_BASE, Window};
+use crate::window::{DIGIT_LENGTH, Window};
 
-/// The elements of a poll on a long window: the digits u, v, u' and v' of the selector u ⊗ v + u' ⊗ v'.
-pub const LONG_POLL_ELEMENTS: usize = 4 * DIGIT_BASE;
+/// The elements of a poll on a long window: one digit for each nonzero element of its selector.
+pub const LONG_POLL_ELEMENTS: usize = 2 * DIGIT_LENGTH;
+/// Selectors of this length, which cover 7,000 rows, fit an upload in every network.
+const MIN_SHORT_SELECTOR_LENGTH: usize = 120;
 
 /// What a client chooses in public. It must not depend on the client's mail.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -71,7 +73,9 @@ impl FetchScheme {
 
     /// Returns the most rows of a client's sharing. Every upload is padded to them.
     pub fn get_max_input_rows(&self) -> usize {
-        (FETCH_CELLS * LONG_POLL_ELEMENTS).div_ceil(self.input_lanes).max(FETCH_CELLS)
+        (FETCH_CELLS * LONG_POLL_ELEMENTS)
+            .div_ceil(self.input_lanes)
+            .max(FETCH_CELLS * MIN_SHORT_SELECTOR_LENGTH.div_ceil(self.input_lanes))
     }
 
     /// Returns the most rows of a short window, whose selectors fit an upload.
@@ -144,7 +148,7 @@ mod tests {
     use super::*;
     use crate::fixtures::Fixture;
     use crate::parameters::MIN_SERVERS;
-    use crate::window::MAX_WINDOW_ROWS;
+    use crate::window::{MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS};
 
     #[test]
     fn every_size_survives_a_fifth_down_or_wrong_and_fits_its_longest_windows() {
@@ -156,7 +160,7 @@ mod tests {
                 let short_window = Window::from(start..start + scheme.get_max_short_rows());
                 assert!(scheme.get_input_rows(short_window) <= scheme.get_max_input_rows(), "{holder_count}");
                 let long_window = Window::from(start..start + MAX_WINDOW_ROWS);
-                assert!(long_window.get_selector_length(scheme.code) <= DIGIT_BASE * DIGIT_BASE, "{holder_count}");
+                assert!(long_window.get_selector_length(scheme.code) <= MAX_SELECTOR_LENGTH, "{holder_count}");
             }
         }
     }

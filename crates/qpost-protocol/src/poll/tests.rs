@@ -3,16 +3,12 @@ use std::collections::BTreeSet;
 use super::*;
 use crate::codec::{decode, encode};
 use crate::fixtures::{Fixture, ID, SHORT_HEADER, TARGETS, mutate_bytes};
-use crate::window::MAX_WINDOW_ROWS;
+use crate::window::{MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, multiply_digits};
 
 const LONG_HEADER: FetchHeader = FetchHeader { window: Window { start: 9, end: 9 + MAX_WINDOW_ROWS }, ..SHORT_HEADER };
 
-/// Returns the selector u ⊗ v + u' ⊗ v'.
 fn expand_digits(digits: &[Fp]) -> Vec<Fp> {
-    let (terms, _) = digits.as_chunks::<{ 2 * DIGIT_BASE }>();
-    let compute_element =
-        |index| terms.iter().map(|term| term[index / DIGIT_BASE] * term[DIGIT_BASE + index % DIGIT_BASE]).sum();
-    (0..DIGIT_BASE * DIGIT_BASE).map(compute_element).collect()
+    (0..MAX_SELECTOR_LENGTH).map(|index| multiply_digits(digits, index)).collect()
 }
 
 #[test]
@@ -47,6 +43,7 @@ fn upload_has_one_size_for_every_header() {
         let headers = [FetchHeader::default(), SHORT_HEADER, FetchHeader { is_narrow: true, ..LONG_HEADER }];
         let sizes = headers.map(|header| encode(&split_fetch(&epoch, ID, &keys, header, &[None; 6], &mut rng).0).len());
         assert_eq!(BTreeSet::from(sizes).len(), 1, "{sizes:?}");
+        assert!(sizes[0] <= 14_000, "{holder_count} holders: {sizes:?}");
     }
 }
 

@@ -20,7 +20,7 @@ use qpost_protocol::code::Code;
 use qpost_protocol::codec::decode;
 use qpost_protocol::parameters::{FETCH_CELLS, Parameters, get_input_lanes};
 use qpost_protocol::poll::{FetchUpload, LONG_POLL_ELEMENTS, SELECTOR_ELEMENT_COST, get_long_budget, list_gateways};
-use qpost_protocol::window::DIGIT_BASE;
+use qpost_protocol::window::MAX_SELECTOR_LENGTH;
 use qpost_protocol::wire::{Refusal, Response};
 use qpost_protocol::{Round, ServerId, SubmissionId};
 use tokio::sync::{Notify, mpsc};
@@ -40,7 +40,7 @@ const REPLY_ROUNDS: Round = 2;
 
 /// Returns a bound on the elements that one server deals to another in a layer of the polls.
 pub fn get_max_dealing_elements(parameters: &Parameters, member_count: usize, threshold: usize) -> usize {
-    let long_elements = (get_long_budget(parameters) / SELECTOR_ELEMENT_COST) as usize + DIGIT_BASE * DIGIT_BASE;
+    let long_elements = (get_long_budget(parameters) / SELECTOR_ELEMENT_COST) as usize + MAX_SELECTOR_LENGTH;
     let poll_elements = parameters.client_capacity * LONG_POLL_ELEMENTS + long_elements;
     // The factor covers partly filled sharings, and an epoch with fewer key holders than members.
     3 * FETCH_CELLS * poll_elements / get_input_lanes(member_count, threshold).min(LONG_POLL_ELEMENTS)
