@@ -47,10 +47,8 @@ macro_rules! define_steps {
 }
 
 define_steps! {
-    /// Reshares the clients' cells into the grid, and deals the fillers' bodies and the validation's masks.
+    /// Reshares the clients' cells into the grid, and the first stage's permutations.
     Input = "input",
-    /// Reshares the sum of the keep bits.
-    Count = "count",
     /// Deals every holder's shares of the clients' sharings, after a nonzero syndrome.
     InputShares = "input_shares",
     /// Tells late servers which dealers lack which clients' sharings.
@@ -61,32 +59,28 @@ define_steps! {
     InputSyndromes = "input_syndromes",
     /// Opens the errors of a dealer's shares of the clients' sharings to that dealer.
     InputErrors = "input_errors",
-    /// Opens the constraints on keep bits and addresses.
+    /// Opens the constraints on the addresses.
     Validation = "validation",
-    /// Zeroes the keep bits and addresses of rejected cells.
+    /// Reshares the first stage's permutations without the entries of invalid cells.
     Discard = "discard",
-    /// Computes the padding mask, opens the masked count, and reshares the fillers' keep bits.
-    Padding = "padding",
-    /// Deals the permutation keys, and reshares their powers and the one-hot padding mask.
+    /// Deals the permutation keys, and reshares their powers.
     Powers = "powers",
     /// Opens the power sums of the permutation keys.
     PowerSums = "power_sums",
-    /// Reshares the permutation matrices.
+    /// Reshares the powers into the layout of the permutation matrices.
     Permutations = "permutations",
-    /// Reshares the cells after the first permutation.
+    /// Reshares the cells after the first permutation, the compressed constraints and the second stage's permutations.
     FirstStage = "first_stage",
-    /// Reshares the keep bits after the second permutation and, after the seal, the kept cells.
+    /// Reshares the cells after the second permutation, and the previous mailboxes.
     SecondStage = "second_stage",
-    /// Opens the shuffled keep bits.
-    KeepBits = "keep_bits",
-    /// Reshares the rows of the second permutations that select the kept cells.
-    Selection = "selection",
-    /// Reshares the addresses of the kept cells.
-    KeptAddresses = "kept_addresses",
-    /// Reshares the address digits and the previous mailboxes into the layout of their product.
-    Addresses = "addresses",
-    /// Reshares the kept bodies into the dropbox code, and the updated mailboxes.
-    Results = "results",
+    /// Reshares the updated mailboxes.
+    Mailboxes = "mailboxes",
+    /// Reshares the compressed factors of products, and what each dealer should have dealt.
+    ProductCheck = "product_check",
+    /// Opens the error of each dealer of those products.
+    ProductErrors = "product_errors",
+    /// Sends shares of the new rows of the dropbox, after the commit.
+    Rows = "rows",
     /// Deals and opens a public vector of one server: the headers of fetches.
     Broadcast = "broadcast",
     /// Reshares the selectors of short windows, and the digits of long ones.

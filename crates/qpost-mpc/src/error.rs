@@ -45,16 +45,6 @@ pub enum MpcError {
     /// Jointly random values are unusable. Without a cheater, about one attempt in 5,000 ends so.
     #[error("the values opened in step {0:?} are degenerate: random values collided, or a server misbehaved")]
     DegenerateRandomness(Step),
-    /// Too many cells are lost, and nothing shows that their clients are at fault.
-    #[error(
-        "{rejected_count} cells have missing or inconsistent shares, above the limit of {limit}: servers or clients misbehaved"
-    )]
-    TooManyRejections {
-        /// The number of such cells found so far.
-        rejected_count: usize,
-        /// The most such cells that one attempt rejects.
-        limit: usize,
-    },
     /// The caller's arguments contradict each other.
     #[error("invalid argument: {0}")]
     InvalidArgument(&'static str),

@@ -101,7 +101,7 @@ mod tests {
                 let request = Request::transpose_merged(servers.clone(), merge, components.into(), LANES);
                 let [result] =
                     reshare_and_verify(session, Step::FirstStage, [request.with_first_lane(first_lane)]).await?;
-                let [opened] = open(session, Step::KeepBits, [&result]).await?;
+                let [opened] = open(session, Step::PowerSums, [&result]).await?;
                 Ok([0, 1].map(|component| opened.get_value(1, merge.get_column(component, 4), 2)))
             };
             let results = MemoryNetwork::new(1).run_attempt(&servers, ServerId(18), 4, protocol).await;

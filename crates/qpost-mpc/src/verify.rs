@@ -358,7 +358,7 @@ mod tests {
                 move |envelope| if envelope.sender.0 < live_count { Action::Deliver } else { Action::Drop },
             );
             let protocol = async |session: &mut _| {
-                reshare_and_verify(session, Step::Count, [Request::randomize([1, 1, 1], 1)]).await
+                reshare_and_verify(session, Step::Input, [Request::randomize([1, 1, 1], 1)]).await
             };
             let results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;
             assert_eq!(results[&ServerId(0)].is_ok(), is_verified, "{live_count} live servers");
@@ -376,7 +376,7 @@ mod tests {
             Action::Deliver
         });
         let protocol =
-            async |session: &mut _| reshare_and_verify(session, Step::Count, [Request::randomize([1, 1, 1], 1)]).await;
+            async |session: &mut _| reshare_and_verify(session, Step::Input, [Request::randomize([1, 1, 1], 1)]).await;
         network.run_attempt(&servers, ServerId(0), 4, protocol).await;
         let sent_bytes = network.get_sent_bytes();
         let count_senders = |step| servers.iter().filter(|&id| sent_bytes.contains_key(&(id, step))).count();

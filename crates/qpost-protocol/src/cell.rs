@@ -33,7 +33,7 @@ pub fn build_cell(layout: CellLayout, body: &[Fp], recipient: Option<ClientId>) 
             high_digit < layout.high_digit_base && low_digit < layout.low_digit_base,
             "recipient exceeds the client capacity"
         );
-        cell[CellLayout::KEEP_INDEX] = Fp::ONE;
+        cell[CellLayout::FLAG_INDEX] = Fp::ONE;
         cell[CellLayout::HIGH_DIGIT_INDEX + high_digit] = Fp::ONE;
         cell[layout.get_low_digit_index() + low_digit] = Fp::ONE;
     }
@@ -61,7 +61,7 @@ mod tests {
     }
 
     #[test]
-    fn real_cell_has_a_keep_bit_and_one_hot_digits_and_dummy_has_neither() {
+    fn real_cell_has_a_flag_and_one_hot_digits_and_dummy_has_neither() {
         let layout = CellLayout { high_digit_base: 2, low_digit_base: 3 };
         let body = [Fp::new(9); BODY_ELEMENTS];
         for (recipient, header) in [(Some(ClientId(5)), [1, 0, 1, 0, 0, 1]), (None, [0; 6])] {

@@ -133,7 +133,7 @@ impl Parameters {
     }
 }
 
-/// The element order of a cell: body, keep bit, one-hot high digit u, one-hot low digit v.
+/// The element order of a cell: body, address flag, one-hot high digit u, one-hot low digit v.
 /// [`split_address`](crate::cell::split_address) gives the digits of a recipient.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellLayout {
@@ -144,8 +144,8 @@ pub struct CellLayout {
 }
 
 impl CellLayout {
-    /// The index of the keep bit.
-    pub const KEEP_INDEX: usize = BODY_ELEMENTS;
+    /// The index of the address flag, which is 1 in a real cell and 0 in a dummy. It is never opened.
+    pub const FLAG_INDEX: usize = BODY_ELEMENTS;
     /// The index of the first element of u.
     pub const HIGH_DIGIT_INDEX: usize = BODY_ELEMENTS + 1;
 

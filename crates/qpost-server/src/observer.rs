@@ -19,13 +19,13 @@ pub enum Phase {
     Submit,
     /// Entry committees and gateways forward what they hold.
     Forward,
-    /// The servers validate, pad and shuffle the cells.
+    /// The servers validate and shuffle the cells, and update the mailboxes.
     Shuffle,
-    /// The servers fsync their shuffled shares, and the ledger seals the round.
+    /// The servers fsync their shares of the result.
     Seal,
-    /// The servers publish the kept bodies and update the mailboxes.
+    /// After the commit, the servers send each other the new rows.
     Publish,
-    /// The servers fsync rows and mailboxes, and the ledger commits the round.
+    /// The servers announce their fsynced shares, and the ledger commits the round.
     Commit,
     /// The servers send mailbox shares to the gateways.
     Mailbox,

@@ -13,7 +13,7 @@ use crate::chain::Chain;
 use crate::context::Context;
 use crate::entry::{Entry, answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
 use crate::gateway::Polls;
-use crate::round::Rounds;
+use crate::round::{Rounds, deliver_row_message};
 use crate::topic::Topic;
 
 /// The modules that receive messages from other servers.
@@ -43,6 +43,7 @@ impl Router {
             Topic::PieceRequest => answer_piece_request(&self.entry, from, &message),
             Topic::Pieces => self.entry.requested_pieces.deliver_batch(from, message),
             Topic::Undeliverable => deliver_undeliverable_report(&self.entry, from, &message),
+            Topic::Rows => deliver_row_message(&self.rounds, from, &message),
             Topic::Preparation => self.rounds.preparation_driver.inbox.deliver_message(from, &message),
             Topic::Round => self.rounds.driver.inbox.deliver_message(from, &message),
             Topic::Fetch => self.polls.forwarded_fetches.deliver_batch(from, message),

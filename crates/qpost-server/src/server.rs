@@ -27,7 +27,10 @@ use crate::membership::{
 };
 use crate::monitoring::{Monitoring, report_status, run_status_reports};
 use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
-use crate::round::{ResultStore, Rounds, build_repair_view, run_preparations, run_rounds, run_settlement};
+use crate::round::{
+    ResultStore, Rounds, build_repair_view, run_preparations, run_repair_updates, run_rounds, run_row_receiver,
+    run_row_sender, run_settlement,
+};
 use crate::routing::{Router, create_interceptor};
 use crate::topic::Topic;
 use crate::{Observer, ServerError};
@@ -319,11 +322,12 @@ async fn start_tasks(
     spawn_task!(|chain| run_certification(&chain));
     spawn_task!(|membership| run_link_downloads(&membership));
     spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
-    spawn_task!(|rounds, monitoring| run_settlement(&rounds, mailbox_sender, repair_view_sender, || report_status(
-        &monitoring
-    )));
+    spawn_task!(|rounds, monitoring| run_settlement(&rounds, mailbox_sender, || report_status(&monitoring)));
     spawn_task!(|rounds| run_preparations(&rounds));
     spawn_task!(|rounds| run_rounds(&rounds));
+    spawn_task!(|rounds| run_row_sender(&rounds));
+    spawn_task!(|rounds| run_row_receiver(&rounds));
+    spawn_task!(|rounds| run_repair_updates(&rounds, repair_view_sender));
     spawn_task!(|context| run_accusations(&context, &evidence));
     spawn_task!(|polls| run_polls(&polls, fetch_sender, repair_view));
     spawn_task!(|polls| run_mailbox_reads(&polls, mailboxes, fetches));

@@ -8,8 +8,10 @@ pub enum Topic {
     Transaction = 1,
     /// Entry committees' lists, parts and pieces of submissions.
     Forward = 2,
-    /// Attempts to shuffle and to publish.
+    /// Attempts to shuffle and deliver.
     Round = 3,
+    /// Shares of the rows of the latest commit, and requests for them.
+    Rows = 20,
     /// Announcements of fsynced shares.
     Held = 4,
     /// Gateways' parts of fetches.
@@ -34,11 +36,12 @@ pub enum Topic {
 }
 
 impl Topic {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Consensus,
         Self::Transaction,
         Self::Forward,
         Self::Round,
+        Self::Rows,
         Self::Held,
         Self::Fetch,
         Self::Poll,

@@ -51,7 +51,7 @@ use crate::{Channel, MpcError, Session, Step};
 pub(crate) struct Layer {
     /// The result of each request.
     pub results: Vec<Shared>,
-    /// The dealers of each request. Those of a request without a value check determine its source, with no surplus.
+    /// The dealers of each request.
     pub dealers: Vec<ServerSet>,
     /// The dealings of those dealers.
     pub dealings: Vec<Shared<Dealings>>,
@@ -194,12 +194,7 @@ impl<'a> Plan<'a> {
     fn combine_dealings(&self, Checked { dealers, dealings, coin, .. }: Checked) -> Layer {
         let mut layer = Layer { results: Vec::new(), dealers: Vec::new(), dealings: Vec::new(), coin };
         for (part, dealings) in self.parts.iter().zip(dealings.unzip_all()).skip(1) {
-            let used_count = if part.has_syndromes { usize::MAX } else { part.min_dealer_count };
-            let dealers: ServerSet = dealers.intersection(&part.holders).iter().take(used_count).collect();
-            let dealings = dealings.map(|mut dealings| {
-                dealings.retain_dealers(&dealers);
-                dealings
-            });
+            let dealers = dealers.intersection(&part.holders);
             layer.results.push(dealings.as_ref().map(|dealings| part.combine_dealings(dealings)));
             layer.dealers.push(dealers);
             layer.dealings.push(dealings);

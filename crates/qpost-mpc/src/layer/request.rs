@@ -12,6 +12,7 @@ use crate::session::get_server_points;
 use crate::{Layout, Tensor};
 
 /// One tensor to produce in a layer.
+#[derive(Clone)]
 pub struct Request {
     /// `None` for a random tensor.
     source: Option<Shared>,
@@ -153,6 +154,14 @@ impl Dealings {
             let (shares, dealers) = (Vec::from_iter(rows).concat(), self.dealers.intersection(retained));
             *self = Self { shares: Matrix::from_vec(dealers.len(), self.shares.column_count(), shares), dealers };
         }
+    }
+
+    /// Returns the transposition of `source` to `layout` that the dealings of `holders` determine.
+    pub fn combine_dealers(mut self, holders: ServerSet, source: Layout, layout: Layout) -> Tensor {
+        self.retain_dealers(&holders);
+        let (sharing_count, min_dealer_count) = (self.shares.column_count(), source.degree + 1);
+        Part { layout, source: Some(source), sharing_count, holders, min_dealer_count, has_syndromes: false }
+            .combine_dealings(&self)
     }
 
     /// Interpolates each sharing from the first `dealer_count` dealers to the points of `lanes`.

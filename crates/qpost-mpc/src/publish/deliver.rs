@@ -1,54 +1,51 @@
-//! Delivery: adds the powers of each kept cell's position to its recipient's mailbox.
+//! Delivery: adds the powers of each cell's position to its recipient's mailbox.
 //!
 //! The mailboxes form a grid, indexed by the two digits of an address. One sharing holds a rectangle of
 //! `high_lanes` by `low_lanes` mailboxes. Each digit is then replicated across one side of the rectangle
 //! only, instead of across all lanes.
 
-use qpost_field::{Fp, Matrix};
+use qpost_field::Fp;
 use qpost_protocol::ServerSet;
 use qpost_protocol::cell::{join_digits, split_address};
 use qpost_protocol::parameters::{CellLayout, MAILBOX_ELEMENTS};
 
 use super::{MailboxLayout, MailboxShares};
-use crate::{Layout, Request, Tensor, balance_lanes};
+use crate::layer::{Request, Shared};
+use crate::products::{Factors, LeftFactor};
+use crate::{Lanes, Layout, Tensor, balance_lanes};
 
-/// The kept cells whose position powers are in memory at one time.
-const CELLS_PER_BATCH: usize = 256;
-
-/// Returns the lanes of the mailboxes that an attempt with `max_lanes` stores.
-///
-/// They are never multiplied, so they can have about twice the lanes. Their holder quorum is then still at most the
-/// product quorum of `max_lanes`, which the attempt needs anyway.
-pub fn get_mailbox_lanes(max_lanes: usize) -> usize {
-    balance_lanes(MAILBOX_ELEMENTS, (2 * max_lanes).saturating_sub(1))
+/// The mailboxes of the latest commit.
+pub struct PreviousMailboxes {
+    /// The layout in the ledger.
+    pub layout: MailboxLayout,
+    /// The servers that may hold shares.
+    pub holders: ServerSet,
+    /// This server's shares. They are ignored unless they have `layout`.
+    pub shares: Option<MailboxShares>,
 }
 
 /// The arrangement of the mailboxes in rectangles, `[rectangle, e; lane]`.
 #[derive(Clone, Copy)]
 pub(crate) struct Delivery {
-    /// The layout of the sealed cells, which is narrower than the grid if the capacity has risen since.
-    cell_layout: CellLayout,
     client_count: usize,
     high_lanes: usize,
     low_lanes: usize,
-    /// The lanes of the stored mailboxes.
-    pub mailbox_lanes: usize,
 }
 
 impl Delivery {
-    /// Returns the arrangement for which the fewest sharings are dealt. `max_lanes` must be positive.
-    pub fn choose(cell_layout: CellLayout, client_count: usize, kept_count: usize, max_lanes: usize) -> Self {
-        let mailbox_lanes = get_mailbox_lanes(max_lanes);
+    /// Returns the arrangement for which the fewest sharings are dealt.
+    pub fn choose(client_count: usize, cell_count: usize, lanes: Lanes) -> Self {
+        let Lanes { product: max_lanes, mailbox: mailbox_lanes, .. } = lanes;
         let CellLayout { high_digit_base: high_base, low_digit_base } = CellLayout::from_capacity(client_count);
         let create_candidate = |high_limit: usize| {
             let high_lanes = balance_lanes(high_base, high_limit);
             let low_lanes = balance_lanes(low_digit_base, max_lanes / high_lanes);
-            Self { cell_layout, client_count, high_lanes, low_lanes, mailbox_lanes }
+            Self { client_count, high_lanes, low_lanes }
         };
         let count_sharings = |candidate: &Self| {
             let (high_count, low_count) = candidate.get_rectangle_counts();
             high_count * low_count * 2 * MAILBOX_ELEMENTS.div_ceil(mailbox_lanes)
-                + (high_count + low_count) * kept_count.div_ceil(max_lanes)
+                + (high_count + low_count) * cell_count.div_ceil(max_lanes)
         };
         (1..=max_lanes).map(create_candidate).min_by_key(count_sharings).unwrap_or(create_candidate(1))
     }
@@ -80,12 +77,7 @@ impl Delivery {
     }
 
     /// Requests the previous mailboxes as `[rectangle, e; lane]`.
-    pub fn request_previous(
-        &self,
-        holders: ServerSet,
-        layout: MailboxLayout,
-        shares: Option<MailboxShares>,
-    ) -> Request {
+    pub fn request_previous(&self, PreviousMailboxes { layout, holders, shares }: PreviousMailboxes) -> Request {
         let (high_count, low_count) = self.get_rectangle_counts();
         let source_layout =
             Layout::new([high_count * low_count, self.get_lanes(), MAILBOX_ELEMENTS], layout.lanes, layout.degree);
@@ -95,49 +87,40 @@ impl Delivery {
                 share.copied().unwrap_or_default()
             })
         });
-        Request::transpose_from(holders, source_layout, source, self.get_lanes())
+        Request::transpose(Shared::new(source_layout, holders, source), self.get_lanes())
     }
 
-    /// Turns `addresses`, `[1, w; cell]`, into `[side, cell; lane]`. There is one side for each range of
+    /// Turns the addresses of `cells`, `[w, b; j]`, into `[(side, lane), b; j]`. There is one side for each range of
     /// `high_lanes` high digits, then one for each range of `low_lanes` low digits.
-    pub fn request_digits(&self, addresses: &Tensor) -> Request {
-        let CellLayout { high_digit_base, low_digit_base } = self.cell_layout;
-        let (high_count, low_count) = self.get_rectangle_counts();
-        let sides = addresses.gather_rows(high_count + low_count, self.get_lanes(), |side, lane| {
-            let (first_row, digit, base) = match side.checked_sub(high_count) {
-                None => (0, side * self.high_lanes + lane / self.low_lanes, high_digit_base),
-                Some(side) => (high_digit_base, side * self.low_lanes + lane % self.low_lanes, low_digit_base),
+    pub fn arrange_digits(&self, cells: &Tensor, cell_layout: CellLayout) -> LeftFactor {
+        let ((high_count, low_count), lanes) = (self.get_rectangle_counts(), self.get_lanes());
+        let high_digits = CellLayout::HIGH_DIGIT_INDEX..cell_layout.get_low_digit_index();
+        let low_digits = high_digits.end..cell_layout.get_element_count();
+        let tensor = cells.gather_rows((high_count + low_count) * lanes, cells.get_layout().row_count, |plane, row| {
+            let (side, lane) = (plane / lanes, plane % lanes);
+            let element = match side.checked_sub(high_count) {
+                None => high_digits.clone().nth(side * self.high_lanes + lane / self.low_lanes),
+                Some(side) => low_digits.clone().nth(side * self.low_lanes + lane % self.low_lanes),
             };
-            (digit < base).then_some((0, first_row + digit))
+            Some((element?, row))
         });
-        Request::transpose(sides, self.get_lanes())
+        LeftFactor::Dense { tensor, row_count: lanes }
     }
 
-    /// Requests `previous` plus the new power sums, as `[rectangle, lane; e]`.
-    pub fn request_updated(&self, digits: &Tensor, positions: &[Fp], previous: Option<Tensor>) -> Request {
-        let (high_count, low_count) = self.get_rectangle_counts();
-        let rectangle_count = high_count * low_count;
-        let layout = Layout::new(
-            [rectangle_count, MAILBOX_ELEMENTS, self.get_lanes()],
-            self.get_lanes(),
-            2 * digits.get_layout().degree,
-        );
-        let mut mailboxes = previous.unwrap_or_else(|| Tensor::zeros(layout));
-        for (batch, positions) in positions.chunks(CELLS_PER_BATCH).enumerate() {
-            let indicators = Matrix::from_fn(rectangle_count, positions.len(), |rectangle, index| {
-                let get_digit = |side| digits.get_share(0, side, batch * CELLS_PER_BATCH + index);
-                get_digit(rectangle / low_count) * get_digit(high_count + rectangle % low_count)
-            });
-            let powers = positions.iter().flat_map(|&position| {
-                std::iter::successors(Some(Fp::ONE), move |&power| Some(power * position)).take(MAILBOX_ELEMENTS)
-            });
-            let sums = indicators.multiply(&Matrix::from_vec(positions.len(), MAILBOX_ELEMENTS, powers.collect()));
-            mailboxes.add_tensor(&Tensor::from_fn(layout, |_, rectangle, exponent| sums[(rectangle, exponent)]));
-        }
-        Request::transpose(mailboxes, self.mailbox_lanes)
+    /// Returns the factors of `previous` plus the new power sums, `[rectangle, e; lane]`. `digits` is
+    /// `[(side, m), j; lane]`, and `points` has the position element of each (m, j).
+    pub fn factor_mailboxes(&self, digits: &Tensor, points: Vec<Fp>, previous: Option<Tensor>) -> Factors {
+        let ((high_count, low_count), block_count) = (self.get_rectangle_counts(), digits.get_layout().row_count);
+        let [tensor, right] = [0..high_count, high_count..high_count + low_count].map(|sides| {
+            digits.gather_rows(sides.len(), points.len(), |side, cell| {
+                let index = (sides.start + side) * points.len() + cell;
+                Some((index / block_count, index % block_count))
+            })
+        });
+        Factors { left: LeftFactor::Powers { tensor, points, row_count: MAILBOX_ELEMENTS }, right, addend: previous }
     }
 
-    /// Orders the result of [`Self::request_updated`] by client.
+    /// Orders `mailboxes`, `[rectangle, lane; e]`, by client.
     pub fn extract_mailboxes(&self, mailboxes: &Tensor) -> MailboxShares {
         let Layout { lanes, degree, .. } = mailboxes.get_layout();
         MailboxShares::from_fn(MailboxLayout { client_count: self.client_count, lanes, degree }, |client, row| {
@@ -156,7 +139,8 @@ mod tests {
         for (client_count, max_lanes) in
             [1, 2, 17, 300, 5000].into_iter().flat_map(|count| [1, 2, 9, 75].map(|lanes| (count, lanes)))
         {
-            let delivery = Delivery::choose(CellLayout::from_capacity(client_count), client_count, 256, max_lanes);
+            let delivery =
+                Delivery::choose(client_count, 256, Lanes { product: max_lanes, check: 1, mailbox: max_lanes });
             let (high_count, low_count) = delivery.get_rectangle_counts();
             assert!(delivery.get_lanes() <= max_lanes);
             for client in 0..client_count {

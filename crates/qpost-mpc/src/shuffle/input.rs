@@ -1,202 +1,139 @@
 //! Resharing the clients' sharings into the grid.
-//!
-//! The source of these reshares comes from clients, so a nonzero syndrome may be the fault of a client or
-//! of a dealer. It depends only on their errors and never on a cell, so it is safe to open.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use qpost_field::Fp;
 use qpost_protocol::ServerSet;
 use qpost_protocol::parameters::{CellLayout, get_degree};
+use qpost_protocol::poll::Nonce;
 
-use super::InputGroup;
-use super::first_stage::{Components, get_component_count};
 use super::grid::{Grid, Slot};
-use super::sharings::Sharings;
-use crate::coin::{CHALLENGE_COUNT, Coin};
+use crate::coin::Coin;
 use crate::correction::ClientSharings;
-use crate::open::OpenedTensor;
-use crate::reshare::Checks;
-use crate::verify::reshare_and_verify_degrees;
-use crate::{Channel, Layout, MpcError, Request, Session, Step, Tensor};
+use crate::error::require_argument;
+use crate::layer::{ClientInputs, Request, Shared, run_input_layer, take_array};
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor};
 
-/// The submissions of one epoch.
-struct Group {
-    /// The holders that deal unless a syndrome is nonzero.
-    dealers: ServerSet,
+/// The submissions of one epoch. Everything but `shares`, `refuted` and `nonces` is the same on all participants.
+pub struct InputGroup {
+    /// The servers that deal first. One that lacks a submission abstains. If there are none, the attempt starts with a
+    /// correction. The caller must ensure that the honest ones have the same nonce for each submission.
+    pub dealers: ServerSet,
+    /// The servers that deal in a correction, which include `dealers`.
+    pub holders: ServerSet,
+    /// l_in.
+    pub lanes: usize,
+    /// The threshold of the group's epoch, which may differ from the session's. Each client's sharing
+    /// has degree `threshold + lanes - 1`.
+    pub threshold: usize,
+    /// The `client_capacity` of the group's epoch, which may be below the current one.
+    pub client_capacity: usize,
+    /// The number of submissions.
+    pub submission_count: usize,
+    /// This server's shares of each submission that it holds, or `None` unless it is one of `holders`.
+    pub shares: Option<Vec<Option<Vec<Fp>>>>,
+    /// The indices of the submissions that this server lacks because their client has sent it no valid share.
+    pub refuted: BTreeSet<usize>,
+    /// The nonce of each of `shares`, and any value for a missing one. It is unused if all holders are dealers.
+    pub nonces: Vec<Nonce>,
+}
+
+/// The arrangement of one [`InputGroup`] in the grid.
+struct GroupLayout<'a> {
     /// `[i, b; w]`.
     layout: Layout,
-    /// That of the group's epoch.
     cell_layout: CellLayout,
-    slots: Vec<Slot>,
+    slots: &'a [Slot],
 }
 
-impl Group {
-    /// Returns the rows of a client's sharing that hold `elements` of the current layout, whose digits may be longer.
-    fn get_rows(&self, elements: &Range<usize>) -> Range<usize> {
-        elements.start / self.layout.lanes..elements.end.min(self.layout.column_count).div_ceil(self.layout.lanes)
-    }
-
-    /// Requests that `dealers` turn `[i, b; w]` into `[i, w; b]`, once for the rows that hold each of `components`. The
-    /// slots of other groups are zero.
-    fn create_requests(
-        &self,
-        dealers: &ServerSet,
-        shares: Option<&[&[Fp]]>,
-        components: &Components,
-        lanes: usize,
-    ) -> Vec<Request> {
-        let create_request = |(component, elements): (usize, &Range<usize>)| {
-            let rows = self.get_rows(elements);
-            let layout = Layout { column_count: rows.len() * self.layout.lanes, ..self.layout };
-            let source = shares.map(|shares| {
-                let mut source = Tensor::zeros(layout);
-                for (share, slot) in shares.iter().zip(&self.slots) {
-                    for (tile, &value) in share[rows.clone()].iter().enumerate() {
-                        source.get_plane_mut(tile, slot.plane)[slot.block] = value;
-                    }
-                }
-                source
-            });
-            Request::transpose_from(dealers.clone(), layout, source, lanes).with_first_lane(component * lanes)
-        };
-        components.elements.iter().enumerate().map(create_request).collect()
-    }
-
-    /// Requests `[1, lane; 1]`: the sum of the row of `sharings` that holds the keep bit.
-    fn request_keep_row_sum(&self, sharings: &ClientSharings) -> Request {
-        let Layout { lanes, degree, .. } = self.layout;
-        let layout = Layout::new([1, 1, lanes], lanes, degree);
-        let sum_shares = |shares: Vec<&[Fp]>| shares.iter().map(|share| share[CellLayout::KEEP_INDEX / lanes]).sum();
-        let sum = sharings.get_complete_shares().map(sum_shares);
-        Request::transpose_from(
-            sharings.holders.clone(),
-            layout,
-            sum.map(|sum| Tensor::from_fn(layout, |_, _, _| sum)),
-            1,
-        )
-    }
-}
-
-/// The submissions of all groups.
-pub(super) struct Inputs {
-    pub grid: Grid,
-    pub cell_layout: CellLayout,
-    pub components: Components,
-    threshold: usize,
-    groups: Vec<Group>,
-    pub sharings: Sharings,
-}
-
-impl Inputs {
-    /// Assigns the submissions of `groups` to slots, in the order that the transcript seeds.
-    pub fn new<C: Channel>(
-        session: &Session<C>,
-        grid: Grid,
-        cell_layout: CellLayout,
-        groups: Vec<InputGroup>,
-        sharings: Sharings,
-    ) -> Self {
-        let submission_count = groups.iter().map(|group| group.submission_count).sum();
-        let mut slots = grid.assign_slots(submission_count, session.get_transcript()).into_iter();
-        let create_group = |group: InputGroup| {
-            let cell_layout = CellLayout::from_capacity(group.client_capacity);
-            let shape = [grid.input_plane_count, grid.block_count, cell_layout.get_element_count()];
-            let layout = Layout::new(shape, group.lanes, get_degree(group.threshold, group.lanes));
-            Group {
-                dealers: group.dealers,
-                layout,
-                cell_layout,
-                slots: slots.by_ref().take(group.submission_count).collect(),
-            }
-        };
-        let groups: Vec<Group> = groups.into_iter().map(create_group).collect();
-        // A row of another group may hold elements of two components, and is then dealt for both.
-        let input_lanes = groups.iter().max_by_key(|group| group.slots.len()).map_or(1, |group| group.layout.lanes);
-        let threshold = session.config.threshold;
-        let component_count = get_component_count(grid.lanes, threshold);
-        let components = Components::new(component_count, cell_layout.get_element_count(), input_lanes);
-        Self { grid, cell_layout, components, threshold, groups, sharings }
-    }
-
-    /// Returns one request for each group and component. Before the correction, a nonzero syndrome of theirs does not
-    /// fail the next verification.
-    pub fn create_requests(&self) -> Vec<Request> {
-        let is_corrected = self.sharings.invalid.is_some();
-        let checks = if is_corrected { Checks::DegreeAndSyndromes } else { Checks::DegreeAndInputSyndromes };
-        let requests = self.groups.iter().zip(&self.sharings.groups).flat_map(|(group, sharings)| {
-            let dealers = if is_corrected { &sharings.holders } else { &group.dealers };
-            group.create_requests(dealers, sharings.get_complete_shares().as_deref(), &self.components, self.grid.lanes)
-        });
-        requests.map(|request| request.with_checks(checks)).collect()
-    }
-
-    /// Adds the `results` of all groups to the input planes, `[i, w; b]`. Each row w has its component's lanes.
-    /// The digits of an epoch with a smaller capacity are padded with zeros.
-    pub fn combine_cells(&self, results: Vec<Tensor>) -> Tensor {
-        let layout =
-            self.grid.get_layout(self.grid.input_plane_count, self.cell_layout.get_element_count(), self.threshold);
-        let mut cells = Tensor::zeros(layout);
-        for (group, results) in self.groups.iter().zip(results.chunks(self.components.elements.len())) {
-            for (result, elements) in results.iter().zip(&self.components.elements) {
-                let first_element = group.get_rows(elements).start * group.layout.lanes;
-                let find_row = |element| {
-                    Some((element, group.cell_layout.find_narrow_index(self.cell_layout, element)? - first_element))
-                };
-                let rows = Vec::from_iter(elements.clone().filter_map(find_row));
-                for (tile, plane) in (0..layout.get_tile_count())
-                    .flat_map(|tile| (0..layout.plane_count).map(move |plane| (tile, plane)))
-                {
-                    let (shares, sums) = (result.get_plane(tile, plane), cells.get_plane_mut(tile, plane));
-                    rows.iter().for_each(|&(element, row)| sums[element] += shares[row]);
-                }
-            }
+impl GroupLayout<'_> {
+    /// Arranges this server's `shares` of each submission. The slots of other groups are zero.
+    fn arrange_shares(&self, shares: &[&[Fp]]) -> Tensor {
+        let mut source = Tensor::zeros(self.layout);
+        for (share, slot) in shares.iter().zip(self.slots) {
+            share.iter().zip(0..).for_each(|(&value, tile)| source.get_plane_mut(tile, slot.plane)[slot.block] = value);
         }
+        source
+    }
+
+    /// Adds the group's `result`, `[i, w; b]`, to `cells`, `[w, i; b]`. The digits of `wider_layout` that the group's
+    /// epoch lacks stay zero.
+    fn add_cells(&self, cells: &mut Tensor, wider_layout: CellLayout, result: &Tensor) {
+        let Layout { plane_count, row_count, .. } = cells.get_layout();
+        cells.add_tensor(&result.gather_rows(plane_count, row_count, |element, plane| {
+            Some((plane, self.cell_layout.find_narrow_index(wider_layout, element)?))
+        }));
+    }
+}
+
+/// The result of the input layer.
+pub(super) struct Inputs {
+    /// `[w, i; b]`: element w of the cell in input plane i of block b.
+    pub cells: Shared,
+    /// `[j, i; b]`, for the input planes only.
+    pub permutations: Shared,
+    /// The slot of each submission of the concatenated groups.
+    pub slots: Vec<Slot>,
+    /// The submissions that do not decode. Their cells are zero.
+    pub invalid: BTreeSet<usize>,
+    /// The invalid submissions that could be valid with more holders, in ascending order.
+    pub unproven: Vec<usize>,
+    /// A coin that was drawn after the cells were fixed.
+    pub coin: Coin,
+}
+
+/// Returns the rows of `permutations`, `[j, i; b]`, that apply to `cells`.
+pub(super) fn select_input_planes(permutations: Shared, cells: &Shared) -> Shared {
+    permutations.map(|permutations| permutations.slice_rows(0..cells.get_layout().row_count))
+}
+
+/// Reshares `groups`, in the order that the transcript seeds, and the first stage's `permutations`, `[j, b; i]`.
+pub(super) async fn reshare_inputs<C: Channel>(
+    session: &mut Session<C>,
+    (grid, cell_layout, lanes): (Grid, CellLayout, Lanes),
+    groups: Vec<InputGroup>,
+    permutations: &Shared,
+) -> Result<Inputs, MpcError> {
+    let submission_count = groups.iter().map(|group| group.submission_count).sum();
+    let slots = grid.assign_slots(submission_count, session.get_transcript());
+    let (plane_count, block_lanes) = (grid.count_input_planes(submission_count), lanes.fit_columns(grid.block_count));
+    let (mut layouts, mut inputs, mut free_slots) = (Vec::new(), Vec::new(), &slots[..]);
+    for group in groups.into_iter().filter(|group| group.submission_count > 0) {
+        require_argument(group.lanes > 0, "the lanes of an input group must be positive")?;
+        let InputGroup { dealers, holders, submission_count: input_count, shares, refuted, nonces, .. } = group;
+        let (cell_layout, degree) =
+            (CellLayout::from_capacity(group.client_capacity), get_degree(group.threshold, group.lanes));
+        let layout = Layout::new([plane_count, grid.block_count, cell_layout.get_element_count()], group.lanes, degree);
+        let row_count = layout.get_tile_count();
+        let sharings = ClientSharings { holders, degree, input_count, row_count, shares, refuted };
+        inputs.push(ClientInputs { sharings, dealers, nonces });
+        layouts.push(GroupLayout {
+            layout,
+            cell_layout,
+            slots: free_slots.split_off(..input_count).unwrap_or_default(),
+        });
+    }
+    let create_requests = |groups: &[Shared<Vec<&[Fp]>>]| {
+        let sources = (groups.iter().zip(&layouts))
+            .map(|(shares, layout)| shares.as_ref().map(|shares| layout.arrange_shares(shares)));
+        sources.chain([permutations.clone()]).map(|source| Request::transpose(source, block_lanes)).collect()
+    };
+    let (mut layer, corrections) =
+        run_input_layer(session, Step::Input, inputs, lanes.product, create_requests).await?;
+
+    let (mut invalid, mut unproven, mut first_index) = (BTreeSet::new(), Vec::new(), 0);
+    for (correction, layout) in corrections.iter().zip(&layouts) {
+        invalid.extend(correction.invalid.iter().map(|index| first_index + index));
+        unproven.extend(correction.unproven.iter().map(|index| first_index + index));
+        first_index += layout.slots.len();
+    }
+    let shape = [cell_layout.get_element_count(), plane_count, grid.block_count];
+    let mut cells = Tensor::zeros(Layout::new(shape, block_lanes, get_degree(session.config.threshold, block_lanes)));
+    let cells = Shared::zip_all(layer.results.iter().map(Shared::as_ref)).map(|results| {
+        layouts.iter().zip(results).for_each(|(layout, result)| layout.add_cells(&mut cells, cell_layout, result));
         cells
-    }
-
-    /// Corrects the holders' shares, reshares them again and verifies that. Returns the input planes, each group's
-    /// number of kept cells, `[1, group; 1]`, and a coin.
-    pub async fn correct_cells<C: Channel>(
-        &mut self,
-        session: &mut Session<C>,
-    ) -> Result<(Tensor, Tensor, Coin), MpcError> {
-        self.sharings.correct_groups(session, self.grid.lanes).await?;
-        let mut requests = self.create_requests();
-        let cell_request_count = requests.len();
-        // Counting from the clients' sharings saves the exchange that would count from the input planes.
-        requests
-            .extend(self.groups.iter().zip(&self.sharings.groups).map(|(group, own)| group.request_keep_row_sum(own)));
-        let (mut results, check) = reshare_and_verify_degrees(session, Step::Input, requests).await?;
-        let (sums, coin) = (results.split_off(cell_request_count), check.coin);
-        check.finish(session, &[]).await?;
-        let get_count =
-            |_, _, group: usize| sums[group].get_share(0, 0, CellLayout::KEEP_INDEX % self.groups[group].layout.lanes);
-        let counts = Tensor::from_fn(Layout::new([1, sums.len(), 1], 1, self.threshold), get_count);
-        Ok((self.combine_cells(results), counts, coin))
-    }
-
-    /// Returns the slots of the submissions that do not decode, which are zero.
-    pub fn list_invalid_slots(&self) -> BTreeSet<Slot> {
-        let slots = Vec::from_iter(self.iter_slots());
-        self.sharings.invalid.iter().flatten().map(|&index| *slots[index]).collect()
-    }
-
-    /// Iterates over the slot of each submission.
-    fn iter_slots(&self) -> impl Iterator<Item = &Slot> {
-        self.groups.iter().flat_map(|group| &group.slots)
-    }
-
-    /// Returns the slots at which `opened`, `[challenge, i; b]`, is nonzero.
-    pub fn find_nonzero_slots(&self, opened: &OpenedTensor) -> BTreeSet<Slot> {
-        let is_nonzero =
-            |slot: &Slot| (0..CHALLENGE_COUNT).any(|index| opened.get_value(index, slot.plane, slot.block) != Fp::ZERO);
-        self.grid.iter_slots().filter(is_nonzero).collect()
-    }
-
-    /// Returns the submissions in `slots`.
-    pub fn list_submissions(&self, slots: &BTreeSet<Slot>) -> Vec<usize> {
-        self.iter_slots().zip(0..).filter(|(slot, _)| slots.contains(slot)).map(|(_, index)| index).collect()
-    }
+    });
+    let [permutations] = take_array(&mut layer.results);
+    let permutations = select_input_planes(permutations, &cells);
+    Ok(Inputs { cells, permutations, slots, invalid, unproven, coin: layer.coin })
 }

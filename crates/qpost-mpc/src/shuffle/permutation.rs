@@ -6,89 +6,111 @@
 
 use qpost_field::{Fp, find_roots_from_power_sums, invert_vandermonde};
 
-use crate::open::OpenedTensor;
-use crate::reshare::{Pipeline, take_array};
-use crate::{Layout, MpcError, Request, Step, Tensor};
+use super::grid::Grid;
+use crate::layer::{Request, Shared, open, run_layer};
+use crate::products::{Factors, LeftFactor, ProductChecks};
+use crate::{Channel, Lanes, Layout, MpcError, OpenedTensor, Session, Step, Tensor};
 
-/// The powers of the keys of one stage, which double in number with each exchange.
-pub(super) struct PowerTable {
-    /// Plane e - 1 holds the e-th powers. Each exchange transposes it, and it ends as `[e, b; i]`.
-    powers: Tensor,
-    /// The number of powers after each remaining exchange, last first.
-    remaining_counts: Vec<usize>,
-    /// `[1, b; e]` once the pipeline is complete, and empty until then.
-    power_sums: Tensor,
+/// Returns the number of powers before the first layer and after each one. It at most doubles.
+pub(crate) fn list_power_counts(block_size: usize, grid: Grid) -> Vec<usize> {
+    let layer_count = grid.block_size.max(grid.block_count).next_power_of_two().ilog2();
+    (0..=layer_count).rev().map(|shift| block_size.div_ceil(1 << shift)).collect()
 }
 
-/// Returns the number of powers after each exchange, last first.
-pub(crate) fn list_power_counts(block_size: usize) -> Vec<usize> {
-    std::iter::successors(Some(block_size), |count| Some(count.div_ceil(2))).take_while(|&count| count > 1).collect()
+/// Returns the factors of the next `count` powers. Plane e - 1 of `powers` holds the e-th.
+fn factor_next_powers(powers: &Tensor, count: usize) -> Factors {
+    let Layout { plane_count, row_count, .. } = powers.get_layout();
+    let highest = powers.gather_rows(1, row_count, |_, row| Some((plane_count - 1, row)));
+    let right = powers.gather_rows(count, row_count, |plane, row| Some((plane, row)));
+    Factors { left: LeftFactor::Diagonal(highest), right, addend: None }
 }
 
-impl PowerTable {
-    /// Requests the keys of `block_count` blocks of `block_size` positions. `block_size` is at least 2.
-    pub fn request_keys(block_size: usize, block_count: usize, lanes: usize) -> Request {
-        let is_transposed = list_power_counts(block_size).len().is_multiple_of(2);
-        Request::randomize(
-            if is_transposed { [1, block_count, block_size] } else { [1, block_size, block_count] },
-            lanes,
-        )
-    }
+fn concatenate_planes(first: &Tensor, second: &Tensor) -> Tensor {
+    let layout = first.get_layout();
+    let mut planes =
+        Tensor::zeros(Layout { plane_count: layout.plane_count + second.get_layout().plane_count, ..layout });
+    planes.write_block(0, 0, first);
+    planes.write_block(layout.plane_count, 0, second);
+    planes
+}
 
-    /// Starts from the result of [`Self::request_keys`].
-    pub fn new(keys: Tensor, block_size: usize) -> Self {
-        Self { power_sums: keys.slice_rows(0..0), powers: keys, remaining_counts: list_power_counts(block_size) }
-    }
-
-    /// Returns the power sums of each block. The pipeline must be complete.
-    pub fn get_power_sums(&self) -> &Tensor {
-        &self.power_sums
-    }
-
-    /// Returns the permutation matrices, `[j, b; i]`, given the opened power sums.
-    pub fn compute_permutations(self, power_sums: &OpenedTensor) -> Result<Tensor, MpcError> {
-        let layout = self.powers.get_layout();
-        let Layout { plane_count: block_size, row_count: block_count, .. } = layout;
-        let (tile_count, mut permutations) = (layout.get_tile_count(), Tensor::zeros(layout));
-        // The inverses of all blocks together would take 100 MB at 50,000 cells.
-        for block in 0..block_count {
-            let keys = find_roots_from_power_sums(&power_sums.get_row(0, block));
-            let inverse = invert_vandermonde(&keys.ok_or(MpcError::DegenerateRandomness(Step::PowerSums))?);
-            for tile in 0..tile_count {
-                // The constant polynomial 1 shares the zeroth powers.
-                let higher_powers = (1..block_size).map(|exponent| self.powers.get_share(tile, exponent - 1, block));
-                let powers: Vec<Fp> = [Fp::ONE].into_iter().chain(higher_powers).collect();
-                for (output_position, share) in inverse.multiply_vector(&powers).into_iter().enumerate() {
-                    permutations.get_plane_mut(tile, output_position)[block] = share;
-                }
+/// Returns the verified powers of each stage's keys, `[e - 1, i; b]`. Each layer that extends a table transposes it.
+async fn compute_powers<C: Channel>(
+    session: &mut Session<C>,
+    grid: Grid,
+    lanes: Lanes,
+) -> Result<[Shared; 2], MpcError> {
+    let stages = [(grid.block_size, grid.block_count), (grid.block_count, grid.block_size)];
+    let request_keys = |(block_size, block_count): (usize, usize)| {
+        let is_transposed = !block_size.next_power_of_two().ilog2().is_multiple_of(2);
+        let shape = if is_transposed { [1, block_count, block_size] } else { [1, block_size, block_count] };
+        Request::randomize(shape, lanes.fit_columns(shape[2]))
+    };
+    let mut tables = run_layer(session, Step::Powers, stages.map(request_keys)).await?;
+    let mut checks = ProductChecks::new(lanes);
+    let [first_counts, second_counts] = stages.map(|(block_size, _)| list_power_counts(block_size, grid));
+    for counts in first_counts.into_iter().zip(second_counts).skip(1) {
+        let (mut products, mut requests, mut extended) = (Vec::new(), Vec::new(), Vec::new());
+        for (table, count) in tables.iter_mut().zip(<[usize; 2]>::from(counts)) {
+            let Layout { plane_count, row_count, .. } = table.get_layout();
+            if count > plane_count {
+                let factors = table.as_ref().map(|powers| factor_next_powers(powers, count - plane_count));
+                products.push((factors, lanes.fit_columns(row_count)));
+                requests.push(Request::transpose(table.clone(), lanes.fit_columns(row_count)));
+                extended.push(table);
             }
         }
-        Ok(permutations)
+        let mut higher = checks.run_layer(session, Step::Powers, products, requests).await?;
+        let lower = higher.split_off(extended.len());
+        for (table, (lower, higher)) in extended.into_iter().zip(lower.into_iter().zip(higher)) {
+            *table = lower.zip(higher).map(|(lower, higher)| concatenate_planes(&lower, &higher));
+        }
     }
+    checks.verify_all(session).await?;
+    Ok(tables)
 }
 
-impl Pipeline for PowerTable {
-    fn create_requests(&mut self) -> Vec<Request> {
-        let Some(power_count) = self.remaining_counts.pop() else { return Vec::new() };
-        let source = self.powers.get_layout();
-        let layout = Layout { plane_count: power_count, degree: 2 * source.degree, ..source };
-        let products = Tensor::from_fn(layout, |tile, plane, row| {
-            let get_power = |exponent: usize| {
-                exponent.checked_sub(1).map_or(Fp::ONE, |plane| self.powers.get_share(tile, plane, row))
-            };
-            let exponent = plane + 1;
-            get_power(exponent / 2) * get_power(exponent.div_ceil(2))
-        });
-        let sums = self.remaining_counts.is_empty().then(|| products.sum_rows().swap_planes_and_rows());
-        [products].into_iter().chain(sums).map(|tensor| Request::transpose(tensor, layout.lanes)).collect()
-    }
-
-    fn accept_results(&mut self, mut results: Vec<Tensor>) {
-        if self.remaining_counts.is_empty() {
-            [self.power_sums] = take_array(&mut results);
+/// Returns the permutation matrices `[j, b; i]`, from `powers`, `[e - 1, b; i]`, and the sorted `keys` of each block.
+fn compute_matrices(powers: &Tensor, keys: &[Vec<Fp>]) -> Tensor {
+    let layout = powers.get_layout();
+    let mut permutations = Tensor::zeros(layout);
+    // The inverses of all blocks together would take 100 MB at 50,000 cells.
+    for (block, inverse) in keys.iter().map(|keys| invert_vandermonde(keys)).enumerate() {
+        for tile in 0..layout.get_tile_count() {
+            // The constant polynomial 1 shares the zeroth powers.
+            let higher_powers = (1..layout.plane_count).map(|exponent| powers.get_share(tile, exponent - 1, block));
+            let column: Vec<Fp> = [Fp::ONE].into_iter().chain(higher_powers).collect();
+            for (output_position, share) in inverse.multiply_vector(&column).into_iter().enumerate() {
+                permutations.get_plane_mut(tile, output_position)[block] = share;
+            }
         }
-        [self.powers] = take_array(&mut results);
     }
+    permutations
+}
+
+/// Returns the permutations that sort the keys whose `powers` have the `power_sums`, `[e - 1, 1; b]`.
+fn sort_keys(powers: Shared, power_sums: &OpenedTensor) -> Result<Shared, MpcError> {
+    let Layout { plane_count: block_size, row_count: block_count, .. } = powers.get_layout();
+    let find_keys = |block| {
+        find_roots_from_power_sums(&Vec::from_iter((0..block_size).map(|plane| power_sums.get_value(plane, 0, block))))
+    };
+    let keys: Option<Vec<_>> = (0..block_count).map(find_keys).collect();
+    let keys = keys.ok_or(MpcError::DegenerateRandomness(Step::PowerSums))?;
+    Ok(powers.map(|powers| compute_matrices(&powers, &keys)))
+}
+
+/// Returns the verified permutations of the first stage, `[j, b; i]`, and of the second, `[m, j; b]`.
+pub(super) async fn generate_permutations<C: Channel>(
+    session: &mut Session<C>,
+    grid: Grid,
+    lanes: Lanes,
+) -> Result<[Shared; 2], MpcError> {
+    let tables = compute_powers(session, grid, lanes).await?;
+    let sums = tables.each_ref().map(|powers| powers.as_ref().map(Tensor::sum_rows));
+    let [first_sums, second_sums] = open(session, Step::PowerSums, sums.each_ref()).await?;
+    let requests = tables.map(|powers| lanes.request_factor(powers));
+    let [first_powers, second_powers] = run_layer(session, Step::Permutations, requests).await?;
+    Ok([sort_keys(first_powers, &first_sums)?, sort_keys(second_powers, &second_sums)?])
 }
 
 #[cfg(test)]
@@ -99,32 +121,24 @@ mod tests {
 
     use super::*;
     use crate::memory::MemoryNetwork;
-    use crate::reshare::run_pipelines;
-    use crate::{open, reshare, reshare_and_verify};
 
     #[tokio::test(start_paused = true)]
     async fn generates_every_permutation_equally_often() {
-        let (servers, block_size, block_count, lanes): (ServerSet, _, _, _) =
-            ((0..10).map(ServerId).collect(), 4, 2400, 2);
-        let mut results = MemoryNetwork::new(1)
-            .run_attempt(&servers, ServerId(0), 2, async |session| {
-                let request = PowerTable::request_keys(block_size, block_count, lanes);
-                let [keys] = reshare(session, Step::Input, [request]).await?;
-                let mut powers = PowerTable::new(keys, block_size);
-                run_pipelines(session, Step::Powers, &mut [&mut powers]).await?;
-                let [sums] = open(session, Step::PowerSums, [powers.get_power_sums()]).await?;
-                let request = Request::transpose(powers.compute_permutations(&sums)?, lanes);
-                let [matrices] = reshare_and_verify(session, Step::Permutations, [request]).await?;
-                open(session, Step::KeepBits, [&matrices]).await
-            })
-            .await;
-        let [matrices] = results.pop_first().unwrap().1.unwrap();
-
-        let mut counts: BTreeMap<Vec<Vec<u32>>, u32> = BTreeMap::new();
-        for block in 0..block_count {
-            let get_row =
-                |output| (0..block_size).map(|input| matrices.get_value(output, input, block).value()).collect();
-            *counts.entry((0..block_size).map(get_row).collect()).or_default() += 1;
+        let (servers, grid): (ServerSet, _) =
+            ((0..10).map(ServerId).collect(), Grid { block_size: 48, block_count: 4 });
+        let (mut network, mut counts) = (MemoryNetwork::new(1), BTreeMap::<Vec<Vec<u32>>, u32>::new());
+        for _ in 0..50 {
+            let protocol = async |session: &mut Session<_>| {
+                let [_, second] =
+                    generate_permutations(session, grid, Lanes { product: 2, check: 1, mailbox: 1 }).await?;
+                open(session, Step::PowerSums, [&second]).await
+            };
+            let mut results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;
+            let [matrices] = results.pop_first().unwrap().1.unwrap();
+            for block in 0..grid.block_size {
+                let get_row = |output| matrices.get_row(output, block).into_iter().map(Fp::value).collect();
+                *counts.entry((0..grid.block_count).map(get_row).collect()).or_default() += 1;
+            }
         }
         for mut rows in counts.keys().cloned() {
             rows.sort();

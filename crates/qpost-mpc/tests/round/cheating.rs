@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qpost_field::{Fp, decode_elements, get_party_point};
+use qpost_field::Fp;
 use qpost_mpc::memory::{Action, MemoryNetwork, share_tensor};
 use qpost_mpc::{Layout, MpcError, Request, Step, Tensor, open, reshare, reshare_and_verify};
 use qpost_protocol::parameters::CellLayout;
@@ -15,26 +15,15 @@ use crate::world::*;
 /// Runs a round that has an inconsistent, a correctable and an invalid submission, so that it uses every step.
 /// Returns whether it committed, in which case the result was verified.
 async fn run_round_with_rejections(world: &mut World) -> bool {
-    let mut messages = world.create_messages(6, 6);
+    let messages = world.create_messages(6, 6);
     let mut cells = world.build_cells(&messages);
-    cells[0][CellLayout::KEEP_INDEX] = Fp::new(2);
+    cells[0][CellLayout::FLAG_INDEX] = Fp::new(2);
     let mut group = world.share_with_all(&cells);
     group.shares.values_mut().for_each(|shares| shares[1][0] = Fp::random(&mut world.rng));
     group.shares.get_mut(&get_server(9)).expect("the server is a dealer")[2][0] += Fp::ONE;
-    (messages[0].recipient, messages[1].recipient) = (None, None);
-
-    let sealed = get_successes(world.run_shuffle(&[group]).await);
-    assert!(sealed.values().all(|own| own.rejected == [0, 1]));
-    if sealed.is_empty() {
-        return false;
-    }
-    let published = get_successes(world.run_publish(&sealed, &ServerSet::default()).await);
-    // Fewer servers cannot reconstruct the mailboxes, and the ledger would not commit.
-    let is_committed = published.len() > world.threshold + world.lanes;
-    if is_committed {
-        world.commit_round(published, &messages);
-    }
-    is_committed
+    let results = world.run_shuffle(&[group]).await;
+    assert!(results.values().flatten().all(|(_, rejections)| rejections.invalid == [0, 1]));
+    !world.try_commit_round(results, &messages[2..]).is_empty()
 }
 
 #[tokio::test(start_paused = true)]
@@ -43,19 +32,7 @@ async fn corrupting_any_step_never_yields_a_wrong_result() {
     assert!(run_round_with_rejections(&mut world).await);
     assert_eq!(world.network.take_evidence(), []);
     let steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
-    let unused_steps: Vec<Step> = Step::ALL.iter().copied().filter(|step| !steps.contains(step)).collect();
-    assert_eq!(
-        unused_steps,
-        [
-            Step::Broadcast,
-            Step::PollDigits,
-            Step::PollReplies,
-            Step::Digests,
-            Step::DealerSyndromes,
-            Step::Audit,
-            Step::Abort
-        ]
-    );
+    assert!([Step::InputErrors, Step::Discard, Step::ProductErrors].iter().all(|step| steps.contains(step)));
 
     let mut outcomes = BTreeSet::new();
     for step in steps {
@@ -106,33 +83,6 @@ async fn detects_a_well_formed_dealing_of_a_wrong_product() {
     }
 }
 
-/// The syndromes of the last reshare are opened without a factor, together with its degree check.
-#[tokio::test(start_paused = true)]
-async fn wrong_value_in_the_last_reshare_fails_the_publication_and_is_located() {
-    let (mut world, cheater) = (World::new(20, 4, 4), get_server(3));
-    let sealed = unwrap_results(world.run_shuffle(&[]).await);
-    // Adding a polynomial that is zero at the seeded receivers keeps the dealing well-formed, and changes its secrets.
-    let seeded_points: Vec<Fp> = create_servers(4..8).iter().map(|id| get_party_point(id.0)).collect();
-    world.network.set_interceptor(move |envelope| {
-        if (envelope.step, envelope.sender) == (Step::Results, cheater) && envelope.payload.len() > 100 {
-            // The polynomial is also zero at the cheater, whose message to itself bypasses the network.
-            let point = get_party_point(envelope.receiver.0);
-            let error =
-                seeded_points.iter().fold(point - get_party_point(cheater.0), |all, &root| all * (point - root));
-            // The last three shares are those of the masks, and the one before them is of a mailbox.
-            let index = envelope.payload.len() - 16;
-            if error != Fp::ZERO {
-                let share = decode_elements(&envelope.payload[index..][..4]).unwrap()[0] + error;
-                envelope.payload[index..][..4].copy_from_slice(&share.value().to_le_bytes());
-            }
-        }
-        Action::Deliver
-    });
-    let results = world.run_publish(&sealed, &ServerSet::default()).await;
-    assert!(results.values().all(|result| result.as_ref().err() == Some(&MpcError::NonzeroSyndrome)));
-    assert_eq!(world.take_accused(&ServerSet::default()), ServerSet::from_iter([cheater]));
-}
-
 #[tokio::test(start_paused = true)]
 async fn an_opening_corrects_wrong_shares() {
     let (servers, layout) = (create_servers(0..15), Layout::new([2, 3, 5], 2, 4));
@@ -146,7 +96,7 @@ async fn an_opening_corrects_wrong_shares() {
     let results = network
         .run_attempt(&servers, get_server(0), 3, async |session| {
             let own_shares = &shares[&session.get_config().own_id];
-            let [opened] = open(session, Step::KeepBits, [own_shares]).await?;
+            let [opened] = open(session, Step::PowerSums, [own_shares]).await?;
             Ok(opened.get_value(1, 2, 4))
         })
         .await;
@@ -157,15 +107,13 @@ async fn an_opening_corrects_wrong_shares() {
 async fn a_server_with_a_wrong_share_does_not_return_it() {
     let mut world = World::new(20, 4, 3);
     world.network.set_interceptor(|envelope| {
-        if (envelope.step, envelope.sender, envelope.receiver) == (Step::Results, get_server(1), get_server(12)) {
-            // The first share after the header and the mask is of a body, which nothing but the degree check covers.
-            let first_share_index = 19;
-            envelope.payload[first_share_index] ^= 1;
+        let is_affected = envelope.receiver == get_server(12) && create_servers([1, 6, 14]).contains(envelope.sender);
+        if envelope.step == Step::SecondStage && is_affected && envelope.payload.len() > 1000 {
+            let index = envelope.payload.len() - 1000;
+            envelope.payload[index] ^= 1;
         }
         Action::Deliver
     });
-    let sealed = unwrap_results(world.run_shuffle(&[]).await);
-    let mut results = world.run_publish(&sealed, &ServerSet::default()).await;
-    assert_eq!(results.remove(&get_server(12)).unwrap().err(), Some(MpcError::InconsistentShares(Step::DegreeCheck)));
-    world.commit_round(unwrap_results(results), &[]);
+    let results = world.run_shuffle(&[]).await;
+    assert_eq!(world.try_commit_round(results, &[]), world.servers.difference(&create_servers([12])));
 }

@@ -1,7 +1,11 @@
 //! Rounds without faults.
 
-use qpost_mpc::{MpcError, ShuffledShares};
-use qpost_protocol::ServerSet;
+use std::collections::BTreeMap;
+
+use qpost_field::{Elements, Fp};
+use qpost_mpc::memory::share_tensor;
+use qpost_mpc::{Lanes, Layout, MpcError, RowEncoder, complete_sealed_round, decode_rows};
+use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode};
 
 use crate::world::*;
@@ -16,15 +20,31 @@ async fn delivers_at_each_network_size() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pads_each_count_to_the_next_whole_row() {
+async fn publishes_each_count_in_each_code() {
     let mut world = World::new(15, 9, 2);
-    world.run_round(0, 0).await;
-    for real_count in [0, 1, 15, 16, 17, 32] {
-        world.run_round(33, real_count).await;
+    for (count, code) in [0, 1, 11, 12, 13, 25, 3, 7, 24].into_iter().zip(Code::iter_codes()) {
+        world.code = code;
+        world.run_round(count, count / 2).await;
     }
-    for column_count in [4, 8, 32, 128] {
-        world.parameters.column_count = column_count;
-        world.run_round(9, 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_decode_despite_threshold_wrong_senders_and_never_from_fewer_than_a_quorum() {
+    let mut world = World::new(20, 9, 2);
+    let messages = world.create_messages(30, 9);
+    let group = world.share_messages(&messages);
+    let shuffled = unwrap_results(world.run_shuffle(&[group]).await);
+    let (layout, code) = (shuffled[&get_server(0)].0.body_layout, world.code);
+    let encode_shares = |(id, (own, _)): (_, Shuffled)| {
+        (id, RowEncoder::new(layout, own.shares.unwrap().bodies, code).unwrap().encode_shares(get_server(7)))
+    };
+    let mut received: BTreeMap<_, _> = shuffled.into_iter().map(encode_shares).collect();
+    let expected = decode_rows(layout, code, &received, 4, &mut world.rng).unwrap();
+    received.values_mut().take(4).zip(0..).for_each(|(shares, index)| shares[100 * index] += Fp::ONE);
+    while !received.is_empty() {
+        let has_quorum = received.len() > layout.degree + 2 * 4;
+        assert!(decode_rows(layout, code, &received, 4, &mut world.rng) == has_quorum.then(|| expected.clone()));
+        received.pop_last();
     }
 }
 
@@ -38,39 +58,59 @@ async fn merges_groups_with_different_dealers_and_lanes() {
         world.share_cells(&[], &create_servers(0..1), 1),
         world.share_cells(&cells[7..], &create_servers(0..18), 6),
     ];
-    let sealed = unwrap_results(world.run_shuffle(&groups).await);
-    world.finish_round(&sealed, &messages).await;
+    let shuffled = unwrap_results(world.run_shuffle(&groups).await);
+    world.commit_round(&shuffled, &messages);
 }
 
 #[tokio::test(start_paused = true)]
 async fn follows_changes_of_membership_lanes_threshold_and_capacity() {
     let mut world = World::new(20, 30, 4);
-    for (round, (lanes, threshold, capacity)) in (1..).zip([(1, 4, 30), (3, 4, 55), (2, 5, 55), (4, 4, 70)]) {
-        let messages = world.create_messages(20, 12);
-        let group = world.share_messages(&messages);
-        let sealed = unwrap_results(world.run_shuffle(&[group]).await);
+    for (round, (lanes, threshold, capacity)) in (0..).zip([(3, 4, 30), (1, 4, 30), (3, 4, 55), (2, 5, 55), (4, 4, 70)])
+    {
         world.servers = create_servers(5 * round..5 * round + 20);
-        (world.lanes, world.threshold, world.parameters.client_capacity) = (lanes, threshold, capacity);
-        world.finish_round(&sealed, &messages).await;
+        world.lanes = Lanes { product: lanes, check: lanes.min(2), mailbox: lanes };
+        (world.threshold, world.parameters.client_capacity) = (threshold, capacity);
+        world.run_round(20, 12).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeats_a_publication_with_the_same_rows() {
+async fn completes_a_round_that_the_first_release_sealed_with_the_same_rows_each_time() {
     let mut world = World::new(20, 30, 5);
     world.run_round(10, 10).await;
-    let messages = world.create_messages(30, 20);
-    let group = world.share_messages(&messages);
-    let mut sealed = unwrap_results(world.run_shuffle(&[group]).await);
-    let first = unwrap_results(world.run_publish(&sealed, &ServerSet::default()).await);
-
-    for own in sealed.values_mut() {
-        own.shares = decode::<ShuffledShares>(&encode(&own.shares)).unwrap();
+    let (messages, cell_layout) = (world.create_messages(24, 20), world.parameters.get_cell_layout());
+    // 6 blocks of 4 cells, with 2 lanes and threshold 4. Block j rotates its cells by j.
+    let (cells, layout, holders) =
+        (world.build_cells(&messages), (6usize, 4usize, cell_layout, 2usize, 4usize), world.servers.clone());
+    let [cell_shares, permutation_shares] = [[cell_layout.get_element_count(), 4, 6], [4, 6, 4]].map(|shape| {
+        share_tensor(Layout::new(shape, 2, 5), &holders, &mut world.rng, |plane, row, column| match shape {
+            [4, ..] => Fp::new((plane == (column + row) % 4).into()),
+            _ => cells[6 * row + column][plane],
+        })
+    });
+    let (create_destination, mut all_bodies) = (world.build_destination_factory(), Vec::new());
+    for (servers, lanes) in [(0..20, 3), (3..21, 1)] {
+        let (servers, lanes) = (create_servers(servers), Lanes { product: lanes, check: 1, mailbox: lanes });
+        let results = world.network.run_attempt(&servers, get_server(3), 4, async |session| {
+            let own_id = session.get_config().own_id;
+            let shares = cell_shares.get(&own_id).map(|cells| {
+                let tensors = [
+                    Elements::default(),
+                    cells.clone().into_elements(),
+                    permutation_shares[&own_id].clone().into_elements(),
+                ];
+                decode(&encode(&(layout, tensors))).unwrap()
+            });
+            let sealed = (decode(&encode(&layout)).unwrap(), holders.clone(), shares);
+            Ok((complete_sealed_round(session, lanes, sealed, create_destination(own_id)).await?, Default::default()))
+        });
+        let shuffled = unwrap_results(results.await);
+        all_bodies.push(world.decode_bodies(&shuffled));
+        if let [first, second] = &all_bodies[..] {
+            assert!(first == second);
+            assert_eq!(world.commit_round(&shuffled, &messages)[..3], [0, 13, 26]);
+        }
     }
-    (world.servers, world.lanes) = (create_servers(3..21), 1);
-    let second = unwrap_results(world.run_publish(&sealed, &create_servers([3, 10])).await);
-    assert!(world.decode_rows(&first) == world.decode_rows(&second));
-    world.commit_round(second, &messages);
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,7 +118,7 @@ async fn a_seed_fixes_the_transcript() {
     let mut transcripts = Vec::new();
     for seed in [6, 6, 7] {
         let results = World::new(10, 4, seed).run_shuffle(&[]).await;
-        transcripts.push(unwrap_results(results)[&get_server(0)].transcript);
+        transcripts.push(unwrap_results(results)[&get_server(0)].0.transcript);
     }
     assert_eq!(transcripts[0], transcripts[1]);
     assert_ne!(transcripts[0], transcripts[2]);
@@ -92,5 +132,5 @@ async fn a_server_with_invalid_arguments_leaves_alone() {
     group.shares.get_mut(&get_server(9)).unwrap()[2].pop();
     let mut results = world.run_shuffle(&[group]).await;
     assert!(matches!(results.remove(&get_server(9)), Some(Err(MpcError::InvalidArgument(_)))));
-    world.finish_round(&unwrap_results(results), &messages).await;
+    world.commit_round(&unwrap_results(results), &messages);
 }

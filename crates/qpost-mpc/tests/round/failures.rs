@@ -33,8 +33,8 @@ async fn assert_delivery_despite(action: Action) {
         let has_failed = schedule_failure(&mut world, create_servers([1, 6]), message_index, action);
         let messages = world.create_messages(4, 3);
         let group = world.share_messages(&messages);
-        let sealed = unwrap_results(world.run_shuffle(&[group]).await);
-        world.finish_round(&sealed, &messages).await;
+        let shuffled = unwrap_results(world.run_shuffle(&[group]).await);
+        world.commit_round(&shuffled, &messages);
         if !has_failed.load(Ordering::Relaxed) {
             return assert!(message_index > 200, "the failures covered the whole round");
         }
@@ -60,20 +60,27 @@ async fn a_failed_leader_aborts_the_attempt_and_a_retry_succeeds() {
         let groups = [world.share_messages(&messages)];
         assert!(get_successes(world.run_shuffle(&groups).await).is_empty());
         world.servers.remove(get_server(0));
-        let sealed = unwrap_results(world.run_shuffle(&groups).await);
-        world.finish_round(&sealed, &messages).await;
+        let shuffled = unwrap_results(world.run_shuffle(&groups).await);
+        world.commit_round(&shuffled, &messages);
     }
 }
 
 /// Returns the results and the virtual duration of a shuffle among 20 servers.
-async fn time_shuffle(victims: ServerSet, action: Action) -> (Results<qpost_mpc::Shuffled>, std::time::Duration) {
+async fn time_shuffle(victims: ServerSet, action: Action) -> (Results<Shuffled>, std::time::Duration) {
     let (mut world, start) = (World::new(20, 4, 1), Instant::now());
     schedule_failure(&mut world, victims.clone(), 30, action);
-    let (leader, parameters) = (get_server(0), world.parameters);
+    let (leader, create_destination) = (get_server(0), world.build_destination_factory());
     let results = (world.network)
         .run_attempt(&world.servers, leader, world.threshold, async |session| {
             Ok((
-                qpost_mpc::shuffle_cells(session, &parameters, world.lanes, Vec::new(), 0, None).await,
+                qpost_mpc::shuffle_cells(
+                    session,
+                    world.lanes,
+                    Vec::new(),
+                    None,
+                    create_destination(session.get_config().own_id),
+                )
+                .await,
                 start.elapsed(),
             ))
         })
@@ -113,10 +120,8 @@ async fn a_slow_sender_or_a_broken_link_excludes_one_server_at_most() {
         });
         let messages = world.create_messages(9, 9);
         let group = world.share_messages(&messages);
-        let sealed = get_successes(world.run_shuffle(&[group]).await);
-        let published = get_successes(world.run_publish(&sealed, &ServerSet::default()).await);
-        assert!(sealed.len() >= 19 && published.len() >= 19);
-        world.commit_round(published, &messages);
+        let results = world.run_shuffle(&[group]).await;
+        assert!(world.try_commit_round(results, &messages).len() >= 19);
     }
 }
 

@@ -12,17 +12,14 @@ use rand_chacha::ChaCha20Rng;
 use crate::world::*;
 
 /// Each step that deals, and the first step that must not follow its corruption, since it reveals something.
-const DEALING_STEPS: [(Step, Option<Step>); 10] = [
-    (Step::Input, Some(Step::Validation)),
-    (Step::Count, Some(Step::Validation)),
-    (Step::Powers, Some(Step::KeepBits)),
-    (Step::Permutations, Some(Step::KeepBits)),
-    (Step::FirstStage, Some(Step::KeepBits)),
-    (Step::SecondStage, Some(Step::KeepBits)),
-    (Step::Selection, Some(Step::Results)),
-    (Step::KeptAddresses, Some(Step::Results)),
-    (Step::Addresses, Some(Step::Results)),
-    (Step::Results, None),
+const DEALING_STEPS: [(Step, Option<Step>); 7] = [
+    (Step::Powers, Some(Step::PowerSums)),
+    (Step::ProductCheck, Some(Step::ProductErrors)),
+    (Step::Permutations, Some(Step::Input)),
+    (Step::Input, Some(Step::FirstStage)),
+    (Step::FirstStage, Some(Step::Validation)),
+    (Step::SecondStage, Some(Step::Mailboxes)),
+    (Step::Mailboxes, None),
 ];
 
 /// Runs a round in which `cheaters` corrupt their dealings of `step` for `victims`. Returns the world, and
@@ -37,15 +34,8 @@ async fn run_corrupted_round(step: Step, cheaters: &ServerSet, victims: &ServerS
     });
     let messages = world.create_messages(6, 3);
     let group = world.share_messages(&messages);
-    let sealed = get_successes(world.run_shuffle(&[group]).await);
-    if sealed.is_empty() {
-        return (world, ServerSet::default());
-    }
-    let published = get_successes(world.run_publish(&sealed, &ServerSet::default()).await);
-    let holders: ServerSet = published.keys().copied().collect();
-    if !holders.is_empty() {
-        world.commit_round(published, &messages);
-    }
+    let results = world.run_shuffle(&[group]).await;
+    let holders = world.try_commit_round(results, &messages);
     (world, holders)
 }
 

@@ -4,32 +4,31 @@ use std::collections::BTreeSet;
 
 use qpost_mpc::memory::Action;
 use qpost_mpc::{MpcError, Step};
-use qpost_protocol::ServerSet;
 
 use crate::world::*;
 
 #[tokio::test(start_paused = true)]
-async fn prepared_shuffle_delivers_fewer_submissions_among_fewer_servers() {
+async fn prepared_shuffle_and_its_retry_deliver_among_other_servers_with_other_lanes() {
     let mut world = World::new(20, 40, 1);
     let preparations = get_successes(world.run_preparation(40).await);
     assert_eq!(preparations.len(), 20);
-    world.servers = create_servers(1..20);
+    (world.servers, world.lanes.product) = (create_servers(4..24), 2);
     world.network.set_interceptor(|envelope| {
         assert!(![Step::Powers, Step::PowerSums, Step::Permutations].contains(&envelope.step));
         Action::Deliver
     });
     let messages = world.create_messages(38, 20);
     let group = world.share_messages(&messages);
-    let sealed = get_successes(world.run_prepared_shuffle(&[group], preparations).await);
-    let published = get_successes(world.run_publish(&sealed, &ServerSet::default()).await);
-    assert_eq!(published.len(), 19);
-    world.commit_round(published, &messages);
+    let groups = [group];
+    unwrap_results(world.run_prepared_shuffle(&groups, &preparations).await);
+    let results = world.run_prepared_shuffle(&groups, &preparations).await;
+    assert_eq!(world.try_commit_round(results, &messages), world.servers);
 }
 
 #[tokio::test(start_paused = true)]
 async fn wrong_dealing_fails_the_preparation_and_is_located() {
     let cheaters = create_servers(1..5);
-    for step in [Step::Padding, Step::Powers, Step::Permutations] {
+    for step in [Step::Powers, Step::ProductCheck, Step::Permutations] {
         let (mut world, senders) = (World::new(20, 40, 1), cheaters.clone());
         world.network.set_interceptor(move |envelope| {
             if envelope.step == step && senders.contains(envelope.sender) {
@@ -48,7 +47,7 @@ async fn shuffle_refuses_a_preparation_that_is_too_small() {
     let preparations = get_successes(world.run_preparation(10).await);
     let messages = world.create_messages(80, 1);
     let group = world.share_messages(&messages);
-    let results = world.run_prepared_shuffle(&[group], preparations).await;
+    let results = world.run_prepared_shuffle(&[group], &preparations).await;
     assert!(results.values().all(|result| matches!(result, Err(MpcError::InvalidArgument(_)))));
 }
 
@@ -59,18 +58,7 @@ async fn holders_of_different_preparations_open_nothing() {
     preparations.extend(get_successes(world.run_preparation(40).await).into_iter().take(10));
     let messages = world.create_messages(40, 1);
     let group = world.share_messages(&messages);
-    assert!(get_successes(world.run_prepared_shuffle(&[group], preparations).await).is_empty());
+    assert!(get_successes(world.run_prepared_shuffle(&[group], &preparations).await).is_empty());
     let steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
     assert!(!steps.contains(&Step::Validation));
-}
-
-#[tokio::test(start_paused = true)]
-async fn preparation_is_unusable_if_two_attempts_could_both_verify() {
-    // With one lane and t = 2, a product quorum is 7. Two of them share only the cheaters among 12 servers.
-    for (server_count, is_usable) in [(11, true), (12, false)] {
-        let mut world = World::new(server_count, 4, 1);
-        world.lanes = 1;
-        let (_, preparation) = get_successes(world.run_preparation(4).await).pop_first().unwrap();
-        assert_eq!(preparation.is_usable(&world.parameters, world.threshold, 1, 4), is_usable);
-    }
 }

@@ -26,7 +26,7 @@ async fn reshare_planes(network: &mut MemoryNetwork, cheaters: &ServerSet, wrong
             source.get_plane_mut(0, wrong_plane)[0] += Fp::ONE;
         }
         let [result] = reshare_and_verify(session, Step::FirstStage, [Request::transpose(source, 1)]).await?;
-        let [opened] = open(session, Step::KeepBits, [&result]).await?;
+        let [opened] = open(session, Step::PowerSums, [&result]).await?;
         Ok((0..PLANE_COUNT).all(|plane| opened.get_value(plane, 0, 0) == Fp::new(plane as u32)))
     });
     results.await

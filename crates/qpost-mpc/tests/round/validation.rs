@@ -1,17 +1,16 @@
 //! Invalid submissions, and dealers that lie about valid ones.
 
 use qpost_field::Fp;
-use qpost_mpc::MpcError;
 use qpost_protocol::parameters::CellLayout;
 
 use crate::world::*;
 
 /// Asserts that exactly the submissions `expected` are rejected, and that all others are delivered.
 async fn assert_rejections(world: &mut World, groups: &[SharedGroup], mut messages: Vec<Message>, expected: &[usize]) {
-    let sealed = unwrap_results(world.run_shuffle(groups).await);
-    assert!(sealed.values().all(|own| own.rejected == expected));
-    expected.iter().for_each(|&index| messages[index].recipient = None);
-    world.finish_round(&sealed, &messages).await;
+    let shuffled = unwrap_results(world.run_shuffle(groups).await);
+    assert!(shuffled.values().all(|(_, rejections)| rejections.invalid == expected));
+    expected.iter().rev().for_each(|&index| _ = messages.remove(index));
+    world.commit_round(&shuffled, &messages);
 }
 
 fn randomize_sharing(world: &mut World, group: &mut SharedGroup, submission: usize, row: usize) {
@@ -28,7 +27,7 @@ async fn rejects_each_kind_of_invalid_cell() {
     let mut world = World::new(20, 4, 1);
     let messages = world.create_messages(90, 50);
     let mut cells = world.build_cells(&messages);
-    // The keep bit, then u and v of two elements each.
+    // The flag, then u and v of two elements each.
     let invalid_controls = [
         [2, 1, 1, 1, 1],
         [1, 0, 0, 0, 0],
@@ -39,7 +38,7 @@ async fn rejects_each_kind_of_invalid_cell() {
         [0, 0, 0, 1, Fp::MODULUS - 1],
     ];
     for (index, controls) in invalid_controls.into_iter().enumerate() {
-        cells[10 * index][CellLayout::KEEP_INDEX..].copy_from_slice(&controls.map(Fp::new));
+        cells[10 * index][CellLayout::FLAG_INDEX..].copy_from_slice(&controls.map(Fp::new));
     }
     let mut group = world.share_with_all(&cells);
     randomize_sharing(&mut world, &mut group, 5, 0);
@@ -71,13 +70,13 @@ async fn rejects_the_cell_when_the_dealers_have_no_surplus() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn aborts_instead_of_rejecting_many_cells_that_dealers_may_have_altered() {
+async fn cells_that_dealers_may_have_altered_stay_pending() {
     let mut world = World::new(20, 9, 4);
     let messages = world.create_messages(30, 30);
     let mut group = world.share_cells(&world.build_cells(&messages), &create_servers(0..14), 6);
     corrupt_shares(&mut group, 4, 0..4);
     for result in world.run_shuffle(&[group]).await.into_values() {
-        assert_eq!(result.err(), Some(MpcError::TooManyRejections { rejected_count: 4, limit: 3 }));
+        assert_eq!(result.unwrap().1.unproven, [0, 1, 2, 3]);
     }
 }
 
@@ -86,7 +85,7 @@ async fn any_number_of_certainly_invalid_cells_harms_only_their_clients() {
     let mut world = World::new(20, 4, 5);
     let messages = world.create_messages(30, 30);
     let mut cells = world.build_cells(&messages);
-    cells[..12].iter_mut().for_each(|cell| cell[CellLayout::KEEP_INDEX] = Fp::new(2));
+    cells[..12].iter_mut().for_each(|cell| cell[CellLayout::FLAG_INDEX] = Fp::new(2));
     let mut group = world.share_with_all(&cells);
     (12..24).for_each(|submission| randomize_sharing(&mut world, &mut group, submission, 0));
     // These clients give one server a wrong share, which must not get it accused.
@@ -123,7 +122,7 @@ async fn constraints_apply_to_corrected_cells() {
     let mut world = World::new(20, 4, 7);
     let messages = world.create_messages(10, 10);
     let mut cells = world.build_cells(&messages);
-    cells[3][CellLayout::KEEP_INDEX] = Fp::new(2);
+    cells[3][CellLayout::FLAG_INDEX] = Fp::new(2);
     let mut group = world.share_with_all(&cells);
     corrupt_shares(&mut group, 5, [3, 4]);
     assert_rejections(&mut world, &[group], messages, &[3]).await;

@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qpost_field::{Fp, compute_interpolation_matrix, dot_product, get_lane_points};
+use qpost_field::{Fp, Matrix};
 use qpost_mpc::memory::{Envelope, MemoryNetwork, reconstruct_elements, share_tensor};
-use qpost_mpc::{InputGroup, Layout, MailboxShares, MpcError, PublishInput, Published, Shuffled};
-use qpost_mpc::{Preparation, prepare_shuffle, publish_cells, shuffle_cells};
+use qpost_mpc::{
+    Destination, InputGroup, Lanes, Layout, MailboxShares, MpcError, Preparation, PreparedShuffle, PreviousMailboxes,
+    Rejections, RoundOutput, RowEncoder, decode_rows, prepare_shuffle, shuffle_cells,
+};
 use qpost_protocol::cell::build_cell;
+use qpost_protocol::code::Code;
 use qpost_protocol::index::STAMP_INDEX;
 use qpost_protocol::parameters::*;
-use qpost_protocol::position::{Position, compute_checksum, get_code_points};
+use qpost_protocol::position::Position;
 use qpost_protocol::{ClientId, ServerId, ServerSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -18,6 +21,8 @@ use rand_chacha::ChaCha20Rng;
 const STAMP: Fp = Fp::new(77);
 
 pub type Results<T> = BTreeMap<ServerId, Result<T, MpcError>>;
+
+pub type Shuffled = (RoundOutput, Rejections);
 
 /// Returns servers with sparse identifiers.
 pub fn create_servers(indices: impl IntoIterator<Item = u16>) -> ServerSet {
@@ -63,7 +68,8 @@ pub struct World {
     pub parameters: Parameters,
     pub servers: ServerSet,
     pub threshold: usize,
-    pub lanes: usize,
+    pub lanes: Lanes,
+    pub code: Code,
     pub rng: ChaCha20Rng,
     pub mailboxes: BTreeMap<ServerId, MailboxShares>,
     row_count: u64,
@@ -77,7 +83,8 @@ impl World {
             network: MemoryNetwork::new(seed),
             servers: create_servers(0..server_count),
             threshold: parameters.min_threshold,
-            lanes: get_lanes(server_count.into(), parameters.min_threshold),
+            lanes: Lanes::choose(server_count.into(), server_count.into(), parameters.min_threshold),
+            code: Code::from_membership(server_count.into(), parameters.min_threshold),
             parameters,
             rng: ChaCha20Rng::seed_from_u64(seed),
             mailboxes: BTreeMap::new(),
@@ -93,7 +100,7 @@ impl World {
     }
 
     /// The leader is the server with the lowest identifier.
-    fn get_leader(&self) -> ServerId {
+    pub fn get_leader(&self) -> ServerId {
         self.servers.iter().next().expect("there are servers")
     }
 
@@ -134,25 +141,25 @@ impl World {
         self.share_with_all(&self.build_cells(messages))
     }
 
-    pub async fn run_preparation(&mut self, submission_count: usize) -> Results<Preparation> {
-        let (leader, parameters, lanes) = (self.get_leader(), &self.parameters, self.lanes);
+    pub async fn run_preparation(&mut self, submission_count: usize) -> Results<Option<Preparation>> {
+        let (leader, lanes) = (self.get_leader(), self.lanes);
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {
-                require_send(prepare_shuffle(session, parameters, lanes, submission_count..=submission_count)).await
+                require_send(prepare_shuffle(session, lanes, submission_count)).await
             })
             .await
     }
 
     pub async fn run_shuffle(&mut self, groups: &[SharedGroup]) -> Results<Shuffled> {
-        self.run_prepared_shuffle(groups, BTreeMap::new()).await
+        self.run_prepared_shuffle(groups, &BTreeMap::new()).await
     }
 
     pub async fn run_prepared_shuffle(
         &mut self,
         groups: &[SharedGroup],
-        preparations: BTreeMap<ServerId, Preparation>,
+        preparations: &BTreeMap<ServerId, Option<Preparation>>,
     ) -> Results<Shuffled> {
-        let preparations = parking_lot::Mutex::new(preparations);
+        let create_destination = self.build_destination_factory();
         let (leader, parameters, lanes, threshold) = (self.get_leader(), &self.parameters, self.lanes, self.threshold);
         let create_input = |group: &SharedGroup, own_id| InputGroup {
             dealers: (group.shares.keys().copied())
@@ -170,88 +177,84 @@ impl World {
         };
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {
-                let groups =
-                    Vec::from_iter(groups.iter().map(|group| create_input(group, session.get_config().own_id)));
-                let limit = (groups.iter().map(|group| group.submission_count).sum::<usize>() / 10).max(2);
-                let preparation = preparations.lock().remove(&session.get_config().own_id);
-                require_send(shuffle_cells(session, parameters, lanes, groups, limit, preparation)).await
+                let own_id = session.get_config().own_id;
+                let groups = Vec::from_iter(groups.iter().map(|group| create_input(group, own_id)));
+                let shares = preparations.get(&own_id).cloned().flatten();
+                let id = shares.iter().chain(preparations.values().flatten()).map(Preparation::get_id).next();
+                let preparation =
+                    id.map(|id| PreparedShuffle { id, holders: preparations.keys().copied().collect(), shares });
+                require_send(shuffle_cells(session, lanes, groups, preparation, create_destination(own_id))).await
             })
             .await
     }
 
-    /// Publishes the round that the servers of `sealed` hold. Of these, `wiped` have lost all their shares.
-    pub async fn run_publish(
-        &mut self,
-        sealed: &BTreeMap<ServerId, Shuffled>,
-        wiped: &ServerSet,
-    ) -> Results<Published> {
-        let seal = sealed.values().next().expect("the round has holders");
-        assert!(sealed.values().all(|other| (other.transcript, other.coin) == (seal.transcript, seal.coin)));
-        let (leader, parameters, lanes) = (self.get_leader(), &self.parameters, self.lanes);
-        let create_input = |own_id| PublishInput {
-            shuffled: sealed.get(&own_id).filter(|_| !wiped.contains(own_id)).map(|own| own.shares.clone()),
-            shuffled_layout: seal.shares.get_layout(),
-            shuffled_holders: sealed.keys().copied().collect(),
-            mailboxes: self.mailboxes.get(&own_id).filter(|_| !wiped.contains(own_id)).cloned(),
-            mailbox_layout: self.mailboxes.values().next().map(MailboxShares::get_layout),
-            mailbox_holders: self.mailboxes.keys().copied().collect(),
-            coin: seal.coin,
-            first_row: self.row_count,
-            code_lanes: vec![parameters.code_lanes],
-            stamp: STAMP,
+    pub fn build_destination_factory(&self) -> impl Fn(ServerId) -> Destination + use<> {
+        let (all, client_capacity, first_row) =
+            (self.mailboxes.clone(), self.parameters.client_capacity, self.row_count);
+        move |own_id| {
+            let (holders, shares) = (all.keys().copied().collect(), all.get(&own_id).cloned());
+            let mailboxes =
+                all.values().next().map(|any| PreviousMailboxes { layout: any.get_layout(), holders, shares });
+            Destination { mailboxes, client_capacity, first_row, stamp: STAMP }
+        }
+    }
+
+    /// Has two servers more than the code needs decode their rows, and returns the bodies that those hold.
+    pub fn decode_bodies(&mut self, shuffled: &BTreeMap<ServerId, Shuffled>) -> Vec<Fp> {
+        let (code, layout) = (self.code, shuffled.values().next().expect("the round has holders").0.body_layout);
+        let create_encoder = |(&id, (own, _)): (&ServerId, &Shuffled)| {
+            Some((
+                id,
+                RowEncoder::new(layout, own.shares.as_ref()?.bodies.clone(), code).expect("the bodies have the layout"),
+            ))
         };
-        (self.network)
-            .run_attempt(&self.servers, leader, self.threshold, async |session| {
-                let input = create_input(session.get_config().own_id);
-                require_send(publish_cells(session, parameters, lanes, input)).await
-            })
-            .await
+        let encoders = Vec::from_iter(shuffled.iter().filter_map(create_encoder));
+        let decode_own_rows = |receiver| {
+            let received = encoders.iter().map(|(id, encoder)| (*id, encoder.encode_shares(receiver))).collect();
+            let rows =
+                decode_rows(layout, code, &received, self.threshold, &mut self.rng).expect("the holders are a quorum");
+            assert_eq!(rows.len() as u64, layout.get_row_count());
+            (receiver, rows.concat())
+        };
+        let lanes = code.get_lanes();
+        let shares = create_servers(0..lanes as u16 + 2).iter().map(decode_own_rows).collect();
+        let elements = reconstruct_elements(&shares, lanes, lanes - 1).expect("code shares are consistent");
+        code.extract_cells(&Matrix::from_vec(elements.len() / lanes, lanes, elements).transpose())
     }
 
-    /// Decodes the new rows, and verifies their checksums.
-    pub fn decode_rows(&self, published: &BTreeMap<ServerId, Published>) -> Vec<(Position, Vec<Fp>)> {
-        let Parameters { column_count, code_lanes, .. } = self.parameters;
-        let shares = published.iter().map(|(&id, own)| (id, own.rows[&code_lanes].concat())).collect();
-        let elements = reconstruct_elements(&shares, code_lanes, code_lanes - 1).expect("code shares are consistent");
-        let decode_cell = |index: usize| {
-            let group = &elements[index / code_lanes * code_lanes * STORED_CELL_ELEMENTS..];
-            let point = get_code_points(code_lanes, index % column_count / code_lanes)[index % code_lanes];
-            let weights = compute_interpolation_matrix(&get_lane_points(code_lanes), &[point]).into_vec();
-            let values = group.chunks(code_lanes).take(STORED_CELL_ELEMENTS);
-            let cell: Vec<Fp> = values.map(|values| dot_product(&weights, values)).collect();
-            let (body, checksum) = cell.split_at(BODY_ELEMENTS);
-            let position =
-                Position { row: self.row_count + (index / column_count) as u64, column: index % column_count };
-            assert_eq!(checksum, compute_checksum(position, column_count, body));
+    /// Asserts that exactly `messages` were published, and the real ones delivered, and commits the round. Returns the
+    /// index of each among the new cells.
+    pub fn commit_round(&mut self, shuffled: &BTreeMap<ServerId, Shuffled>, messages: &[Message]) -> Vec<usize> {
+        let bodies = self.decode_bodies(shuffled);
+        let mut indices = BTreeMap::new();
+        for (index, body) in bodies.chunks(BODY_ELEMENTS).enumerate() {
             assert_eq!(body[STAMP_INDEX], STAMP);
-            (position, body.to_vec())
-        };
-        (0..elements.len() / STORED_CELL_ELEMENTS).map(decode_cell).collect()
-    }
-
-    /// Asserts that exactly the real `messages` were published and delivered, and commits the round.
-    pub fn commit_round(&mut self, published: BTreeMap<ServerId, Published>, messages: &[Message]) {
-        let column_count = self.parameters.column_count;
-        let cells = self.decode_rows(&published);
-        let real_count = messages.iter().filter(|message| message.recipient.is_some()).count();
-        assert_eq!(cells.len(), (real_count / column_count + 1) * column_count);
-        let positions: BTreeMap<&[Fp], Position> =
-            cells.iter().map(|(position, body)| (&body[..STAMP_INDEX], *position)).collect();
-        assert_eq!(positions.len(), cells.len(), "bodies and fillers are distinct");
-        for message in messages {
-            let position = positions.get(&message.body[..STAMP_INDEX]);
-            assert_eq!(
-                position.is_some(),
-                message.recipient.is_some(),
-                "a body is published if and only if it is real"
-            );
-            if let (Some(position), Some(recipient)) = (position, message.recipient) {
-                self.delivered.entry(recipient).or_default().push(position.to_element(column_count));
+            if body[..STAMP_INDEX] != [Fp::ZERO; STAMP_INDEX] {
+                assert_eq!(indices.insert(&body[..STAMP_INDEX], index), None, "a body is published twice");
             }
         }
-        self.row_count += (cells.len() / column_count) as u64;
-        self.mailboxes = published.into_iter().map(|(id, own)| (id, own.mailboxes)).collect();
+        assert_eq!(indices.len(), messages.len());
+        let indices = Vec::from_iter(messages.iter().map(|message| indices[&message.body[..STAMP_INDEX]]));
+        for (message, &index) in messages.iter().zip(&indices) {
+            let element = Position::from_linear_index(self.row_count * COLUMN_COUNT as u64 + index as u64).to_element();
+            message.recipient.iter().for_each(|&recipient| self.delivered.entry(recipient).or_default().push(element));
+        }
+        self.row_count += (bodies.len() / BODY_ELEMENTS / COLUMN_COUNT) as u64;
+        self.mailboxes =
+            shuffled.iter().filter_map(|(&id, (own, _))| Some((id, own.shares.clone()?.mailboxes))).collect();
         self.verify_mailboxes();
+        indices
+    }
+
+    /// Commits the round if enough servers hold its result. Returns those servers, or none.
+    pub fn try_commit_round(&mut self, results: Results<Shuffled>, messages: &[Message]) -> ServerSet {
+        let mut shuffled = get_successes(results);
+        shuffled.retain(|_, (own, _)| own.shares.is_some());
+        if shuffled.len() < 2 * self.threshold + self.lanes.product {
+            return ServerSet::default();
+        }
+        self.commit_round(&shuffled, messages);
+        shuffled.into_keys().collect()
     }
 
     fn verify_mailboxes(&self) {
@@ -270,19 +273,13 @@ impl World {
         }
     }
 
-    /// Publishes and commits a round in which no server may fail.
-    pub async fn finish_round(&mut self, sealed: &BTreeMap<ServerId, Shuffled>, messages: &[Message]) {
-        let published = unwrap_results(self.run_publish(sealed, &ServerSet::default()).await);
-        self.commit_round(published, messages);
-    }
-
     /// Runs and commits a round in which no server may fail and no submission may be rejected.
-    pub async fn run_round(&mut self, count: usize, real_count: usize) {
+    pub async fn run_round(&mut self, count: usize, real_count: usize) -> Vec<usize> {
         let messages = self.create_messages(count, real_count);
         let group = self.share_messages(&messages);
-        let sealed = unwrap_results(self.run_shuffle(&[group]).await);
-        assert!(sealed.values().all(|own| own.rejected.is_empty() && own.lanes <= self.lanes));
-        self.finish_round(&sealed, &messages).await;
+        let shuffled = unwrap_results(self.run_shuffle(&[group]).await);
+        assert!(shuffled.values().all(|(_, rejections)| rejections.invalid.is_empty()));
+        self.commit_round(&shuffled, &messages)
     }
 }
 

@@ -30,8 +30,6 @@ pub struct InputComparison {
     pub quorum: usize,
     /// The expected inputs of which none may be omitted without an excuse.
     pub overdue: SubmissionSet,
-    /// The expected inputs that form the attempt's anonymity set.
-    pub current: SubmissionSet,
     pub selected: SubmissionSet,
     /// The selected inputs that this server lacks although it is a holder.
     pub missing: SubmissionSet,
@@ -42,17 +40,8 @@ impl InputComparison {
         self.expected.difference(&self.selected)
     }
 
-    fn count_lost(&self) -> usize {
-        self.current.difference(&self.selected).len()
-    }
-
     /// Removes the omitted and the missing inputs that the `holdings` of all servers explain.
     fn apply_holdings(&mut self, holdings: &[&Holdings], threshold: usize) {
-        let is_refuted =
-            |&id: &SubmissionId| holdings.iter().filter(|held| held.refuted.contains(id)).count() > threshold;
-        self.current =
-            self.current.difference(&self.current.difference(&self.selected).iter().filter(is_refuted).collect());
-
         let informative = Vec::from_iter(holdings.iter().copied().filter(|held| held.is_informative(&self.expected)));
         let is_excused = |id: SubmissionId, lacking_count: usize| {
             lacking_count > threshold
@@ -88,11 +77,10 @@ fn find_objection(comparisons: &[InputComparison]) -> Option<&'static str> {
 }
 
 impl Attempt<'_> {
-    /// Returns the number of current inputs that are omitted although their clients may be honest.
     async fn compare_inputs<Report: HoldingsReport>(
         &self,
         mut comparisons: Vec<InputComparison>,
-    ) -> Result<usize, &'static str> {
+    ) -> Result<(), &'static str> {
         if find_objection(&comparisons).is_some() {
             let reports: BTreeMap<ServerId, Report> = self.query_reports().await;
             for comparison in &mut comparisons {
@@ -101,18 +89,17 @@ impl Attempt<'_> {
                 comparison.apply_holdings(&holdings, self.state.threshold);
             }
         }
-        find_objection(&comparisons).map_or_else(|| Ok(comparisons.iter().map(InputComparison::count_lost).sum()), Err)
+        find_objection(&comparisons).map_or(Ok(()), Err)
     }
 
     /// Runs `work`, unless the manifest of `leader` omits or invents inputs. If it seems to, this server asks the others
-    /// for their reports, concurrently with `work`, which therefore must reveal nothing. Also returns the number of
-    /// current inputs that are omitted although their clients may be honest.
+    /// for their reports, concurrently with `work`, which therefore must reveal nothing.
     pub async fn run_with_comparison<Report: HoldingsReport, T>(
         &self,
         leader: ServerId,
         comparisons: Vec<InputComparison>,
         work: impl Future<Output = Result<T, AttemptError>>,
-    ) -> Result<(T, usize), AttemptError> {
+    ) -> Result<T, AttemptError> {
         // Invented inputs would make `work` allocate memory for each.
         let is_inflated = |each: &InputComparison| 2 * each.missing.len() > each.selected.len();
         let is_sequential = comparisons.iter().any(is_inflated);
@@ -121,20 +108,20 @@ impl Attempt<'_> {
             verdict.map_err(|reason| AttemptError::ManifestRefused { leader, reason })
         };
         if is_sequential {
-            let lost_count = comparison.await?;
-            return Ok((work.await?, lost_count));
+            comparison.await?;
+            return work.await;
         }
         let (mut comparison, mut work) = (pin!(comparison), pin!(work));
         let result = tokio::select! {
             biased;
             verdict = &mut comparison => {
-                let lost_count = verdict?;
-                return Ok((work.await?, lost_count));
+                verdict?;
+                return work.await;
             }
             result = &mut work => result,
         };
         match result {
-            Ok(output) => Ok((output, comparison.await?)),
+            Ok(output) => comparison.await.map(|()| output),
             // A refusal is the more useful error.
             Err(error) => {
                 Err(timeout(self.context.timeouts.grace, comparison).await.ok().and_then(Result::err).unwrap_or(error))
@@ -193,17 +180,6 @@ mod tests {
         assert!(is_refused(compare_with(0..40), &holdings));
         holdings[4].is_supplied = true;
         assert!(!is_refused(compare_with(0..40), &holdings));
-    }
-
-    #[test]
-    fn excused_omission_is_a_loss_unless_an_honest_server_refutes_the_input() {
-        // Four cheaters and one honest server lack all inputs but the first.
-        let mut holdings = create_holdings(20, |server, client| server < 5 && client > 0);
-        holdings[..4].iter_mut().for_each(|held| held.refuted = create_set(1..100));
-        holdings[4].refuted = create_set(1..11);
-        let mut comparison = InputComparison { current: create_set(0..100), ..compare_with(0..1) };
-        comparison.apply_holdings(&Vec::from_iter(&holdings), 4);
-        assert_eq!((comparison.count_lost(), find_objection(&[comparison])), (89, None));
     }
 
     #[test]

@@ -68,7 +68,7 @@ async fn build_report(inbound: &Inbound) -> ServerReport {
     let holdings = Holdings {
         chain_key: chain_key.ok().map(|key| key.get_verifying_key()),
         has_sealed_shares: inbound.results.load_shuffled_shares(state).await.is_some(),
-        has_mailbox_shares: inbound.results.load_published_shares(state).await.is_some(),
+        has_mailbox_shares: inbound.results.load_mailboxes(state).await.is_some(),
         missing_rows,
     };
     ServerReport { ledger: state.build_summary(), holdings }

@@ -1,6 +1,6 @@
 //! What the ledger records.
 
-use qpost_mpc::{MailboxLayout, ShuffledLayout};
+use qpost_mpc::{BodyLayout, MailboxLayout, ShuffledLayout};
 use qpost_protocol::admission::{ClientAdmission, Departure, KeyAnnouncement, Order, ServerAdmission};
 use qpost_protocol::chain::{ChainKeyAnnouncement, EpochCertificate};
 use qpost_protocol::codec::hash_value;
@@ -70,13 +70,32 @@ pub struct Action {
     pub kind: ActionKind,
 }
 
-/// The two decisions of a round, which alternate.
+/// The decision of a round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ActionKind {
-    /// Fixes the shuffled cells. Their submissions are never shuffled again.
+    /// The first decision of a round of version 0.1.0. It fixes the shuffled cells.
     Seal(Seal),
-    /// Makes the sealed cells retrievable.
+    /// The second decision of a round of version 0.1.0. It makes the sealed cells retrievable.
     Commit(Commit),
+    /// Fixes the shuffled cells and the mailboxes. Their submissions are never shuffled again.
+    Round(RoundResult),
+}
+
+/// A finished shuffle and delivery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundResult {
+    /// The round whose deadline started the attempt.
+    pub round: Round,
+    /// The valid submissions.
+    pub accepted: SubmissionSet,
+    /// The invalid submissions.
+    pub rejected: SubmissionSet,
+    /// A joint coin.
+    pub coin: Digest,
+    /// The shape of the shuffled bodies, which become the next rows of the dropbox.
+    pub body_layout: BodyLayout,
+    /// The shape of the mailbox shares.
+    pub mailbox_layout: MailboxLayout,
 }
 
 /// A finished shuffle.

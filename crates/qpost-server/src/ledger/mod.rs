@@ -33,14 +33,14 @@ use qpost_protocol::{Digest, Round, ServerId};
 use tokio::sync::watch;
 
 pub use self::application::LedgerApplication;
-pub use self::block::{Action, ActionKind, Commit, Seal, Transaction};
+pub use self::block::{Action, ActionKind, RoundResult, Transaction};
 pub use self::closing::{EpochRelease, MAX_LEDGER_LAG_ROUNDS, OpenEpoch};
 pub use self::epochs::EPOCH_OVERLAP_ROUNDS;
 pub use self::exclusions::Accusation;
 use self::proposals::Proposals;
 pub use self::reencoding::EncodingReport;
 pub use self::snapshot::SnapshotError;
-pub use self::state::{LedgerState, SealedRound};
+pub use self::state::{CommittedRound, LedgerState, SealedRound};
 pub use self::transactions::ANNOUNCEMENT_ROUNDS;
 pub use self::view::LedgerView;
 

@@ -93,8 +93,9 @@ impl Proposals {
         })
     }
 
-    /// Records an action whose shares this server has fsynced.
+    /// Records an action that this server has computed.
     pub fn add_own_action(&mut self, action: Action) {
+        self.own_actions.retain(|(_, earlier)| *earlier != action);
         // The announcements of older actions have been displaced, so they cannot become ready.
         self.own_actions.drain(..self.own_actions.len().saturating_sub(HELD_DIGESTS_PER_SERVER - 1));
         self.own_actions.push((action.compute_digest(), action));
@@ -111,7 +112,7 @@ impl Proposals {
     pub fn has_holder_quorum(&self, state: &LedgerState, action: &Action, digest: &Digest) -> bool {
         let holders = self.held_digests.iter().filter(|(_, digests)| digests.contains(digest));
         let holder_count = holders.filter(|(id, _)| state.members.contains_key(id)).count();
-        action.lanes <= state.members.len() && holder_count >= state.get_holder_quorum(action.lanes)
+        state.find_commit_quorum(action).is_some_and(|quorum| holder_count >= quorum)
     }
 
     /// Returns an action of the current stage that this server can propose.

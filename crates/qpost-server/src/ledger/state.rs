@@ -5,18 +5,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_consensus::Validators;
-use qpost_mpc::MailboxLayout;
+use qpost_mpc::{BodyLayout, MailboxLayout, get_commit_quorum};
 use qpost_protocol::admission::{Genesis, Order};
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
-use qpost_protocol::parameters::{COLUMN_COUNT, Parameters, get_product_quorum, get_dealer_quorum, get_holder_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::parameters::{COLUMN_COUNT, Parameters, get_product_quorum, get_dealer_quorum, get_round_quorum, get_threshold};
 use qpost_protocol::wire::Outcome;
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
-use super::block::Seal;
+use super::block::{Action, ActionKind, RoundResult, Seal};
 use super::chain::ChainState;
 use super::closing::OpenEpoch;
 use super::directory::Directory;
@@ -25,7 +25,7 @@ use super::members::{DepartedServer, Member};
 use super::reencoding::Reencoding;
 use super::upgrade::Extension;
 
-/// A round that is sealed but not committed.
+/// A round that version 0.1.0 has sealed but not committed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SealedRound {
     /// The stage of the seal.
@@ -180,9 +180,17 @@ state
         self.committed.as_ref().map_or(0, |committed| committed.round)
     }
 
-    /// Returns the servers that must fsync shares with `lanes` lanes before the ledger records them.
-    pub fn get_holder_quorum(&self, lanes: usize) -> usize {
-        get_holder_quorum(self.members.len(), self.threshold, lanes)
+    /// Returns the servers that must fsync their shares of `action` before the ledger records it, or `None` if no
+    /// attempt of this release produces it.
+    pub fn find_commit_quorum(&self, action: &Action) -> Option<usize> {
+        let ActionKind::Round(RoundResult { body_layout, mailbox_layout, .. }) = &action.kind else { return None };
+        (body_layout.lanes.max(mailbox_layout.lanes) <= self.members.len())
+            .then(|| get_commit_quorum(self.members.len(), self.threshold, body_layout.lanes, mailbox_layout.lanes))
+    }
+
+    /// Returns the latest commit and the layout of its bodies, unless it was made by version 0.1.0.
+    pub fn find_committed_bodies(&self) -> Option<(&CommittedRound, BodyLayout)> {
+        self.committed.as_ref().zip(self.extension.body_layout)
     }
 
     /// Returns the fewest servers with which a round can commit.

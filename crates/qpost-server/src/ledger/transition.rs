@@ -1,9 +1,9 @@
 //! The state transition of one block.
 
-use qpost_protocol::Round;
 use qpost_protocol::wire::Refusal;
+use qpost_protocol::{Digest, Round, SubmissionSet};
 
-use super::block::{Action, ActionKind, Block, Commit, MAX_BLOCK_TRANSACTIONS, Seal};
+use super::block::{Action, ActionKind, Block, Commit, MAX_BLOCK_TRANSACTIONS, RoundResult, Seal};
 use super::state::{CommittedRound, LedgerState, SealedRound};
 
 /// The reason that a block cannot follow a state. It is the proposer's fault.
@@ -50,7 +50,14 @@ impl LedgerState {
             match (&action.kind, state.sealed.take()) {
                 _ if action.stage != state.stage => return Err(InvalidBlock::WrongStage),
                 (ActionKind::Seal(seal), None) => state.apply_seal(action, seal),
-                (ActionKind::Commit(commit), Some(sealed)) => state.apply_commit(action, commit, sealed),
+                (ActionKind::Commit(commit), Some(sealed)) => {
+                    state.apply_commit(action, commit, sealed.seal.round, sealed.seal.accepted, sealed.attempt_count);
+                }
+                (ActionKind::Round(result), None) if state.is_upgraded() => {
+                    state.record_shuffle(result.round, result.coin, &result.rejected);
+                    state.apply_result(action, result);
+                }
+                (ActionKind::Round(result), Some(_)) if state.is_upgraded() => state.apply_result(action, result),
                 _ => return Err(InvalidBlock::WrongStage),
             }
             state.stage += 1;
@@ -58,15 +65,33 @@ impl LedgerState {
         Ok(state)
     }
 
+    fn record_shuffle(&mut self, round: Round, coin: Digest, rejected: &SubmissionSet) {
+        self.coin = coin;
+        self.rejected = self.rejected.union(rejected);
+        self.record_seal(round);
+    }
+
+    fn apply_result(&mut self, action: &Action, result: &RoundResult) {
+        let commit =
+            Commit { added_row_count: result.body_layout.get_row_count(), mailbox_layout: result.mailbox_layout };
+        self.apply_commit(action, &commit, result.round, result.accepted.clone(), 1);
+        self.extension.body_layout = Some(result.body_layout);
+    }
+
     fn apply_seal(&mut self, action: &Action, seal: &Seal) {
-        self.coin = seal.coin;
-        self.rejected = self.rejected.union(&seal.rejected);
-        self.record_seal(seal.round);
+        self.record_shuffle(seal.round, seal.coin, &seal.rejected);
         let (digest, attempt_count) = (action.compute_digest(), action.attempt_count);
         self.sealed = Some(SealedRound { stage: action.stage, digest, attempt_count, seal: seal.clone() });
     }
 
-    fn apply_commit(&mut self, action: &Action, commit: &Commit, sealed: SealedRound) {
+    fn apply_commit(
+        &mut self,
+        action: &Action,
+        commit: &Commit,
+        round: Round,
+        delivered: SubmissionSet,
+        seal_attempt_count: u32,
+    ) {
         self.delivered = self.delivered.union(&sealed.seal.accepted);
         self.rows.end = self.rows.end.saturating_add(commit.added_row_count);
         self.expire_rows();
@@ -79,10 +104,10 @@ impl LedgerState {
         self.committed = Some(CommittedRound {
             stage: action.stage,
             digest: action.compute_digest(),
-            round: sealed.seal.round,
-            attempt_count: sealed.attempt_count.saturating_add(action.attempt_count).saturating_sub(1),
+            round,
+            attempt_count: seal_attempt_count.saturating_add(action.attempt_count).saturating_sub(1),
             participants: action.participants.clone(),
-            delivered: sealed.seal.accepted,
+            delivered,
             mailbox_layout: commit.mailbox_layout,
         });
     }

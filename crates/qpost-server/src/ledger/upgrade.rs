@@ -9,6 +9,7 @@ use qpost_dropbox::ReleasedCode;
 use qpost_protocol::Round;
 use qpost_protocol::code::{Code, DropboxCodes};
 use qpost_protocol::parameters::COLUMN_COUNT;
+use qpost_mpc::BodyLayout;
 use serde::{Deserialize, Serialize};
 
 use super::reencoding::Reencoding;
@@ -22,6 +23,8 @@ pub struct Extension {
     /// Pairs of a recent round, and the row before which the storage budget then ended retention.
     pub budget_expiries: VecDeque<(Round, u64)>,
     is_upgraded: bool,
+    /// The layout of the latest commit's bodies, or `None` if 0.1.0 made that commit.
+    pub body_layout: Option<BodyLayout>,
 }
 
 impl LedgerState {

@@ -4,29 +4,23 @@ use std::collections::BTreeMap;
 
 use qpost_mpc::InputGroup;
 use qpost_protocol::submission::CellShare;
-use qpost_protocol::{ServerId, SubmissionId, SubmissionSet};
+use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
 
-use crate::attempt::{Attempt, Holdings, HoldingsReport, InputComparison, Manifest, Selection, select_inputs};
+use crate::attempt::{Attempt, Holdings, InputComparison, Selection, select_inputs};
 use crate::entry::{Entry, HeldShares, JoinedShares};
 use crate::ledger::LedgerState;
 
 /// The submissions that a server holds, by epoch.
-pub type Report = BTreeMap<u64, Holdings>;
+pub type EpochHoldings = BTreeMap<u64, Holdings>;
 /// The submissions of a manifest, by epoch.
-pub type Inputs = BTreeMap<u64, Selection>;
+pub type Submissions = BTreeMap<u64, Selection>;
 
-impl HoldingsReport for Report {
-    fn find_holdings(&self, epoch: u64) -> Option<&Holdings> {
-        self.get(&epoch)
-    }
-}
-
-/// Returns whether a seal of a later round has passed over the pending submission `id`.
+/// Returns whether a commit of a later round has passed over the pending submission `id`.
 fn is_overdue(state: &LedgerState, id: SubmissionId) -> bool {
     state.get_last_sealed_round().is_some_and(|round| round > id.round)
 }
 
-pub fn build_report(attempt: &Attempt<'_>, entry: &Entry, joined: &JoinedShares) -> Report {
+pub fn describe_holdings(attempt: &Attempt<'_>, entry: &Entry, joined: &JoinedShares) -> EpochHoldings {
     let is_supplied = entry.forwarded_pieces.count_senders(attempt.id.round) >= attempt.state.get_round_quorum();
     let describe_shares = |(&epoch, shares): (&u64, &BTreeMap<SubmissionId, CellShare>)| {
         let refuted = joined.refuted.get(&epoch).cloned().unwrap_or_default();
@@ -36,23 +30,28 @@ pub fn build_report(attempt: &Attempt<'_>, entry: &Entry, joined: &JoinedShares)
     joined.held.iter().map(describe_shares).collect()
 }
 
-pub fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, &Report>) -> Manifest<Inputs> {
+pub fn select_submissions(state: &LedgerState, reports: &BTreeMap<ServerId, &EpochHoldings>) -> Submissions {
     let inputs = state.iter_open_epochs().filter_map(|epoch| {
         let holders = reports.iter().filter(|(id, _)| epoch.find_holder_index(**id).is_some());
         let holdings: Vec<_> = holders.filter_map(|(&id, report)| Some((id, report.get(&epoch.number)?))).collect();
         let quorum = state.get_input_quorum(epoch);
         Some((epoch.number, select_inputs(&holdings, quorum, state.threshold, |id| is_overdue(state, id))?))
     });
-    Manifest { participants: reports.keys().copied().collect(), inputs: inputs.collect() }
+    inputs.collect()
 }
 
 /// Refuses a manifest that replays a submission, or whose dealers cannot reshare its submissions.
-pub fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, report: &Report) -> Result<(), &'static str> {
+pub fn check_submissions(
+    attempt: &Attempt<'_>,
+    participants: &ServerSet,
+    submissions: &Submissions,
+    report: &EpochHoldings,
+) -> Result<(), &'static str> {
     let state = attempt.state;
-    for (&number, Selection { inputs, holders, dealers, nonce_digest, .. }) in &manifest.inputs {
+    for (&number, Selection { inputs, holders, dealers, nonce_digest, .. }) in submissions {
         let epoch = state.find_open_epoch(number).ok_or("it names an epoch that is not open")?;
         let are_key_holders = holders.iter().all(|id| epoch.find_holder_index(id).is_some());
-        if !are_key_holders || !holders.is_subset(&manifest.participants) || !dealers.is_subset(holders) {
+        if !are_key_holders || !holders.is_subset(participants) || !dealers.is_subset(holders) {
             return Err("it names a dealer that is not a participating key holder");
         }
         if (if dealers.is_empty() { holders } else { dealers }).len() < state.get_input_quorum(epoch) {
@@ -79,35 +78,32 @@ pub fn check_manifest(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, report
 /// Compares each epoch's submissions in `manifest` with those in this server's `report`.
 pub fn compare_submissions(
     attempt: &Attempt<'_>,
-    manifest: &Manifest<Inputs>,
-    report: &Report,
+    submissions: &Submissions,
+    report: &EpochHoldings,
 ) -> Vec<InputComparison> {
     let state = attempt.state;
     let comparisons = state.iter_open_epochs().filter_map(|epoch| {
-        let (held, selection) = (&report.get(&epoch.number)?.inputs, manifest.inputs.get(&epoch.number));
+        let (held, selection) = (&report.get(&epoch.number)?.inputs, submissions.get(&epoch.number));
         let quorum = state.get_input_quorum(epoch);
-        let holder_count = epoch.holders.iter().filter(|holder| manifest.participants.contains(holder.id)).count();
         // A superseded epoch can lack a quorum for good, and must not stop the rounds that close it.
         let expects_older = selection.is_some() || epoch.number == state.epoch.number;
         let is_older = |id: &SubmissionId| id.round < attempt.id.round;
-        let expected: SubmissionSet =
-            held.iter().filter(|id| holder_count >= quorum && (expects_older || !is_older(id))).collect();
+        let expected: SubmissionSet = held.iter().filter(|id| expects_older || !is_older(id)).collect();
         let selected = selection.map(|selection| selection.inputs.clone()).unwrap_or_default();
         let is_holder = selection.is_some_and(|selection| selection.holders.contains(attempt.context.id));
-        let current: SubmissionSet = expected.iter().filter(|id| !is_older(id)).collect();
-        let deferrable = if attempt.id.index > 0 { expected.clone() } else { expected.difference(&current) };
+        let deferrable = expected.clone();
         let overdue = expected.iter().filter(|&id| is_overdue(state, id)).collect();
         let missing = if is_holder { selected.difference(held) } else { SubmissionSet::default() };
-        Some(InputComparison { group: epoch.number, expected, deferrable, quorum, overdue, current, selected, missing })
+        Some(InputComparison { group: epoch.number, expected, deferrable, quorum, overdue, selected, missing })
     });
     comparisons.collect()
 }
 
-/// `inputs` must have passed [`check_manifest`].
+/// `inputs` must have passed [`check_submissions`].
 pub fn build_input_groups(
     attempt: &Attempt<'_>,
-    inputs: &Inputs,
-    report: &Report,
+    inputs: &Submissions,
+    report: &EpochHoldings,
     mut held: HeldShares,
 ) -> Vec<InputGroup> {
     let build_group = |(&number, Selection { inputs, holders, dealers, .. }): (&u64, &Selection)| {
@@ -134,7 +130,11 @@ pub fn build_input_groups(
 /// Returns the accepted and the rejected submissions, from the ascending indices of the invalid ones.
 ///
 /// An `unproven` submission is neither, and stays pending: a leader can choose holders among which a saved one fails.
-pub fn classify_submissions(inputs: &Inputs, invalid: &[usize], unproven: &[usize]) -> (SubmissionSet, SubmissionSet) {
+pub fn classify_submissions(
+    inputs: &Submissions,
+    invalid: &[usize],
+    unproven: &[usize],
+) -> (SubmissionSet, SubmissionSet) {
     let (mut accepted, mut rejected) = (SubmissionSet::default(), SubmissionSet::default());
     for (index, id) in inputs.values().flat_map(|selection| selection.inputs.iter()).enumerate() {
         if invalid.binary_search(&index).is_err() {
@@ -157,7 +157,7 @@ mod tests {
         let create_set = |clients: &[u32]| -> SubmissionSet {
             clients.iter().map(|&client| SubmissionId { round: 7, client: ClientId(client) }).collect()
         };
-        let inputs = Inputs::from([(0, Selection { inputs: create_set(&[0, 1, 2]), ..Selection::default() })]);
+        let inputs = Submissions::from([(0, Selection { inputs: create_set(&[0, 1, 2]), ..Selection::default() })]);
         assert_eq!(classify_submissions(&inputs, &[1, 2], &[1]), (create_set(&[0]), create_set(&[2])));
     }
 }

@@ -1,13 +1,13 @@
-//! The round: attempts to shuffle until the ledger seals one, then attempts to publish until it
-//! commits one.
+//! The round: attempts to shuffle and deliver until the ledger commits one, and then the exchange of its rows.
 
-mod losses;
+mod destination;
 mod manifest;
 mod preparation_slot;
 mod prepare;
-mod publish;
 mod reencoding;
+mod released;
 mod results;
+mod rows;
 mod settle;
 mod shuffle;
 
@@ -15,20 +15,22 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_dropbox::Dropbox;
-use qpost_mpc::Preparation;
-use qpost_protocol::{Digest, ServerSet};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use self::destination::AttemptResult;
 use self::preparation_slot::PreparationSlot;
 pub use self::prepare::run_preparations;
 pub use self::results::ResultStore;
-pub use self::settle::{CommittedMailboxes, build_repair_view, run_settlement};
+use self::rows::{RowInbox, wait_for_rows};
+pub use self::rows::{deliver_row_message, run_row_receiver, run_row_sender};
+pub use self::settle::{CommittedMailboxes, build_repair_view, run_repair_updates, run_settlement};
 use crate::attempt::{
     Attempt, AttemptDriver, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded,
 };
 use crate::context::Context;
 use crate::entry::{Entry, forward_pieces, report_undeliverable, restrict_epoch_keys};
-use crate::ledger::{Action, ActionKind, LedgerState, LedgerView};
+use crate::ledger::{LedgerState, LedgerView};
 use crate::topic::Topic;
 use crate::{Phase, ServerError};
 
@@ -41,6 +43,9 @@ pub struct Rounds {
     pub driver: AttemptDriver,
     pub preparation_driver: AttemptDriver,
     preparation: PreparationSlot,
+    row_inbox: RowInbox,
+    /// The dropbox's row count after the latest commit whose rows this server has.
+    received_row_count: watch::Sender<u64>,
 }
 
 impl Rounds {
@@ -52,14 +57,17 @@ impl Rounds {
         create_driver: impl Fn(Topic) -> AttemptDriver,
     ) -> Self {
         let [driver, preparation_driver] = [Topic::Round, Topic::Preparation].map(create_driver);
-        Self { context, entry, dropbox, results, driver, preparation_driver, preparation: Default::default() }
-    }
-}
-
-impl Attempt<'_> {
-    fn build_action(&self, participants: ServerSet, lanes: usize, transcript: Digest, kind: ActionKind) -> Action {
-        let attempt_count = u32::from(self.id.index) + 1;
-        Action { stage: self.id.stage, participants, lanes, transcript, attempt_count, kind }
+        Self {
+            context,
+            entry,
+            dropbox,
+            results,
+            driver,
+            preparation_driver,
+            preparation: PreparationSlot::new(),
+            row_inbox: RowInbox::default(),
+            received_row_count: watch::Sender::new(0),
+        }
     }
 }
 
@@ -77,24 +85,35 @@ async fn wait_for_next_stage(rounds: &Rounds, stage: u64) {
     rounds.context.ledger.wait_for_state(|state| state.stage != stage).await;
 }
 
-/// Takes part in one attempt. `Ok` means that the ledger has moved to the next stage.
-async fn run_attempt(
+/// Fsyncs and announces this server's shares of an action. Its commit erases the bodies of the previous one, so the
+/// announcement also attests that this server has their rows.
+async fn announce_result(
     rounds: &Rounds,
-    view: &LedgerView,
-    id: AttemptId,
-    preparation: Option<Preparation>,
-) -> Result<(), AttemptError> {
+    attempt: &Attempt<'_>,
+    (action, shares): AttemptResult,
+) -> Result<(), ServerError> {
+    rounds.context.ledger.add_own_action(action.clone());
+    let Some(shares) = shares else { return Ok(()) };
+    rounds.context.report_phase(attempt.id.round, Phase::Seal);
+    rounds.results.save_shares(&action, shares).await?;
+    rounds.row_inbox.sender_wakeup.notify_one();
+    if timeout(rounds.context.timeouts.step, wait_for_rows(rounds, attempt.state)).await.is_ok() {
+        rounds.context.report_phase(attempt.id.round, Phase::Commit);
+        rounds.context.announce_action(action);
+    }
+    Ok(())
+}
+
+/// Takes part in one attempt. `Ok` means that the ledger has moved to the next stage.
+async fn run_attempt(rounds: &Rounds, view: &LedgerView, id: AttemptId) -> Result<(), AttemptError> {
     let state = &view.state;
     let attempt = &Attempt::new(&rounds.driver, state, id, state.get_round_quorum());
     let work = attempt.run_work(|leader| async move {
-        let action = match &state.sealed {
-            Some(sealed) => publish::run_publish(rounds, attempt, sealed, leader).await?,
-            None => shuffle::run_shuffle(rounds, attempt, view, leader, preparation).await?,
+        let result = match &state.sealed {
+            Some(sealed) => released::run_completion(rounds, attempt, sealed, leader).await?,
+            None => shuffle::run_shuffle(rounds, attempt, view, leader).await?,
         };
-        rounds.context.announce_action(action);
-        if state.sealed.is_none() && rounds.context.get_view().state.stage == id.stage {
-            attempt.announce_next_stage();
-        }
+        announce_result(rounds, attempt, result).await?;
         let wait_for_ledger = async {
             sleep(rounds.context.timeouts.step).await;
             // With enough holders only consensus is left, and a new attempt would not help it.
@@ -141,7 +160,6 @@ async fn run_stage(rounds: &Rounds, first_attempt: AttemptId) -> Result<(), Serv
             return Ok(());
         }
         let is_sealed = view.state.sealed.is_some();
-        let preparation = if is_sealed || id.index > 0 { None } else { rounds.preparation.take_result(id.round) };
         if !is_sealed && forwarded_round.replace(id.round) != Some(id.round) {
             rounds.context.report_phase(id.round, Phase::Forward);
             forward_pieces(&rounds.entry, &view, id.round);
@@ -149,7 +167,7 @@ async fn run_stage(rounds: &Rounds, first_attempt: AttemptId) -> Result<(), Serv
         if wait_if_excluded(&rounds.driver, id.round).await {
             continue;
         }
-        let result = run_attempt(rounds, &view, id, preparation).await;
+        let result = run_attempt(rounds, &view, id).await;
         if !is_sealed {
             report_undeliverable(&rounds.entry, &view, id.round);
             restrict_epoch_keys(&rounds.entry, &view, id.round).await?;
@@ -158,7 +176,7 @@ async fn run_stage(rounds: &Rounds, first_attempt: AttemptId) -> Result<(), Serv
             Ok(()) => return Ok(()),
             Err(AttemptError::Local(error)) => return Err(error),
             Err(error) => {
-                rounds.context.report_abort(id.round, if is_sealed { Phase::Publish } else { Phase::Shuffle }, &error);
+                rounds.context.report_abort(id.round, Phase::Shuffle, &error);
                 rounds.context.progress.lock().waiting_reason = Some(error.to_string());
             }
         }

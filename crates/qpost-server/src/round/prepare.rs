@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::ops::RangeInclusive;
 
-use qpost_mpc::{Preparation, prepare_shuffle};
-use qpost_protocol::{Digest, Round, ServerId};
+use qpost_mpc::{Preparation, PreparationId, add_slot_margin, prepare_shuffle};
+use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet};
 
 use super::Rounds;
+use super::destination::choose_lanes;
 use super::get_first_attempt;
-use super::manifest::{Inputs, Report, build_manifest};
 use crate::ServerError;
-use crate::attempt::{Attempt, AttemptError, AttemptId, Holdings, HoldingsReport, Manifest, wait_for_due_attempt};
+use crate::attempt::{Attempt, AttemptError, AttemptId, Manifest, wait_for_due_attempt};
 use crate::ledger::LedgerState;
 
 /// The fraction of a round at which its shuffle is prepared. Its many small exchanges overlap with the polls.
@@ -20,37 +20,24 @@ const START_FRACTION: f64 = 0.5;
 const LATEST_START_FRACTION: f64 = 0.65;
 /// A server that starts or catches up later skips the preparation, which would mostly follow the deadline.
 const LATEST_ENTRY_FRACTION: f64 = 0.85;
-/// A preparation is used only if at most one in this many servers lacks it. Those skip the shuffle.
-const SERVERS_PER_UNPREPARED_SERVER: usize = 50;
 
-/// A server's report for a shuffle, and the digest of its preparation.
-pub type PreparedReport = (Report, Option<Digest>);
-
-impl HoldingsReport for PreparedReport {
-    fn find_holdings(&self, epoch: u64) -> Option<&Holdings> {
-        self.0.find_holdings(epoch)
-    }
-}
-
-/// Returns the likely numbers of submissions of the next shuffle: up to an eighth more than the last one had, and at
-/// most one per client. Room for as many as there are fillers costs little, and keeps a few clients that come and go
-/// from making the preparation unusable.
-fn predict_submission_counts(state: &LedgerState) -> RangeInclusive<usize> {
+/// Returns a number of submissions that the next shuffle is unlikely to exceed.
+fn predict_submission_count(state: &LedgerState) -> usize {
     let client_count = state.directory.get_admissions().len();
     let last_count = state.committed.as_ref().map_or(client_count, |committed| {
-        committed.delivered.len() + state.rejected.iter().filter(|id| id.round == committed.round).count()
+        let rejected = state.rejected.iter().filter(|id| id.round == committed.round);
+        ClientSet::from_iter(committed.delivered.iter().chain(rejected).map(|id| id.client)).len()
     });
-    let last_count = last_count.max(state.get_parameters().column_count);
-    last_count.min(client_count)..=(last_count + last_count.div_ceil(8)).min(client_count)
+    add_slot_margin(last_count).min(client_count)
 }
 
 async fn compute_preparation(attempt: &Attempt<'_>, leader: ServerId) -> Result<Preparation, AttemptError> {
     let list_participants =
         |reports: &BTreeMap<ServerId, ()>| Ok(Manifest { participants: reports.keys().copied().collect(), inputs: () });
     let manifest = attempt.agree_on_manifest(leader, &(), list_participants).await?;
-    let (state, lanes) = (attempt.state, attempt.get_lanes(manifest.participants.len()));
+    let (state, lanes) = (attempt.state, choose_lanes(attempt.state, &manifest.participants));
     let mut session = attempt.start_session(leader, &manifest, Digest::default());
-    Ok(prepare_shuffle(&mut session, state.get_parameters(), lanes, predict_submission_counts(state)).await?)
+    Ok(prepare_shuffle(&mut session, lanes, predict_submission_count(state)).await?)
 }
 
 /// Waits until the preparation of `round` is due. It follows the previous round's commit unless that is late, since an
@@ -100,47 +87,18 @@ pub async fn run_preparations(rounds: &Rounds) -> Result<Infallible, ServerError
     }
 }
 
-fn count_submissions(manifest: &Manifest<Inputs>) -> usize {
-    manifest.inputs.values().map(|selection| selection.inputs.len()).sum()
-}
-
-fn is_usable(attempt: &Attempt<'_>, manifest: &Manifest<Inputs>, preparation: &Preparation) -> bool {
-    let (state, lanes) = (attempt.state, attempt.get_lanes(manifest.participants.len()));
-    preparation.is_usable(state.get_parameters(), state.threshold, lanes, count_submissions(manifest))
-}
-
-/// Returns a manifest of the holders of this leader's `preparation`, with its digest, if that loses few servers and no
-/// submission. Otherwise it returns a manifest of all servers.
-pub fn build_prepared_manifest(
-    attempt: &Attempt<'_>,
-    reports: &BTreeMap<ServerId, PreparedReport>,
-    preparation: Option<&Preparation>,
-) -> Manifest<(Inputs, Option<Digest>)> {
-    let build_for_digest = |digest: Option<Digest>| {
-        let holders = reports.iter().filter(|(_, (_, held))| digest.is_none() || *held == digest);
-        build_manifest(attempt.state, &holders.map(|(&id, (report, _))| (id, report)).collect())
-    };
-    let complete = build_for_digest(None);
-    let min_count = reports.len() - reports.len() / SERVERS_PER_UNPREPARED_SERVER;
-    let prepared = preparation.and_then(|preparation| {
-        let digest = Some(preparation.get_digest());
-        let manifest = build_for_digest(digest);
-        let is_sufficient = manifest.participants.len() >= min_count.max(attempt.state.get_round_quorum())
-            && count_submissions(&manifest) >= count_submissions(&complete);
-        (is_sufficient && is_usable(attempt, &manifest, preparation)).then_some((manifest, digest))
-    });
-    let (Manifest { participants, inputs }, digest) = prepared.unwrap_or((complete, None));
-    Manifest { participants, inputs: (inputs, digest) }
-}
-
-/// Returns this server's `preparation` if the leader has named it by `digest`, and discards it otherwise.
-pub fn check_preparation(
-    attempt: &Attempt<'_>,
-    manifest: &Manifest<Inputs>,
-    digest: Option<Digest>,
-    preparation: Option<Preparation>,
-) -> Result<Option<Preparation>, &'static str> {
-    let Some(digest) = digest else { return Ok(None) };
-    let preparation = preparation.filter(|own| own.get_digest() == digest && is_usable(attempt, manifest, own));
-    preparation.map(Some).ok_or("it names a preparation that this server cannot use")
+/// Returns the preparation with room for `submission_count` cells that most of `holders` hold, and those holders.
+///
+/// They must be a quorum without `threshold` of them, which could otherwise fail every attempt by claiming it.
+pub fn select_preparation(
+    state: &LedgerState,
+    holders: impl Iterator<Item = (ServerId, PreparationId)>,
+    submission_count: usize,
+) -> Option<(PreparationId, ServerSet)> {
+    let mut candidates: BTreeMap<PreparationId, ServerSet> = BTreeMap::new();
+    holders.for_each(|(holder, id)| _ = candidates.entry(id).or_default().insert(holder));
+    candidates.into_iter().max_by_key(|(_, holders)| holders.len()).filter(|(id, holders)| {
+        id.is_usable(submission_count, state.get_parameters().client_capacity, state.threshold)
+            && holders.len() >= get_dealer_quorum(state.threshold, id.get_degree()) + state.threshold
+    })
 }

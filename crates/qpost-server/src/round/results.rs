@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use qpost_field::Elements;
-use qpost_mpc::MailboxShares;
+use qpost_mpc::{MailboxShares, RoundShares};
 use qpost_protocol::Digest;
 use qpost_runtime::Environment;
 use serde::de::DeserializeOwned;
@@ -17,10 +17,12 @@ use crate::ServerError;
 use crate::ledger::{Action, LedgerState};
 use crate::storage::{get_file_name, read_record, write_record};
 
-const RESULT_VERSION: u8 = 2;
+const RESULT_VERSION: u8 = 3;
+/// The format of the seals and commits of version 0.1.0.
+const RELEASED_RESULT_VERSION: u8 = 2;
 const RESULT_DIRECTORY: &str = "results/";
 
-/// The shares of a commit. The rows move into the dropbox once the ledger has recorded it.
+/// The shares of a commit of version 0.1.0.
 #[derive(Serialize, Deserialize)]
 pub struct PublishedShares {
     pub first_row: u64,
@@ -59,11 +61,7 @@ impl ResultStore {
     }
 
     /// Stores `shares`, and returns once they are fsynced.
-    pub async fn save_shares<T: Serialize + Send + 'static>(
-        &self,
-        action: &Action,
-        shares: T,
-    ) -> Result<(), ServerError> {
+    pub async fn save_shares(&self, action: &Action, shares: RoundShares) -> Result<(), ServerError> {
         let (disk, name) = (self.environment.disk.clone(), get_result_name(action.stage, &action.compute_digest()));
         self.environment.run_blocking(move || write_record(&*disk, &name, RESULT_VERSION, &shares)).await?;
         self.result_saved.notify_one();
@@ -71,18 +69,30 @@ impl ResultStore {
     }
 
     /// Unreadable shares count as not held: the next resharing replaces them.
-    async fn load_shares<T: DeserializeOwned + Send + 'static>(&self, name: Option<String>) -> Option<T> {
+    async fn load_shares<T: DeserializeOwned + Send + 'static>(&self, name: Option<String>, version: u8) -> Option<T> {
         let (disk, name) = (self.environment.disk.clone(), name?);
-        let shares = self.environment.run_blocking(move || read_record(&*disk, &name, RESULT_VERSION)).await;
+        let shares = self.environment.run_blocking(move || read_record(&*disk, &name, version)).await;
         shares.inspect_err(|error| tracing::warn!(%error, "stored shares are unreadable")).ok()?
     }
 
     pub async fn load_shuffled_shares(&self, state: &LedgerState) -> Option<qpost_mpc::ShuffledShares> {
-        self.load_shares(find_sealed_name(state)).await
+        self.load_shares(find_sealed_name(state), RELEASED_RESULT_VERSION).await
     }
 
     pub async fn load_published_shares(&self, state: &LedgerState) -> Option<PublishedShares> {
-        self.load_shares(find_committed_name(state)).await
+        self.load_shares(find_committed_name(state), RELEASED_RESULT_VERSION).await
+    }
+
+    /// Returns this server's shares of the latest commit, unless version 0.1.0 made it.
+    pub async fn load_round_shares(&self, state: &LedgerState) -> Option<RoundShares> {
+        self.load_shares(state.find_committed_bodies().and(find_committed_name(state)), RESULT_VERSION).await
+    }
+
+    pub async fn load_mailboxes(&self, state: &LedgerState) -> Option<MailboxShares> {
+        match state.find_committed_bodies() {
+            Some(_) => Some(self.load_round_shares(state).await?.mailboxes),
+            None => Some(self.load_published_shares(state).await?.mailboxes),
+        }
     }
 
     /// Erases the shares of earlier stages that `state` no longer refers to.

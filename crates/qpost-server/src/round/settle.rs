@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
 use qpost_mpc::MailboxShares;
-use qpost_protocol::{Digest, Round};
+use qpost_protocol::{Digest, Round, SubmissionSet};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::Rounds;
 use super::reencoding::settle_codes;
+use super::rows::wait_for_rows;
 use crate::entry::release_epochs;
 use crate::ledger::LedgerState;
 use crate::{ServerError, ServerEvent};
@@ -21,6 +23,8 @@ pub struct CommittedMailboxes {
     pub version: u64,
     /// The first row whose cells the mailboxes hold.
     pub first_row: u64,
+    /// The committed submissions of the recent rounds, which mailbox replies confirm.
+    pub delivered: SubmissionSet,
     pub shares: MailboxShares,
 }
 
@@ -45,35 +49,39 @@ fn report_commit(rounds: &Rounds, state: &LedgerState) {
     rounds.context.progress.lock().waiting_reason = None;
 }
 
-/// Moves the latest commit's rows into the dropbox, and returns its mailboxes if this server holds them.
+/// Removes the expired rows, and returns the latest commit's mailboxes if this server holds them.
 async fn store_commit(rounds: &Rounds, state: &LedgerState) -> Result<Option<CommittedMailboxes>, ServerError> {
-    let (Some(committed), Some(published)) = (&state.committed, rounds.results.load_published_shares(state).await)
-    else {
+    let (dropbox, first_retained_row) = (rounds.dropbox.clone(), state.rows.start);
+    rounds.context.environment.run_blocking(move || dropbox.remove_rows_before(first_retained_row)).await?;
+    let (Some(committed), Some(shares)) = (&state.committed, rounds.results.load_mailboxes(state).await) else {
         return Ok(None);
     };
-    let (dropbox, first_retained_row) = (rounds.dropbox.clone(), state.rows.start);
-    let write_rows = move || {
-        dropbox.remove_rows_before(first_retained_row)?;
-        published.rows.into_iter().try_for_each(|(lanes, rows)| {
-            dropbox
-                .get_store(lanes)?
-                .write_rows(published.first_row, &Vec::from_iter(rows.into_iter().map(|row| row.0)))
-        })
-    };
-    rounds.context.environment.run_blocking(write_rows).await?;
     Ok(Some(CommittedMailboxes {
         round: committed.round,
         version: state.rows.end,
         first_row: state.mailbox_first_row,
-        shares: published.mailboxes,
+        delivered: state.delivered.clone(),
+        shares,
     }))
 }
 
-/// Follows the ledger. It publishes the mailboxes for reading, and the rows for repair.
+/// Tells repair of each new state. It leaves the rows of a new commit to their exchange for one step timeout.
+pub async fn run_repair_updates(
+    rounds: &Rounds,
+    repair_view: watch::Sender<RepairView>,
+) -> Result<Infallible, ServerError> {
+    loop {
+        let view = rounds.context.get_view();
+        _ = timeout(rounds.context.timeouts.step, wait_for_rows(rounds, &view.state)).await;
+        repair_view.send_if_modified(|current| std::mem::replace(current, build_repair_view(&view.state)) != *current);
+        rounds.context.ledger.wait_for_block(view.state.height).await;
+    }
+}
+
+/// Follows the ledger. It publishes the mailboxes for reading.
 pub async fn run_settlement(
     rounds: &Rounds,
     mailboxes: watch::Sender<Option<Arc<CommittedMailboxes>>>,
-    repair_view: watch::Sender<RepairView>,
     report_status: impl Fn(),
 ) -> Result<Infallible, ServerError> {
     let get_commit_digest = |state: &LedgerState| state.committed.as_ref().map(|committed| committed.digest);
@@ -96,7 +104,6 @@ pub async fn run_settlement(
             mailboxes.send_replace(committed.map(Arc::new));
             report_status();
         }
-        repair_view.send_if_modified(|current| std::mem::replace(current, build_repair_view(state)) != *current);
         rounds.entry.store.settle_submissions(state);
         release_epochs(&rounds.entry, state);
         settle_codes(rounds).await?;

@@ -1,66 +1,99 @@
-//! An attempt at steps 3 to 6: validate, pad and shuffle the forwarded cells, up to the seal.
+//! An attempt to validate, shuffle and deliver the forwarded cells.
 
-use qpost_mpc::{Preparation, shuffle_cells};
-use qpost_protocol::{Digest, ServerId};
+use std::collections::BTreeMap;
+
+use qpost_mpc::{Preparation, PreparationId, PreparedShuffle, shuffle_cells};
+use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionSet};
+use serde::{Deserialize, Serialize};
 
 use super::Rounds;
-use super::losses::{check_losses, get_max_ambiguous_count};
-use super::manifest::{build_input_groups, build_report, check_manifest, classify_submissions, compare_submissions};
-use super::prepare::{PreparedReport, build_prepared_manifest, check_preparation};
+use super::destination::{AttemptResult, build_destination, build_result, choose_lanes};
+use super::manifest::{
+    EpochHoldings, Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions,
+    describe_holdings, select_submissions,
+};
+use super::prepare::select_preparation;
 use crate::Phase;
-use crate::attempt::{Attempt, AttemptError, Manifest};
+use crate::attempt::{Attempt, AttemptError, Holdings, HoldingsReport, Manifest};
 use crate::entry::join_forwarded_pieces;
-use crate::ledger::{Action, ActionKind, LedgerView, Seal};
+use crate::ledger::{LedgerState, LedgerView};
 
-/// Runs the attempt, and returns its action once this server's shuffled shares are fsynced.
+/// What a server holds.
+#[derive(Serialize, Deserialize)]
+struct Report {
+    submissions: EpochHoldings,
+    preparation: Option<PreparationId>,
+    has_mailboxes: bool,
+}
+
+impl HoldingsReport for Report {
+    fn find_holdings(&self, epoch: u64) -> Option<&Holdings> {
+        self.submissions.get(&epoch)
+    }
+}
+
+/// The leader's choice.
+#[derive(Serialize, Deserialize)]
+struct Inputs {
+    submissions: Submissions,
+    /// The preparation and its holders.
+    preparation: Option<(PreparationId, ServerSet)>,
+    mailbox_holders: ServerSet,
+}
+
+fn list_submissions(submissions: &Submissions) -> SubmissionSet {
+    submissions.values().fold(SubmissionSet::default(), |all, selection| all.union(&selection.inputs))
+}
+
+fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, Report>) -> Manifest<Inputs> {
+    let submissions =
+        select_submissions(state, &reports.iter().map(|(&id, report)| (id, &report.submissions)).collect());
+    let submission_count = submissions.values().map(|selection| selection.inputs.len()).sum();
+    let preparations = reports.iter().filter_map(|(&id, report)| Some((id, report.preparation?)));
+    let preparation = select_preparation(state, preparations, submission_count);
+    let mailbox_holders = reports.iter().filter(|(_, report)| report.has_mailboxes).map(|(&id, _)| id).collect();
+    Manifest {
+        participants: reports.keys().copied().collect(),
+        inputs: Inputs { submissions, preparation, mailbox_holders },
+    }
+}
+
 pub async fn run_shuffle(
     rounds: &Rounds,
     attempt: &Attempt<'_>,
     view: &LedgerView,
     leader: ServerId,
-    preparation: Option<Preparation>,
-) -> Result<Action, AttemptError> {
-    let (state, round) = (attempt.state, attempt.id.round);
+) -> Result<AttemptResult, AttemptError> {
+    let (state, round, observer) = (attempt.state, attempt.id.round, &rounds.context.observer);
     let mut joined = join_forwarded_pieces(&rounds.entry, view, round).await;
-    joined
-        .held
-        .values()
-        .flatten()
-        .for_each(|(&id, share)| rounds.context.observer.observe_cell_share(id, &share.elements));
-    joined
-        .held
-        .values_mut()
-        .flatten()
-        .for_each(|(_, share)| rounds.context.observer.intercept_input_share(&mut share.elements));
-    let report = build_report(attempt, &rounds.entry, &joined);
-    let prepared_report = (report, preparation.as_ref().map(Preparation::get_digest));
-    let build_manifest = |reports: &_| Ok(build_prepared_manifest(attempt, reports, preparation.as_ref()));
-    let Manifest { participants, inputs: (inputs, preparation_digest) } =
-        attempt.agree_on_manifest(leader, &prepared_report, build_manifest).await?;
-    let (manifest, (report, _)) = (Manifest { participants, inputs }, prepared_report);
-    let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
-    check_manifest(attempt, &manifest, &report).map_err(refuse)?;
-    let preparation = check_preparation(attempt, &manifest, preparation_digest, preparation).map_err(refuse)?;
-    let groups = build_input_groups(attempt, &manifest.inputs, &report, joined.held);
-    let limit = get_max_ambiguous_count(&manifest.inputs, attempt.id.index);
+    for (&id, share) in joined.held.values_mut().flatten() {
+        observer.observe_cell_share(id, &share.elements);
+        observer.intercept_input_share(&mut share.elements);
+    }
+    let mailboxes = rounds.results.load_mailboxes(state).await;
+    let own_preparation = rounds.preparation.start_shuffle(round, state.get_last_sealed_round());
+    let report = Report {
+        submissions: describe_holdings(attempt, &rounds.entry, &joined),
+        preparation: own_preparation.as_ref().map(Preparation::get_id),
+        has_mailboxes: mailboxes.is_some(),
+    };
+    let manifest = attempt.agree_on_manifest(leader, &report, |reports| Ok(build_manifest(state, reports))).await?;
+    let (participants, Inputs { submissions, preparation, mailbox_holders }) =
+        (&manifest.participants, &manifest.inputs);
+    check_submissions(attempt, participants, submissions, &report.submissions)
+        .map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
+    let mailbox_holders = mailbox_holders.intersection(participants);
+    let destination = build_destination(state, (round, &list_submissions(submissions)), mailbox_holders, mailboxes)?;
+    let groups = build_input_groups(attempt, submissions, &report.submissions, joined.held);
+    let preparation = preparation.clone().map(|(id, holders)| PreparedShuffle { id, holders, shares: own_preparation });
 
     tracing::debug!(round, is_prepared = preparation.is_some(), "manifest accepted");
     rounds.context.report_phase(round, Phase::Shuffle);
-    let lanes = attempt.get_lanes(manifest.participants.len());
-    let mut session = attempt.start_session(leader, &manifest, Digest::default());
-    let shuffle =
-        async { Ok(shuffle_cells(&mut session, state.get_parameters(), lanes, groups, limit, preparation).await?) };
-    let comparisons = compare_submissions(attempt, &manifest, &report);
-    let current = comparisons.iter().flat_map(|comparison| comparison.current.iter()).collect();
-    let (shuffled, omitted_count) =
-        attempt.run_with_comparison::<PreparedReport, _>(leader, comparisons, shuffle).await?;
-    check_losses(&current, omitted_count, &manifest.inputs, &shuffled.ambiguous)?;
-
-    rounds.context.report_phase(round, Phase::Seal);
-    let (accepted, rejected) = classify_submissions(&manifest.inputs, &shuffled.rejected, &shuffled.unproven);
-    let seal = Seal { round, accepted, rejected, coin: shuffled.coin, layout: shuffled.shares.get_layout() };
-    let action =
-        attempt.build_action(manifest.participants, shuffled.lanes, shuffled.transcript, ActionKind::Seal(seal));
-    rounds.results.save_shares(&action, shuffled.shares).await?;
-    Ok(action)
+    let (mut session, lanes) =
+        (attempt.start_session(leader, &manifest, Digest::default()), choose_lanes(state, participants));
+    let shuffle = async { Ok(shuffle_cells(&mut session, lanes, groups, preparation, destination).await?) };
+    let comparisons = compare_submissions(attempt, submissions, &report.submissions);
+    let (output, rejections) = attempt.run_with_comparison::<Report, _>(leader, comparisons, shuffle).await?;
+    let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
+    Ok(build_result(attempt, manifest.participants, (round, accepted, rejected), output))
 }

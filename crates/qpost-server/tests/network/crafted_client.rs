@@ -93,9 +93,9 @@ impl Crafter<'_> {
         let mut cell = build_cell(layout, &self.draw_elements(BODY_ELEMENTS), Some(ClientId(0)));
         match self.malformation {
             Malformation::AddressNotOneHot => cell[layout.get_low_digit_index() + 1] = Fp::ONE,
-            Malformation::KeepNotABit => cell[CellLayout::KEEP_INDEX..].iter_mut().for_each(|bit| *bit += *bit),
-            Malformation::DigitsWithoutKeep => cell[CellLayout::KEEP_INDEX] = Fp::ZERO,
-            _ => cell[CellLayout::KEEP_INDEX..].fill(Fp::ZERO),
+            Malformation::KeepNotABit => cell[CellLayout::FLAG_INDEX..].iter_mut().for_each(|bit| *bit += *bit),
+            Malformation::DigitsWithoutKeep => cell[CellLayout::FLAG_INDEX] = Fp::ZERO,
+            _ => cell[CellLayout::FLAG_INDEX..].fill(Fp::ZERO),
         }
         cell
     }

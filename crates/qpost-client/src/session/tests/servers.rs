@@ -354,7 +354,7 @@ impl Servers {
             let cell = self.reconstruct_cell(id, &self.epochs[epoch as usize], &shares);
             let cell = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::LoseSubmissions));
             self.outcomes.insert(id, if cell.is_some() { Outcome::Delivered } else { Outcome::Lost });
-            let Some(cell) = cell.filter(|cell| cell[CellLayout::KEEP_INDEX] == Fp::ONE) else { continue };
+            let Some(cell) = cell.filter(|cell| cell[CellLayout::FLAG_INDEX] == Fp::ONE) else { continue };
             let [(high, _), (low, _)] =
                 [CellLayout::HIGH_DIGIT_INDEX, layout.get_low_digit_index()].map(|start| find_digit(&cell[start..]));
             let column = (id.client.0 as usize + 5 * row as usize) % column_count;

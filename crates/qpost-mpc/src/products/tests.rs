@@ -1,0 +1,151 @@
+//! Dealers of wrong products, and the shortcuts that would make their check leak.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_field::{Fp, decode_elements};
+use qpost_protocol::{ServerId, ServerSet};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use super::*;
+use crate::inbox::HEADER_BYTES;
+use crate::layer::open;
+use crate::memory::{Action, MemoryNetwork, reconstruct_elements, share_tensor};
+use crate::{Layout, Tensor};
+
+const THRESHOLD: usize = 6;
+const LANES: Lanes = Lanes { product: 4, check: 2, mailbox: 4 };
+const SHAPE: [usize; 3] = [2, 5, 7];
+
+fn create_servers(ids: impl IntoIterator<Item = u16>) -> ServerSet {
+    ids.into_iter().map(ServerId).collect()
+}
+
+pub(super) fn inject_error(sources: Vec<Shared>, error: Fp) -> Vec<Shared> {
+    let add_error = |mut source: Tensor| {
+        source.get_plane_mut(source.get_layout().get_tile_count() - 1, 0)[0] += error;
+        source
+    };
+    sources.into_iter().map(|source| source.map(add_error)).collect()
+}
+
+fn get_secret(plane: usize, row: usize, column: usize) -> Fp {
+    Fp::new((100 * plane + 10 * row + column) as u32)
+}
+
+fn create_factors(kind: usize, tensor: Tensor) -> Factors {
+    let right = tensor.clone();
+    let addend = (kind == 2).then(|| tensor.gather_rows(4, 3, |plane, row| Some((plane % 2, row))));
+    let left = match kind {
+        0 => LeftFactor::Dense { tensor, row_count: 2 },
+        1 => LeftFactor::Diagonal(tensor),
+        _ => LeftFactor::Powers { tensor, points: (2..7).map(Fp::new).collect(), row_count: 3 },
+    };
+    Factors { left, right, addend }
+}
+
+/// Computes a product of `kind` among 30 servers, and then the squares of its result. `byzantine` deal wrong values of
+/// the first product, which depend on no secret. Returns element `[1, 1; 6]` of the first product.
+async fn multiply_twice(
+    network: &mut MemoryNetwork,
+    kind: usize,
+    byzantine: &ServerSet,
+) -> BTreeMap<ServerId, Result<Fp, MpcError>> {
+    let (servers, layout) = (create_servers(0..30), Layout::new(SHAPE, LANES.product, THRESHOLD + LANES.product - 1));
+    let shares = share_tensor(layout, &servers, &mut ChaCha20Rng::seed_from_u64(1), get_secret);
+    let protocol = async |session: &mut Session<_>| {
+        let own_id = session.config.own_id;
+        let source = Shared::new(layout, servers.clone(), Some(shares[&own_id].clone()));
+        let mut checks = ProductChecks::new(LANES);
+        checks.injected_error = Fp::new(byzantine.contains(own_id).into());
+        let products = vec![(source.map(|tensor| create_factors(kind, tensor)), 2)];
+        let first = checks.run_layer(session, Step::FirstStage, products, Vec::new()).await?.remove(0);
+        checks.injected_error = Fp::ZERO;
+        let products = vec![(first.clone().map(|tensor| create_factors(1, tensor)), LANES.product)];
+        checks.run_layer(session, Step::SecondStage, products, Vec::new()).await?;
+        checks.verify_all(session).await?;
+        Ok(open(session, Step::PowerSums, [&first]).await?[0].get_value(1, 6, 1))
+    };
+    network.run_attempt(&servers, ServerId(29), THRESHOLD, protocol).await
+}
+
+fn compute_expected_value(kind: usize) -> Fp {
+    let multiply_planes = |plane, row| get_secret(plane, row, 6) * get_secret(1, row, 6);
+    match kind {
+        0 => (0..5).map(|row| multiply_planes(1, row)).sum(),
+        1 => multiply_planes(0, 1),
+        _ => (0..5).map(|row| multiply_planes(0, row) * Fp::new(row as u32 + 2)).sum::<Fp>() + get_secret(1, 1, 6),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_value_fails_the_check_and_accuses_only_its_dealers() {
+    // Every run of dealers includes some of them.
+    let byzantine = create_servers((0..30).step_by(5));
+    for kind in 0..3 {
+        let mut network = MemoryNetwork::new(1);
+        let results = multiply_twice(&mut network, kind, &ServerSet::default()).await;
+        assert!(results.values().all(|result| *result == Ok(compute_expected_value(kind))), "{results:?}");
+        let results = multiply_twice(&mut network, kind, &byzantine).await;
+        assert!(results.values().all(|result| *result == Err(MpcError::NonzeroSyndrome)), "{results:?}");
+        let evidence = network.take_evidence();
+        assert!(evidence.len() == 30 && evidence.iter().all(|(_, own)| own.accused.is_subset(&byzantine)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn robust_session_computes_the_product_despite_threshold_wrong_dealers() {
+    for kind in 0..3 {
+        let (mut network, byzantine) = (MemoryNetwork::new(2), create_servers(0..THRESHOLD as u16));
+        network.set_configuration(|config| config.is_robust = true);
+        let results = multiply_twice(&mut network, kind, &byzantine).await;
+        assert!(results.values().all(|result| *result == Ok(compute_expected_value(kind))), "{results:?}");
+        assert!(network.take_evidence().iter().filter(|(_, own)| own.accused == byzantine).count() == 30);
+    }
+}
+
+/// The second product multiplies the first one's error by secrets. A check of the final result alone, or one that
+/// opened a dealer's share of a factor or an unreshared product, would reveal them.
+#[tokio::test(start_paused = true)]
+async fn check_opens_only_the_errors_of_byzantine_dealers_in_a_fresh_sharing() {
+    let (mut network, byzantine) = (MemoryNetwork::new(3), create_servers((0..30).step_by(5)));
+    let shares = Arc::new(Mutex::new(BTreeMap::new()));
+    let recorded = shares.clone();
+    network.set_interceptor(move |envelope| {
+        if envelope.step == Step::ProductErrors {
+            recorded.lock().insert(envelope.sender, decode_elements(&envelope.payload[HEADER_BYTES..]).unwrap());
+        }
+        Action::Deliver
+    });
+    multiply_twice(&mut network, 0, &byzantine).await;
+    let opened = reconstruct_elements(&shares.lock(), LANES.check, THRESHOLD + LANES.check - 1).unwrap();
+    let accused = network.take_evidence().remove(0).1.accused;
+    assert!(!accused.is_empty() && accused.is_subset(&byzantine));
+    assert_eq!(opened.iter().filter(|&&value| value != Fp::ZERO).count(), crate::coin::CHALLENGE_COUNT * accused.len());
+}
+
+/// A server that multiplied a share of unverified degree would deal a wrong value that depends on its other shares, and
+/// the check would open that value.
+#[tokio::test(start_paused = true)]
+async fn receiver_of_an_inconsistent_dealing_multiplies_nothing_and_is_not_accused() {
+    let (mut network, byzantine, victim) = (MemoryNetwork::new(4), create_servers((0..30).step_by(5)), ServerId(13));
+    let senders = byzantine.clone();
+    network.set_configuration(|config| config.is_robust = true);
+    network.set_interceptor(move |envelope| {
+        if envelope.step == Step::FirstStage && senders.contains(envelope.sender) && envelope.receiver == victim {
+            let index = envelope.payload.len() - 4;
+            envelope.payload[index] ^= 1;
+        }
+        Action::Deliver
+    });
+    let results = multiply_twice(&mut network, 0, &ServerSet::default()).await;
+    assert!(
+        results.iter().all(|(&id, result)| id == victim || *result == Ok(compute_expected_value(0))),
+        "{results:?}"
+    );
+    assert!(network.take_evidence().iter().all(|(_, own)| own.accused.is_subset(&byzantine)));
+    let get_bytes = |id| network.get_sent_bytes().get(&(id, Step::SecondStage)).copied().unwrap_or(0);
+    assert!(get_bytes(victim) <= 29 * (HEADER_BYTES as u64 + 1) && get_bytes(victim) < get_bytes(ServerId(14)));
+}

@@ -1,0 +1,58 @@
+//! The mailboxes and the rows to which an attempt delivers, and the action that records its result.
+
+use qpost_mpc::{Destination, Lanes, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::index::encode_stamp;
+use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::{Round, ServerSet, SubmissionSet};
+
+use crate::attempt::{Attempt, AttemptError};
+use crate::ledger::{Action, ActionKind, LedgerState, RoundResult};
+
+/// The action of a finished attempt, and this server's shares unless it was too late to receive them.
+pub type AttemptResult = (Action, Option<RoundShares>);
+
+pub fn choose_lanes(state: &LedgerState, participants: &ServerSet) -> Lanes {
+    Lanes::choose(state.members.len(), participants.len(), state.threshold)
+}
+
+/// Fails unless `holders` can reshare `shares`, which have `degree`.
+pub fn check_holders(
+    state: &LedgerState,
+    shares: &'static str,
+    holders: &ServerSet,
+    degree: usize,
+) -> Result<(), AttemptError> {
+    let (holder_count, quorum) = (holders.len(), get_dealer_quorum(state.threshold, degree));
+    if holder_count < quorum { Err(AttemptError::TooFewHolders { shares, holder_count, quorum }) } else { Ok(()) }
+}
+
+/// Returns the destination of the `submissions` of `round`. `holders` hold the mailboxes, and this server has `shares`.
+pub fn build_destination(
+    state: &LedgerState,
+    (round, submissions): (Round, &SubmissionSet),
+    holders: ServerSet,
+    shares: Option<MailboxShares>,
+) -> Result<Destination, AttemptError> {
+    let layout = state.committed.as_ref().map(|committed| committed.mailbox_layout);
+    layout.iter().try_for_each(|layout| check_holders(state, "mailboxes", &holders, layout.degree))?;
+    let first_round = submissions.iter_rounds().map(|(round, _)| round).fold(round, Round::min);
+    Ok(Destination {
+        mailboxes: layout.map(|layout| PreviousMailboxes { layout, holders, shares }),
+        client_capacity: state.get_parameters().client_capacity,
+        first_row: state.rows.end,
+        stamp: encode_stamp(first_round..=round),
+    })
+}
+
+pub fn build_result(
+    attempt: &Attempt<'_>,
+    participants: ServerSet,
+    (round, accepted, rejected): (Round, SubmissionSet, SubmissionSet),
+    RoundOutput { body_layout, mailbox_layout, shares, transcript }: RoundOutput,
+) -> AttemptResult {
+    let (coin, attempt_count) = (hash_value("round coin", &transcript), u32::from(attempt.id.index) + 1);
+    let kind = ActionKind::Round(RoundResult { round, accepted, rejected, coin, body_layout, mailbox_layout });
+    let lanes = body_layout.lanes.max(mailbox_layout.lanes);
+    (Action { stage: attempt.id.stage, participants, lanes, transcript, attempt_count, kind }, shares)
+}

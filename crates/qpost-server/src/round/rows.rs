@@ -1,0 +1,222 @@
+//! After a commit, the holders of the shuffled bodies send each server shares of its new rows.
+//!
+//! A quorum and a few spares send them unasked, and a server that cannot decode requests more. Holders keep the bodies
+//! until the next commit, which only servers with these rows announce.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qpost_field::{Elements, Fp};
+use qpost_mpc::{BodyLayout, RowEncoder, decode_rows};
+use qpost_protocol::code::Code;
+use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::{Round, ServerId};
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use super::Rounds;
+use crate::ledger::{CommittedRound, LedgerState};
+use crate::topic::Topic;
+use crate::{Phase, ServerError};
+
+/// The elements that all senders together may have stored. Each member gets an equal part.
+const INBOX_BUDGET_ELEMENTS: usize = 128 << 20;
+/// The requests that a holder answers per server and round.
+const MAX_REQUESTS_PER_ROUND: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+struct RowMessage {
+    /// The stage of the commit.
+    stage: u64,
+    code: Code,
+    /// The sender's shares of the receiver's rows, or `None` in a request.
+    shares: Option<Elements>,
+}
+
+/// The messages of the latest commit, and those of the next one that arrive before its block.
+#[derive(Default)]
+pub struct RowInbox {
+    shares: Mutex<BTreeMap<ServerId, BTreeMap<(u64, Code), Elements>>>,
+    shares_added: Notify,
+    /// The stage, code and sender of each unanswered request.
+    requests: Mutex<BTreeSet<(u64, Code, ServerId)>>,
+    request_counts: Mutex<BTreeMap<ServerId, (Round, usize)>>,
+    /// Signals a request, or that this server has stored shares.
+    pub sender_wakeup: Notify,
+}
+
+/// Stores a request or the shares of a member.
+pub fn deliver_row_message(rounds: &Rounds, sender: ServerId, message: &[u8]) {
+    let (inbox, view, round) = (&rounds.row_inbox, rounds.context.get_view(), rounds.context.get_round());
+    let Ok(RowMessage { stage, code, shares }) = decode(message) else { return };
+    let stages = view.state.committed.as_ref().map_or(0, |committed| committed.stage)..=view.state.stage;
+    if !stages.contains(&stage) || !view.state.members.contains_key(&sender) {
+        return;
+    }
+    if let Some(shares) = shares {
+        let mut all_shares = inbox.shares.lock();
+        let stored = all_shares.entry(sender).or_default();
+        stored.retain(|&(stored_stage, _), _| stored_stage >= stage);
+        let element_count = stored.values().map(|stored| stored.len()).sum::<usize>() + shares.len();
+        if element_count <= INBOX_BUDGET_ELEMENTS / view.state.members.len() {
+            stored.insert((stage, code), shares);
+            inbox.shares_added.notify_one();
+        }
+    } else {
+        let mut counts = inbox.request_counts.lock();
+        counts.retain(|_, (counted_round, _)| *counted_round == round);
+        let (_, count) = counts.entry(sender).or_insert((round, 0));
+        if *count < MAX_REQUESTS_PER_ROUND {
+            *count += 1;
+            inbox.requests.lock().insert((stage, code, sender));
+            inbox.sender_wakeup.notify_one();
+        }
+    }
+}
+
+impl RowInbox {
+    /// Moves the shares of `stage` in `code` to `received`, and drops those of earlier stages.
+    fn take_shares(&self, stage: u64, code: Code, received: &mut BTreeMap<ServerId, Vec<Fp>>) {
+        self.shares.lock().retain(|&sender, stored| {
+            received.extend(stored.remove(&(stage, code)).map(|shares| (sender, shares.0)));
+            stored.retain(|&(stored_stage, _), _| stored_stage >= stage);
+            !stored.is_empty()
+        });
+    }
+}
+
+/// Returns the members to which `sender` sends its shares unasked. Each has another run of the participants.
+fn list_first_receivers(state: &LedgerState, sender: ServerId) -> Vec<ServerId> {
+    let Some((CommittedRound { participants, .. }, layout)) = state.find_committed_bodies() else { return Vec::new() };
+    let Some(sender_index) = participants.iter().position(|id| id == sender) else { return Vec::new() };
+    let (count, member_count) = (participants.len(), state.members.len());
+    let sender_count = layout.count_first_senders(count, state.threshold);
+    let is_assigned = |index: usize| (sender_index + count - index * count / member_count) % count < sender_count;
+    state.members.keys().zip(0..).filter(|&(_, index)| is_assigned(index)).map(|(&id, _)| id).collect()
+}
+
+/// Sends each of `receivers` this server's shares of its rows in the given code.
+async fn send_shares(
+    rounds: &Rounds,
+    (stage, layout): (u64, BodyLayout),
+    bodies: &Arc<Elements>,
+    receivers: BTreeSet<(Code, ServerId)>,
+) {
+    let bodies = bodies.clone();
+    let encode_messages = move || {
+        let mut encoders = BTreeMap::new();
+        Vec::from_iter(receivers.into_iter().filter_map(|(code, receiver)| {
+            let encoder = encoders.entry(code).or_insert_with(|| RowEncoder::new(layout, (*bodies).clone(), code));
+            let shares = Some(encoder.as_ref()?.encode_shares(receiver).into());
+            Some((receiver, encode(&RowMessage { stage, code, shares })))
+        }))
+    };
+    for (receiver, message) in rounds.context.environment.run_blocking(encode_messages).await {
+        rounds.context.send_payload(receiver, Topic::Rows, "rows", message);
+    }
+}
+
+/// Sends the shares of each commit that this server holds.
+pub async fn run_row_sender(rounds: &Rounds) -> Result<Infallible, ServerError> {
+    let (context, inbox) = (&rounds.context, &rounds.row_inbox);
+    let (initial_stage, mut held): (_, Option<(u64, Arc<Elements>)>) = (context.get_view().state.stage, None);
+    loop {
+        let view = context.get_view();
+        let (state, codes) = (&view.state, view.state.codes.list_stored_codes());
+        let requests = Vec::from_iter(inbox.requests.lock().extract_if(.., |&(stage, ..)| stage < state.stage));
+        if let Some((&CommittedRound { stage, round, .. }, layout)) = state.find_committed_bodies() {
+            let requests = requests.into_iter().filter(|request| request.0 == stage && codes.contains(&request.1));
+            let mut receivers = BTreeSet::from_iter(requests.map(|(_, code, receiver)| (code, receiver)));
+            if held.as_ref().is_none_or(|&(held_stage, _)| held_stage != stage) {
+                held = rounds.results.load_round_shares(state).await.map(|shares| (stage, Arc::new(shares.bodies)));
+                if held.is_some() && stage >= initial_stage {
+                    context.report_phase(round, Phase::Publish);
+                    let members = list_first_receivers(state, context.id);
+                    receivers.extend(codes.iter().flat_map(|&code| members.iter().map(move |&member| (code, member))));
+                }
+            }
+            if let Some((_, bodies)) = held.as_ref().filter(|_| !receivers.is_empty()) {
+                send_shares(rounds, (stage, layout), bodies, receivers).await;
+            }
+        }
+        tokio::select! {
+            biased;
+            _ = context.ledger.wait_for_block(state.height) => {}
+            () = inbox.sender_wakeup.notified() => {}
+        }
+    }
+}
+
+/// Returns once this server has fsynced the rows of the latest commit of `state` in `code`, whether it has decoded or
+/// repaired them.
+async fn receive_rows(rounds: &Rounds, state: &LedgerState, code: Code) -> Result<(), ServerError> {
+    let Some((&CommittedRound { stage, ref participants, .. }, layout)) = state.find_committed_bodies() else {
+        return Ok(());
+    };
+    let (context, threshold, store) = (&rounds.context, state.threshold, rounds.dropbox.open_code(code));
+    let (first_row, quorum) = (state.rows.end - layout.get_row_count(), get_dealer_quorum(threshold, layout.degree));
+    let (mut received, mut required_count) = (Arc::new(BTreeMap::new()), quorum);
+    let mut request_time = Instant::now() + context.timeouts.grace;
+    while !store.has_rows(first_row.max(state.rows.start)..state.rows.end) {
+        rounds.row_inbox.take_shares(stage, code, Arc::make_mut(&mut received));
+        let mut rng = context.environment.entropy.create_rng();
+        if received.len() >= required_count {
+            // Each failure costs a decoding, so the next one waits for several further shares or for the timeout.
+            required_count = received.len() + threshold.div_ceil(4);
+            let (received, store) = (received.clone(), store.clone());
+            let store_rows = move || {
+                let rows = decode_rows(layout, code, &received, threshold, &mut rng);
+                rows.map_or(Ok(()), |rows| store.write_rows(first_row, &rows.concat()))
+            };
+            context.environment.run_blocking(store_rows).await?;
+        } else if timeout_at(request_time, rounds.row_inbox.shares_added.notified()).await.is_err()
+            || Instant::now() >= request_time
+        {
+            (request_time, required_count) = (Instant::now() + context.timeouts.grace, quorum);
+            let candidates = participants.intersection(&context.mesh.get_connected());
+            let request_count = (2 * quorum.saturating_sub(received.len())).max(threshold);
+            for holder in candidates.iter().filter(|id| !received.contains_key(id)).sample(&mut rng, request_count) {
+                context.send_payload(
+                    holder,
+                    Topic::Rows,
+                    "row request",
+                    encode(&RowMessage { stage, code, shares: None }),
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Stores the rows of each commit, in the polled code first.
+pub async fn run_row_receiver(rounds: &Rounds) -> Result<Infallible, ServerError> {
+    loop {
+        let view = rounds.context.get_view();
+        let (state, polled_code) = (&view.state, Code::from_lanes(view.state.codes.polled_lanes));
+        let receive_codes = async {
+            for code in [polled_code]
+                .into_iter()
+                .chain(state.codes.list_stored_codes().into_iter().filter(|&code| code != polled_code))
+            {
+                receive_rows(rounds, state, code).await?;
+                rounds.received_row_count.send_replace(state.rows.end);
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = receive_codes => return result,
+            _ = rounds.context.ledger.wait_for_state(|next| (next.stage, next.rows.end) != (state.stage, state.rows.end)) => {}
+        }
+    }
+}
+
+/// Waits until this server has the rows of the latest commit of `state`.
+pub async fn wait_for_rows(rounds: &Rounds, state: &LedgerState) {
+    _ = rounds.received_row_count.subscribe().wait_for(|&row_count| row_count >= state.rows.end).await;
+}
