@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use qpost_field::{Fp, Matrix, add_assign, add_scaled};
+use qpost_field::{Fp, Matrix, add_assign, add_scaled, multiply_matrices};
 use qpost_protocol::code::Code;
 use qpost_protocol::index::{get_entry_codewords, get_page_length, get_page_rows};
 use qpost_protocol::window::{Window, get_entry_pair};
@@ -92,16 +92,25 @@ fn scan_block(code: Code, rows: &Range<u64>, elements: &[Fp], scans: &mut [Batch
     let (row_count, codeword_count) = ((rows.end - rows.start) as usize, code.get_group_codewords());
     scans.sort_by_key(|scan| scan.group);
     for scans in scans.chunk_by_mut(|left, right| left.group == right.group) {
-        let mut codewords = Matrix::zeros(row_count, codeword_count);
-        for (index, row) in elements.chunks(code.get_row_elements()).enumerate() {
-            codewords.row_mut(index).copy_from_slice(&row[scans[0].group * codeword_count..][..codeword_count]);
-        }
+        let group_rows = elements[scans[0].group * codeword_count..].chunks(code.get_row_elements());
+        let copy_codewords = |count| Vec::from_iter(group_rows.clone().map(|row| &row[..count])).concat();
+        let codewords = if code.get_group_count() == 1 { elements } else { &copy_codewords(codeword_count) };
+        let page_entries = copy_codewords(get_entry_codewords(code));
         for scans in scans.chunks_mut(PRODUCT_BATCHES) {
-            let mut weights = Matrix::zeros(scans.len(), row_count);
+            let (mut weights, mut products) =
+                (Matrix::zeros(scans.len(), row_count), Matrix::zeros(scans.len(), codeword_count));
             scans.iter().enumerate().for_each(|(index, scan)| scan.write_weights(rows, weights.row_mut(index)));
-            for (scan, product) in scans.iter_mut().zip(weights.multiply(&codewords).iter_rows()) {
+            multiply_matrices(
+                weights.as_slice(),
+                codewords,
+                products.as_mut_slice(),
+                scans.len(),
+                row_count,
+                codeword_count,
+            );
+            for (scan, product) in scans.iter_mut().zip(products.iter_rows()) {
                 add_assign(scan.reply, product);
-                scan.add_page_entries(code, rows, &codewords);
+                scan.add_page_entries(code, rows, &page_entries);
             }
         }
     }
@@ -121,14 +130,12 @@ impl BatchScan<'_> {
         }
     }
 
-    fn add_page_entries(&mut self, code: Code, block_rows: &Range<u64>, codewords: &Matrix) {
+    fn add_page_entries(&mut self, code: Code, block_rows: &Range<u64>, page_entries: &[Fp]) {
         let (rows, entry_codewords) = (self.window.intersect_rows(block_rows), get_entry_codewords(code));
         let [low_index, high_index] = get_entry_pair(self.window.get_page_entry(code, rows.start));
         let weight = self.selector[low_index] * self.selector[high_index];
-        let entries = self.reply.chunks_mut(entry_codewords).skip((rows.start % get_page_length(code)) as usize);
-        for (row, entry) in rows.zip(entries) {
-            let stored = codewords.row((row - block_rows.start) as usize);
-            entry.iter_mut().zip(stored).for_each(|(sum, &element)| *sum += weight * element);
-        }
+        let get_offset = |row_count: u64| row_count as usize * entry_codewords;
+        let entries = &page_entries[get_offset(rows.start - block_rows.start)..get_offset(rows.end - block_rows.start)];
+        add_scaled(&mut self.reply[get_offset(rows.start % get_page_length(code))..][..entries.len()], weight, entries);
     }
 }
