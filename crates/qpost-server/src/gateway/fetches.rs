@@ -33,6 +33,8 @@ impl OpenedFetch {
 /// The fetches of one round that this server holds.
 pub struct OpenedFetches {
     pub round: Round,
+    /// The gateways whose batch had arrived.
+    pub batch_count: usize,
     pub fetches: BTreeMap<ClientId, OpenedFetch>,
 }
 
@@ -81,7 +83,7 @@ pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedF
         .iter_open_epochs()
         .filter_map(|epoch| Some((epoch.number, (epoch, polls.epoch_keys.find_epoch_key(epoch)?))))
         .collect();
-    let mut fetches = BTreeMap::new();
+    let (mut fetches, batch_count) = (BTreeMap::new(), polls.forwarded_fetches.count_senders(round));
     for (gateway, parts) in polls.forwarded_fetches.decode_batches::<Vec<ForwardedPart>>(round) {
         for (client, number, part) in select_first_parts(parts) {
             let open_part = || {
@@ -98,7 +100,7 @@ pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedF
             }
         }
     }
-    OpenedFetches { round, fetches }
+    OpenedFetches { round, batch_count, fetches }
 }
 
 #[cfg(test)]

@@ -8,7 +8,6 @@ use qpost_protocol::poll::FetchScheme;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
-use super::Polls;
 use super::fetches::{OpenedFetch, OpenedFetches};
 use crate::attempt::{
     Attempt, AttemptId, Holdings, HoldingsReport, InputComparison, Manifest, select_dealers, select_inputs,
@@ -44,11 +43,13 @@ pub struct PollInputs {
     pub code_lanes: usize,
 }
 
-pub fn build_report(polls: &Polls, opened: &OpenedFetches, quorum: usize) -> PollReport {
+pub fn build_report(opened: &OpenedFetches, quorum: usize) -> PollReport {
     let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
-    let nonces =
-        opened.fetches.iter().map(|(&client, fetch)| (SubmissionId { round: opened.round, client }, fetch.share.nonce));
-    let is_supplied = polls.forwarded_fetches.count_senders(opened.round) >= quorum;
+    let nonces = opened
+        .fetches
+        .iter()
+        .map(|(&client, fetch)| (SubmissionId { round: opened.round, client }, fetch.share.context.nonce));
+    let is_supplied = opened.batch_count >= quorum;
     PollReport {
         fetches: Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default()),
         digest: hash_value("fetches", &headers),

@@ -78,20 +78,14 @@ async fn compute_selectors<C: Channel>(
 }
 
 /// Scans the dropbox off the I/O thread, and sends the gateways this server's shares.
-async fn send_poll_replies(
-    polls: &Polls,
-    opened: &OpenedFetches,
-    plan: PollPlan,
-    selectors: SelectorShares,
-) -> Result<(), ServerError> {
+async fn send_poll_replies(polls: &Polls, opened: &OpenedFetches, plan: PollPlan, selectors: SelectorShares) {
     let clients = Vec::from_iter(plan.get_fetches().iter().map(|fetch| fetch.id.client));
-    let (reader, _scan_guard) = open_row_reader(polls.dropbox.open_code(plan.get_code())?);
+    let (reader, _scan_guard) = open_row_reader(polls.dropbox.open_code(plan.get_code()));
     let replies = polls.context.environment.run_blocking(move || scan_windows(&plan, &selectors, &reader)).await;
     let shares = clients.into_iter().zip(replies).filter_map(|(client, share)| Some((client, None, share?)));
     send_reply_shares(&polls.context, opened, ReplyKind::Polls, shares);
     let millis_after_deadline = polls.context.get_millis_after_deadline(opened.round);
     tracing::debug!(round = opened.round, millis_after_deadline, "polls answered");
-    Ok(())
 }
 
 async fn answer_polls(
@@ -101,7 +95,7 @@ async fn answer_polls(
     leader: ServerId,
 ) -> Result<(), AttemptError> {
     let (quorums, round) = (Quorums::from_state(attempt.state), opened.round);
-    let report = build_report(polls, opened, quorums.holder_count);
+    let report = build_report(opened, quorums.holder_count);
     let build_manifest = |reports: &_| {
         let rows = polls.context.get_view().state.rows.clone();
         Ok(build_manifest(attempt.id, reports, quorums, rows, opened.select_code(attempt.state).get_lanes()))
@@ -119,15 +113,14 @@ async fn answer_polls(
         compute_selectors(polls, &mut session, inputs, opened, &fetches).await.map(Some)
     };
     let comparisons = vec![compare_fetches(inputs, &report, quorums.holder_count)];
-    let (Some((plan, selectors)), _) =
-        attempt.run_with_comparison::<PollReport, _>(leader, comparisons, selectors).await?
+    let Some((plan, selectors)) = attempt.run_with_comparison::<PollReport, _>(leader, comparisons, selectors).await?
     else {
         return Ok(());
     };
     let disk = polls.context.environment.disk.clone();
     if polls.context.environment.run_blocking(move || record_endorsement(&*disk, round)).await? {
         let selectors = endorse_selectors(&mut session, selectors).await?;
-        send_poll_replies(polls, opened, plan, selectors).await?;
+        send_poll_replies(polls, opened, plan, selectors).await;
     }
     Ok(())
 }
@@ -152,15 +145,20 @@ pub async fn run_polls(
         }
         wait_for_poll_start(polls, id.round, &mut stored).await;
         let view = polls.context.get_view();
+        let update_fetches = || {
+            let batch_count = polls.forwarded_fetches.count_senders(id.round);
+            let current = opened_fetches.borrow().clone().filter(|opened| opened.batch_count >= batch_count);
+            let opened = current.unwrap_or_else(|| Arc::new(open_fetches(polls, &view.state, id.round)));
+            opened_fetches.send_replace(Some(opened.clone()));
+            opened
+        };
+        // Mailboxes need fewer servers than an attempt does.
+        update_fetches();
         if wait_if_excluded(&polls.driver, id.round).await {
             continue;
         }
         let attempt = Attempt::new(&polls.driver, &view.state, id, Quorums::from_state(&view.state).participant_count);
-        let result = attempt.run_work(async |leader| {
-            let opened = Arc::new(open_fetches(polls, &view.state, id.round));
-            opened_fetches.send_replace(Some(opened.clone()));
-            answer_polls(polls, &attempt, &opened, leader).await
-        });
+        let result = attempt.run_work(async |leader| answer_polls(polls, &attempt, &update_fetches(), leader).await);
         earliest = match result.await {
             // A server that holds other fetches than the quorum has no part in this round.
             Ok(()) | Err(AttemptError::LeftOut(_)) => AttemptId::from_round(0, id.round + 1),
