@@ -1,6 +1,6 @@
 //! The lanes of a round's sharings. They suit four fifths of the members, so the loss of a fifth changes no layout.
 
-use qpost_protocol::parameters::{MAILBOX_ELEMENTS, get_holder_quorum};
+use qpost_protocol::parameters::{MAILBOX_ELEMENTS, get_degree, get_holder_quorum, get_product_quorum};
 
 use crate::balance_lanes;
 use crate::layer::{Request, Shared};
@@ -48,6 +48,11 @@ impl Lanes {
         }
     }
 
+    /// Returns the most dealers that a product or its check needs.
+    pub fn get_product_quorum(self, threshold: usize) -> usize {
+        get_product_quorum(threshold, self.check).max(2 * get_degree(threshold, self.product) + 1)
+    }
+
     /// Returns the lanes of a factor with `column_count` columns.
     pub(crate) fn fit_columns(self, column_count: usize) -> usize {
         balance_lanes(column_count, self.product)
@@ -62,7 +67,7 @@ impl Lanes {
 
 #[cfg(test)]
 mod tests {
-    use qpost_protocol::parameters::{MIN_SERVERS, get_degree, get_product_quorum, get_threshold};
+    use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
 
     use super::*;
 
@@ -78,8 +83,7 @@ mod tests {
             let lanes = Lanes::choose(member_count, member_count, threshold);
             assert_eq!(lanes, Lanes::choose(member_count, live_count, threshold));
             let quorums = [
-                2 * get_degree(threshold, lanes.product) + 1,
-                get_product_quorum(threshold, lanes.check),
+                lanes.get_product_quorum(threshold),
                 get_commit_quorum(member_count, threshold, lanes.product, lanes.mailbox),
             ];
             assert!(quorums.iter().all(|&quorum| quorum < live_count), "{member_count} members: {quorums:?}");

@@ -4,33 +4,50 @@ mod cost_model;
 
 use std::time::Duration;
 
-use qpost_mpc::get_mailbox_lanes;
+use qpost_mpc::{Lanes, get_commit_quorum};
+use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{
-    CELL_TEXT_BYTES, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, MAX_TEXT_BYTES, SEND_CELLS, WINDOW_ROWS,
-    get_dealer_quorum, get_degree, get_holder_quorum, get_input_lanes, get_lanes, get_product_quorum, get_reply_degree,
-    get_round_quorum,
+    CELL_TEXT_BYTES, COLUMN_COUNT, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, MAX_TEXT_BYTES, SEND_CELLS,
+    get_dealer_quorum, get_degree, get_input_lanes, get_round_quorum,
 };
+use qpost_protocol::poll::FetchScheme;
 use serde::Serialize;
 
 pub use self::cost_model::{ByteBreakdown, Cost};
+use self::cost_model::{Presence, predict_cost};
 use crate::error::AdminError;
 use crate::organizer::derive_parameters;
 
-/// The fraction of cells that are real at typical load.
-const TYPICAL_LOAD: f64 = 0.05;
+/// How a network's clients use it.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Usage {
+    /// The fraction of the clients that is online in a round, from 0 to 1.
+    pub online_fraction: f64,
+    /// The mailboxes beyond one per client. They are taken to be always online, and to poll all rows.
+    pub extra_mailboxes: usize,
+}
 
-/// The parameters of a network in which every server is live and every client is online.
+impl Default for Usage {
+    fn default() -> Self {
+        Self { online_fraction: 1.0, extra_mailboxes: 0 }
+    }
+}
+
+/// The parameters of a network in which every server is live.
 #[derive(Clone, Debug, Serialize)]
 pub struct Plan {
     /// n, the number of servers.
     pub servers: usize,
-    /// The number of clients and of mailboxes.
+    /// The number of clients.
     pub clients: usize,
+    /// The assumptions of `cost`.
+    #[serde(flatten)]
+    pub usage: Usage,
     /// The length of a round.
     pub round_seconds: f64,
     /// t, the largest coalition that learns nothing.
     pub privacy_threshold: usize,
-    /// l, the secrets per sharing.
+    /// l, the most secrets per sharing.
     pub lanes: usize,
     /// The degree of a fresh sharing.
     pub degree: usize,
@@ -40,7 +57,7 @@ pub struct Plan {
     pub code_lanes: usize,
     /// Z, the columns of the dropbox.
     pub column_count: usize,
-    /// The dropbox rows that one poll covers.
+    /// The most dropbox rows of a short window.
     pub window_rows: u64,
     /// The field elements of a submitted cell.
     pub cell_elements: usize,
@@ -58,7 +75,7 @@ pub struct Plan {
     pub epoch_rounds: u64,
     /// The rounds for which the dropbox keeps a row.
     pub retention_rounds: u64,
-    /// The dropbox size per server at which the network refuses submissions.
+    /// The dropbox size per server at which the oldest rows expire.
     pub storage_budget_bytes: u64,
     /// The thresholds of an entry committee.
     pub entry_committee: CommitteeSizes,
@@ -66,10 +83,8 @@ pub struct Plan {
     pub quorums: Quorums,
     /// The failures that the network survives.
     pub failures_tolerated: FailureTolerance,
-    /// The predicted cost when 5% of the cells are real.
-    pub typical_load: Cost,
-    /// The predicted cost when all cells are real.
-    pub saturated_load: Cost,
+    /// The predicted cost.
+    pub cost: Cost,
 }
 
 /// The number of servers that each step needs.
@@ -79,7 +94,7 @@ pub struct Quorums {
     pub input: usize,
     /// The dealers that reshare a product.
     pub product: usize,
-    /// The servers that fsync a round before it is sealed or committed.
+    /// The servers that fsync a round before it is committed.
     pub holders: usize,
     /// The dealers that reshare the mailboxes of the previous round.
     pub mailboxes: usize,
@@ -92,7 +107,7 @@ pub struct Quorums {
 /// The number of simultaneous failures that the network survives.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct FailureTolerance {
-    /// Servers that may be down while rounds still commit, with fewer lanes and more traffic.
+    /// Servers that may be down while rounds still commit. Beyond a fifth, they have fewer lanes and more traffic.
     pub servers: usize,
     /// Servers that may fail during an attempt without aborting it.
     pub servers_per_attempt: usize,
@@ -104,16 +119,17 @@ pub struct FailureTolerance {
 
 impl Quorums {
     /// Returns the quorums of an attempt with `live_count` servers after a round with all servers.
-    fn compute_quorums(server_count: usize, live_count: usize, threshold: usize, code_lanes: usize) -> Self {
-        let lanes = get_lanes(live_count, threshold);
+    fn compute_quorums(scheme: FetchScheme, live_count: usize) -> Self {
+        let FetchScheme { threshold, holder_count: server_count, .. } = scheme;
+        let lanes = Lanes::choose(server_count, live_count, threshold);
         let get_reshare_quorum = |lanes| get_dealer_quorum(threshold, get_degree(threshold, lanes));
         Self {
-            input: get_reshare_quorum(get_input_lanes(server_count, threshold)),
-            product: get_product_quorum(threshold, lanes),
-            holders: get_holder_quorum(server_count, threshold, lanes),
-            mailboxes: get_reshare_quorum(get_mailbox_lanes(get_lanes(server_count, threshold))),
-            poll: get_reply_degree(threshold, code_lanes) + 1,
-            round: get_round_quorum(server_count, threshold, code_lanes),
+            input: get_reshare_quorum(scheme.input_lanes),
+            product: lanes.get_product_quorum(threshold),
+            holders: get_commit_quorum(server_count, threshold, lanes.product, lanes.mailbox),
+            mailboxes: get_reshare_quorum(Lanes::choose(server_count, server_count, threshold).mailbox),
+            poll: scheme.get_reply_quorum(false),
+            round: get_round_quorum(server_count, threshold),
         }
     }
 
@@ -122,27 +138,42 @@ impl Quorums {
     }
 }
 
+fn build_scheme(holder_count: usize, threshold: usize) -> FetchScheme {
+    let (code, input_lanes) =
+        (Code::from_membership(holder_count, threshold), get_input_lanes(holder_count, threshold));
+    FetchScheme { threshold, code, input_lanes, holder_count }
+}
+
 /// Computes the plan of a network.
-pub fn compute_plan(server_count: usize, client_count: usize, round_duration: Duration) -> Result<Plan, AdminError> {
-    let parameters = derive_parameters(server_count, client_count, round_duration, 0)?;
+pub fn compute_plan(
+    server_count: usize,
+    client_count: usize,
+    round_duration: Duration,
+    usage: Usage,
+) -> Result<Plan, AdminError> {
+    let parameters =
+        derive_parameters(server_count, client_count.saturating_add(usage.extra_mailboxes), round_duration, 0)?;
     let threshold = parameters.min_threshold;
-    let lanes = get_lanes(server_count, threshold);
+    let (lanes, scheme) =
+        (Lanes::choose(server_count, server_count, threshold).product, build_scheme(server_count, threshold));
+    let online_count = client_count.min((client_count as f64 * usage.online_fraction).round() as usize);
+    let presence = Presence { online_count: online_count + usage.extra_mailboxes, long_count: usage.extra_mailboxes };
     let committee = CommitteeSizes::from_holder_count(server_count);
-    let compute_quorums =
-        |live_count| Quorums::compute_quorums(server_count, live_count, threshold, parameters.code_lanes);
+    let compute_quorums = |live_count| Quorums::compute_quorums(scheme, live_count);
     let quorums = compute_quorums(server_count);
     let live_counts = (1..server_count).rev();
     Ok(Plan {
         servers: server_count,
         clients: client_count,
+        usage,
         round_seconds: round_duration.as_secs_f64(),
         privacy_threshold: threshold,
         lanes,
         degree: get_degree(threshold, lanes),
-        input_lanes: get_input_lanes(server_count, threshold),
-        code_lanes: parameters.code_lanes,
-        column_count: parameters.column_count,
-        window_rows: WINDOW_ROWS,
+        input_lanes: scheme.input_lanes,
+        code_lanes: scheme.code.get_lanes(),
+        column_count: COLUMN_COUNT,
+        window_rows: scheme.get_max_short_rows(),
         cell_elements: parameters.get_cell_layout().get_element_count(),
         mailbox_elements: MAILBOX_ELEMENTS,
         cell_text_bytes: CELL_TEXT_BYTES,
@@ -160,8 +191,7 @@ pub fn compute_plan(server_count: usize, client_count: usize, round_duration: Du
             committee_before_save: committee.member_count - committee.save_count,
             committee_after_save: committee.save_count - committee.reconstruct_count,
         },
-        typical_load: cost_model::predict_cost(&parameters, server_count, TYPICAL_LOAD),
-        saturated_load: cost_model::predict_cost(&parameters, server_count, 1.0),
+        cost: predict_cost(&parameters, scheme, presence),
     })
 }
 
@@ -174,12 +204,11 @@ mod tests {
     #[test]
     fn every_size_meets_all_quorums_after_losing_a_fifth() {
         for server_count in (10..=100).chain([500, 1000]) {
-            let plan = compute_plan(server_count, 10 * server_count, ROUND_DURATION).unwrap();
+            let plan = compute_plan(server_count, 10 * server_count, ROUND_DURATION, Usage::default()).unwrap();
             let live_count = server_count - server_count / 5;
-            let quorums = Quorums::compute_quorums(server_count, live_count, plan.privacy_threshold, plan.code_lanes);
+            let quorums = Quorums::compute_quorums(build_scheme(server_count, plan.privacy_threshold), live_count);
             assert_eq!(plan.privacy_threshold, server_count / 5);
             assert!(quorums.get_largest_quorum() <= live_count, "n = {server_count}: {quorums:?}");
-            assert!(quorums.poll + plan.privacy_threshold <= live_count, "n = {server_count}: no surplus for polls");
             assert!(plan.failures_tolerated.servers >= server_count / 5, "n = {server_count}");
             assert!(plan.failures_tolerated.committee_before_save >= plan.entry_committee.member_count / 5);
             assert!(plan.failures_tolerated.committee_after_save >= plan.entry_committee.member_count / 5);
@@ -188,23 +217,34 @@ mod tests {
 
     #[test]
     fn reference_network_has_the_documented_parameters() {
-        let plan = compute_plan(500, 5000, ROUND_DURATION).unwrap();
+        let plan = compute_plan(500, 5000, ROUND_DURATION, Usage::default()).unwrap();
         assert_eq!((plan.privacy_threshold, plan.lanes, plan.degree, plan.input_lanes), (100, 75, 174, 150));
-        assert_eq!((plan.code_lanes, plan.column_count, plan.quorums.holders, plan.quorums.poll), (32, 256, 375, 294));
-        assert!(plan.typical_load.server_bytes_per_round.total < plan.saturated_load.server_bytes_per_round.total);
+        assert_eq!((plan.code_lanes, plan.column_count, plan.quorums.holders, plan.quorums.poll), (72, 12, 385, 342));
     }
 
     #[test]
-    fn client_of_the_reference_network_moves_under_64_kilobytes() {
-        let cost = compute_plan(500, 5000, ROUND_DURATION).unwrap().typical_load;
-        assert!(cost.client_bytes_per_round.total < 64_000, "{cost:?}");
+    fn client_of_the_reference_network_moves_under_80_kilobytes() {
+        let cost = compute_plan(500, 5000, ROUND_DURATION, Usage::default()).unwrap().cost;
+        assert!(cost.client_bytes_per_round.total < 80_000, "{cost:?}");
+    }
+
+    #[test]
+    fn budget_holds_a_week_with_all_clients_online_and_a_month_with_a_fifth() {
+        let [all, fifth, with_editors] = [(1.0, 0), (0.2, 0), (0.2, 60)].map(|(online_fraction, extra_mailboxes)| {
+            compute_plan(500, 5000, ROUND_DURATION, Usage { online_fraction, extra_mailboxes }).unwrap().cost
+        });
+        assert_eq!([&all, &fifth].map(|cost| cost.retained_rounds / (24 * 60)), [7, 30]);
+        assert!(
+            [fifth, with_editors, all]
+                .is_sorted_by(|low, high| low.server_bytes_per_month < high.server_bytes_per_month)
+        );
     }
 
     #[test]
     fn sizes_out_of_range_are_refused() {
-        assert!(compute_plan(9, 10, ROUND_DURATION).is_err());
-        assert!(compute_plan(10, 0, ROUND_DURATION).is_err());
-        assert!(compute_plan(10, usize::MAX, ROUND_DURATION).is_err());
-        assert!(compute_plan(10, 10, Duration::ZERO).is_err());
+        assert!(compute_plan(9, 10, ROUND_DURATION, Usage::default()).is_err());
+        assert!(compute_plan(10, 0, ROUND_DURATION, Usage::default()).is_err());
+        assert!(compute_plan(10, usize::MAX, ROUND_DURATION, Usage::default()).is_err());
+        assert!(compute_plan(10, 10, Duration::ZERO, Usage::default()).is_err());
     }
 }

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use plotters::prelude::*;
-use qpost_admin::plan::compute_plan;
+use qpost_admin::plan::{Usage, compute_plan};
 use serde::Deserialize;
 
 use super::Spread;
 
 const SIZE: (u32, u32) = (640, 400);
 const FONT: (&str, u32) = ("sans-serif", 17);
-const TYPICAL_COLOR: RGBColor = RGBColor(0x1f, 0x6f, 0xb4);
-const SATURATED_COLOR: RGBColor = RGBColor(0xd9, 0x82, 0x00);
+const FIFTH_ONLINE_COLOR: RGBColor = RGBColor(0x1f, 0x6f, 0xb4);
+const ALL_ONLINE_COLOR: RGBColor = RGBColor(0xd9, 0x82, 0x00);
 const GRID_COLOR: RGBColor = RGBColor(0xe4, 0xe7, 0xeb);
 const SAMPLE_COUNT: usize = 40;
 const BYTES_PER_MEGABYTE: f64 = 1e6;
@@ -57,16 +57,17 @@ pub fn draw_cost_plot(axis: Axis, measurements: &[Measurement]) -> Result<String
         Axis::Servers => (100, 2000, "servers, with 5,000 clients"),
         Axis::Clients => (1000, 50_000, "clients, with 500 servers"),
     };
-    let (mut typical, mut saturated) = (Vec::new(), Vec::new());
+    let (mut fifth_online, mut all_online) = (Vec::new(), Vec::new());
     for value in (0..=SAMPLE_COUNT).map(|index| first + (last - first) * index / SAMPLE_COUNT) {
         let (server_count, client_count) = axis.get_sizes(value);
-        let plan = compute_plan(server_count, client_count, Duration::from_secs(60))?;
-        for (points, cost) in [(&mut typical, plan.typical_load), (&mut saturated, plan.saturated_load)] {
+        for (points, online_fraction) in [(&mut fifth_online, 0.2), (&mut all_online, 1.0)] {
+            let usage = Usage { online_fraction, ..Usage::default() };
+            let cost = compute_plan(server_count, client_count, Duration::from_secs(60), usage)?.cost;
             points.push((value, cost.server_bytes_per_round.total as f64 / BYTES_PER_MEGABYTE));
         }
     }
     let measured = Vec::from_iter(measurements.iter().filter_map(|measurement| axis.find_point(measurement)));
-    let max_megabytes = saturated.iter().chain(&measured).map(|point| point.1).fold(0.0, f64::max);
+    let max_megabytes = all_online.iter().chain(&measured).map(|point| point.1).fold(0.0, f64::max);
 
     let mut svg = String::new();
     {
@@ -81,8 +82,10 @@ pub fn draw_cost_plot(axis: Axis, measurements: &[Measurement]) -> Result<String
             .y_desc("MB per server and round")
             .y_label_formatter(&|megabytes| format!("{megabytes:.0}"))
             .draw()?;
-        let lines =
-            [(saturated, SATURATED_COLOR, "predicted, saturated"), (typical, TYPICAL_COLOR, "predicted, typical")];
+        let lines = [
+            (all_online, ALL_ONLINE_COLOR, "predicted, all online"),
+            (fifth_online, FIFTH_ONLINE_COLOR, "predicted, 20% online"),
+        ];
         for (points, color, label) in lines {
             let style = color.stroke_width(2);
             (chart.draw_series([PathElement::new(points, style)])?.label(label))

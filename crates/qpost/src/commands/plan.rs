@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use indicatif::DecimalBytes;
-use qpost_admin::plan::{ByteBreakdown, Plan, compute_plan};
+use qpost_admin::plan::{ByteBreakdown, Plan, Usage, compute_plan};
 
 use crate::arguments::parse_seconds;
 use crate::output::{print_fields, print_json, print_line};
@@ -21,13 +21,24 @@ pub struct PlanArgs {
     /// The length of a round
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     round_seconds: Duration,
+    /// The fraction of the clients that is online in a round, from 0 to 1
+    #[arg(long, value_name = "FRACTION", default_value = "1", value_parser = parse_fraction)]
+    online_fraction: f64,
+    /// The mailboxes beyond one per client, such as those of busy editors. They count as always online
+    #[arg(long, value_name = "COUNT", default_value = "0")]
+    extra_mailboxes: usize,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
+fn parse_fraction(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|fraction| (0.0..=1.0).contains(fraction)).ok_or("expected a number from 0 to 1")
+}
+
 pub fn run_plan(args: PlanArgs) -> Result<()> {
-    let plan = compute_plan(args.servers, args.clients, args.round_seconds)?;
+    let usage = Usage { online_fraction: args.online_fraction, extra_mailboxes: args.extra_mailboxes };
+    let plan = compute_plan(args.servers, args.clients, args.round_seconds, usage)?;
     if args.json { print_json(&plan) } else { print_plan(&plan) }
 }
 
@@ -52,7 +63,7 @@ fn print_plan(plan: &Plan) -> Result<()> {
         (
             "dropbox",
             format!(
-                "{} columns, {} code lanes, windows of {} rows",
+                "{} columns, {} code lanes, short windows of {} rows",
                 plan.column_count, plan.code_lanes, plan.window_rows
             ),
         ),
@@ -71,33 +82,24 @@ fn print_plan(plan: &Plan) -> Result<()> {
         ("committee members, after saving", failures.committee_after_save.to_string()),
     ])?;
 
-    let (typical, saturated) = (&plan.typical_load, &plan.saturated_load);
-    print_line(format!("\n{:38}{:>14}{:>14}", "Predicted cost", "5% real cells", "all real"))?;
-    print_breakdown("sent per server and round", &typical.server_bytes_per_round, &saturated.server_bytes_per_round)?;
-    print_breakdown(
-        "traffic per client and round",
-        &typical.client_bytes_per_round,
-        &saturated.client_bytes_per_round,
-    )?;
-    print_byte_row("storage per server", typical.server_storage_bytes, saturated.server_storage_bytes)?;
-    if saturated.server_storage_bytes > plan.storage_budget_bytes {
-        print_line(
-            "\nStorage can exceed the budget. At the budget, the network refuses submissions until rows expire.",
-        )?;
-    }
-    Ok(())
-}
-
-fn print_breakdown(label: &str, typical: &ByteBreakdown, saturated: &ByteBreakdown) -> Result<()> {
-    print_byte_row(label, typical.total, saturated.total)?;
-    let mut rows = typical.by_step.iter().zip(saturated.by_step.values());
-    rows.try_for_each(|((step, &typical), &saturated)| print_byte_row(&format!("  {step}"), typical, saturated))
-}
-
-fn print_byte_row(label: &str, typical: u64, saturated: u64) -> Result<()> {
+    let (cost, Usage { online_fraction, extra_mailboxes }) = (&plan.cost, plan.usage);
+    let online_percent = 100.0 * online_fraction;
     print_line(format!(
-        "  {label:36}{:>14}{:>14}",
-        DecimalBytes(typical).to_string(),
-        DecimalBytes(saturated).to_string()
-    ))
+        "\nPredicted cost with {online_percent:.0}% of the clients online and {extra_mailboxes} extra mailboxes"
+    ))?;
+    print_breakdown("sent per server and round", &cost.server_bytes_per_round)?;
+    print_byte_row("traffic per server and month", cost.server_bytes_per_month)?;
+    print_breakdown("traffic per mailbox and round", &cost.client_bytes_per_round)?;
+    print_byte_row("traffic per mailbox and month online", cost.client_bytes_per_month)?;
+    let retained_days = cost.retained_rounds as f64 * plan.round_seconds / (24.0 * 3600.0);
+    print_byte_row(&format!("storage per server, for {retained_days:.1} days"), cost.server_storage_bytes)
+}
+
+fn print_breakdown(label: &str, breakdown: &ByteBreakdown) -> Result<()> {
+    print_byte_row(label, breakdown.total)?;
+    breakdown.by_step.iter().try_for_each(|(step, &bytes)| print_byte_row(&format!("  {step}"), bytes))
+}
+
+fn print_byte_row(label: &str, bytes: u64) -> Result<()> {
+    print_line(format!("  {label:38}{:>12}", DecimalBytes(bytes).to_string()))
 }
