@@ -92,7 +92,7 @@ impl LedgerState {
         delivered: SubmissionSet,
         seal_attempt_count: u32,
     ) {
-        self.delivered = self.delivered.union(&sealed.seal.accepted);
+        self.delivered = self.delivered.union(&delivered);
         self.rows.end = self.rows.end.saturating_add(commit.added_row_count);
         self.expire_rows();
         self.close_epochs();

@@ -31,7 +31,7 @@ fn predict_submission_count(state: &LedgerState) -> usize {
     add_slot_margin(last_count).min(client_count)
 }
 
-async fn compute_preparation(attempt: &Attempt<'_>, leader: ServerId) -> Result<Preparation, AttemptError> {
+async fn compute_preparation(attempt: &Attempt<'_>, leader: ServerId) -> Result<Option<Preparation>, AttemptError> {
     let list_participants =
         |reports: &BTreeMap<ServerId, ()>| Ok(Manifest { participants: reports.keys().copied().collect(), inputs: () });
     let manifest = attempt.agree_on_manifest(leader, &(), list_participants).await?;
@@ -67,7 +67,7 @@ async fn run_preparation(rounds: &Rounds, id: AttemptId) -> Option<Preparation> 
     };
     let preparation = result.inspect_err(|error| tracing::warn!(round, %error, "preparation aborted")).ok()?;
     tracing::debug!(round, millis_after_deadline = rounds.context.get_millis_after_deadline(round), "shuffle prepared");
-    Some(preparation)
+    preparation
 }
 
 /// Prepares each round's shuffle, whatever the ledger's stage is.
