@@ -7,8 +7,9 @@ use tokio::time::Instant;
 use super::RepairView;
 use super::message::{Query, Request};
 
-/// A requester downloads all retained rows in at most this many rounds. Long windows need all of them.
-const FULL_REPAIR_ROUNDS: f64 = 55.0;
+/// A requester downloads all retained rows in this many rounds, and in k / n more for those that it decodes itself.
+/// Long windows need all of them.
+const FULL_REPAIR_ROUNDS: f64 = 45.0;
 const MIN_CHUNKS_PER_ROUND: f64 = 70.0;
 /// The factor by which the download rate rises for rows that too few members hold.
 pub(super) const URGENT_RATE_FACTOR: f64 = 4.0;

@@ -1,22 +1,25 @@
+use std::sync::LazyLock;
+
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use qpost_field::{Fp, Prf};
 use qpost_protocol::codec::encode_record;
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_runtime::{Disk, Entropy, MemoryDisk};
 
 use super::segment::{Segment, list_segments};
 use super::*;
 
-const GEOMETRY: Geometry = Geometry { column_count: 4, code_lanes: 4 };
-const SLOT_BYTES: u64 = 8192;
+/// It has 256 slots in a segment.
+static GEOMETRY: LazyLock<Geometry> = LazyLock::new(|| Geometry::Striped(Code::from_lanes(1)));
+const SLOT_BYTES: u64 = 53_864;
 
-fn open_with_geometry(disk: &MemoryDisk, geometry: Geometry) -> Result<CodeStore, DropboxError> {
-    let dropbox = Dropbox::open(&Environment::from_disk(Arc::new(disk.clone())), geometry.column_count)?;
-    dropbox.get_store(geometry.code_lanes).cloned()
+fn open_codes(disk: &MemoryDisk) -> Result<Dropbox, DropboxError> {
+    Dropbox::open(&Environment::from_disk(Arc::new(disk.clone())), COLUMN_COUNT)
 }
 
-fn open_dropbox(disk: &MemoryDisk) -> CodeStore {
-    open_with_geometry(disk, GEOMETRY).unwrap()
+fn open_dropbox(disk: &MemoryDisk) -> Arc<CodeStore> {
+    open_codes(disk).unwrap().open_code(Code::from_lanes(1))
 }
 
 fn generate_row(row: u64) -> Vec<Fp> {
@@ -24,20 +27,12 @@ fn generate_row(row: u64) -> Vec<Fp> {
 }
 
 fn write_range(dropbox: &CodeStore, rows: Range<u64>) -> Result<(), DropboxError> {
-    dropbox.write_rows(rows.start, &rows.map(generate_row).collect::<Vec<_>>())
+    dropbox.write_rows(rows.start, &rows.flat_map(generate_row).collect::<Vec<_>>())
 }
 
-/// Reads `rows`, and asserts that everything visited is correct and in order.
+/// Reads `rows`, and asserts that any result is correct.
 fn check_range(dropbox: &CodeStore, rows: Range<u64>) -> Result<(), DropboxError> {
-    let mut next_row = rows.start;
-    dropbox.read_rows(rows.clone(), &mut |first_row, chunk| {
-        assert_eq!(first_row, next_row);
-        for elements in chunk.chunks(GEOMETRY.get_row_elements()) {
-            assert!(elements == generate_row(next_row), "row {next_row} is wrong");
-            next_row += 1;
-        }
-    })?;
-    assert_eq!(next_row, rows.end);
+    assert!(dropbox.read_rows(rows.clone())?.into_iter().eq(rows.flat_map(generate_row)));
     Ok(())
 }
 
@@ -60,7 +55,7 @@ fn rows_survive_a_power_loss_across_segments_and_gaps() {
 fn a_held_row_is_never_overwritten() {
     let dropbox = open_dropbox(&MemoryDisk::new());
     write_range(&dropbox, 0..1).unwrap();
-    dropbox.write_rows(0, &[generate_row(7), generate_row(1)]).unwrap();
+    dropbox.write_rows(0, &[generate_row(7), generate_row(1)].concat()).unwrap();
     check_range(&dropbox, 0..2).unwrap();
 }
 
@@ -105,7 +100,7 @@ fn a_full_disk_loses_nothing_and_removal_frees_space() {
     dropbox.remove_rows_before(258).unwrap();
     write_range(&dropbox, 250..265).unwrap();
     assert_eq!(dropbox.count_missing_rows(0..265), 258);
-    assert_eq!(list_segments(&disk, GEOMETRY).unwrap(), [1]);
+    assert_eq!(list_segments(&disk, *GEOMETRY).unwrap(), [(1, 256..512)]);
     check_range(&open_dropbox(&disk), 258..265).unwrap();
 }
 
@@ -113,35 +108,34 @@ fn a_full_disk_loses_nothing_and_removal_frees_space() {
 fn invalid_arguments_and_foreign_formats_are_errors() {
     let disk = MemoryDisk::new();
     let dropbox = open_dropbox(&disk);
-    assert!(matches!(dropbox.write_rows(0, &[vec![Fp::ONE]]), Err(DropboxError::InvalidRowLength { found: 1, .. })));
+    assert!(matches!(dropbox.write_rows(0, &[Fp::ONE]), Err(DropboxError::InvalidRowLength { found: 1, .. })));
     write_range(&dropbox, 0..1).unwrap();
-    let get_error = |column_count, code_lanes| open_with_geometry(&disk, Geometry { column_count, code_lanes }).err();
-    assert!(matches!(get_error(8, 8), Some(DropboxError::ParameterMismatch { column_count: 4, code_lanes: 4 })));
-    for (column_count, code_lanes) in [(0, 4), (4, 0), (6, 4)] {
-        assert!(matches!(get_error(column_count, code_lanes), Some(DropboxError::InvalidParameters { .. })));
-    }
+    disk.replace_file(&GEOMETRY.get_index_name(), &encode_record(1, &[12u8, 2, 0])).unwrap();
+    assert!(matches!(open_codes(&disk), Err(DropboxError::ParameterMismatch { column_count: 12, code_lanes: 2 })));
     disk.replace_file(&GEOMETRY.get_index_name(), &encode_record(200, &())).unwrap();
-    assert!(matches!(get_error(4, 4), Some(DropboxError::UnsupportedIndex(_))));
+    assert!(matches!(open_codes(&disk), Err(DropboxError::UnsupportedIndex(_))));
 }
 
 #[test]
 fn removing_a_code_deletes_only_its_files_and_resumes_after_a_crash() {
     let disk = MemoryDisk::new();
-    let open_codes = || Dropbox::open(&Environment::from_disk(Arc::new(disk.clone())), 4).unwrap();
-    let dropbox = open_codes();
-    write_range(dropbox.get_store(4).unwrap(), 250..260).unwrap();
-    dropbox.get_store(2).unwrap().write_rows(0, &[generate_row(0).repeat(2)]).unwrap();
+    let (dropbox, codes) = (open_codes(&disk).unwrap(), [1, 2].map(Code::from_lanes));
+    write_range(&dropbox.open_code(codes[0]), 250..260).unwrap();
+    dropbox.open_code(codes[1]).write_rows(0, &generate_row(0)).unwrap();
     // The state after a crash between two deletions.
     [GEOMETRY.get_index_name(), GEOMETRY.get_segment_name(0)].iter().for_each(|name| disk.remove_file(name).unwrap());
-    let dropbox = open_codes();
-    assert_eq!(dropbox.count_missing_rows(4, 250..260), 6);
-    check_range(dropbox.get_store(4).unwrap(), 256..260).unwrap();
+    let dropbox = open_codes(&disk).unwrap();
+    assert_eq!(dropbox.count_missing_rows(codes[0], 250..260), 6);
+    check_range(&dropbox.open_code(codes[0]), 256..260).unwrap();
 
-    assert_eq!(dropbox.find_absent_rows(&[2, 4].into(), 0..262), [1..256, 260..262]);
+    assert_eq!(dropbox.find_absent_rows(&codes.map(Encoding::Striped), 0..262), [2..256, 260..262]);
 
-    dropbox.remove_other_codes(&[2].into()).unwrap();
-    assert_eq!([dropbox.count_missing_rows(4, 250..260), open_codes().count_missing_rows(2, 0..1)], [10, 0]);
-    assert_eq!(disk.list_files("").unwrap(), disk.list_files("dropbox/lanes-2/").unwrap());
+    dropbox.remove_other_codes(&[Encoding::Striped(codes[1])]).unwrap();
+    assert_eq!(
+        [dropbox.count_missing_rows(codes[0], 250..260), open_codes(&disk).unwrap().count_missing_rows(codes[1], 0..2)],
+        [10, 0]
+    );
+    assert_eq!(disk.list_files("").unwrap(), disk.list_files("dropbox/code-2/").unwrap());
 }
 
 proptest! {
@@ -165,9 +159,9 @@ proptest! {
         for (first_row, row_count, is_interrupted, is_index_lost) in writes {
             let (dropbox, rows) = (open_dropbox(&disk), first_row..first_row + row_count);
             if is_interrupted {
-                let mut segment = Segment::open(&disk, GEOMETRY, 0).unwrap();
+                let segment = Segment::open(&disk, *GEOMETRY, 0).unwrap();
                 for row in dropbox.find_missing_rows(rows).into_iter().flatten() {
-                    segment.write_row(row, &generate_row(row)).unwrap();
+                    segment.write_rows(row, &generate_row(row)).unwrap();
                 }
             } else {
                 write_range(&dropbox, rows.clone()).unwrap();
@@ -178,7 +172,7 @@ proptest! {
                 disk.remove_file(&GEOMETRY.get_index_name()).unwrap();
             }
             let dropbox = open_dropbox(&disk);
-            for row in (0..50).filter(|&row| stored_rows.contains(&row) || dropbox.has_row(row)) {
+            for row in (0..50).filter(|&row| stored_rows.contains(&row) || dropbox.has_rows(row..row + 1)) {
                 check_range(&dropbox, row..row + 1).unwrap();
             }
         }

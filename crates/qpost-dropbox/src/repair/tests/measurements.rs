@@ -6,78 +6,83 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qpost_protocol::ServerId;
-use qpost_protocol::parameters::{Parameters, WINDOW_ROWS};
+use qpost_protocol::parameters::Parameters;
 use rand::seq::IteratorRandom;
 
-use super::fleet::{Fleet, create_set};
+use super::cluster::{Cluster, create_set};
 
 const MEGABYTE: f64 = 1e6;
+/// The stored rows of 60 servers: 2,000 chunks.
+const ROW_COUNT: u64 = 12_000;
 
-fn start_fleet(server_count: usize, client_count: usize, row_count: u64) -> Fleet {
+fn start_cluster(server_count: usize, client_count: usize, row_count: u64) -> Cluster {
     let parameters = Parameters::derive_defaults(server_count, client_count, Duration::from_secs(6), 0);
-    Fleet::start_with_parameters(1, server_count, row_count, parameters)
+    Cluster::start_with_parameters(1, server_count, row_count, parameters)
 }
 
 /// Adds servers one at a time, and prints what each costs the whole network.
-fn measure_newcomers(mut fleet: Fleet) {
-    let data_bytes = (fleet.view.rows.end * fleet.get_row_bytes()) as f64;
+fn measure_newcomers(mut cluster: Cluster) {
+    let data_bytes = (cluster.view.rows.end * cluster.get_row_bytes()) as f64;
     for name in ["first newcomer", "second newcomer"] {
-        let bytes_before = fleet.sum_payload_bytes_sent();
-        let id = fleet.add_server().0;
-        let round_count = fleet.wait_for_repair(&create_set(id..id + 1), 200.0);
-        let network_factor = (fleet.sum_payload_bytes_sent() - bytes_before) as f64 / data_bytes;
-        let own_factor = fleet.get_traffic(ServerId(id)).bytes_received as f64 / data_bytes;
+        let bytes_before = cluster.sum_payload_bytes_sent();
+        let id = cluster.add_server().0;
+        let round_count = cluster.wait_for_repair(&create_set(id..id + 1), 200.0);
+        let network_factor = (cluster.sum_payload_bytes_sent() - bytes_before) as f64 / data_bytes;
+        let own_factor = cluster.get_traffic(ServerId(id)).bytes_received as f64 / data_bytes;
         println!(
             "{name}: {round_count:.1} rounds, received {own_factor:.3} x data, network payload {network_factor:.3} x data"
         );
     }
-    let member_count = fleet.view.members.len() as u16;
-    fleet.commit_rows(1, &create_set(member_count / 5..member_count));
-    let round_count = fleet.wait_for_repair(&create_set(0..member_count / 5), 2.0);
-    println!("a fifth of the servers miss one row: {:.2?}", fleet.parameters.get_round_duration().mul_f64(round_count));
+    let member_count = cluster.view.members.len() as u16;
+    cluster.commit_rows(1, &create_set(member_count / 5..member_count));
+    let round_count = cluster.wait_for_repair(&create_set(0..member_count / 5), 2.0);
+    println!(
+        "a fifth of the servers miss one row: {:.2?}",
+        cluster.parameters.get_round_duration().mul_f64(round_count)
+    );
 }
 
 #[test]
 #[ignore = "a measurement"]
 fn measure_newcomers_at_60_servers() {
-    measure_newcomers(start_fleet(60, 300, WINDOW_ROWS));
+    measure_newcomers(start_cluster(60, 300, ROW_COUNT));
 }
 
 #[test]
 #[ignore = "a measurement"]
 fn measure_newcomers_at_500_servers() {
-    measure_newcomers(start_fleet(500, 5000, 210));
+    measure_newcomers(start_cluster(500, 5000, 7200));
 }
 
-/// Replaces 10% of the servers in 60 rounds, with one window stored.
+/// Replaces 10% of the servers in 60 rounds.
 #[test]
 #[ignore = "a measurement"]
 fn measure_churn_at_60_servers() {
     const PERIOD_ROUNDS: u32 = 10;
-    let mut fleet = start_fleet(60, 300, WINDOW_ROWS);
-    let mut rng = fleet.simulation.create_rng();
+    let mut cluster = start_cluster(60, 300, ROW_COUNT);
+    let mut rng = cluster.simulation.create_rng();
     for name in ["hours 1 and 2", "hours 3 and 4"] {
-        let (bytes_before, mut peak_bytes, mut min_holder_count) = (fleet.sum_bytes_sent(), 0, usize::MAX);
+        let (bytes_before, mut peak_bytes, mut min_holder_count) = (cluster.sum_bytes_sent(), 0, usize::MAX);
         for _ in 0..12 {
-            fleet.remove_server(fleet.view.members.iter().choose(&mut rng).unwrap());
-            fleet.add_server();
-            let totals: BTreeMap<_, _> = fleet.view.members.iter().map(|id| (id, fleet.get_traffic(id))).collect();
-            fleet.run_rounds(PERIOD_ROUNDS);
+            cluster.remove_server(cluster.view.members.iter().choose(&mut rng).unwrap());
+            cluster.add_server();
+            let totals: BTreeMap<_, _> = cluster.view.members.iter().map(|id| (id, cluster.get_traffic(id))).collect();
+            cluster.run_rounds(PERIOD_ROUNDS);
             for (&server, before) in &totals {
-                let after = fleet.get_traffic(server);
+                let after = cluster.get_traffic(server);
                 peak_bytes = peak_bytes.max(after.bytes_sent - before.bytes_sent);
                 peak_bytes = peak_bytes.max(after.bytes_received - before.bytes_received);
             }
-            let holder_count = totals.keys().filter(|&&server| fleet.count_missing_rows(server) == 0).count();
+            let holder_count = totals.keys().filter(|&&server| cluster.count_missing_rows(server) == 0).count();
             min_holder_count = min_holder_count.min(holder_count);
         }
-        let sent_bytes = (fleet.sum_bytes_sent() - bytes_before) as f64;
+        let sent_bytes = (cluster.sum_bytes_sent() - bytes_before) as f64;
         println!(
             "{name}: MB per round: mean {:.3}, busiest server in any {PERIOD_ROUNDS} \
-             rounds {:.3}; at least {min_holder_count} servers hold the window",
+             rounds {:.3}; at least {min_holder_count} servers hold all rows",
             sent_bytes / f64::from(12 * PERIOD_ROUNDS * 60) / MEGABYTE,
             peak_bytes as f64 / f64::from(PERIOD_ROUNDS) / MEGABYTE,
         );
     }
-    fleet.wait_for_repair(&fleet.view.members.clone(), 100.0);
+    cluster.wait_for_repair(&cluster.view.members.clone(), 100.0);
 }

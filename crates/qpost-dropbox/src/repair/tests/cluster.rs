@@ -1,4 +1,4 @@
-//! A simulated fleet that runs the real repair code over the real mesh.
+//! A simulated cluster that runs the real repair code over the real mesh.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -8,19 +8,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, get_party_point};
+use qpost_field::{Fp, Matrix, Prf, get_party_point};
 use qpost_net::{Credentials, Mesh, Topic, Traffic, TrafficTotals};
 use qpost_protocol::admission::Endpoint;
-use qpost_protocol::code::DropboxCodes;
+use qpost_protocol::code::{Code, DropboxCodes};
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, Secret, VerifyingKey};
-use qpost_protocol::parameters::{Parameters, STORED_CELL_ELEMENTS};
-use qpost_protocol::position::get_code_points;
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, Parameters};
 use qpost_protocol::{ServerId, ServerSet};
 use qpost_runtime::{Disk, Environment, MemoryDisk};
 use qpost_simulation::{HostId, Options, Simulation};
 use tokio::sync::watch;
 
-use crate::repair::message::{FINGERPRINT_ELEMENTS, Message, Response, encode_response, parse_message, parse_response};
+use crate::repair::message::{Message, Response, encode_response, parse_message, parse_response};
 use crate::{CodeStore, Dropbox, RepairConfig, RepairView, create_repair_channel, run_repair};
 
 pub const TOPIC: Topic = 9;
@@ -42,7 +41,7 @@ pub enum Fault {
 /// Returns what the receiver gets in place of `payload`.
 fn apply_fault(fault: Fault, payload: Bytes) -> Option<Bytes> {
     let Some(Message::Response { id, body }) = parse_message(&payload) else { return Some(payload) };
-    let mut response = parse_response(&body, body.len()).unwrap();
+    let mut response = parse_response(&body).unwrap();
     match (fault, &mut response) {
         (Fault::DroppedResponses, _) | (Fault::DroppedShares, Response::Share(_)) => return None,
         (Fault::MalformedResponses, _) => return Some(payload.slice(..payload.len() - 1)),
@@ -51,9 +50,9 @@ fn apply_fault(fault: Fault, payload: Bytes) -> Option<Bytes> {
             share[index] += Fp::ONE;
         }
         (Fault::WrongResponses, Response::Inventory(is_held)) => is_held.fill(true),
-        (Fault::WrongResponses, Response::Fingerprints(values)) => {
-            let length = values.iter().flatten().next().map_or(FINGERPRINT_ELEMENTS, |fingerprint| fingerprint.len());
-            values.fill(Some(vec![Fp::from_u64(id); length].into()));
+        (Fault::WrongResponses, Response::Fingerprints(is_held, elements)) => {
+            is_held.fill(true);
+            *elements = vec![Fp::from_u64(id); elements.len().max(2 * COLUMN_COUNT * is_held.len())].into();
         }
         _ => {}
     }
@@ -75,10 +74,12 @@ struct SharedState {
 }
 
 /// Server i runs on host i.
-pub struct Fleet {
+pub struct Cluster {
     pub simulation: Simulation,
     pub parameters: Parameters,
     pub view: RepairView,
+    /// The linear indices of the cells that fill up converted rows.
+    pub zero_cells: Vec<Range<u64>>,
     servers: Vec<Server>,
     state: Arc<Mutex<SharedState>>,
 }
@@ -91,24 +92,35 @@ pub fn create_set(ids: Range<u16>) -> ServerSet {
     ids.map(ServerId).collect()
 }
 
-impl Fleet {
-    /// Starts `server_count` servers with 2 s rounds and rows of two groups, which all hold `row_count` rows.
+/// Returns the body of the cell with `linear_index` in the `variant` of the dropbox.
+pub fn generate_cell(linear_index: u64, variant: u8) -> Vec<Fp> {
+    Prf::new(&[variant; 32], &linear_index.to_le_bytes()).take_elements(BODY_ELEMENTS)
+}
+
+impl Cluster {
+    /// Starts `server_count` servers with 2 s rounds, which all hold `row_count` rows.
     pub fn start(seed: u64, server_count: usize, row_count: u64) -> Self {
-        let mut parameters = Parameters::derive_defaults(server_count, 1, Duration::from_secs(2), 0);
-        parameters.column_count = 2 * parameters.code_lanes;
+        let parameters = Parameters::derive_defaults(server_count, 1, Duration::from_secs(2), 0);
         Self::start_with_parameters(seed, server_count, row_count, parameters)
     }
 
     pub fn start_with_parameters(seed: u64, server_count: usize, row_count: u64, parameters: Parameters) -> Self {
         let (min_latency, max_latency) = (Duration::from_millis(20), Duration::from_millis(50));
         let simulation = Simulation::with_options(seed, Options { min_latency, max_latency, ..Options::default() });
-        let codes = DropboxCodes::from_lanes(parameters.code_lanes);
-        let view = RepairView { rows: 0..0, members: ServerSet::default(), threshold: parameters.min_threshold, codes };
-        let mut fleet = Self { simulation, parameters, view, servers: Vec::new(), state: Arc::default() };
-        (0..server_count).for_each(|_| _ = fleet.add_server());
-        fleet.run_rounds(3);
-        fleet.commit_rows(row_count, &fleet.view.members.clone());
-        fleet
+        let codes = DropboxCodes::from_lanes(parameters.founding_code_lanes);
+        let view = RepairView {
+            rows: 0..0,
+            members: ServerSet::default(),
+            threshold: parameters.min_threshold,
+            codes,
+            released_codes: Vec::new(),
+        };
+        let mut cluster =
+            Self { simulation, parameters, view, zero_cells: Vec::new(), servers: Vec::new(), state: Arc::default() };
+        (0..server_count).for_each(|_| _ = cluster.add_server());
+        cluster.run_rounds(3);
+        cluster.commit_rows(row_count, &cluster.view.members.clone());
+        cluster
     }
 
     /// Starts a member with an empty disk.
@@ -177,11 +189,11 @@ impl Fleet {
 
     /// Stores shares of the `variant` of `rows` on `holders`. Variant 0 is the committed one.
     pub fn write_rows(&self, rows: Range<u64>, holders: &ServerSet, variant: u8) {
-        for lanes in self.view.codes.list_maintained_lanes() {
-            for row in rows.clone() {
-                for (server, share) in holders.iter().zip(self.encode_row(holders, lanes, row, variant)) {
-                    self.get_store(server, lanes).write_rows(row, &[share]).unwrap();
-                }
+        for code in [self.view.codes.polled_lanes, self.view.codes.target_lanes].map(Code::from_lanes) {
+            for (server, share) in
+                holders.iter().zip(self.encode_rows(holders, code, rows.clone(), variant).iter_rows())
+            {
+                self.get_codes(server).open_code(code).write_rows(rows.start, share).unwrap();
             }
         }
     }
@@ -197,39 +209,42 @@ impl Fleet {
     /// Deletes all codes but the target.
     pub fn finish_reencoding(&mut self) {
         self.view.codes = DropboxCodes::from_lanes(self.view.codes.target_lanes);
+        self.view.released_codes.clear();
         self.publish_view();
-        let stored_lanes = &self.view.codes.stored_lanes;
-        self.state.lock().processes.values().for_each(|(dropbox, _)| dropbox.remove_other_codes(stored_lanes).unwrap());
+        let encodings = &self.view.list_encodings();
+        self.state.lock().processes.values().for_each(|(dropbox, _)| dropbox.remove_other_codes(encodings).unwrap());
     }
 
-    /// Returns the share of each of `servers`.
-    fn encode_row(&self, servers: &ServerSet, lanes: usize, row: u64, variant: u8) -> Vec<Vec<Fp>> {
+    /// Returns one matrix row with the shares of each of `servers`.
+    fn encode_rows(&self, servers: &ServerSet, code: Code, rows: Range<u64>, variant: u8) -> Matrix {
         let points: Vec<Fp> = servers.iter().map(|server| get_party_point(server.0)).collect();
-        let (mut cells, mut shares) = (Prf::new(&[variant; 32], &row.to_le_bytes()), vec![Vec::new(); points.len()]);
-        for group_index in 0..self.parameters.column_count / lanes {
-            let weights = compute_interpolation_matrix(&get_code_points(lanes, group_index), &points);
-            let elements = (0..lanes).flat_map(|_| cells.take_elements(STORED_CELL_ELEMENTS)).collect();
-            let group = weights.multiply(&Matrix::from_vec(lanes, STORED_CELL_ELEMENTS, elements));
-            shares.iter_mut().zip(group.iter_rows()).for_each(|(share, cell)| share.extend(cell));
-        }
-        shares
+        let get_cell = |index| match self.zero_cells.iter().any(|cells| cells.contains(&index)) {
+            true => vec![Fp::ZERO; BODY_ELEMENTS],
+            false => generate_cell(index, variant),
+        };
+        let indices = rows.start * COLUMN_COUNT as u64..rows.end * COLUMN_COUNT as u64;
+        code.encode_cells(&Vec::from_iter(indices.flat_map(get_cell)), &points)
+    }
+
+    pub fn get_code(&self) -> Code {
+        Code::from_lanes(self.view.codes.target_lanes)
     }
 
     pub fn get_row_bytes(&self) -> u64 {
-        self.parameters.with_code_lanes(self.view.codes.target_lanes).get_row_bytes()
+        self.get_code().get_row_bytes()
     }
 
     pub fn set_fault(&self, server: ServerId, fault: Fault) {
         self.state.lock().faults.insert(server, fault);
     }
 
-    fn get_store(&self, server: ServerId, lanes: usize) -> CodeStore {
-        self.state.lock().processes[&server].0.get_store(lanes).unwrap().clone()
+    pub fn get_codes(&self, server: ServerId) -> Dropbox {
+        self.state.lock().processes[&server].0.clone()
     }
 
     /// Returns the shares of `server` in the target code.
-    pub fn get_dropbox(&self, server: ServerId) -> CodeStore {
-        self.get_store(server, self.view.codes.target_lanes)
+    pub fn get_dropbox(&self, server: ServerId) -> Arc<CodeStore> {
+        self.get_codes(server).open_code(self.get_code())
     }
 
     pub fn get_mesh(&self, server: ServerId) -> Mesh {
@@ -269,13 +284,13 @@ impl Fleet {
     /// Runs until `servers` hold all rows, checks their shares, and returns the elapsed virtual rounds.
     pub fn wait_for_repair(&mut self, servers: &ServerSet, max_rounds: f64) -> f64 {
         let (state, rows, start_time) = (self.state.clone(), self.view.rows.clone(), self.simulation.get_elapsed());
-        let lanes = self.view.codes.target_lanes;
+        let code = self.get_code();
         let is_complete = |server| {
             state
                 .lock()
                 .processes
                 .get(&server)
-                .is_some_and(|(dropbox, _)| dropbox.count_missing_rows(lanes, rows.clone()) == 0)
+                .is_some_and(|(dropbox, _)| dropbox.count_missing_rows(code, rows.clone()) == 0)
         };
         let round_duration = self.parameters.get_round_duration();
         self.simulation.run_until(round_duration.mul_f64(max_rounds), || servers.iter().all(is_complete)).unwrap();
@@ -286,10 +301,12 @@ impl Fleet {
     /// Asserts that every row that one of `servers` holds is its share of the committed row.
     pub fn check_held_rows(&self, servers: &ServerSet) {
         for row in self.view.rows.clone() {
-            for (server, expected) in servers.iter().zip(self.encode_row(servers, self.view.codes.target_lanes, row, 0))
+            for (server, expected) in
+                servers.iter().zip(self.encode_rows(servers, self.get_code(), row..row + 1, 0).iter_rows())
             {
                 let dropbox = self.get_dropbox(server);
-                let is_correct = !dropbox.has_row(row) || dropbox.read_row(row).is_some_and(|share| share == expected);
+                let is_correct = !dropbox.has_rows(row..row + 1)
+                    || dropbox.read_rows(row..row + 1).is_ok_and(|share| share == expected);
                 assert!(is_correct, "server {server} holds a wrong share of row {row}");
             }
         }
@@ -305,7 +322,7 @@ async fn run_server(
     traffic: Traffic,
     state: Arc<Mutex<SharedState>>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
-    let dropbox = Dropbox::open(&environment, parameters.column_count)?;
+    let dropbox = Dropbox::open(&environment, parameters.founding_column_count)?;
     let ((handle, inbox), weak_state) = (create_repair_channel(), Arc::downgrade(&state));
     let handler = Arc::new(move |from, _topic, payload| {
         let fault = weak_state.upgrade().and_then(|state| state.lock().faults.get(&from).copied());
