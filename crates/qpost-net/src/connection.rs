@@ -11,6 +11,7 @@ use snow::StatelessTransportState;
 use crate::frame::{FrameDecoder, FrameEncoder, Priority, limit_length};
 use crate::handshake::{Hello, Initiator, limit_duration};
 use crate::record::{RecordReader, RecordWriter, TAG_BYTES};
+use crate::recovery::{Recovery, decrypt_record};
 use crate::traffic::Meter;
 use crate::{Credentials, MAX_HELLO_BYTES, NetError, Topic, Traffic};
 
@@ -52,9 +53,16 @@ impl Connection {
     pub(crate) fn new(cipher: StatelessTransportState, writer: RecordWriter, reader: RecordReader) -> Self {
         let cipher = Arc::new(cipher);
         Self {
-            sender: FrameSender { cipher: cipher.clone(), nonce: 0, writer, is_interrupted: false },
-            receiver: FrameReceiver { cipher, nonce: 0, reader, decoder: FrameDecoder::default() },
+            sender: FrameSender { cipher: cipher.clone(), nonce: 0, writer, is_interrupted: false, recovery: None },
+            receiver: FrameReceiver { cipher, nonce: 0, reader, decoder: FrameDecoder::default(), recovery: None },
         }
+    }
+
+    /// Lets each end pull the other's later records on another path.
+    pub(crate) fn enable_recovery(&mut self) -> Arc<Recovery> {
+        let recovery = Arc::new(Recovery::new(self.sender.cipher.clone(), self.sender.nonce, self.receiver.nonce));
+        (self.sender.recovery, self.receiver.recovery) = (Some(recovery.clone()), Some(recovery.clone()));
+        recovery
     }
 
     /// Returns the two halves. Dropping the sender ends the peer's input.
@@ -69,6 +77,7 @@ pub struct FrameSender {
     nonce: u64,
     writer: RecordWriter,
     is_interrupted: bool,
+    recovery: Option<Arc<Recovery>>,
 }
 
 impl FrameSender {
@@ -98,7 +107,11 @@ impl FrameSender {
         let (cipher, nonce) = (&self.cipher, self.nonce);
         self.nonce += 1;
         let record_bytes = plaintext.len() + TAG_BYTES;
-        self.writer.write_record(record_bytes, move |record| Ok(cipher.write_message(nonce, &plaintext, record)?)).await
+        self.writer.write_record(record_bytes, |record| Ok(cipher.write_message(nonce, &plaintext, record)?)).await?;
+        if let Some(recovery) = &self.recovery {
+            recovery.retain_record(plaintext);
+        }
+        Ok(())
     }
 
     pub(crate) fn get_meter(&self) -> Meter {
@@ -112,6 +125,7 @@ pub struct FrameReceiver {
     nonce: u64,
     reader: RecordReader,
     decoder: FrameDecoder,
+    recovery: Option<Arc<Recovery>>,
 }
 
 impl FrameReceiver {
@@ -131,14 +145,34 @@ impl FrameReceiver {
             if let Some(frame) = self.decoder.pop_frame(&mut check_header)? {
                 return Ok(frame);
             }
-            let decrypt = |record: &[u8]| {
-                let mut plaintext = vec![0; record.len()];
-                let length = self.cipher.read_message(self.nonce, record, &mut plaintext);
-                plaintext.truncate(length.map_err(|_| NetError::PeerMisbehaved("a record that fails authentication"))?);
-                Ok(plaintext)
-            };
-            self.decoder.push_plaintext(self.reader.read_record(u16::MAX.into(), decrypt).await?);
-            self.nonce += 1;
+            let plaintext = self.receive_plaintext().await?;
+            self.decoder.push_plaintext(plaintext);
         }
+    }
+
+    /// Returns the plaintext of the next record, from the socket or from a pull. Cancel-safe.
+    async fn receive_plaintext(&mut self) -> Result<Vec<u8>, NetError> {
+        let Some(recovery) = self.recovery.clone() else { return self.read_plaintext().await };
+        loop {
+            if let Some(plaintext) = recovery.pop_plaintext() {
+                return Ok(plaintext);
+            }
+            let index = self.nonce;
+            tokio::select! {
+                biased;
+                plaintext = self.read_plaintext() => recovery.accept_plaintext(index, plaintext?),
+                () = recovery.wait_for_pulled_record() => {}
+            }
+        }
+    }
+
+    async fn read_plaintext(&mut self) -> Result<Vec<u8>, NetError> {
+        let decrypt = |record: &[u8]| {
+            decrypt_record(&self.cipher, self.nonce, record)
+                .ok_or(NetError::PeerMisbehaved("a record that fails authentication"))
+        };
+        let plaintext = self.reader.read_record(u16::MAX.into(), decrypt).await?;
+        self.nonce += 1;
+        Ok(plaintext)
     }
 }

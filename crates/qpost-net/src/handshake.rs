@@ -147,7 +147,18 @@ impl Initiator {
         endpoint: &Endpoint,
         traffic: &Traffic,
     ) -> Result<Self, NetError> {
-        let (mut writer, mut reader) = split_stream(environment.sockets.connect(&endpoint.address).await?, traffic);
+        let stream = environment.sockets.connect(&endpoint.address).await?;
+        Self::start_handshake(environment, credentials, endpoint, stream, traffic).await
+    }
+
+    pub(crate) async fn start_handshake(
+        environment: &Environment,
+        credentials: &Credentials,
+        endpoint: &Endpoint,
+        stream: Stream,
+        traffic: &Traffic,
+    ) -> Result<Self, NetError> {
+        let (mut writer, mut reader) = split_stream(stream, traffic);
         let mut state = create_state(&environment.entropy, credentials, Some(&endpoint.transport_key))?;
         write_first_record(&mut writer, Some(&mut state)).await?;
         let message = read_first_record(&mut reader).await.map_err(|error| match error {

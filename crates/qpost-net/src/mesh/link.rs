@@ -1,9 +1,12 @@
 //! Moves frames over one established mesh connection.
 
+use std::sync::Arc;
+
 use qpost_protocol::ServerId;
 
 use super::Shared;
 use super::queue::SendQueue;
+use super::relay::{MAX_RELAYED_BYTES, RELAY_TOPIC};
 use crate::traffic::Meter;
 use crate::{Connection, FrameReceiver, FrameSender, NetError, Topic};
 
@@ -11,7 +14,12 @@ use crate::{Connection, FrameReceiver, FrameSender, NetError, Topic};
 const CHECKS_PER_TIMEOUT: u32 = 6;
 
 /// Serves `connection` until it fails, and returns the cause.
-pub(super) async fn run_link(shared: &Shared, peer: ServerId, queue: &SendQueue, connection: Connection) -> NetError {
+pub(super) async fn run_link(
+    shared: &Arc<Shared>,
+    peer: ServerId,
+    queue: &SendQueue,
+    connection: Connection,
+) -> NetError {
     let meter = connection.sender.get_meter();
     // The reader is last: it is the only branch with which the peer can exhaust the task's budget.
     tokio::select! {
@@ -27,17 +35,21 @@ async fn write_frames(shared: &Shared, peer: ServerId, queue: &SendQueue, mut se
     loop {
         let plaintext = queue.wait_for_plaintext().await;
         shared.pacer.wait_for_turn(peer, plaintext.len(), queue.get_queued_bytes()).await;
+        shared.relaying.lock().add_written_bytes(plaintext.len());
         if let Err(error) = sender.send_plaintext(plaintext).await {
             return error;
         }
     }
 }
 
-async fn read_frames(shared: &Shared, peer: ServerId, mut receiver: FrameReceiver) -> NetError {
+async fn read_frames(shared: &Arc<Shared>, peer: ServerId, mut receiver: FrameReceiver) -> NetError {
     // The topic and length of the peer's incomplete large frame.
     let (mut large_header, mut has_warned) = (None, false);
     loop {
         let check_header = |topic: Topic, length| {
+            if topic == RELAY_TOPIC {
+                return Ok(length <= MAX_RELAYED_BYTES);
+            }
             let (max_bytes, large_frame_bytes) = {
                 let limits = shared.limits.read();
                 (limits.frame_bytes.get(&topic).copied(), limits.large_frame_bytes)
@@ -60,7 +72,10 @@ async fn read_frames(shared: &Shared, peer: ServerId, mut receiver: FrameReceive
                     shared.large_frames.lock().finish_frame(peer);
                 }
                 shared.traffic.get_topic_counters(topic).add_received(payload.len());
-                (shared.handler)(peer, topic, payload);
+                match topic {
+                    RELAY_TOPIC => shared.handle_relay_frame(peer, &payload),
+                    _ => (shared.handler)(peer, topic, payload),
+                }
             }
             Err(error) => return error,
         }
@@ -80,6 +95,7 @@ async fn monitor_progress(shared: &Shared, queue: &SendQueue, meter: Meter) -> N
             queue.request_keep_alive();
             continue;
         }
+        queue.get_recovery().inspect(|recovery| recovery.remove_old_records());
         let current = meter.get_connection_totals();
         checks_without_read =
             if current.bytes_received == previous.bytes_received { checks_without_read + 1 } else { 0 };

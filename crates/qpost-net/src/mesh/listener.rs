@@ -9,7 +9,7 @@ use qpost_protocol::ServerId;
 use qpost_runtime::{Listener, Stream};
 use tokio::sync::mpsc;
 
-use super::peer::InboundDial;
+use super::peer::{InboundDial, Path};
 use super::throttle::Throttle;
 use super::{AbortOnDrop, Shared};
 use crate::handshake::{Hello, accept_handshake, limit_duration};
@@ -53,7 +53,7 @@ pub(super) async fn run_listener(shared: Arc<Shared>, mut listener: Box<dyn List
                     let (shared, guests, finished) = (shared.clone(), guests.clone(), finished_sender.clone());
                     let throttle = throttle.clone();
                     let task = tokio::spawn(async move {
-                        let handshake = route_stream(&shared, stream, throttle.wait_for_turn(source), &guests);
+                        let handshake = route_stream(&shared, stream, throttle.wait_for_turn(source), Some(&guests));
                         let result = limit_duration(handshake).await;
                         let peer = result.inspect_err(|error| tracing::debug!(%error, "inbound handshake failed"));
                         // Fails only if the listener has ended.
@@ -91,12 +91,13 @@ fn get_source(address: IpAddr) -> IpAddr {
     }
 }
 
-/// Completes the handshake, passes the connection on, and returns the peer that has the initiator's key.
-async fn route_stream(
+/// Completes the handshake, passes the connection on, and returns the peer that has the initiator's key. A tunnel has
+/// no `guests`.
+pub(super) async fn route_stream(
     shared: &Shared,
     stream: Stream,
     wait_for_turn: impl Future<Output = ()>,
-    guests: &mpsc::Sender<Guest>,
+    guests: Option<&mpsc::Sender<Guest>>,
 ) -> Result<Option<ServerId>, NetError> {
     let Shared { environment, credentials, traffic, .. } = shared;
     let (remote_key, hello, connection) =
@@ -107,9 +108,13 @@ async fn route_stream(
         });
     // A failed send closes the connection, and the initiator retries.
     match (hello, &peer) {
-        (Hello::Guest(hello), _) => drop(guests.send(Guest { remote_key, hello, connection }).await),
+        (Hello::Guest(hello), _) => {
+            let guests = guests.ok_or(NetError::PeerMisbehaved("a hello other than a peer's through a tunnel"))?;
+            drop(guests.send(Guest { remote_key, hello, connection }).await);
+        }
         (Hello::Peer { dial_id }, Some((_, dials))) => {
-            drop(dials.try_send(Box::new(InboundDial { dial_id, connection })))
+            let path = if guests.is_some() { Path::Direct } else { Path::Tunnel };
+            drop(dials.try_send(Box::new(InboundDial { dial_id, connection, path })));
         }
         (Hello::Peer { .. }, None) => {
             return Err(NetError::PeerMisbehaved("a mesh hello, but its key is not in the peer list"));

@@ -6,7 +6,9 @@ mod listener;
 mod pacer;
 mod peer;
 mod queue;
+mod relay;
 mod throttle;
+mod tunnel;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -27,7 +29,10 @@ use self::limits::LargeFrames;
 pub use self::limits::{Limits, MAX_LARGE_FRAMES};
 use self::pacer::Pacer;
 pub use self::pacer::Pacing;
-use self::peer::Peer;
+use self::peer::{Path, Peer};
+pub use self::relay::RELAY_TOPIC;
+use self::relay::Relaying;
+use self::tunnel::Tunnels;
 use crate::frame::Priority;
 use crate::{Credentials, Guest, NetError, Topic, Traffic};
 
@@ -84,6 +89,10 @@ struct Shared {
     runtime: Handle,
     connected: watch::Sender<ServerSet>,
     peers: RwLock<PeerTable>,
+    /// The connected peers whose connection is no tunnel.
+    direct_peers: Mutex<ServerSet>,
+    relaying: Mutex<Relaying>,
+    tunnels: Mutex<Tunnels>,
     pacer: Arc<Pacer>,
     dial_permits: Semaphore,
     next_connection_id: AtomicU64,
@@ -97,8 +106,10 @@ impl Shared {
     fn publish_connected(&self) {
         self.connected.send_modify(|connected| {
             let peers = self.peers.read();
-            let ids = peers.iter().filter(|(_, peer)| peer.queue.get_connection_id().is_some()).map(|(&id, _)| id);
-            *connected = ids.chain([self.own_id]).collect();
+            let paths = Vec::from_iter(peers.iter().filter_map(|(&id, peer)| Some((id, peer.queue.get_path()?))));
+            *connected = paths.iter().map(|&(id, _)| id).chain([self.own_id]).collect();
+            *self.direct_peers.lock() =
+                paths.iter().filter(|&&(_, path)| path == Path::Direct).map(|&(id, _)| id).collect();
         });
     }
 
@@ -178,6 +189,9 @@ impl Mesh {
             runtime: Handle::current(),
             connected: watch::Sender::new([own_id].into_iter().collect()),
             peers: RwLock::default(),
+            direct_peers: Mutex::default(),
+            relaying: Mutex::new(Relaying::new(environment.entropy.create_rng())),
+            tunnels: Mutex::default(),
             pacer: Arc::default(),
             dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
             next_connection_id: AtomicU64::new(0),
@@ -282,6 +296,12 @@ impl Mesh {
         }
         drop(peers);
         (shared.handler)(shared.own_id, topic, payload);
+    }
+
+    /// Requests the frames that `peer` has written at least 250 ms ago, and that have not arrived, through two random
+    /// other peers. Each frame still arrives once and in order.
+    pub fn pull_frames(&self, peer: ServerId) {
+        self.0.shared.pull_records(peer);
     }
 
     /// Returns this server and its connected peers.

@@ -5,7 +5,8 @@
 //! the uplink's rate instead. Each server starts with its own successor, so that receivers get an even inflow too.
 //!
 //! That inflow has the senders' rate, which would overflow the queue of a slower downlink. A record that waited behind b
-//! bytes has about b bytes from other senders ahead of it at its receiver, so it also waits for b bytes at that rate.
+//! bytes has about b bytes from other senders ahead of it at its receiver, so it also waits for b bytes at that rate. The
+//! receiver of a short record, such as a seed, gets short ones from the others too, so each counts with that length.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,12 +33,18 @@ pub struct Pacing {
     pub max_delay: Duration,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Released {
+    record_count: u64,
+    byte_count: u64,
+}
+
 struct Waiter {
     record_bytes: usize,
     /// Includes `record_bytes`.
     queued_bytes: usize,
-    /// Receives `PacerState::released_bytes` from before this record.
-    release: oneshot::Sender<u64>,
+    /// Receives `PacerState::released` from before this record.
+    release: oneshot::Sender<Released>,
 }
 
 #[derive(Default)]
@@ -46,8 +53,7 @@ struct PacerState {
     peer_rates: BTreeMap<ServerId, u64>,
     /// The peers whose next record disregards `peer_rates`.
     exempt_peers: ServerSet,
-    /// The bytes of all released records.
-    released_bytes: u64,
+    released: Released,
     waiters: BTreeMap<ServerId, Waiter>,
     /// The sum over `waiters`.
     queued_bytes: usize,
@@ -60,8 +66,9 @@ impl PacerState {
         let peer = *later_peers.next().or(self.waiters.first_key_value())?.0;
         let waiter = self.waiters.remove(&peer)?;
         self.queued_bytes -= waiter.queued_bytes;
-        _ = waiter.release.send(self.released_bytes);
-        self.released_bytes += waiter.record_bytes as u64;
+        _ = waiter.release.send(self.released);
+        self.released.record_count += 1;
+        self.released.byte_count += waiter.record_bytes as u64;
         Some((peer, waiter.record_bytes))
     }
 
@@ -87,6 +94,12 @@ impl Pacer {
         self.state.lock().peer_rates = rates;
     }
 
+    /// Returns the time that `byte_count` bytes take at the rate, or zero without pacing.
+    pub(super) fn estimate_duration(&self, byte_count: usize) -> Duration {
+        let get_duration = |pacing: Pacing| Duration::from_secs_f64(byte_count as f64 / pacing.bytes_per_second as f64);
+        self.state.lock().pacing.map_or(Duration::ZERO, get_duration)
+    }
+
     pub(super) fn exempt_next_records(&self) {
         let state = &mut *self.state.lock();
         state.exempt_peers = state.peer_rates.keys().copied().collect();
@@ -96,23 +109,25 @@ impl Pacer {
     pub(super) async fn wait_for_turn(&self, peer: ServerId, record_bytes: usize, later_bytes: usize) {
         let (release, released) = oneshot::channel();
         let start = Instant::now();
-        let (start_bytes, is_exempt) = {
+        let record_bytes = record_bytes + RECORD_OVERHEAD_BYTES;
+        let (at_start, is_exempt) = {
             let mut state = self.state.lock();
             if state.pacing.is_none() {
                 return;
             }
-            let record_bytes = record_bytes + RECORD_OVERHEAD_BYTES;
             let queued_bytes = record_bytes + later_bytes;
             // The waiter of a closed connection may still be there.
             let replaced = state.waiters.insert(peer, Waiter { record_bytes, queued_bytes, release });
             state.queued_bytes = state.queued_bytes + queued_bytes - replaced.map_or(0, |waiter| waiter.queued_bytes);
             let is_exempt = state.exempt_peers.contains(peer);
             state.exempt_peers.remove(peer);
-            (state.released_bytes, is_exempt)
+            (state.released, is_exempt)
         };
         self.has_waiter.notify_one();
-        let Ok(end_bytes) = released.await else { return };
-        let peer_delay = self.state.lock().find_peer_delay(peer, end_bytes - start_bytes);
+        let Ok(at_end) = released.await else { return };
+        let similar_bytes = (at_end.record_count - at_start.record_count) * record_bytes as u64;
+        let peer_delay =
+            self.state.lock().find_peer_delay(peer, similar_bytes.min(at_end.byte_count - at_start.byte_count));
         if let Some(delay) = peer_delay.filter(|&delay| !is_exempt && delay > start.elapsed()) {
             sleep_until(start + delay).await;
         }
@@ -179,6 +194,16 @@ mod tests {
         let releases = record_releases(pacing, &[(ServerId(1), 2_500), (ServerId(2), 0), (ServerId(3), 20_000)]).await;
         assert!(releases[7].0 == 5 && releases[7].1 <= 900, "{releases:?}");
         assert_eq!(releases[8..], [(1, 1800), (2, 2800)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_record_to_a_slower_peer_does_not_wait_like_a_long_one() {
+        let (pacer, start) = (Arc::new(Pacer::default()), Instant::now());
+        pacer.set_pacing(Pacing { bytes_per_second: 10_000_000, max_delay: Duration::from_secs(60) });
+        pacer.set_peer_rates(BTreeMap::from([(ServerId(2), 1000)]));
+        tokio::spawn(pacer.clone().release_waiters(ServerId(0)));
+        tokio::join!(pacer.wait_for_turn(ServerId(1), 10_000, 0), pacer.wait_for_turn(ServerId(2), 16, 0));
+        assert_eq!(start.elapsed(), Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,6 +3,8 @@
 //! Both ends dial while they are disconnected. A dialer uses its connection only after the other end has confirmed it.
 //! If both have sent their hello, the dial of the lower id wins. The confirmation names the dial that its sender has
 //! abandoned, so that a late arrival of that dial does not replace the connection.
+//!
+//! After each failed dial, the lower id dials once through a tunnel. A tunnel ends when either end can reach the other.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -18,7 +20,8 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::link::run_link;
-use super::queue::SendQueue;
+use super::queue::{Established, SendQueue};
+use super::tunnel::{TUNNEL_DELAY, TUNNEL_TIMEOUT, open_tunnel};
 use super::{AbortOnDrop, Shared};
 use crate::handshake::{Hello, Initiator, limit_duration};
 use crate::{Connection, NetError};
@@ -35,10 +38,21 @@ const STABLE_DURATION: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_BYTES: usize = 16;
 const INBOUND_QUEUE_LENGTH: usize = 2;
 
+/// The longest interval between two probes of the direct path to a peer that is connected through a tunnel.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(300);
+
+/// The path of a connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Path {
+    Direct,
+    Tunnel,
+}
+
 /// An authenticated dial from the peer.
 pub(super) struct InboundDial {
     pub(super) dial_id: u64,
     pub(super) connection: Connection,
+    pub(super) path: Path,
 }
 
 /// The handle of a peer's task.
@@ -46,6 +60,8 @@ pub(super) struct Peer {
     pub(super) endpoint: Endpoint,
     pub(super) queue: Arc<SendQueue>,
     pub(super) inbound_dials: mpsc::Sender<Box<InboundDial>>,
+    /// When this server learned of the peer.
+    pub(super) start: Instant,
     _task: AbortOnDrop,
 }
 
@@ -61,9 +77,10 @@ impl Peer {
             rng: shared.environment.entropy.create_rng(),
             backoff: Duration::ZERO,
             last_dial_id: 0,
+            next_path: Path::Direct,
         };
         let task = shared.runtime.spawn(task.run_connections(queue.clone()));
-        Self { endpoint, queue, inbound_dials: sender, _task: AbortOnDrop(task.abort_handle()) }
+        Self { endpoint, queue, inbound_dials: sender, start: Instant::now(), _task: AbortOnDrop(task.abort_handle()) }
     }
 }
 
@@ -75,10 +92,10 @@ struct InboundDials {
 
 impl InboundDials {
     /// Returns the connection of the next dial that arrives while `is_acceptable` holds, and closes the others.
-    async fn receive_connection(&mut self, is_acceptable: impl Fn() -> bool) -> Connection {
+    async fn receive_connection(&mut self, is_acceptable: impl Fn() -> bool) -> (Connection, Path) {
         while let Some(dial) = self.receiver.recv().await {
             if Some(dial.dial_id) != self.abandoned_id && is_acceptable() {
-                return dial.connection;
+                return (dial.connection, dial.path);
             }
         }
         // The peer was removed, and this task is being aborted.
@@ -94,14 +111,15 @@ struct PeerTask {
     rng: Rng,
     backoff: Duration,
     last_dial_id: u64,
+    next_path: Path,
 }
 
 impl PeerTask {
     async fn run_connections(mut self, queue: Arc<SendQueue>) -> Infallible {
-        let mut replacement = None;
+        let (mut replacement, mut disconnection_time) = (None, Instant::now());
         loop {
             // Boxed, so that a connected peer holds no memory for a handshake.
-            let connection = match Box::pin(self.establish_connection(replacement.take())).await {
+            let (mut connection, path) = match Box::pin(self.establish_connection(replacement.take())).await {
                 Ok(connection) => connection,
                 Err(error) => {
                     if matches!(error, NetError::VersionMismatch { .. }) {
@@ -109,15 +127,22 @@ impl PeerTask {
                     } else {
                         tracing::debug!(peer = %self.id, %error, "cannot connect to peer");
                     }
+                    let is_tunnel_due = self.next_path == Path::Direct
+                        && self.shared.own_id < self.id
+                        && disconnection_time.elapsed() >= TUNNEL_DELAY;
+                    self.next_path = if is_tunnel_due { Path::Tunnel } else { Path::Direct };
                     continue;
                 }
             };
             let start = Instant::now();
-            queue.reset_connection(Some(self.shared.next_connection_id.fetch_add(1, Ordering::Relaxed)));
+            let id = self.shared.next_connection_id.fetch_add(1, Ordering::Relaxed);
+            queue.reset_connection(Some(Established { id, path, recovery: connection.enable_recovery() }));
             self.shared.publish_connected();
+            self.next_path = if self.shared.own_id < self.id { path } else { Path::Direct };
             tokio::select! {
                 biased;
                 connection = self.inbound_dials.receive_connection(|| true) => replacement = Some(connection),
+                () = wait_for_direct_path(&self.shared, &self.endpoint), if path == Path::Tunnel => self.next_path = Path::Direct,
                 error = run_link(&self.shared, self.id, &queue, connection) => match error {
                     NetError::Io(_) | NetError::Closed | NetError::Timeout { .. } => {
                         tracing::debug!(peer = %self.id, %error, "lost the connection to peer");
@@ -127,21 +152,31 @@ impl PeerTask {
             }
             queue.reset_connection(None);
             self.shared.large_frames.lock().finish_frame(self.id);
+            self.shared.tunnels.lock().remove_relay(self.id);
+            disconnection_time = Instant::now();
             self.shared.publish_connected();
             if start.elapsed() >= STABLE_DURATION {
                 self.backoff = MIN_BACKOFF;
+            } else {
+                self.next_path = Path::Direct;
             }
         }
     }
 
     /// Confirms `inbound`, or else dials once after the back-off, unless the peer's dial comes first.
-    async fn establish_connection(&mut self, inbound: Option<Connection>) -> Result<Connection, NetError> {
+    async fn establish_connection(
+        &mut self,
+        inbound: Option<(Connection, Path)>,
+    ) -> Result<(Connection, Path), NetError> {
         if let Some(connection) = inbound {
             return self.confirm_dial(connection).await;
         }
-        let delay = self.rng.random_range(self.backoff / 2..=self.backoff);
-        let max_backoff = (self.shared.get_idle_timeout() / 3).clamp(MIN_BACKOFF, MAX_BACKOFF);
-        self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, max_backoff);
+        let (path, mut delay) = (self.next_path, Duration::ZERO);
+        if path == Path::Direct {
+            delay = self.rng.random_range(self.backoff / 2..=self.backoff);
+            let max_backoff = (self.shared.get_idle_timeout() / 3).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, max_backoff);
+        }
         self.last_dial_id = self.rng.random();
 
         let has_sent_hello = AtomicBool::new(false);
@@ -149,8 +184,14 @@ impl PeerTask {
         let dial = async {
             tokio::time::sleep(delay).await;
             let permit = self.shared.dial_permits.acquire().await;
-            let mut dial =
-                pin!(limit_duration(dial_peer(&self.shared, &self.endpoint, self.last_dial_id, &has_sent_hello)));
+            let mut dial = pin!(limit_duration(dial_peer(
+                &self.shared,
+                self.id,
+                &self.endpoint,
+                path,
+                self.last_dial_id,
+                &has_sent_hello
+            )));
             if let Ok(result) = tokio::time::timeout(MAX_PERMIT_DURATION, &mut dial).await {
                 return result;
             }
@@ -165,30 +206,53 @@ impl PeerTask {
             result = dial => {
                 let (connection, abandoned_id) = result?;
                 self.inbound_dials.abandoned_id = Some(abandoned_id);
-                Ok(connection)
+                Ok((connection, path))
             }
         }
     }
 
-    async fn confirm_dial(&self, mut connection: Connection) -> Result<Connection, NetError> {
+    async fn confirm_dial(&self, (mut connection, path): (Connection, Path)) -> Result<(Connection, Path), NetError> {
         limit_duration(connection.sender.send_frame(&codec::encode(&self.last_dial_id))).await?;
-        Ok(connection)
+        Ok((connection, path))
     }
 }
 
 /// Returns the confirmed connection, and the id of the dial that the peer has abandoned for it.
 async fn dial_peer(
-    shared: &Shared,
+    shared: &Arc<Shared>,
+    peer: ServerId,
     endpoint: &Endpoint,
+    path: Path,
     dial_id: u64,
     has_sent_hello: &AtomicBool,
 ) -> Result<(Connection, u64), NetError> {
-    let initiator =
-        Initiator::dial_endpoint(&shared.environment, &shared.credentials, endpoint, &shared.traffic).await?;
+    let Shared { environment, credentials, traffic, .. } = &**shared;
+    let initiator = match path {
+        Path::Direct => Initiator::dial_endpoint(environment, credentials, endpoint, traffic).await?,
+        Path::Tunnel => {
+            let stream = open_tunnel(shared, peer, dial_id).ok_or(NetError::Closed)?;
+            let handshake = Initiator::start_handshake(environment, credentials, endpoint, stream, traffic);
+            let error = |_| NetError::Timeout { operation: "the handshake through a tunnel", timeout: TUNNEL_TIMEOUT };
+            tokio::time::timeout(TUNNEL_TIMEOUT, handshake).await.map_err(error)??
+        }
+    };
     has_sent_hello.store(true, Ordering::Relaxed);
     let mut connection = initiator.send_hello(&Hello::Peer { dial_id }).await?;
     let confirmation = connection.receiver.receive_frame(MAX_CONFIRMATION_BYTES).await?;
     let abandoned_id =
         codec::decode(&confirmation).map_err(|_| NetError::PeerMisbehaved("a malformed confirmation"))?;
     Ok((connection, abandoned_id))
+}
+
+/// Returns once the peer at `endpoint` answers a handshake on the direct path.
+async fn wait_for_direct_path(shared: &Shared, endpoint: &Endpoint) {
+    let mut interval = TUNNEL_DELAY;
+    loop {
+        tokio::time::sleep(interval).await;
+        let probe = || Initiator::dial_endpoint(&shared.environment, &shared.credentials, endpoint, &shared.traffic);
+        if Box::pin(limit_duration(probe())).await.is_ok() {
+            return;
+        }
+        interval = (2 * interval).min(MAX_PROBE_INTERVAL);
+    }
 }

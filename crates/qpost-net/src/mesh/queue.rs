@@ -1,11 +1,15 @@
 //! The frames that wait for one peer's connection.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::peer::Path;
 use crate::frame::{FrameEncoder, Priority};
+use crate::recovery::Recovery;
 use crate::{NetError, Topic};
 
 #[derive(Default)]
@@ -15,10 +19,17 @@ pub(super) struct SendQueue {
     has_failed: Notify,
 }
 
+/// The current connection to a peer.
+pub(super) struct Established {
+    pub(super) id: u64,
+    pub(super) path: Path,
+    pub(super) recovery: Arc<Recovery>,
+}
+
 #[derive(Default)]
 struct QueueState {
     /// `None` while the peer is disconnected.
-    connection_id: Option<u64>,
+    connection: Option<Established>,
     encoder: FrameEncoder,
     /// When the queue last rose above its allowance.
     excess_start: Option<Instant>,
@@ -27,13 +38,21 @@ struct QueueState {
 }
 
 impl SendQueue {
-    /// Discards all frames, and accepts new ones only if there is a `connection_id`.
-    pub(super) fn reset_connection(&self, connection_id: Option<u64>) {
-        *self.state.lock() = QueueState { connection_id, ..QueueState::default() };
+    /// Discards all frames, and accepts new ones only if there is a `connection`.
+    pub(super) fn reset_connection(&self, connection: Option<Established>) {
+        *self.state.lock() = QueueState { connection, ..QueueState::default() };
     }
 
     pub(super) fn get_connection_id(&self) -> Option<u64> {
-        self.state.lock().connection_id
+        Some(self.state.lock().connection.as_ref()?.id)
+    }
+
+    pub(super) fn get_path(&self) -> Option<Path> {
+        Some(self.state.lock().connection.as_ref()?.path)
+    }
+
+    pub(super) fn get_recovery(&self) -> Option<Arc<Recovery>> {
+        Some(self.state.lock().connection.as_ref()?.recovery.clone())
     }
 
     pub(super) fn get_queued_bytes(&self) -> usize {
@@ -56,7 +75,7 @@ impl SendQueue {
         allowance_bytes: usize,
     ) -> Option<usize> {
         let mut state = self.state.lock();
-        state.connection_id?;
+        state.connection.as_ref()?;
         if state.encoder.get_queued_bytes() <= allowance_bytes {
             state.excess_start = None;
         }

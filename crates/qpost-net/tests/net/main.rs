@@ -6,3 +6,4 @@ mod flooding;
 mod guests;
 mod listener;
 mod mesh;
+mod relay;

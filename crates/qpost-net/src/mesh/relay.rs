@@ -1,0 +1,151 @@
+//! Datagrams that a third server forwards: pulls of late records, and the bytes of tunnels.
+//!
+//! Their content is encrypted and authenticated end to end. A relay can drop a datagram or misname its source, which
+//! costs time and nothing else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use qpost_protocol::{ServerId, codec};
+use qpost_runtime::Rng;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::Shared;
+use super::tunnel::{TunnelKey, accept_tunnel};
+use crate::Topic;
+use crate::frame::Priority;
+use crate::recovery::{Ciphertext, PULL_PATH_COUNT};
+
+/// The topic that the mesh reserves for datagrams. The handler never receives it.
+pub const RELAY_TOPIC: Topic = Topic::MAX;
+/// The largest frame of [`RELAY_TOPIC`]: one record and its headers.
+pub(super) const MAX_RELAYED_BYTES: usize = 65 << 10;
+/// A relay drops datagrams for a peer whose queue has this many bytes.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+/// Each source may use an equal part of the relay's rate, and may run this far ahead of it.
+const RELAY_BURST: Duration = Duration::from_secs(120);
+/// Answers to pulls may add one byte to this many written ones, so that they cannot congest the uplink.
+const WRITTEN_BYTES_PER_RESENT_BYTE: usize = 8;
+const MAX_RESEND_CREDIT_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Datagram {
+    /// A pull or a record of the connection between the source and the destination.
+    Recovery(Ciphertext),
+    /// Starts a tunnel.
+    Open { tunnel_id: u64 },
+    /// The next bytes of a tunnel. An empty one closes it.
+    Data { tunnel_id: u64, bytes: Bytes },
+}
+
+#[derive(Serialize, Deserialize)]
+enum RelayFrame {
+    ToRelay { destination: ServerId, datagram: Datagram },
+    FromRelay { source: ServerId, datagram: Datagram },
+}
+
+/// The state of a mesh's relaying.
+pub(super) struct Relaying {
+    rng: Rng,
+    resend_credit_bytes: usize,
+    /// For each source, the time until which it has used its part of the rate.
+    source_times: BTreeMap<ServerId, Instant>,
+}
+
+impl Relaying {
+    pub(super) fn new(rng: Rng) -> Self {
+        Self { rng, resend_credit_bytes: MAX_RESEND_CREDIT_BYTES, source_times: BTreeMap::new() }
+    }
+
+    pub(super) fn add_written_bytes(&mut self, byte_count: usize) {
+        let credit_bytes = self.resend_credit_bytes + byte_count / WRITTEN_BYTES_PER_RESENT_BYTE;
+        self.resend_credit_bytes = credit_bytes.min(MAX_RESEND_CREDIT_BYTES);
+    }
+
+    /// Charges `duration` to `source`, unless that exceeds its burst.
+    fn charge_source(&mut self, source: ServerId, duration: Duration) -> bool {
+        let now = Instant::now();
+        let time = self.source_times.get(&source).map_or(now, |&time| time.max(now)) + duration;
+        let is_permitted = time <= now + RELAY_BURST;
+        self.source_times.extend(is_permitted.then_some((source, time)));
+        is_permitted
+    }
+}
+
+impl Shared {
+    /// Returns up to `count` random peers other than `destination` to which this server has a direct connection.
+    pub(super) fn select_relays(&self, destination: ServerId, count: usize) -> Vec<ServerId> {
+        self.direct_peers.lock().iter().filter(|&id| id != destination).sample(&mut self.relaying.lock().rng, count)
+    }
+
+    /// Sends `datagram` to `destination` through `relay`.
+    pub(super) fn send_datagram(&self, relay: ServerId, destination: ServerId, datagram: Datagram) {
+        self.send_relay_frame(relay, Priority::Normal, &RelayFrame::ToRelay { destination, datagram });
+    }
+
+    fn send_relay_frame(&self, to: ServerId, priority: Priority, frame: &RelayFrame) {
+        self.enqueue_frame(&self.peers.read(), to, priority, RELAY_TOPIC, codec::encode(frame).into());
+    }
+
+    pub(super) fn pull_records(&self, peer: ServerId) {
+        let recovery = self.peers.read().get(&peer).and_then(|peer| peer.queue.get_recovery());
+        let Some(pull) = recovery.and_then(|recovery| recovery.create_pull()) else { return };
+        for relay in self.select_relays(peer, PULL_PATH_COUNT) {
+            self.send_datagram(relay, peer, Datagram::Recovery(pull.clone()));
+        }
+    }
+
+    /// Handles one frame of [`RELAY_TOPIC`]. A malformed one is dropped.
+    pub(super) fn handle_relay_frame(self: &Arc<Self>, sender: ServerId, frame: &[u8]) {
+        match codec::decode(frame) {
+            Ok(RelayFrame::ToRelay { destination, datagram }) => {
+                self.forward_datagram(sender, destination, datagram, frame.len())
+            }
+            Ok(RelayFrame::FromRelay { source, datagram }) => self.receive_datagram(sender, source, datagram),
+            Err(_) => {}
+        }
+    }
+
+    fn forward_datagram(&self, source: ServerId, destination: ServerId, datagram: Datagram, byte_count: usize) {
+        let (peer_count, queue) = {
+            let peers = self.peers.read();
+            (peers.len(), peers.get(&destination).map(|peer| peer.queue.clone()))
+        };
+        // The queue must stay within its allowance, or the source could have the destination disconnected.
+        let max_queued_bytes = MAX_QUEUED_BYTES.min(self.limits.read().queue_bytes / 2);
+        let is_direct = self.direct_peers.lock().contains(destination);
+        let has_room =
+            is_direct && queue.is_some_and(|queue| queue.get_queued_bytes() + byte_count <= max_queued_bytes);
+        let duration = self.pacer.estimate_duration(byte_count * peer_count);
+        if has_room && self.relaying.lock().charge_source(source, duration) {
+            self.send_relay_frame(destination, Priority::Bulk, &RelayFrame::FromRelay { source, datagram });
+        } else if let Datagram::Data { tunnel_id, .. } = datagram {
+            let datagram = Datagram::Data { tunnel_id, bytes: Bytes::new() };
+            self.send_relay_frame(source, Priority::Normal, &RelayFrame::FromRelay { source: destination, datagram });
+        }
+    }
+
+    fn receive_datagram(self: &Arc<Self>, relay: ServerId, source: ServerId, datagram: Datagram) {
+        let create_key = |tunnel_id| TunnelKey { relay, peer: source, tunnel_id };
+        match datagram {
+            Datagram::Open { tunnel_id } => accept_tunnel(self, create_key(tunnel_id)),
+            Datagram::Data { tunnel_id, bytes } => self.tunnels.lock().deliver_bytes(create_key(tunnel_id), bytes),
+            Datagram::Recovery(ciphertext) => {
+                let Some(recovery) = self.peers.read().get(&source).and_then(|peer| peer.queue.get_recovery()) else {
+                    return;
+                };
+                let records = {
+                    let credit_bytes = &mut self.relaying.lock().resend_credit_bytes;
+                    let records = recovery.accept_ciphertext(&ciphertext, *credit_bytes);
+                    *credit_bytes -= records.iter().map(|record| record.bytes.len()).sum::<usize>();
+                    records
+                };
+                records.into_iter().for_each(|record| self.send_datagram(relay, source, Datagram::Recovery(record)));
+            }
+        }
+    }
+}

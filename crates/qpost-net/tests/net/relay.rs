@@ -1,0 +1,132 @@
+//! Pulls and tunnels. All durations are virtual.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use qpost_net::{Pacing, RELAY_TOPIC};
+use qpost_protocol::ServerId;
+use qpost_simulation::HostId;
+use rand::RngExt;
+
+use crate::cluster::{Cluster, Delivery, SECOND};
+
+/// Returns 4 connected servers, of which 0 and 1 can no longer reach each other directly.
+fn start_with_broken_pair(seed: u64) -> Cluster {
+    let mut cluster = Cluster::start_connected(seed, 4);
+    cluster.simulation.partition_hosts(&[HostId(0)], &[HostId(1)]);
+    cluster
+}
+
+/// Sends one frame for each of `topics` from server 0 to server 1, and returns the expected deliveries.
+fn send_frames(cluster: &Cluster, topics: std::ops::Range<u8>, byte_count: usize) -> Vec<Delivery> {
+    let deliveries = Vec::from_iter(topics.map(|topic| (0, 1, topic, Bytes::from(vec![topic; byte_count]))));
+    deliveries.iter().for_each(|(_, _, topic, payload)| cluster.get_mesh(0).send(ServerId(1), *topic, payload.clone()));
+    deliveries
+}
+
+fn pull_frames(cluster: &mut Cluster) -> Vec<Delivery> {
+    cluster.run_for(SECOND / 2);
+    cluster.get_mesh(1).pull_frames(ServerId(0));
+    cluster.run_for(SECOND);
+    cluster.take_deliveries()
+}
+
+#[test]
+fn pulled_frames_arrive_once_and_in_order() {
+    let mut cluster = start_with_broken_pair(0);
+    let expected = send_frames(&cluster, 0..3, 2000);
+    assert_eq!(pull_frames(&mut cluster), expected);
+    assert_eq!(pull_frames(&mut cluster), []);
+    let expected = send_frames(&cluster, 3..5, 2000);
+    cluster.simulation.heal_partitions();
+    cluster.run_for(SECOND * 20);
+    assert_eq!(cluster.take_deliveries(), expected);
+}
+
+#[test]
+fn relay_neither_sees_nor_alters_a_pulled_frame() {
+    for (altering_relays, is_delivered) in [(2..3, true), (2..4, false)] {
+        let mut cluster = start_with_broken_pair(1);
+        for relay in altering_relays {
+            cluster.get_mesh(relay).set_interceptor(Arc::new(|to, _, frame| {
+                assert!(!frame.windows(16).any(|window| window == [7; 16]), "the relay sees the payload");
+                let mut frame = frame.to_vec();
+                *frame.last_mut().unwrap() ^= u8::from(to == ServerId(1));
+                frame.into()
+            }));
+        }
+        let (connection_id, expected) =
+            (cluster.get_mesh(1).get_connection_id(ServerId(0)), send_frames(&cluster, 7..8, 100));
+        assert_eq!(pull_frames(&mut cluster), if is_delivered { expected } else { Vec::new() });
+        assert_eq!(cluster.get_mesh(1).get_connection_id(ServerId(0)), connection_id);
+    }
+}
+
+#[test]
+fn answers_to_repeated_pulls_stay_within_the_budget() {
+    let mut cluster = start_with_broken_pair(2);
+    for relay in 2..4 {
+        cluster
+            .get_mesh(relay)
+            .set_interceptor(Arc::new(|to, _, frame| if to == ServerId(1) { Bytes::new() } else { frame }));
+    }
+    send_frames(&cluster, 0..1, 50_000);
+    cluster.run_for(SECOND);
+    let bytes_before = cluster.traffic.get_totals().bytes_sent;
+    for _ in 0..50 {
+        cluster.get_mesh(1).pull_frames(ServerId(0));
+        cluster.run_for(SECOND / 10);
+    }
+    assert!((200_000..300_000).contains(&(cluster.traffic.get_totals().bytes_sent - bytes_before)));
+}
+
+#[test]
+fn pair_that_cannot_connect_uses_a_tunnel_until_it_can() {
+    let mut cluster = start_with_broken_pair(3);
+    let assert_delivery = |cluster: &mut Cluster| {
+        cluster.run_for(SECOND * 400);
+        let expected = send_frames(cluster, 0..3, 100_000);
+        cluster.run_for(SECOND * 2);
+        assert!(cluster.take_deliveries() == expected);
+    };
+    assert_delivery(&mut cluster);
+    for relay in [HostId(2), HostId(3)] {
+        cluster.simulation.crash_host(relay);
+        assert_delivery(&mut cluster);
+        cluster.simulation.restart_host(relay);
+    }
+    cluster.simulation.heal_partitions();
+    cluster.run_for(SECOND * 400);
+    let count_relayed_bytes =
+        |cluster: &Cluster| cluster.traffic.get_topic_totals().pop().filter(|(topic, _)| *topic == RELAY_TOPIC);
+    let relayed_bytes = count_relayed_bytes(&cluster);
+    assert_delivery(&mut cluster);
+    assert!(relayed_bytes.is_some() && count_relayed_bytes(&cluster) == relayed_bytes);
+}
+
+#[test]
+fn relay_closes_a_tunnel_that_exceeds_its_part_of_the_rate() {
+    let mut cluster = start_with_broken_pair(4);
+    (2..4).for_each(|relay| cluster.get_mesh(relay).set_pacing(Pacing { bytes_per_second: 7_500, max_delay: SECOND }));
+    cluster.run_for(SECOND * 200);
+    let get_connection_ids =
+        |cluster: &Cluster| [0, 2, 3].map(|id| cluster.get_mesh(1).get_connection_id(ServerId(id)));
+    let before = get_connection_ids(&cluster);
+    send_frames(&cluster, 0..10, 100_000);
+    cluster.run_for(SECOND * 10);
+    let after = get_connection_ids(&cluster);
+    assert!(before[0].is_some() && before[0] != after[0] && before[1..] == after[1..]);
+    assert!(cluster.take_deliveries().len() <= 3);
+}
+
+#[test]
+fn random_relay_frames_disturb_no_connection() {
+    let mut cluster = Cluster::start_connected(5, 4);
+    let (mut rng, connected) = (cluster.simulation.create_rng(), cluster.get_mesh(1).watch_connected());
+    for _ in 0..5000 {
+        let frame = Bytes::from_iter((0..rng.random_range(0..8)).map(|_| rng.random_range(0..4)));
+        cluster.get_mesh(0).send(ServerId(1), RELAY_TOPIC, frame);
+    }
+    cluster.run_for(SECOND * 10);
+    assert!(!connected.has_changed().unwrap() && cluster.take_deliveries().is_empty());
+}
