@@ -3,21 +3,16 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qpost_protocol::ClientId;
-use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use qpost_runtime::Environment;
-use rand::RngExt;
 
-use crate::contacts::Contacts;
-use crate::directory::{Contact, Directory};
-use crate::error::{ClientError, Result};
+use crate::directory::Directory;
+use crate::error::Result;
 use crate::identity::Identity;
 use crate::passphrase::Passphrase;
 use crate::session::{Worker, run_session};
-use crate::store::{ALL_KEYS, COUNTERS, INBOX, MAILBOX, OUTBOX, Store};
-use crate::{
-    ClientStatus, ConversationMessage, ConversationSummary, InboxMessage, NetworkStatus, Observer, OutboxMessage,
-};
+use crate::store::{COUNTERS, MAILBOX, ROUND_MILLIS, SINGLE_KEY, Store, USAGE};
+use crate::usage::UsageMeter;
+use crate::{ClientStatus, NetworkStatus, Observer};
 
 /// What all parts of one client share.
 pub(crate) struct Context {
@@ -29,6 +24,7 @@ pub(crate) struct Context {
     pub network_status: Mutex<Option<NetworkStatus>>,
     /// `None` before the first job and after a failed one. It outlives a cancelled round loop.
     pub worker: Mutex<Option<Worker>>,
+    pub usage_meter: UsageMeter,
 }
 
 impl Context {
@@ -49,21 +45,25 @@ impl Context {
         self.environment.run_blocking(move || function(&context)).await
     }
 
-    fn queue_message(&self, contact: Contact, text: String) -> Result<u64> {
-        let nonce = self.environment.entropy.create_rng().random();
-        let unix_millis = self.environment.clock.get_unix_millis();
-        self.store.update(|records| records.queue_message(contact, text, nonce, unix_millis))
-    }
-
     fn get_status(&self) -> Result<ClientStatus> {
-        let (counters, mailbox) =
-            self.store.read(|records| Ok((records.get_single(COUNTERS)?, records.get_single(MAILBOX)?)))?;
+        let mailbox = self.store.read(|records| records.get_single(MAILBOX))?;
+        let directory = self.open_directory()?;
+        let (counters, queue) =
+            self.store.read(|records| Ok((records.get_single(COUNTERS)?, records.measure_queue(&directory)?)))?;
+        let (usage, round_millis) =
+            self.store.read(|records| Ok((records.get_single(USAGE)?, records.get(ROUND_MILLIS, SINGLE_KEY)?)))?;
         Ok(ClientStatus {
             name: self.identity.admission.grant.value.name.clone(),
             id: self.identity.get_id(),
             inbox_count: counters.inbox_count,
             outbox_count: counters.outbox_count,
-            unsent_message_count: counters.unsent_count,
+            unsent_message_count: counters.unsent_count.saturating_sub(queue.held_message_count),
+            held_message_count: queue.held_message_count,
+            queued_cell_count: queue.cell_count,
+            cells_per_round: 1,
+            round_millis,
+            is_revoked: directory.get_revoked().contains(self.identity.get_id()),
+            data_usage: usage.compute_usage(self.environment.clock.get_unix_millis()),
             pending_poll_count: mailbox.get_pending_count(),
             expired_cell_count: mailbox.count_expired_cells(),
             undecryptable_cell_count: counters.undecryptable_count,
@@ -94,88 +94,16 @@ impl Client {
         observer: Arc<dyn Observer>,
     ) -> Result<Self> {
         let store = Store::open(&environment, &identity.storage_key, observer.clone())?;
-        let (network_status, worker) = Default::default();
-        Ok(Self { context: Arc::new(Context { environment, identity, store, observer, network_status, worker }) })
+        let (network_status, worker, usage_meter) = Default::default();
+        Ok(Self {
+            context: Arc::new(Context { environment, identity, store, observer, network_status, worker, usage_meter }),
+        })
     }
 
     /// Submits and fetches in every round until `shutdown` completes. Only a local failure, such as a
     /// full disk, is an error. It may be cancelled, and called again.
     pub async fn run(&self, shutdown: impl Future<Output = ()> + Send) -> Result<()> {
         run_session(&self.context, shutdown).await
-    }
-
-    /// Queues `text` durably for the client named `recipient`, and returns its outbox identifier.
-    pub async fn queue_message(&self, recipient: &str, text: &str) -> Result<u64> {
-        check_text_length(text.len())?;
-        let (recipient, text) = (recipient.to_owned(), text.to_owned());
-        let queue_message = move |context: &Context| {
-            let contacts = Contacts::open(context)?;
-            context.queue_message(contacts.get_recipient(contacts.resolve_name(&recipient)?)?, text)
-        };
-        self.context.run_blocking(queue_message).await
-    }
-
-    /// Like [`Client::queue_message`], for the client with identifier `recipient`.
-    pub async fn queue_message_by_id(&self, recipient: ClientId, text: &str) -> Result<u64> {
-        check_text_length(text.len())?;
-        let text = text.to_owned();
-        self.context
-            .run_blocking(move |context| {
-                context.queue_message(Contacts::open(context)?.get_recipient(recipient)?, text)
-            })
-            .await
-    }
-
-    /// Returns the messages of the inbox from `start_index` on, in reading order.
-    pub async fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
-        let keys = (start_index, 0, 0)..=*ALL_KEYS.end();
-        self.context.run_blocking(|context| context.store.read(|records| records.list_erasable(INBOX, keys))).await
-    }
-
-    /// Returns the messages of the outbox, in send order.
-    pub async fn list_outbox(&self) -> Result<Vec<OutboxMessage>> {
-        self.context
-            .run_blocking(|context| context.store.read(|records| records.list_values(OUTBOX, ALL_KEYS, usize::MAX)))
-            .await
-    }
-
-    /// Returns the message with outbox identifier `id`.
-    pub async fn get_outbox_message(&self, id: u64) -> Result<OutboxMessage> {
-        let message =
-            self.context.run_blocking(move |context| context.store.read(|records| records.get(OUTBOX, (id, 0, 0))));
-        message.await?.ok_or(ClientError::UnknownMessage(id))
-    }
-
-    /// Returns the conversations, the most recently active first.
-    pub async fn list_conversations(&self) -> Result<Vec<ConversationSummary>> {
-        self.context.run_blocking(|context| context.store.read(|records| records.list_conversations())).await
-    }
-
-    /// Returns the last `limit` messages with `peer` before `end_position`, the oldest first.
-    /// An `end_position` of `u64::MAX` gives the latest page.
-    pub async fn list_messages(
-        &self,
-        peer: ClientId,
-        end_position: u64,
-        limit: usize,
-    ) -> Result<Vec<ConversationMessage>> {
-        self.context
-            .run_blocking(move |context| context.store.read(|records| records.list_messages(peer, end_position, limit)))
-            .await
-    }
-
-    /// Marks the messages from `peer` before `end_position` as read. The peer does not learn of it.
-    pub async fn mark_read(&self, peer: ClientId, end_position: u64) -> Result<()> {
-        self.context
-            .run_blocking(move |context| context.store.update(|records| records.mark_read(peer, end_position)))
-            .await
-    }
-
-    /// Erases every message with `peer`, and returns their number. Those without a receipt are not sent again.
-    pub async fn delete_conversation(&self, peer: ClientId) -> Result<u64> {
-        self.context
-            .run_blocking(move |context| context.store.update(|records| records.delete_conversation(peer)))
-            .await
     }
 
     /// Returns a backup for [`crate::restore_backup`], which the client's passphrase protects, if it has one.
@@ -186,14 +114,5 @@ impl Client {
     /// Returns the client's state.
     pub async fn get_status(&self) -> Result<ClientStatus> {
         self.context.run_blocking(Context::get_status).await
-    }
-}
-
-/// Refuses a text of `byte_count` bytes if it is empty or exceeds the limit of one message.
-pub fn check_text_length(byte_count: usize) -> Result<()> {
-    match byte_count {
-        0 => Err(ClientError::EmptyText),
-        1..=MAX_TEXT_BYTES => Ok(()),
-        _ => Err(ClientError::TextTooLong),
     }
 }

@@ -230,7 +230,7 @@ mod tests {
             round: u64::MAX,
             floor: u64::MAX,
             receipts: [Some(Receipt { id: u64::MAX, first_sequence: u64::MAX }); 2],
-            fragment: Some(Fragment { header, index: 15, bytes: vec![0; CELL_TEXT_BYTES] }),
+            fragments: vec![Fragment { header, index: 15, bytes: vec![0; CELL_TEXT_BYTES] }],
         };
         let message =
             Ratchet::default().encrypt_payload(payload, &Secret::from_bytes([0; 32]), &mut Rng::seed_from_u64(0));

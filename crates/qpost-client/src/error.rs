@@ -6,6 +6,8 @@ use qpost_protocol::ClientId;
 use qpost_protocol::codec::DecodeError;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 
+use crate::MessageState;
+
 /// The reason that a client operation fails.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -39,7 +41,7 @@ pub enum ClientError {
     #[error("the client is already running in this directory")]
     AlreadyRunning,
     /// The directory of clients has no authentic entry with this name.
-    #[error("unknown recipient {0:?}: the list of admitted clients has no such name")]
+    #[error("unknown recipient {0:?}: the list of admitted clients has no such name; search it with `qpost contacts`")]
     UnknownRecipient(String),
     /// No client has this name, but some names contain it.
     #[error("unknown recipient {name:?}: use a complete name, such as one of {suggestions:?}")]
@@ -64,13 +66,27 @@ pub enum ClientError {
     #[error("the list of admitted clients has not been downloaded yet; start `qpost client run` first")]
     EmptyDirectory,
     /// The organizer has revoked the recipient.
-    #[error("the organizer has revoked the recipient {0:?}")]
+    #[error("the organizer has revoked the recipient {0:?}; you can write again once that person has a new device")]
     RevokedRecipient(String),
+    /// The user has blocked the recipient.
+    #[error("you have blocked {0:?}; unblock the contact to write to it")]
+    BlockedRecipient(String),
+    /// The list of recipients is empty.
+    #[error("the message has no recipient")]
+    NoRecipient,
+    /// The servers already have the message.
+    #[error("message {id} is already {state}, so it cannot be cancelled; send a correction instead")]
+    NotCancellable {
+        /// The outbox identifier.
+        id: u64,
+        /// The message's state.
+        state: MessageState,
+    },
     /// The text has no bytes.
     #[error("the text is empty")]
     EmptyText,
     /// The text exceeds the size limit.
-    #[error("the text is longer than the limit of {MAX_TEXT_BYTES} bytes (64 KiB)")]
+    #[error("the text is longer than the limit of {MAX_TEXT_BYTES} bytes (64 KiB); split it into several messages")]
     TextTooLong,
     /// The outbox has no message with this identifier.
     #[error("the outbox has no message with id {0}")]

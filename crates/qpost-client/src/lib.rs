@@ -5,32 +5,34 @@ mod cipher;
 mod client;
 mod contacts;
 mod conversation;
-mod cover;
 mod directory;
 mod envelope;
 mod error;
 mod identity;
 pub mod local;
+mod mail;
 mod passphrase;
 mod polling;
+mod receipt_schedule;
 mod report;
 mod session;
 mod store;
 #[cfg(test)]
 mod testing;
+mod usage;
 
 pub use backup::restore_backup;
-pub use client::{Client, check_text_length};
-pub use contacts::{ContactCard, KeyApproval, Trust, compute_name_key};
-pub use cover::get_cover_probability;
+pub use client::Client;
+pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust, compute_name_key};
 pub use directory::{DIRECTORY_FILE, encode_directory};
 pub use error::ClientError;
 pub use identity::{
     BOOTSTRAP_FILE, IDENTITY_FILE, Identity, add_bootstrap_server, change_passphrase, init_client,
     init_protected_client,
 };
+pub use mail::check_text_length;
 pub use passphrase::{Passphrase, PassphraseSource};
 pub use report::{
-    ClientStatus, ConversationMessage, ConversationSummary, Direction, Event, InboxMessage, MailboxHealth,
-    MessageState, NetworkStatus, Observer, OutboxMessage,
+    ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event, InboxMessage,
+    MailboxHealth, MessageState, NetworkStatus, Observer, OutboxMessage, SearchResult,
 };

@@ -1,6 +1,7 @@
 //! What the client reports to its user: messages, status and events.
 
 use std::fmt;
+use std::time::Duration;
 
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
@@ -19,8 +20,15 @@ pub enum MessageState {
     Delivered,
     /// The recipient's client has sent a receipt.
     Read,
-    /// No receipt arrived within three retention periods. The message is not sent again.
+    /// A recipient that has answered before sent no receipt within three retention periods. The message is not sent again.
     Expired,
+}
+
+impl MessageState {
+    /// Returns whether a cell of the message is not saved.
+    pub fn is_unsent(self) -> bool {
+        matches!(self, Self::Queued | Self::Resending)
+    }
 }
 
 impl fmt::Display for MessageState {
@@ -44,6 +52,23 @@ pub struct OutboxMessage {
     pub byte_count: usize,
     /// The local time at which the message was queued.
     pub queued_unix_millis: u64,
+    /// The details of `state`.
+    #[serde(flatten)]
+    pub delivery: Delivery,
+}
+
+/// The details of a sent message's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The number of parts of the text, each of up to 4,096 bytes.
+    pub part_count: usize,
+    /// The number of parts that the servers have saved.
+    pub saved_part_count: usize,
+    /// Whether the message is not sent, because its recipient is revoked, replaced or blocked.
+    pub is_held: bool,
+    /// Whether the message has been sent three times to a recipient that has never answered. It is confirmed or sent
+    /// again when the recipient does.
+    pub is_unconfirmed: bool,
 }
 
 /// A message in the inbox.
@@ -72,18 +97,38 @@ pub struct ConversationSummary {
     pub peer_id: ClientId,
     /// The peer's name.
     pub name: String,
-    /// The number of messages in both directions. Their positions are `0..message_count`.
+    /// The number of messages in both directions.
     pub message_count: u64,
+    /// The position of the next message.
+    pub end_position: u64,
     /// The number of incoming messages that are not marked as read.
     pub unread_count: u64,
-    /// The local time of the latest message.
+    /// The messages before this position are marked as read.
+    pub first_unread_position: u64,
+    /// The time at which the latest message was written, or the draft if there is no message.
     pub last_unix_millis: u64,
+    /// Whether the conversation has a draft.
+    pub has_draft: bool,
+    /// The start of the draft, or else of the latest message.
+    pub preview: String,
+}
+
+/// A message that matches a search.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SearchResult {
+    /// The identifier of the conversation's peer.
+    pub peer_id: ClientId,
+    /// The peer's name.
+    pub name: String,
+    /// The message.
+    #[serde(flatten)]
+    pub message: ConversationMessage,
 }
 
 /// A message of either direction within a conversation.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ConversationMessage {
-    /// Counts from 0, in the order in which this client queued or received the messages.
+    /// Counts from 0, in the order in which this client queued or received the messages. Deletions leave gaps.
     pub position: u64,
     /// The local time at which the message was queued or received.
     pub unix_millis: u64,
@@ -102,7 +147,12 @@ pub enum Direction {
     /// The fields are those of [`InboxMessage`].
     Incoming { index: u64, missing_count: u64, is_sender_revoked: bool, sent_unix_millis: u64 },
     /// The fields are those of [`OutboxMessage`].
-    Outgoing { id: u64, state: MessageState },
+    Outgoing {
+        id: u64,
+        state: MessageState,
+        #[serde(flatten)]
+        delivery: Delivery,
+    },
 }
 
 /// The result of the latest mailbox read.
@@ -137,6 +187,15 @@ pub struct NetworkStatus {
     pub problem: Option<String>,
 }
 
+/// The bytes that a client has sent and received, without TCP and IP headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataUsage {
+    /// In the current hour and the 23 before it.
+    pub last_day_bytes: u64,
+    /// Since the client was created, or upgraded from release 0.1.0.
+    pub total_bytes: u64,
+}
+
 /// The state of a client.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClientStatus {
@@ -148,8 +207,20 @@ pub struct ClientStatus {
     pub inbox_count: u64,
     /// The number of messages in the outbox.
     pub outbox_count: u64,
-    /// The messages in state `queued` or `resending`. At 0 it is safe to go offline.
+    /// The messages in state `queued` or `resending` that are not held. At 0 it is safe to go offline.
     pub unsent_message_count: u64,
+    /// The messages that are not sent, because their recipients are revoked, replaced or blocked.
+    pub held_message_count: u64,
+    /// The cells that wait to be submitted, without those of held messages.
+    pub queued_cell_count: u64,
+    /// The cells that the client sends in one round.
+    pub cells_per_round: u64,
+    /// The duration of a round. `None` before the first one.
+    pub round_millis: Option<u64>,
+    /// Whether the organizer has revoked this client.
+    pub is_revoked: bool,
+    /// The data that the client has used.
+    pub data_usage: DataUsage,
     /// The cells that the mailbox named and that are not fetched yet.
     pub pending_poll_count: usize,
     /// The cells that left retention before they were fetched. Their senders resend them, unless they were restored.
@@ -165,6 +236,12 @@ pub struct ClientStatus {
 }
 
 impl ClientStatus {
+    /// Returns the time until every queued cell is saved if no round fails. It includes the wait for the next round.
+    pub fn estimate_send_duration(&self) -> Option<Duration> {
+        let round_count = self.queued_cell_count.div_ceil(self.cells_per_round.max(1)).max(1);
+        Some(Duration::from_millis(self.round_millis?.saturating_mul(round_count)))
+    }
+
     /// Returns a warning if a cell has expired or was undecryptable.
     pub fn describe_missed_cells(&self) -> Option<String> {
         let Self { expired_cell_count, undecryptable_cell_count, .. } = self;

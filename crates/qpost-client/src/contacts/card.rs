@@ -38,6 +38,14 @@ pub struct ContactCard {
     pub is_revoked: bool,
     /// The later client that now has this name.
     pub replacement_id: Option<ClientId>,
+    /// Whether the contact gets receipts: the user has written to it or approved its key, and has not blocked it.
+    pub is_accepted: bool,
+    /// Whether the user has blocked the contact. Its messages are kept but not listed, and nothing is sent to it.
+    pub is_blocked: bool,
+    /// Whether the contact has sent anything to this client, and thus confirms messages.
+    pub has_answered: bool,
+    /// Whether the contact has sent mail that this client cannot decrypt, and asks for again once it is accepted.
+    pub has_unreadable_mail: bool,
 }
 
 /// The user's decision to use a contact's key.

@@ -2,20 +2,23 @@
 
 mod card;
 mod name;
+mod search;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeSet;
 
 use qpost_protocol::ClientId;
 
 pub use card::{ContactCard, KeyApproval, Trust};
 pub use name::compute_name_key;
+pub use search::SearchQuery;
 
 use crate::Client;
 use crate::client::Context;
 use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
 use card::compute_fingerprint;
-use name::NameQuery;
 
 /// The number of similar names that an error lists.
 const MAX_SUGGESTIONS: usize = 5;
@@ -46,18 +49,27 @@ impl<'a> Contacts<'a> {
         })
     }
 
-    /// Returns contact `id` if messages may be sent to it.
-    pub fn get_recipient(&self, id: ClientId) -> Result<Contact> {
+    /// Returns the distinct contacts of `ids`, in order, if there is one and messages may be sent to all.
+    pub fn list_recipients(&self, ids: Vec<ClientId>) -> Result<Vec<Contact>> {
+        if ids.is_empty() {
+            return Err(ClientError::NoRecipient);
+        }
+        let mut seen_ids = BTreeSet::new();
+        ids.into_iter().filter(|&id| seen_ids.insert(id)).map(|id| self.get_recipient(id)).collect()
+    }
+
+    fn get_recipient(&self, id: ClientId) -> Result<Contact> {
         let contact = self.get_contact(id)?;
         match self.create_card(&contact)? {
             card if card.is_revoked || card.replacement_id.is_some() => Err(ClientError::RevokedRecipient(card.name)),
+            card if card.is_blocked => Err(ClientError::BlockedRecipient(card.name)),
             card if card.trust == Trust::Changed => Err(ClientError::KeyChanged(card.name)),
             _ => Ok(contact),
         }
     }
 
     /// Returns contact `id` with the key that is in use, which a later directory cannot replace.
-    fn get_contact(&self, id: ClientId) -> Result<Contact> {
+    pub fn get_contact(&self, id: ClientId) -> Result<Contact> {
         if id == self.context.identity.get_id() {
             return Ok(self.context.identity.admission.clone().into());
         }
@@ -87,11 +99,23 @@ impl<'a> Contacts<'a> {
             None => Trust::Unverified,
         };
         let is_revoked = self.directory.get_revoked().contains(id);
-        Ok(ContactCard { id, name: contact.name.clone(), fingerprint, trust, is_revoked, replacement_id })
+        let flags = store.read(|records| records.get_peer_flags(id))?;
+        Ok(ContactCard {
+            id,
+            name: contact.name.clone(),
+            fingerprint,
+            trust,
+            is_revoked,
+            replacement_id,
+            is_accepted: flags.is_accepted,
+            is_blocked: flags.is_blocked,
+            has_answered: flags.has_answered,
+            has_unreadable_mail: flags.has_unreadable_mail,
+        })
     }
 
     fn search_cards(&self, query: &str, limit: usize) -> Result<Vec<ContactCard>> {
-        let (query, admissions) = (NameQuery::new(query), self.directory.read_admissions()?);
+        let (query, admissions) = (SearchQuery::new(query), self.directory.read_admissions()?);
         let mut matches: Vec<_> = admissions
             .iter()
             .filter_map(|admission| Some((query.compute_rank(&admission.grant.value.name)?, admission.get_id())))
@@ -112,7 +136,7 @@ impl<'a> Contacts<'a> {
             let card = self.get_card(id)?;
             cards.push(card.replacement_id.map_or(Ok(card), |id| self.get_card(id))?);
         }
-        cards.retain(|card| card.is_revoked || card.trust == Trust::Changed);
+        cards.retain(|card| card.is_revoked || card.trust == Trust::Changed || card.has_unreadable_mail);
         cards.sort_by_key(|card| card.id);
         cards.dedup_by_key(|card| card.id);
         Ok(cards)
@@ -152,8 +176,8 @@ impl Client {
         self.use_contacts(move |contacts| contacts.get_card(contacts.resolve_name(&name)?)).await
     }
 
-    /// Returns the latest client of each name that this client has used or approved, if it is revoked
-    /// or its key has changed.
+    /// Returns the latest client of each name that this client has used or approved, if it is revoked,
+    /// its key has changed, or it has unreadable mail.
     pub async fn list_notices(&self) -> Result<Vec<ContactCard>> {
         self.use_contacts(|contacts| contacts.list_notices()).await
     }
@@ -161,6 +185,16 @@ impl Client {
     /// Records `approval` for contact `id` if its fingerprint matches, and returns the updated contact.
     pub async fn approve_key(&self, id: ClientId, approval: KeyApproval) -> Result<ContactCard> {
         self.use_contacts(move |contacts| contacts.approve_key(id, &approval)).await
+    }
+
+    /// Blocks or unblocks contact `id`, and returns the updated contact.
+    pub async fn set_blocked(&self, id: ClientId, is_blocked: bool) -> Result<ContactCard> {
+        self.use_contacts(move |contacts| {
+            let contact = contacts.get_contact(id)?;
+            contacts.context.store.update(|records| records.set_blocked(&contact, is_blocked))?;
+            contacts.get_card(id)
+        })
+        .await
     }
 
     async fn use_contacts<T: Send + 'static>(

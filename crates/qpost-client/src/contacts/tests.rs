@@ -83,7 +83,7 @@ async fn a_reassigned_name_needs_approval_even_after_a_deletion() {
     assert_eq!(fixture.list_notices().await, [(1, Trust::Unverified, true)]);
     assert!(matches!(fixture.send_message("ana").await, Err(ClientError::RevokedRecipient(_))));
 
-    client.delete_conversation(ClientId(1)).await.unwrap();
+    client.delete_conversation(ClientId(1), u64::MAX).await.unwrap();
     fixture.write_directory(3, &[1]);
     assert_eq!(fixture.list_notices().await, [(2, Trust::Changed, false)]);
     assert_eq!(fixture.search_names("ana").await, ["Ana"]);
@@ -96,7 +96,7 @@ async fn a_reassigned_name_needs_approval_even_after_a_deletion() {
     assert_eq!(approve_key(fingerprint.clone(), false).await.unwrap().trust, Trust::Accepted);
     assert_eq!(approve_key(fingerprint.replace(' ', ""), true).await.unwrap().trust, Trust::Verified);
     assert_eq!(fixture.send_message("ana").await.unwrap(), ClientId(2));
-    assert!(client.queue_message_by_id(ClientId(1), "text").await.is_err());
+    assert!(client.queue_messages_by_id(vec![ClientId(1)], "text").await.is_err());
     assert_eq!(fixture.list_notices().await, []);
 }
 

@@ -11,6 +11,8 @@ use super::{Fragment, MessageHeader, MessageId, Payload, Receipt};
 const RECEIPT_DELAY_ROUNDS: u64 = 4;
 /// The least distance between two cells to one peer that carry only receipts.
 const RECEIPT_INTERVAL_ROUNDS: u64 = 16;
+/// The most messages of one peer that wait for a fragment or a predecessor. Further ones get no receipt.
+const MAX_BUFFERED_MESSAGES: usize = 1 << 16;
 
 /// When and where a cell was fetched.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -88,38 +90,52 @@ impl Incoming {
         self.receipt_due_round
     }
 
-    /// Records a well-formed `payload`, and returns its fragment if the caller must store it.
+    /// Records a well-formed `payload`, and returns those of its fragments that the caller must store.
     pub fn record_payload<'a, E>(
         &mut self,
         payload: &'a Payload,
         arrival: Arrival,
         find_in_history: impl Fn(MessageId) -> Result<Option<Receipt>, E>,
-    ) -> Result<Option<&'a Fragment>, E> {
+    ) -> Result<Vec<&'a Fragment>, E> {
         if payload.round >= self.floor.submission_round {
             let row = if payload.floor == self.floor.sequence { self.floor.row } else { arrival.row };
             self.floor = Floor { sequence: payload.floor, submission_round: payload.round, row };
         }
-        let Some(fragment @ Fragment { header, .. }) = &payload.fragment else { return Ok(None) };
-        if let Some(receipt) = find_in_history(header.id)? {
-            // The peer lacks the receipt. If it was restored, it does not know the latest message either.
-            self.duplicate_receipt = Some(receipt);
-            self.schedule_receipts(arrival.round);
-            return Ok(None);
+        let (mut new_fragments, mut duplicate_run) = (Vec::new(), None);
+        for fragment in &payload.fragments {
+            if let Some(receipt) = find_in_history(fragment.header.id)? {
+                // The peer lacks the receipt. If it was restored, it does not know the latest message either.
+                // The cell's first unbroken run is confirmed, because the latest receipt covers only the last run.
+                if *duplicate_run.get_or_insert(receipt.first_sequence) == receipt.first_sequence {
+                    self.duplicate_receipt = Some(receipt);
+                }
+                self.schedule_receipts(arrival.round);
+            } else if self.buffer_fragment(fragment, payload.round, arrival) {
+                new_fragments.push(fragment);
+            }
         }
-        let new_message = BufferedMessage {
-            header: *header,
-            fragment_mask: 0,
-            submission_round: payload.round,
-            last_arrival_round: arrival.round,
-        };
-        let message = self.buffered.entry((header.sequence, header.id)).or_insert(new_message);
-        if message.header != *header {
-            return Ok(None);
+        Ok(new_fragments)
+    }
+
+    /// Returns whether `fragment` is new.
+    fn buffer_fragment(&mut self, fragment: &Fragment, submission_round: Round, arrival: Arrival) -> bool {
+        let (header, key) = (&fragment.header, (fragment.header.sequence, fragment.header.id));
+        let is_awaited = header.sequence == self.next_sequence && self.buffered.len() == MAX_BUFFERED_MESSAGES;
+        if self.buffered.len() >= MAX_BUFFERED_MESSAGES && !is_awaited && !self.buffered.contains_key(&key) {
+            return false;
         }
+        let new_message =
+            BufferedMessage { header: *header, fragment_mask: 0, submission_round, last_arrival_round: arrival.round };
+        let message = self.buffered.entry(key).or_insert(new_message);
+        if (MessageHeader { previous_id: header.previous_id, ..message.header }) != *header {
+            return false;
+        }
+        // If the sender has cancelled the predecessor, it names an earlier one.
+        message.header.previous_id = message.header.previous_id.min(header.previous_id);
         message.last_arrival_round = arrival.round;
         let is_new = message.fragment_mask >> fragment.index & 1 == 0;
         message.fragment_mask |= 1 << fragment.index;
-        Ok(is_new.then_some(fragment))
+        is_new
     }
 
     /// Removes the next message that is readable or can never be completed. The caller applies the

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub use incoming::{Arrival, Horizon, Incoming, Step};
-pub use outgoing::{CellIndex, CellResult, Outgoing, Transition};
+pub use outgoing::{CellResult, FragmentIndex, Outgoing, Progress, Transition};
 pub use ratchet::{Frame, Ratchet, RatchetMessage, SendOrder};
 
 /// Identifies a message within one direction of a pair. The low half is random. The high half is the Unix time in
@@ -31,11 +31,22 @@ const MAX_FRAGMENTS: usize = MAX_TEXT_BYTES.div_ceil(CELL_TEXT_BYTES);
 const RANDOM_PREFIX_BYTES: usize = 15;
 /// Olm pads this to 4,192 bytes, the most that an envelope holds.
 const MAX_PLAINTEXT_BYTES: usize = 4191;
+/// Follows the payload. Release 0.1.0 sends none.
+const PAYLOAD_VERSION: u8 = 2;
+/// The most that the encoding of a fragment adds to its text, for a sequence number below 2^28 and a time before 2109.
+const FRAGMENT_OVERHEAD_BYTES: usize = 35;
+/// The space for the fragments of one cell.
+const CELL_CAPACITY_BYTES: usize = CELL_TEXT_BYTES + FRAGMENT_OVERHEAD_BYTES;
+
+/// Returns the number of fragments of a text of `byte_count` bytes.
+pub fn count_fragments(byte_count: usize) -> usize {
+    byte_count.div_ceil(CELL_TEXT_BYTES).max(1)
+}
 
 /// What every fragment of a message repeats.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MessageHeader {
-    /// Counts from 0 in each direction of a pair.
+    /// Counts from 0 in each direction of a pair. The number of a cancelled message is skipped.
     pub sequence: u64,
     pub id: MessageId,
     pub previous_id: Option<MessageId>,
@@ -43,7 +54,7 @@ pub struct MessageHeader {
     pub sent_unix_millis: u64,
 }
 
-/// The part of a text that one cell carries.
+/// A part of a text, of at most `CELL_TEXT_BYTES`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Fragment {
     pub header: MessageHeader,
@@ -63,36 +74,44 @@ pub struct Receipt {
 pub struct Payload {
     /// The submission round.
     pub round: Round,
-    /// The sender never again sends a message with a lower sequence number.
+    /// The recipient need not wait for a message with a lower sequence number.
     pub floor: u64,
     /// For the latest message read, and for the latest duplicate.
     pub receipts: [Option<Receipt>; 2],
-    pub fragment: Option<Fragment>,
+    /// Release 0.1.0 sends an `Option`, which has the encoding of a list of at most one.
+    pub fragments: Vec<Fragment>,
 }
 
 impl Payload {
     /// Returns the plaintext for the ratchet. Only numbers near 2^64 make it necessary to omit the receipts.
     fn encode_plaintext(mut self, rng: &mut Rng) -> Zeroizing<Vec<u8>> {
         let prefix: [u8; RANDOM_PREFIX_BYTES] = rng.random();
-        let plaintext = Zeroizing::new(encode(&(prefix, &self)));
+        let plaintext = Zeroizing::new(encode(&(prefix, &self, PAYLOAD_VERSION)));
         if plaintext.len() <= MAX_PLAINTEXT_BYTES {
             return plaintext;
         }
         self.receipts = [None; 2];
-        Zeroizing::new(encode(&(prefix, &self)))
+        Zeroizing::new(encode(&(prefix, &self, PAYLOAD_VERSION)))
     }
 
-    /// Returns `None` unless `plaintext` holds a well-formed payload.
-    pub fn decode_plaintext(plaintext: &[u8]) -> Option<Self> {
-        postcard::from_bytes(plaintext.get(RANDOM_PREFIX_BYTES..)?).ok().filter(Self::is_well_formed)
+    /// Returns the payload of `plaintext` if it is well-formed, and whether it shows that its sender has accepted the
+    /// recipient. One from release 0.1.0 does not, because that release answers everybody.
+    pub fn decode_plaintext(plaintext: &[u8]) -> Option<(Self, bool)> {
+        let (payload, version): (Self, _) = postcard::take_from_bytes(plaintext.get(RANDOM_PREFIX_BYTES..)?).ok()?;
+        payload.is_well_formed().then_some((payload, !version.is_empty()))
+    }
+
+    pub fn list_fragment_indices(&self) -> Vec<FragmentIndex> {
+        self.fragments.iter().map(|fragment| (fragment.header.sequence, fragment.index)).collect()
     }
 
     fn is_well_formed(&self) -> bool {
-        self.fragment.as_ref().is_none_or(|Fragment { header, index, bytes }| {
-            *index < header.fragment_count
-                && usize::from(header.fragment_count) <= MAX_FRAGMENTS
-                && bytes.len() <= CELL_TEXT_BYTES
-        })
+        let byte_count: usize =
+            self.fragments.iter().map(|fragment| fragment.bytes.len() + FRAGMENT_OVERHEAD_BYTES).sum();
+        byte_count <= CELL_CAPACITY_BYTES
+            && self.fragments.iter().all(|Fragment { header, index, .. }| {
+                *index < header.fragment_count && usize::from(header.fragment_count) <= MAX_FRAGMENTS
+            })
     }
 }
 
@@ -104,22 +123,16 @@ pub struct Conversation {
 }
 
 impl Conversation {
-    /// Returns the payload to submit in `round`: the receipts, and the first queued fragment if there
-    /// is one. `read_text` returns the text of an outbox identifier.
+    /// Returns the payload to submit in `round`: the receipts, and as many of the first queued fragments as fit.
+    /// `read_text` returns the text of an outbox identifier.
     pub fn take_payload<E>(
         &mut self,
         round: Round,
-        read_text: impl FnOnce(u64) -> Result<String, E>,
-    ) -> Result<(Payload, Option<CellIndex>), E> {
-        let (mut fragment, mut cell) = (None, None);
-        if let Some((outbox_id, header, index)) = self.outgoing.take_cell(round) {
-            let text = read_text(outbox_id)?;
-            let bytes = text.as_bytes().chunks(CELL_TEXT_BYTES).nth(index.into()).unwrap_or_default().to_vec();
-            fragment = Some(Fragment { header, index, bytes });
-            cell = Some((header.sequence, index));
-        }
-        let receipts = self.incoming.take_receipts(round, fragment.is_none());
-        Ok((Payload { round, floor: self.outgoing.get_floor(), receipts, fragment }, cell))
+        read_text: impl Fn(u64) -> Result<String, E>,
+    ) -> Result<Payload, E> {
+        let fragments = self.outgoing.take_fragments(round, read_text)?;
+        let receipts = self.incoming.take_receipts(round, fragments.is_empty());
+        Ok(Payload { round, floor: self.outgoing.get_floor(), receipts, fragments })
     }
 
     /// Queues every message without a receipt again, and the receipts, because the peer could not decrypt a cell.
@@ -128,13 +141,11 @@ impl Conversation {
         self.outgoing.requeue_messages()
     }
 
-    /// Records what became of the submission of `round`, which carried `cell` or only receipts.
-    pub fn record_result(&mut self, cell: Option<CellIndex>, round: Round, result: CellResult) -> Vec<Transition> {
-        match cell {
-            Some(cell) => return self.outgoing.record_result(cell, round, result),
-            None if result == CellResult::Failed => self.incoming.repeat_receipts(round),
-            None => {}
+    /// Records what became of the submission of `round`, which carried `fragments`, or only receipts if there are none.
+    pub fn record_result(&mut self, fragments: &[FragmentIndex], round: Round, result: CellResult) -> Vec<Transition> {
+        if fragments.is_empty() && result == CellResult::Failed {
+            self.incoming.repeat_receipts(round);
         }
-        Vec::new()
+        fragments.iter().flat_map(|&fragment| self.outgoing.record_result(fragment, round, result)).collect()
     }
 }

@@ -1,19 +1,22 @@
 //! The messages to one peer that have no receipt yet.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use qpost_protocol::Round;
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
-use super::{MessageHeader, MessageId, Receipt};
+use super::{
+    CELL_CAPACITY_BYTES, FRAGMENT_OVERHEAD_BYTES, Fragment, MessageHeader, MessageId, Receipt, count_fragments,
+};
 use crate::MessageState;
 
 /// The number of times that a message is resent because retention ended without a receipt.
 const MAX_RETENTION_RESENDS: u8 = 2;
 
 /// A message's sequence number and the index of one of its fragments.
-pub type CellIndex = (u64, u8);
+pub type FragmentIndex = (u64, u8);
 
 /// What became of a submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +38,15 @@ pub struct Transition {
     pub rounds: Vec<Round>,
 }
 
+/// How far a message without a receipt has been sent.
+pub struct Progress {
+    pub saved_count: usize,
+    /// Whether a fragment waits to be submitted.
+    pub is_queued: bool,
+    /// Whether it is not resent until the peer answers.
+    pub is_suspended: bool,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Stage {
     Submitted,
@@ -48,12 +60,28 @@ struct Message {
     header: MessageHeader,
     /// The latest submission of each fragment, or `None` while the fragment is queued.
     cells: Vec<Option<(Stage, Round)>>,
+    /// Above [`MAX_RETENTION_RESENDS`], the message is suspended.
     retention_resend_count: u8,
 }
 
 impl Message {
     fn get_stage(&self) -> Option<Stage> {
         self.cells.iter().map(|cell| cell.map(|(stage, _)| stage)).min().flatten()
+    }
+
+    fn is_suspended(&self) -> bool {
+        self.retention_resend_count > MAX_RETENTION_RESENDS
+    }
+
+    /// Queues the fragments in `indices` again.
+    fn requeue_fragments(&mut self, indices: Range<usize>) -> Transition {
+        self.cells[indices].fill(None);
+        self.retention_resend_count = self.retention_resend_count.min(MAX_RETENTION_RESENDS);
+        self.create_transition(MessageState::Resending)
+    }
+
+    fn requeue_all_fragments(&mut self) -> Transition {
+        self.requeue_fragments(0..self.cells.len())
     }
 
     fn iter_rounds(&self) -> impl Iterator<Item = Round> + '_ {
@@ -63,12 +91,17 @@ impl Message {
     /// Returns the round from which retention counts. It is `None` while a fragment is queued, because
     /// queueing the earlier fragments again could keep the message from ever being complete.
     fn find_retention_start(&self) -> Option<Round> {
-        self.get_stage().and(self.iter_rounds().min())
+        self.get_stage().and(self.iter_rounds().min()).filter(|_| !self.is_suspended())
     }
 
     fn create_transition(&self, state: MessageState) -> Transition {
         Transition { outbox_id: self.outbox_id, state, rounds: self.iter_rounds().collect() }
     }
+}
+
+/// Returns the offsets of fragment `index` within a text of `byte_count` bytes.
+fn get_fragment_range(byte_count: usize, index: usize) -> Range<usize> {
+    (index * CELL_TEXT_BYTES).min(byte_count)..((index + 1) * CELL_TEXT_BYTES).min(byte_count)
 }
 
 /// The sending half of a conversation.
@@ -84,7 +117,7 @@ impl Outgoing {
     pub fn queue_message(&mut self, outbox_id: u64, nonce: u32, byte_count: usize, sent_unix_millis: u64) {
         let seconds = self.last_id.map_or(0, |id| (id >> 32) + 1).max(sent_unix_millis / 1000);
         let id = seconds << 32 | u64::from(nonce);
-        let cells = vec![None; byte_count.div_ceil(CELL_TEXT_BYTES).max(1)];
+        let cells = vec![None; count_fragments(byte_count)];
         let (sequence, previous_id) = (self.next_sequence, self.last_id.replace(id));
         let header = MessageHeader { sequence, id, previous_id, fragment_count: cells.len() as u8, sent_unix_millis };
         self.messages.insert(sequence, Message { outbox_id, header, cells, retention_resend_count: 0 });
@@ -94,21 +127,63 @@ impl Outgoing {
     /// Queues every submitted cell again.
     pub(super) fn requeue_messages(&mut self) -> Vec<Transition> {
         let submitted = self.messages.values_mut().filter(|message| message.iter_rounds().next().is_some());
-        let requeue = |message: &mut Message| {
-            message.cells.fill(None);
-            message.create_transition(MessageState::Resending)
+        submitted.map(Message::requeue_all_fragments).collect()
+    }
+
+    /// Returns whether a message has been queued, and not cancelled.
+    pub fn has_written(&self) -> bool {
+        self.last_id.is_some()
+    }
+
+    /// Stops sending the message with `outbox_id`. Unless it is saved, it also leaves the chain, so that the recipient
+    /// does not wait for it. A successor that was submitted with the old predecessor is sent again.
+    pub fn remove_message(&mut self, outbox_id: u64) -> Vec<Transition> {
+        let removed = self.messages.extract_if(.., |_, message| message.outbox_id == outbox_id).next();
+        let Some((sequence, Message { header, .. })) =
+            removed.filter(|(_, message)| message.get_stage() < Some(Stage::Saved))
+        else {
+            return Vec::new();
         };
-        submitted.map(requeue).collect()
+        if self.last_id == Some(header.id) {
+            self.last_id = header.previous_id;
+        }
+        let successor = self.messages.range_mut(sequence..).map(|(_, message)| message).next();
+        let Some(successor) = successor.filter(|message| message.header.previous_id == Some(header.id)) else {
+            return Vec::new();
+        };
+        successor.header.previous_id = header.previous_id;
+        Vec::from_iter(successor.get_stage().map(|_| successor.requeue_fragments(0..1)))
     }
 
-    /// Stops sending every message that has no receipt.
-    pub fn cancel_messages(&mut self) {
-        self.messages.clear();
-    }
-
-    /// Returns the lowest sequence number that may still be sent.
+    /// Returns the lowest sequence number for which the recipient should wait.
     pub fn get_floor(&self) -> u64 {
-        self.messages.keys().next().copied().unwrap_or(self.next_sequence)
+        let first = self.messages.values().find(|message| !message.is_suspended());
+        first.map_or(self.next_sequence, |message| message.header.sequence)
+    }
+
+    /// Iterates over the outbox identifier and the progress of each message.
+    pub fn iter_progress(&self) -> impl Iterator<Item = (u64, Progress)> {
+        self.messages.values().map(|message| {
+            let saved_count = message.cells.iter().flatten().filter(|(stage, _)| *stage >= Stage::Saved).count();
+            let (is_queued, is_suspended) = (message.cells.contains(&None), message.is_suspended());
+            (message.outbox_id, Progress { saved_count, is_queued, is_suspended })
+        })
+    }
+
+    /// Returns the number of cells that the queued fragments fill. `get_byte_count` takes an outbox identifier.
+    pub fn count_queued_cells<E>(&self, get_byte_count: impl Fn(u64) -> Result<usize, E>) -> Result<u64, E> {
+        let (mut cell_count, mut free_bytes) = (0, 0);
+        for message in self.messages.values().filter(|message| message.cells.contains(&None)) {
+            let byte_count = get_byte_count(message.outbox_id)?;
+            for index in (0..message.cells.len()).filter(|&index| message.cells[index].is_none()) {
+                let required_bytes = get_fragment_range(byte_count, index).len() + FRAGMENT_OVERHEAD_BYTES;
+                if required_bytes > free_bytes {
+                    (cell_count, free_bytes) = (cell_count + 1, CELL_CAPACITY_BYTES);
+                }
+                free_bytes -= required_bytes;
+            }
+        }
+        Ok(cell_count)
     }
 
     /// Returns the outbox identifier of the first message that has a queued fragment.
@@ -121,21 +196,37 @@ impl Outgoing {
         self.messages.values().filter_map(Message::find_retention_start).min()
     }
 
-    /// Marks the first queued fragment as submitted in `round`, and returns its outbox identifier,
-    /// header and index.
-    pub(super) fn take_cell(&mut self, round: Round) -> Option<(u64, MessageHeader, u8)> {
-        self.messages.values_mut().find_map(|message| {
-            let index = message.cells.iter().position(Option::is_none)?;
-            message.cells[index] = Some((Stage::Submitted, round));
-            Some((message.outbox_id, message.header, index as u8))
-        })
+    /// Returns as many of the first queued fragments as fit into one cell, and marks them as submitted in `round`.
+    pub(super) fn take_fragments<E>(
+        &mut self,
+        round: Round,
+        read_text: impl Fn(u64) -> Result<String, E>,
+    ) -> Result<Vec<Fragment>, E> {
+        let (mut fragments, mut free_bytes) = (Vec::new(), CELL_CAPACITY_BYTES);
+        for message in self.messages.values_mut().filter(|message| message.cells.contains(&None)) {
+            let text = read_text(message.outbox_id)?;
+            for (index, cell) in message.cells.iter_mut().enumerate().filter(|(_, cell)| cell.is_none()) {
+                let bytes = &text.as_bytes()[get_fragment_range(text.len(), index)];
+                let Some(remaining_bytes) = free_bytes.checked_sub(bytes.len() + FRAGMENT_OVERHEAD_BYTES) else {
+                    return Ok(fragments);
+                };
+                (free_bytes, *cell) = (remaining_bytes, Some((Stage::Submitted, round)));
+                fragments.push(Fragment { header: message.header, index: index as u8, bytes: bytes.to_vec() });
+            }
+        }
+        Ok(fragments)
     }
 
     /// Ignores a result that repeats, or that concerns a submission other than the cell's latest.
-    pub(super) fn record_result(&mut self, cell: CellIndex, round: Round, result: CellResult) -> Vec<Transition> {
-        let Some(message) = self.messages.get_mut(&cell.0) else { return Vec::new() };
-        let old_stage = message.get_stage();
-        let Some(cell) = message.cells.get_mut(usize::from(cell.1)) else { return Vec::new() };
+    pub(super) fn record_result(
+        &mut self,
+        (sequence, index): FragmentIndex,
+        round: Round,
+        result: CellResult,
+    ) -> Vec<Transition> {
+        let Some(message) = self.messages.get_mut(&sequence) else { return Vec::new() };
+        let (old_stage, index) = (message.get_stage(), usize::from(index));
+        let Some(cell) = message.cells.get_mut(index) else { return Vec::new() };
         if !cell.is_some_and(|(stage, cell_round)| cell_round == round && stage != Stage::Delivered) {
             return Vec::new();
         }
@@ -143,11 +234,8 @@ impl Outgoing {
             CellResult::Saved => Some((Stage::Saved, round)),
             CellResult::Delivered => Some((Stage::Delivered, round)),
             CellResult::Closed if cell.is_some_and(|(stage, _)| stage == Stage::Saved) => return Vec::new(),
-            CellResult::Closed | CellResult::Failed => None,
+            CellResult::Closed | CellResult::Failed => return vec![message.requeue_fragments(index..index + 1)],
         };
-        if cell.is_none() {
-            return vec![message.create_transition(MessageState::Resending)];
-        }
         [(Stage::Saved, MessageState::Saved), (Stage::Delivered, MessageState::Delivered)]
             .into_iter()
             .filter(|&(stage, _)| old_stage < Some(stage) && Some(stage) <= message.get_stage())
@@ -163,20 +251,33 @@ impl Outgoing {
         covered.map(|(_, message)| message.create_transition(MessageState::Read)).collect()
     }
 
-    /// Resends or expires each completely submitted message that has a cell of `last_expired_round` or earlier.
-    pub fn apply_retention(&mut self, last_expired_round: Round) -> Vec<Transition> {
+    /// Resends each completely submitted message that has a cell of `last_expired_round` or earlier.
+    ///
+    /// After the last resend, a message expires if the peer `has_answered`. Any other peer sends no receipts, and may
+    /// well have read the message, which is therefore suspended and keeps its state.
+    pub fn apply_retention(&mut self, last_expired_round: Round, has_answered: bool) -> Vec<Transition> {
         let mut transitions = Vec::new();
         self.messages.retain(|_, message| {
             if message.find_retention_start().is_none_or(|round| round > last_expired_round) {
                 return true;
             }
-            let is_resent = message.retention_resend_count < MAX_RETENTION_RESENDS;
             message.retention_resend_count += 1;
-            message.cells.fill(None);
-            let state = if is_resent { MessageState::Resending } else { MessageState::Expired };
-            transitions.push(message.create_transition(state));
-            is_resent
+            let is_expired = message.is_suspended() && has_answered;
+            if is_expired {
+                transitions.push(message.create_transition(MessageState::Expired));
+            } else if !message.is_suspended() || message.get_stage() < Some(Stage::Saved) {
+                transitions.push(message.requeue_all_fragments());
+            }
+            !is_expired
         });
+        transitions
+    }
+
+    /// Gives every message all of its resends again, and queues the suspended ones, because the peer has begun to answer.
+    pub fn resume_messages(&mut self) -> Vec<Transition> {
+        let suspended = self.messages.values_mut().filter(|message| message.is_suspended());
+        let transitions = suspended.map(Message::requeue_all_fragments).collect();
+        self.messages.values_mut().for_each(|message| message.retention_resend_count = 0);
         transitions
     }
 }

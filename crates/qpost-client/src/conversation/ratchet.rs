@@ -3,6 +3,9 @@
 //! The first session starts from the pair's static key, so that the recipient need not be online. A
 //! recipient that cannot decrypt a cell sends a [`SessionRequest`] with a one-time prekey. The sender
 //! starts a session from that prekey, and resends every message that has no receipt.
+//!
+//! A recipient sends no request to a peer that it has not accepted. Such a peer never leaves the first chain of a
+//! session, which the recipient can decrypt without any state.
 
 use qpost_protocol::Round;
 use qpost_protocol::keys::Secret;
@@ -18,6 +21,8 @@ const MAX_SESSIONS: usize = 4;
 const MAX_RETIRED_IDS: usize = 8 * MAX_SESSIONS;
 /// The least distance between two session requests to one peer.
 const REQUEST_INTERVAL_ROUNDS: u64 = 16;
+/// The messages per session to a peer that has never answered. The library skips at most 2,000 keys of a chain.
+const UNANSWERED_SESSION_MESSAGES: u32 = 1024;
 
 /// Names one end of a session. The initiator's is even, and the responder's is the next odd number.
 type SessionId = u32;
@@ -119,7 +124,9 @@ impl Ratchet {
     pub fn encrypt_payload(&mut self, payload: Payload, pair_key: &Secret, rng: &mut Rng) -> RatchetMessage {
         let (plaintext, order) = (payload.encode_plaintext(rng), self.next_order);
         self.next_order = order.get_successor();
-        if self.find_sending_session().is_none() {
+        let is_unanswered = self.expected_order == SendOrder::default() && self.retired_ids.is_empty();
+        let is_exhausted = is_unanswered && order.serial.is_multiple_of(UNANSWERED_SESSION_MESSAGES);
+        if is_exhausted || self.find_sending_session().is_none() {
             self.start_session(pair_key, derive_public_key(&derive_static_prekey(pair_key)), rng);
         }
         // A failure must not select the static prekey, which would silently end forward secrecy.
@@ -131,14 +138,17 @@ impl Ratchet {
     /// Returns the plaintext of `message`, and erases its key. `pair_key` is that of the incoming direction.
     pub fn decrypt_message(&mut self, message: &RatchetMessage, pair_key: &Secret) -> Option<Zeroizing<Vec<u8>>> {
         self.expected_order = message.order.get_successor();
+        let root_key = derive_root_key(pair_key, message.session_id);
+        let respond = |prekey: &Secret| OlmSession::respond(&root_key, prekey, &message.ciphertext);
         let own_id = message.session_id ^ 1;
         if let Some(index) = self.sessions.iter().position(|(id, _)| *id == own_id) {
-            let plaintext = self.sessions[index].1.decrypt(&message.ciphertext)?;
+            let Some(plaintext) = self.sessions[index].1.decrypt(&message.ciphertext) else {
+                // A restored sender repeats erased keys. Those of the first chain follow from the static prekey.
+                return respond(&derive_static_prekey(pair_key)).map(|(_, plaintext)| plaintext);
+            };
             self.sessions[index..].rotate_left(1);
             return Some(plaintext);
         }
-        let root_key = derive_root_key(pair_key, message.session_id);
-        let respond = |prekey: &Secret| OlmSession::respond(&root_key, prekey, &message.ciphertext);
         let (session, plaintext) = match self.prekey.as_ref().and_then(respond) {
             Some(output) => {
                 (self.prekey, self.failed_ids) = (None, Vec::new());
@@ -156,6 +166,11 @@ impl Ratchet {
         self.failed_ids.retain(|&id| id != message.session_id);
         push_bounded(&mut self.failed_ids, message.session_id, MAX_SESSIONS);
         self.next_request_round
+    }
+
+    /// Returns whether a message has failed, and the peer has not started a new session since.
+    pub fn has_request(&self) -> bool {
+        self.prekey.is_some()
     }
 
     /// Returns the request to send in `round`, unless the peer has answered it.

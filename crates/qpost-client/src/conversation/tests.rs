@@ -30,10 +30,11 @@ impl Party {
         self.outbox.push((text.to_owned(), MessageState::Queued));
     }
 
-    fn take_payload(&mut self, round: Round) -> (Payload, Option<CellIndex>) {
-        let Ok(output) =
+    fn take_payload(&mut self, round: Round) -> (Payload, Vec<FragmentIndex>) {
+        let Ok(payload) =
             self.conversation.take_payload(round, |id| Ok::<_, Infallible>(self.outbox[id as usize].0.clone()));
-        output
+        let indices = payload.list_fragment_indices();
+        (payload, indices)
     }
 
     fn send_message(&mut self, text: &str, round: Round) -> Payload {
@@ -45,13 +46,13 @@ impl Party {
         transitions.into_iter().for_each(|transition| self.outbox[transition.outbox_id as usize].1 = transition.state);
     }
 
-    fn record_result(&mut self, cell: Option<CellIndex>, round: Round, result: CellResult) {
+    fn record_result(&mut self, cell: &[FragmentIndex], round: Round, result: CellResult) {
         let transitions = self.conversation.record_result(cell, round, result);
         self.apply_transitions(transitions);
     }
 
     fn apply_retention(&mut self, last_expired_round: Round) {
-        let transitions = self.conversation.outgoing.apply_retention(last_expired_round);
+        let transitions = self.conversation.outgoing.apply_retention(last_expired_round, true);
         self.apply_transitions(transitions);
     }
 
@@ -62,7 +63,8 @@ impl Party {
         }
         let find_in_history = |id| Ok::<_, Infallible>(self.history.get(&id).copied());
         let arrival = Arrival { round, row: payload.round };
-        if let Ok(Some(fragment)) = self.conversation.incoming.record_payload(payload, arrival, find_in_history) {
+        let Ok(fragments) = self.conversation.incoming.record_payload(payload, arrival, find_in_history);
+        for fragment in fragments {
             self.fragments.insert((fragment.header.id, fragment.index), fragment.bytes.clone());
         }
         self.read_messages(round, lowest_pending_row);
@@ -117,7 +119,7 @@ proptest! {
                 if is_saved || rng.random() {
                     in_transit.push((1 - side, payload));
                 }
-                party.record_result(cell, round, if is_saved { CellResult::Delivered } else { CellResult::Failed });
+                party.record_result(&cell, round, if is_saved { CellResult::Delivered } else { CellResult::Failed });
             }
             while !in_transit.is_empty() && rng.random_bool(0.6) {
                 let (side, payload) = in_transit.swap_remove(rng.random_range(0..in_transit.len()));
@@ -138,16 +140,16 @@ fn a_message_is_saved_with_its_last_cell_and_resent_only_where_it_failed() {
     let mut sender = Party::default();
     sender.queue_message(&"x".repeat(CELL_TEXT_BYTES + 1));
     let (first, second) = (sender.take_payload(1).1, sender.take_payload(2).1);
-    sender.record_result(first, 1, CellResult::Delivered);
+    sender.record_result(&first, 1, CellResult::Delivered);
     assert_eq!(sender.list_states(), [MessageState::Queued]);
-    sender.record_result(second, 2, CellResult::Saved);
+    sender.record_result(&second, 2, CellResult::Saved);
     assert_eq!(sender.list_states(), [MessageState::Saved]);
-    sender.record_result(second, 2, CellResult::Failed);
-    assert_eq!((sender.list_states(), sender.take_payload(3).1), (vec![MessageState::Resending], second));
+    sender.record_result(&second, 2, CellResult::Failed);
+    assert_eq!((sender.list_states(), sender.take_payload(3).1), (vec![MessageState::Resending], second.clone()));
     // The outcome of round 2 is reported again after a crash.
-    sender.record_result(second, 2, CellResult::Failed);
-    assert_eq!(sender.take_payload(4).1, None);
-    sender.record_result(second, 3, CellResult::Delivered);
+    sender.record_result(&second, 2, CellResult::Failed);
+    assert_eq!(sender.take_payload(4).1, []);
+    sender.record_result(&second, 3, CellResult::Delivered);
     assert_eq!(sender.list_states(), [MessageState::Delivered]);
 }
 
@@ -186,7 +188,7 @@ fn a_clock_that_goes_back_does_not_reorder_a_resend() {
     let cell = sender.take_payload(1).1;
     sender.unix_millis = 0;
     recipient.receive_payload(&sender.send_message("second", 2), 2, None);
-    sender.record_result(cell, 1, CellResult::Failed);
+    sender.record_result(&cell, 1, CellResult::Failed);
     recipient.receive_payload(&sender.take_payload(3).0, 3, None);
     assert_eq!(recipient.list_inbox(), [("first", 0), ("second", 0)]);
 }
@@ -225,7 +227,7 @@ fn a_message_without_a_receipt_expires_after_two_resends() {
     sender.queue_message("text");
     for (round, state) in [(10, MessageState::Resending), (20, MessageState::Resending), (30, MessageState::Expired)] {
         let cell = sender.take_payload(round).1;
-        sender.record_result(cell, round, CellResult::Delivered);
+        sender.record_result(&cell, round, CellResult::Delivered);
         sender.apply_retention(round - 1);
         assert_eq!(sender.list_states(), [MessageState::Delivered]);
         sender.apply_retention(round);

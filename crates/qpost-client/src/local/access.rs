@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 
-use super::api::{ErrorResponse, SendRequest, SendResponse};
+use super::api::{CancelResponse, ErrorResponse, SendRequest, SendResponse};
+use super::conversations::BlockRequest;
 use super::guard::PageLink;
 use super::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file};
 use crate::error::{ClientError, Result};
 use crate::{
     Client, ClientStatus, ContactCard, Identity, InboxMessage, KeyApproval, OutboxMessage, Passphrase,
-    PassphraseSource, check_text_length,
+    PassphraseSource, SearchResult, check_text_length,
 };
 
 /// The longest wait for the store's lock or the daemon's answer.
@@ -58,12 +59,41 @@ impl LocalClient {
 
     /// See [`Client::queue_message`].
     pub fn queue_message(&self, recipient: &str, text: &str) -> Result<u64> {
+        Ok(self.queue_messages(recipient, &[], text)?[0])
+    }
+
+    /// See [`Client::queue_messages`], whose `names` are `recipient` and `also_to`.
+    pub fn queue_messages(&self, recipient: &str, also_to: &[String], text: &str) -> Result<Vec<u64>> {
         check_text_length(text.len())?;
-        let request = SendRequest { to: recipient.to_owned(), text: text.to_owned() };
+        let request = SendRequest { to: recipient.to_owned(), also_to: also_to.to_vec(), text: text.to_owned() };
         let body = serde_json::to_vec(&request).map_err(io::Error::from)?;
+        let names = [vec![request.to], request.also_to].concat();
         let queue_directly =
-            async |client: &Client| client.queue_message(recipient, text).await.map(|id| SendResponse { id });
-        Ok(self.call("outbox", Some(&body), queue_directly)?.id)
+            async |client: &Client| client.queue_messages(names, text).await.map(SendResponse::from_ids);
+        let SendResponse { id, other_ids } = self.call("outbox", Some(&body), queue_directly)?;
+        Ok([vec![id], other_ids].concat())
+    }
+
+    /// See [`Client::cancel_message`].
+    pub fn cancel_message(&self, id: u64) -> Result<bool> {
+        let cancel_directly =
+            async |client: &Client| client.cancel_message(id).await.map(|may_arrive| CancelResponse { may_arrive });
+        Ok(self.call(&format!("outbox/{id}/cancel"), Some(&[]), cancel_directly)?.may_arrive)
+    }
+
+    /// See [`Client::search_messages`].
+    pub fn search_messages(&self, query: &str, limit: usize) -> Result<Vec<SearchResult>> {
+        self.call(&format!("messages?query={}&limit={limit}", encode_parameter(query)), None, async |client| {
+            client.search_messages(query, limit).await
+        })
+    }
+
+    /// See [`Client::set_blocked`].
+    pub fn set_blocked(&self, id: ClientId, is_blocked: bool) -> Result<ContactCard> {
+        let body = serde_json::to_vec(&BlockRequest { is_blocked }).map_err(io::Error::from)?;
+        self.call(&format!("contacts/{}/block", id.0), Some(&body), async |client| {
+            client.set_blocked(id, is_blocked).await
+        })
     }
 
     /// See [`Client::list_inbox`].

@@ -18,14 +18,34 @@ use crate::{Client, ClientStatus, InboxMessage, OutboxMessage};
 const MAX_BODY_BYTES: usize = 8 * MAX_TEXT_BYTES;
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct SendRequest {
     pub to: String,
+    /// The names of further recipients.
+    #[serde(default)]
+    pub also_to: Vec<String>,
     pub text: String,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct SendResponse {
+    /// The message to the first recipient.
     pub id: u64,
+    /// The messages to further recipients.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_ids: Vec<u64>,
+}
+
+impl SendResponse {
+    /// `ids` must not be empty.
+    pub fn from_ids(mut ids: Vec<u64>) -> Self {
+        Self { id: ids.remove(0), other_ids: ids }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CancelResponse {
+    pub may_arrive: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +54,7 @@ pub struct ErrorResponse {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct InboxQuery {
     #[serde(default)]
     start_index: u64,
@@ -47,6 +68,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route("/v1/inbox", get(list_inbox))
         .route("/v1/outbox", get(list_outbox).post(queue_message))
         .route("/v1/outbox/{id}", get(get_outbox_message))
+        .route("/v1/outbox/{id}/cancel", post(cancel_message))
         .route("/v1/page-links", post(create_page_link).with_state(guard.clone()))
         .merge(conversations::create_router())
         .with_state(client)
@@ -84,9 +106,13 @@ impl IntoResponse for ClientError {
             Self::UnknownRecipient(_)
             | Self::InexactRecipient { .. }
             | Self::RevokedRecipient(_)
+            | Self::NoRecipient
             | Self::EmptyText
             | Self::TextTooLong => StatusCode::BAD_REQUEST,
-            Self::KeyChanged(_) | Self::FingerprintMismatch(_) => StatusCode::CONFLICT,
+            Self::KeyChanged(_)
+            | Self::FingerprintMismatch(_)
+            | Self::BlockedRecipient(_)
+            | Self::NotCancellable { .. } => StatusCode::CONFLICT,
             Self::EmptyDirectory => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
@@ -115,5 +141,10 @@ async fn get_outbox_message(State(client): State<Client>, Path(id): Path<u64>) -
 }
 
 async fn queue_message(State(client): State<Client>, Json(request): Json<SendRequest>) -> Result<Json<SendResponse>> {
-    client.queue_message(&request.to, &request.text).await.map(|id| Json(SendResponse { id }))
+    let names = [vec![request.to], request.also_to].concat();
+    client.queue_messages(names, &request.text).await.map(SendResponse::from_ids).map(Json)
+}
+
+async fn cancel_message(State(client): State<Client>, Path(id): Path<u64>) -> Result<Json<CancelResponse>> {
+    client.cancel_message(id).await.map(|may_arrive| Json(CancelResponse { may_arrive }))
 }

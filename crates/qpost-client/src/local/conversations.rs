@@ -9,28 +9,32 @@ use serde::{Deserialize, Serialize};
 
 use super::api::SendResponse;
 use crate::error::Result;
-use crate::{Client, ContactCard, ConversationMessage, KeyApproval};
+use crate::{Client, ContactCard, ConversationMessage, ConversationSummary, KeyApproval, SearchResult};
 
 const DEFAULT_PAGE_LENGTH: usize = 50;
-const PREVIEW_CHARACTERS: usize = 100;
 
 #[derive(Serialize)]
 struct Conversation {
     contact: ContactCard,
-    message_count: u64,
-    unread_count: u64,
-    last_unix_millis: u64,
-    /// The start of the latest message.
-    preview: String,
+    #[serde(flatten)]
+    summary: ConversationSummary,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeleteQuery {
+    end_position: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct PageQuery {
     end_position: Option<u64>,
     limit: Option<usize>,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct SearchQuery {
     #[serde(default)]
     query: String,
@@ -38,16 +42,34 @@ struct SearchQuery {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct NameQuery {
     name: String,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct TextRequest {
+    text: String,
+    /// The identifiers of further recipients.
+    #[serde(default)]
+    also_to: Vec<ClientId>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Draft {
     text: String,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BlockRequest {
+    pub is_blocked: bool,
+}
+
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct ReadRequest {
     end_position: u64,
 }
@@ -58,32 +80,55 @@ pub fn create_router() -> Router<Client> {
         .route("/v1/conversations/{id}", delete(delete_conversation))
         .route("/v1/conversations/{id}/messages", get(list_messages).post(queue_message))
         .route("/v1/conversations/{id}/read", post(mark_read))
+        .route("/v1/conversations/{id}/draft", get(get_draft).put(store_draft))
+        .route("/v1/messages", get(search_messages))
         .route("/v1/contacts", get(search_contacts))
         .route("/v1/contacts/by-name", get(resolve_contact))
         .route("/v1/contacts/{id}", get(get_contact))
         .route("/v1/contacts/{id}/approval", post(approve_key))
+        .route("/v1/contacts/{id}/block", post(set_blocked))
         .route("/v1/notices", get(list_notices))
 }
 
 async fn list_conversations(State(client): State<Client>) -> Result<Json<Vec<Conversation>>> {
     let summaries = client.list_conversations().await?;
     let contacts = client.list_contacts(summaries.iter().map(|summary| summary.peer_id).collect()).await?;
-    let mut conversations = Vec::new();
-    for (summary, contact) in summaries.into_iter().zip(contacts) {
-        let latest = client.list_messages(contact.id, u64::MAX, 1).await?;
-        conversations.push(Conversation {
-            contact,
-            message_count: summary.message_count,
-            unread_count: summary.unread_count,
-            last_unix_millis: summary.last_unix_millis,
-            preview: latest.iter().flat_map(|message| message.text.chars()).take(PREVIEW_CHARACTERS).collect(),
-        });
-    }
-    Ok(Json(conversations))
+    Ok(Json(summaries.into_iter().zip(contacts).map(|(summary, contact)| Conversation { contact, summary }).collect()))
 }
 
-async fn delete_conversation(State(client): State<Client>, Path(id): Path<ClientId>) -> Result<StatusCode> {
-    client.delete_conversation(id).await.map(|_| StatusCode::NO_CONTENT)
+async fn delete_conversation(
+    State(client): State<Client>,
+    Path(id): Path<ClientId>,
+    Query(query): Query<DeleteQuery>,
+) -> Result<StatusCode> {
+    client.delete_conversation(id, query.end_position.unwrap_or(u64::MAX)).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+async fn get_draft(State(client): State<Client>, Path(id): Path<ClientId>) -> Result<Json<Draft>> {
+    client.get_draft(id).await.map(|text| Json(Draft { text }))
+}
+
+async fn store_draft(
+    State(client): State<Client>,
+    Path(id): Path<ClientId>,
+    Json(draft): Json<Draft>,
+) -> Result<StatusCode> {
+    client.store_draft(id, draft.text).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+async fn search_messages(
+    State(client): State<Client>,
+    Query(search): Query<SearchQuery>,
+) -> Result<Json<Vec<SearchResult>>> {
+    client.search_messages(&search.query, search.limit.unwrap_or(DEFAULT_PAGE_LENGTH)).await.map(Json)
+}
+
+async fn set_blocked(
+    State(client): State<Client>,
+    Path(id): Path<ClientId>,
+    Json(request): Json<BlockRequest>,
+) -> Result<Json<ContactCard>> {
+    client.set_blocked(id, request.is_blocked).await.map(Json)
 }
 
 async fn list_messages(
@@ -100,7 +145,8 @@ async fn queue_message(
     Path(id): Path<ClientId>,
     Json(request): Json<TextRequest>,
 ) -> Result<Json<SendResponse>> {
-    client.queue_message_by_id(id, &request.text).await.map(|id| Json(SendResponse { id }))
+    let ids = [vec![id], request.also_to].concat();
+    client.queue_messages_by_id(ids, &request.text).await.map(SendResponse::from_ids).map(Json)
 }
 
 async fn mark_read(

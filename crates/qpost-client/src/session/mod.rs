@@ -114,7 +114,7 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
             network: context.identity.network,
             secret: context.identity.seed.get_transport_secret(),
         },
-        traffic: Traffic::new(),
+        traffic: context.usage_meter.create_counter(),
         is_admitted: state.is_admitted.into(),
         clock_offset_millis: state.clock_offset_millis.into(),
     });

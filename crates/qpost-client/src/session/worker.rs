@@ -21,12 +21,14 @@ use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
 use crate::conversation::{Arrival, CellResult, Frame};
-use crate::cover::IdleRound;
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::Result;
 use crate::polling::{CellAddress, Extent, Mailbox, MailboxReading, PolledItem, Poller};
-use crate::store::{ALL_KEYS, Cargo, DEFERRED_CELLS, DeferredCell, MAILBOX, SINGLE_KEY, Transaction, WIRE_STATE};
+use crate::receipt_schedule::derive_max_backlog;
+use crate::store::{
+    ALL_KEYS, Cargo, DEFERRED_CELLS, DeferredCell, MAILBOX, ROUND_MILLIS, SINGLE_KEY, Transaction, USAGE, WIRE_STATE,
+};
 
 /// The submissions without an outcome at which the oldest counts as failed.
 const MAX_UNRESOLVED_SUBMISSIONS: usize = 4 * MAX_OUTCOME_QUERIES;
@@ -150,7 +152,7 @@ impl Worker {
             Job::OpenPolls { round, reply } => {
                 store.update(|records| worker.open_polls(context, records, round, reply))?
             }
-            Job::Flush => store.update(|records| worker.store_state(records))?,
+            Job::Flush => store.update(|records| worker.store_state(context, records))?,
         }
         *slot = Some(worker);
         Ok(())
@@ -169,7 +171,10 @@ impl Worker {
         })
     }
 
-    fn store_state(&self, records: &mut Transaction) -> Result<()> {
+    fn store_state(&self, context: &Context, records: &mut Transaction) -> Result<()> {
+        let mut usage = records.get_single(USAGE)?;
+        usage.add_bytes(context.environment.clock.get_unix_millis(), context.usage_meter.take_bytes());
+        records.insert(USAGE, SINGLE_KEY, &usage)?;
         records.insert(WIRE_STATE, SINGLE_KEY, &self.state)?;
         records.insert(MAILBOX, SINGLE_KEY, &self.mailbox)
     }
@@ -207,20 +212,17 @@ impl Worker {
         }
         let queries: Vec<Round> = self.state.unresolved.keys().copied().take(MAX_OUTCOME_QUERIES).collect();
 
-        let client_count = match self.directory_length {
-            // No status has arrived in this session.
-            0 => context.open_directory()?.get_length(),
-            length => length,
+        records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
+        let directory = context.open_directory()?;
+        let client_count = directory.get_length().max(self.directory_length);
+        let max_backlog = derive_max_backlog(&context.identity.seed, round, parameters.retention_rounds, client_count);
+        let (recipient, frame, cargo) = match records.take_frame(&self.secret, &directory, round, max_backlog)? {
+            Some((recipient, frame, cargo)) => (recipient, frame, Some(cargo)),
+            None => (self.get_own_contact(), Frame::Dummy, None),
         };
-        let idle_round = IdleRound::derive_choice(&context.identity.seed, round, parameters, client_count);
-        let (recipient, frame, cargo) =
-            match records.take_frame(&self.secret, round, idle_round.get_max_receipt_backlog())? {
-                Some((recipient, frame, cargo)) => (recipient, frame, Some(cargo)),
-                None => (self.get_own_contact(), Frame::Dummy, None),
-            };
         // A lagging server can show a new client an epoch from before its mailbox was added.
         let has_mailbox = (client.0 as usize) < parameters.client_capacity;
-        let is_kept = cargo.is_some() || (idle_round == IdleRound::Cover && has_mailbox);
+        let is_kept = cargo.is_some() || (max_backlog == 0 && has_mailbox);
         let body = self.secret.seal_body(&recipient, round, &frame, &mut rng);
         let cell = build_cell(parameters.get_cell_layout(), &body, is_kept.then_some(recipient.id));
         let committee = view.committees.get_committee(client, choice);
@@ -241,7 +243,7 @@ impl Worker {
         let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys, &polls, &mut rng);
         self.fetches.retain(|fetch_round, _| fetch_round.abs_diff(round) <= FETCH_SECRET_ROUNDS);
         self.fetches.insert(round, (view, secrets));
-        self.store_state(records)?;
+        self.store_state(context, records)?;
         let encoding = self.state.reply_policy.choose_encoding(round);
         Ok(Some(Requests {
             submits,
@@ -258,7 +260,7 @@ impl Worker {
         round: Round,
         result: CellResult,
     ) -> Result<()> {
-        let Some(&Some(cargo)) = self.state.unresolved.get(&round) else { return Ok(()) };
+        let Some(Some(cargo)) = self.state.unresolved.get(&round) else { return Ok(()) };
         records.record_result(SubmissionId { round, client: context.identity.get_id() }, cargo, result)
     }
 

@@ -1,18 +1,35 @@
 //! The stored conversations, and an index of their due tasks, so that no round visits all of them.
 
 use qpost_protocol::ClientId;
+use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
-use super::{AGENDA, Key, PEERS, Transaction};
+use super::{AGENDA, Key, PEER_STATES, PEERS, RawKey, Records, Transaction};
 use crate::conversation::Conversation;
-use crate::directory::Contact;
-use crate::error::Result;
+use crate::directory::{Contact, Directory};
+use crate::error::{ClientError, Result};
 
 /// A verified contact and the conversation with it.
 #[derive(Serialize, Deserialize)]
 pub struct Peer {
     pub contact: Contact,
     pub conversation: Conversation,
+    #[serde(skip)]
+    pub state: PeerState,
+}
+
+/// The part of a [`Peer`] that has a record of its own, because it is read without the conversation.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct PeerState {
+    /// Whether the user has accepted or verified the key.
+    pub is_approved: bool,
+    pub is_blocked: bool,
+    /// Whether the peer has sent a cell, and thus sends receipts.
+    pub has_answered: bool,
+    /// Of the peers with queued fragments, the one with the lowest value gets the next cell.
+    pub last_turn: u64,
+    /// The messages that have been removed from the timeline.
+    pub deleted_count: u64,
 }
 
 /// Work that a conversation can have, ordered by a due value.
@@ -20,7 +37,7 @@ pub struct Peer {
 pub enum Task {
     /// By outbox identifier.
     SendFragment,
-    /// By due round.
+    /// By due round, for accepted peers.
     SendReceipts,
     /// By the round of the oldest submission.
     CheckRetention,
@@ -29,11 +46,23 @@ pub enum Task {
 }
 
 impl Peer {
-    fn list_agenda_keys(&self) -> Vec<Key> {
+    /// Returns whether the user allows receipts and session requests to the peer.
+    pub fn is_accepted(&self) -> bool {
+        !self.state.is_blocked && (self.state.is_approved || self.conversation.outgoing.has_written())
+    }
+
+    /// Returns whether no cell at all may be sent to the peer.
+    pub fn is_held(&self, directory: &Directory) -> Result<bool> {
+        Ok(self.state.is_blocked
+            || directory.get_revoked().contains(self.contact.id)
+            || directory.list_namesakes(&self.contact)?.iter().any(|other| other.id > self.contact.id))
+    }
+
+    fn list_agenda_keys(&self, has_receipts: bool) -> Vec<Key> {
         let Conversation { outgoing, incoming } = &self.conversation;
         let tasks = [
             (Task::SendFragment, outgoing.find_queued_message()),
-            (Task::SendReceipts, incoming.get_receipt_due_round()),
+            (Task::SendReceipts, incoming.get_receipt_due_round().filter(|_| has_receipts)),
             (Task::CheckRetention, outgoing.find_oldest_round()),
             (Task::CheckGaps, incoming.is_blocked().then_some(0)),
         ];
@@ -41,18 +70,38 @@ impl Peer {
     }
 }
 
-impl Transaction<'_> {
+impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     /// Returns the first `limit` peers whose `task` has a due value of at most `max_due`.
     pub(super) fn list_due_peers(&self, task: Task, max_due: u64, limit: usize) -> Result<Vec<ClientId>> {
         self.list_values(AGENDA, (task as u64, 0, 0)..=(task as u64, max_due, u64::MAX), limit)
     }
 
+    pub(super) fn find_peer(&self, id: ClientId) -> Result<Option<Peer>> {
+        let peer = self.get(PEERS, (id.0.into(), 0, 0))?;
+        peer.map(|peer| Ok(Peer { state: self.get_peer_state(id)?, ..peer })).transpose()
+    }
+
+    pub(super) fn get_peer(&self, id: ClientId) -> Result<Peer> {
+        self.find_peer(id)?.ok_or(ClientError::UnknownContact(id))
+    }
+
+    /// A store of release 0.1.0 has approvals, but no states.
+    pub(super) fn get_peer_state(&self, id: ClientId) -> Result<PeerState> {
+        match self.get(PEER_STATES, (id.0.into(), 0, 0))? {
+            Some(state) => Ok(state),
+            None => Ok(PeerState { is_approved: self.find_approval(id)?.is_some(), ..PeerState::default() }),
+        }
+    }
+}
+
+impl Transaction<'_> {
     /// Starts a conversation with `contact` unless there is one. The first verified key stays in use.
     pub(super) fn add_contact(&mut self, contact: &Contact) -> Result<()> {
         if self.find_contact(contact.id)?.is_some() {
             return Ok(());
         }
-        let peer = Peer { contact: contact.clone(), conversation: Conversation::default() };
+        let peer =
+            Peer { contact: contact.clone(), conversation: Conversation::default(), state: PeerState::default() };
         self.insert(PEERS, (contact.id.0.into(), 0, 0), &peer)
     }
 
@@ -63,14 +112,28 @@ impl Transaction<'_> {
         function: impl FnOnce(&mut Self, &mut Peer) -> Result<T>,
     ) -> Result<Option<T>> {
         let key = (id.0.into(), 0, 0);
-        let Some(mut peer) = self.get(PEERS, key)? else { return Ok(None) };
-        let (old_conversation, old_keys) = (peer.conversation.clone(), peer.list_agenda_keys());
+        let Some(mut peer) = self.find_peer(id)? else { return Ok(None) };
+        let (old_conversation, old_state) = (peer.conversation.clone(), peer.state);
+        let (old_keys, was_accepted) = (peer.list_agenda_keys(true), peer.is_accepted());
         let output = function(self, &mut peer)?;
-        if peer.conversation != old_conversation {
-            old_keys.into_iter().try_for_each(|key| self.remove(AGENDA, key))?;
-            peer.list_agenda_keys().into_iter().try_for_each(|key| self.insert(AGENDA, key, &id))?;
+        if peer.conversation != old_conversation || peer.state != old_state {
+            self.replace_tasks(id, old_keys, peer.list_agenda_keys(peer.is_accepted()))?;
             self.insert(PEERS, key, &peer)?;
+            self.insert(PEER_STATES, key, &peer.state)?;
+        }
+        if peer.is_accepted() && !was_accepted && self.load_ratchet(id)?.has_request() {
+            self.schedule_request(id, 0)?;
         }
         Ok(Some(output))
+    }
+
+    /// Removes the receipts for `peer` from the index, until its conversation changes.
+    pub(super) fn skip_receipts(&mut self, peer: &Peer) -> Result<()> {
+        self.replace_tasks(peer.contact.id, peer.list_agenda_keys(true), peer.list_agenda_keys(false))
+    }
+
+    fn replace_tasks(&mut self, id: ClientId, old_keys: Vec<Key>, new_keys: Vec<Key>) -> Result<()> {
+        old_keys.into_iter().try_for_each(|key| self.remove(AGENDA, key))?;
+        new_keys.into_iter().try_for_each(|key| self.insert(AGENDA, key, &id))
     }
 }

@@ -1,8 +1,9 @@
-//! The keys that this client has used, and those that its user has approved.
+//! The keys that this client has used, and those that its user has approved or blocked.
 
 use qpost_protocol::ClientId;
 use redb::ReadableTable;
 
+use super::agenda::PeerState;
 use super::{ALL_KEYS, PEERS, RawKey, Records, Table, Transaction};
 use crate::KeyApproval;
 use crate::directory::Contact;
@@ -10,6 +11,15 @@ use crate::error::Result;
 
 /// By peer. Each has a record in [`PEERS`], which pins the approved key.
 const APPROVALS: Table<KeyApproval> = Table::new(63);
+
+/// What a [`crate::ContactCard`] shows of a conversation.
+#[derive(Default)]
+pub struct PeerFlags {
+    pub is_accepted: bool,
+    pub is_blocked: bool,
+    pub has_answered: bool,
+    pub has_unreadable_mail: bool,
+}
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     /// Returns the contact of an existing conversation.
@@ -22,6 +32,13 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         Ok(self.list_values(PEERS, ALL_KEYS, usize::MAX)?.iter().map(|peer| peer.contact.id).collect())
     }
 
+    pub fn get_peer_flags(&self, id: ClientId) -> Result<PeerFlags> {
+        let Some(peer) = self.find_peer(id)? else { return Ok(PeerFlags::default()) };
+        let (is_accepted, is_blocked) = (peer.is_accepted(), peer.state.is_blocked);
+        let has_unreadable_mail = !is_accepted && !is_blocked && self.load_ratchet(id)?.has_request();
+        Ok(PeerFlags { is_accepted, is_blocked, has_answered: peer.state.has_answered, has_unreadable_mail })
+    }
+
     pub fn find_approval(&self, id: ClientId) -> Result<Option<KeyApproval>> {
         self.get(APPROVALS, (id.0.into(), 0, 0))
     }
@@ -30,10 +47,23 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 impl Transaction<'_> {
     /// Pins the key of `contact`, and stores `approval` unless the key is already verified.
     pub fn record_approval(&mut self, contact: &Contact, approval: &KeyApproval) -> Result<()> {
-        self.add_contact(contact)?;
+        self.update_peer_state(contact, |state| state.is_approved = true)?;
         match self.find_approval(contact.id)? {
             Some(previous) if previous.is_verified => Ok(()),
             _ => self.insert(APPROVALS, (contact.id.0.into(), 0, 0), approval),
         }
+    }
+
+    pub fn set_blocked(&mut self, contact: &Contact, is_blocked: bool) -> Result<()> {
+        self.update_peer_state(contact, |state| state.is_blocked = is_blocked)
+    }
+
+    fn update_peer_state(&mut self, contact: &Contact, function: impl FnOnce(&mut PeerState)) -> Result<()> {
+        self.add_contact(contact)?;
+        self.update_peer(contact.id, |_, peer| {
+            function(&mut peer.state);
+            Ok(())
+        })?;
+        Ok(())
     }
 }

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 use super::erasure::Erasable;
 use super::key_file::KeyKind;
 use super::{
-    DUE_REQUESTS, FRAGMENTS, INBOX, KEY_SLOTS, OUTBOX_TEXTS, RATCHETS, RawKey, Records, SLOT_COUNT, Table, Transaction,
-    decode_value,
+    DRAFTS, DUE_REQUESTS, FRAGMENTS, INBOX, KEY_SLOTS, OUTBOX_TEXTS, RATCHETS, RawKey, Records, SLOT_COUNT, Table,
+    Transaction, decode_value,
 };
 use crate::error::{ClientError, Result};
 
 const OMITTED_TABLES: [u8; 4] = [RATCHETS.0, DUE_REQUESTS.0, KEY_SLOTS.0, SLOT_COUNT.0];
-const TEXT_TABLES: [u8; 3] = [INBOX.0, OUTBOX_TEXTS.0, FRAGMENTS.0];
+const TEXT_TABLES: [u8; 4] = [DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, FRAGMENTS.0];
 
 #[derive(Serialize, Deserialize)]
 pub struct ExportedRecord {

@@ -2,9 +2,11 @@
 
 mod agenda;
 mod approvals;
+mod deletion;
 mod erasure;
 mod export;
 mod key_file;
+mod outbox;
 mod pages;
 mod ratchets;
 mod receiving;
@@ -36,10 +38,12 @@ use crate::conversation::{Fragment, Ratchet, Receipt};
 use crate::error::{ClientError, Result};
 use crate::polling::Mailbox;
 use crate::session::WireState;
-use crate::{Event, InboxMessage, Observer, OutboxMessage};
-use agenda::Peer;
+use crate::usage::UsageLog;
+use crate::{Event, InboxMessage, Observer};
+use agenda::{Peer, PeerState};
 use erasure::{Erasable, PeerKeys};
 use key_file::{ChainKey, KEY_FILE, KeyFile, Slot};
+use outbox::OutboxRecord;
 use ratchets::WaitingCell;
 use timeline::{StoredSummary, TimelineEntry};
 
@@ -79,11 +83,11 @@ const AGENDA: Table<ClientId> = Table::new(3);
 /// By peer.
 const PEERS: Table<Peer> = Table::new(4);
 /// By outbox identifier.
-pub const OUTBOX: Table<OutboxMessage> = Table::new(5);
+const OUTBOX: Table<OutboxRecord> = Table::new(5);
 /// By outbox identifier.
 const OUTBOX_TEXTS: Table<Erasable<String>> = Table::new(6);
 /// By inbox index.
-pub const INBOX: Table<Erasable<InboxMessage>> = Table::new(7);
+const INBOX: Table<Erasable<InboxMessage>> = Table::new(7);
 /// By peer and message identifier, for every message that has been read.
 const HISTORY: Table<Receipt> = Table::new(8);
 /// By peer, message identifier and fragment index, until the message is read.
@@ -105,6 +109,13 @@ const WAITING_CELLS: Table<WaitingCell> = Table::new(37);
 const SEEN_FRAMES: Table<()> = Table::new(38);
 /// By due round and peer.
 const DUE_REQUESTS: Table<(Round, ClientId)> = Table::new(39);
+/// By peer.
+const PEER_STATES: Table<PeerState> = Table::new(40);
+/// By peer.
+const DRAFTS: Table<Erasable<String>> = Table::new(41);
+pub const USAGE: Table<UsageLog> = Table::new(42);
+/// The duration of the latest round, for estimates while the client is stopped.
+pub const ROUND_MILLIS: Table<u64> = Table::new(43);
 
 /// The tables, within one transaction.
 pub struct Records<Raw> {

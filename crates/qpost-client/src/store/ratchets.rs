@@ -2,13 +2,14 @@
 
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::{ClientId, Round};
+use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
 use super::key_file::KeyKind;
-use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, SEEN_FRAMES, Transaction, WAITING_CELLS};
+use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, RawKey, Records, SEEN_FRAMES, Transaction, WAITING_CELLS};
 use crate::Event;
 use crate::conversation::{Arrival, Frame, Horizon, Payload, Ratchet, RatchetMessage, SendOrder};
-use crate::directory::Contact;
+use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
 
@@ -38,7 +39,7 @@ impl WaitingCell {
     }
 }
 
-impl Transaction<'_> {
+impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     /// A ratchet whose key is erased or damaged starts again, as after a restore.
     pub(super) fn load_ratchet(&self, peer: ClientId) -> Result<Ratchet> {
         match self.get_erasable(RATCHETS, (peer.0.into(), 0, 0)) {
@@ -46,7 +47,9 @@ impl Transaction<'_> {
             result => Ok(result?.unwrap_or_default()),
         }
     }
+}
 
+impl Transaction<'_> {
     /// Stores `ratchet`, and erases its previous state.
     fn store_ratchet(&mut self, peer: ClientId, ratchet: &Ratchet) -> Result<()> {
         self.rotate_key(peer, KeyKind::Ratchet)?;
@@ -66,19 +69,30 @@ impl Transaction<'_> {
         Ok(Frame::Message(message))
     }
 
-    /// Schedules the session request for `peer`, if its ratchet has one.
+    /// Schedules the session request for `peer`, if it is accepted and its ratchet has one.
     pub(super) fn schedule_request(&mut self, peer: ClientId, due_round: Round) -> Result<()> {
+        if !self.get_peer(peer)?.is_accepted() {
+            return Ok(());
+        }
         self.insert(DUE_REQUESTS, (due_round, peer.0.into(), 0), &(due_round, peer))
     }
 
-    /// Returns the oldest session request that is due in `round`, and its recipient.
-    pub(super) fn take_request(&mut self, round: Round) -> Result<Option<(Contact, Frame)>> {
-        while let Some((due_round, peer)) = self.list_values(DUE_REQUESTS, (0, 0, 0)..=(round, u64::MAX, 0), 1)?.pop() {
-            self.remove(DUE_REQUESTS, (due_round, peer.0.into(), 0))?;
-            let mut ratchet = self.load_ratchet(peer)?;
-            if let Some((contact, request)) = self.find_contact(peer)?.zip(ratchet.take_request(round)) {
-                self.store_ratchet(peer, &ratchet)?;
-                return Ok(Some((contact, Frame::SessionRequest(request))));
+    /// Returns the due round and the peer of the first `limit` session requests that are due in `round`.
+    pub(super) fn list_due_requests(&self, round: Round, limit: usize) -> Result<Vec<(Round, ClientId)>> {
+        self.list_values(DUE_REQUESTS, (0, 0, 0)..=(round, u64::MAX, 0), limit)
+    }
+
+    /// Returns the oldest session request that is due in `round` and may be sent, and its recipient.
+    pub(super) fn take_request(&mut self, directory: &Directory, round: Round) -> Result<Option<(Contact, Frame)>> {
+        while let Some((due_round, id)) = self.list_due_requests(round, 1)?.pop() {
+            self.remove(DUE_REQUESTS, (due_round, id.0.into(), 0))?;
+            let (peer, mut ratchet) = (self.get_peer(id)?, self.load_ratchet(id)?);
+            if peer.is_accepted()
+                && !peer.is_held(directory)?
+                && let Some(request) = ratchet.take_request(round)
+            {
+                self.store_ratchet(id, &ratchet)?;
+                return Ok(Some((peer.contact, Frame::SessionRequest(request))));
             }
         }
         Ok(None)
@@ -139,8 +153,8 @@ impl Transaction<'_> {
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
             match ratchet.decrypt_message(&cell.message, pair_key) {
                 Some(plaintext) => {
-                    if let Some(payload) = Payload::decode_plaintext(&plaintext) {
-                        self.record_payload(secret.get_id(), sender, &payload, cell.arrival)?;
+                    if let Some((payload, is_answer)) = Payload::decode_plaintext(&plaintext) {
+                        self.record_payload(secret.get_id(), sender, &payload, is_answer, cell.arrival)?;
                     }
                 }
                 None => {

@@ -2,12 +2,12 @@
 
 use qpost_field::Elements;
 use qpost_protocol::{ClientId, Round};
+use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
 use super::agenda::{Peer, Task};
-use super::key_file::KeyKind;
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Transaction};
+use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, RawKey, Records, Transaction};
 use crate::conversation::{Arrival, Horizon, MessageHeader, Payload, Step};
 use crate::directory::Contact;
 use crate::error::Result;
@@ -20,6 +20,17 @@ pub struct DeferredCell {
     pub address: CellAddress,
     pub round: Round,
     pub body: Elements,
+}
+
+impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+    /// Returns the messages from `start_index` on, except those of blocked contacts.
+    pub fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
+        let mut messages = Vec::new();
+        for message in self.list_erasable(INBOX, (start_index, 0, 0)..=*ALL_KEYS.end())? {
+            messages.extend((!self.get_peer_state(message.from_id)?.is_blocked).then_some(message));
+        }
+        Ok(messages)
+    }
 }
 
 impl Transaction<'_> {
@@ -45,26 +56,29 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Applies the receipts of an authenticated `payload`, and stores its fragment unless it is a duplicate.
+    /// Applies the receipts of an authenticated `payload`, and stores its new fragments. `is_answer` states that
+    /// `sender` has accepted this client.
     pub(super) fn record_payload(
         &mut self,
         own_id: ClientId,
         sender: &Contact,
         payload: &Payload,
+        is_answer: bool,
         arrival: Arrival,
     ) -> Result<()> {
         let sender_key = u64::from(sender.id.0);
-        self.update_peer(sender.id, |records, Peer { conversation, .. }| {
+        self.update_peer(sender.id, |records, Peer { conversation, state, .. }| {
             for &receipt in payload.receipts.iter().flatten() {
                 records.apply_transitions(own_id, conversation.outgoing.apply_receipt(receipt))?;
             }
-            let find_in_history = |id| records.get(HISTORY, (sender_key, id, 0));
-            match conversation.incoming.record_payload(payload, arrival, find_in_history)? {
-                Some(new) => {
-                    records.insert_text(FRAGMENTS, (sender_key, new.header.id, new.index.into()), sender.id, new)
-                }
-                None => Ok(()),
+            if is_answer && !std::mem::replace(&mut state.has_answered, true) {
+                records.apply_transitions(own_id, conversation.outgoing.resume_messages())?;
             }
+            let find_in_history = |id| records.get(HISTORY, (sender_key, id, 0));
+            for new in conversation.incoming.record_payload(payload, arrival, find_in_history)? {
+                records.insert_text(FRAGMENTS, (sender_key, new.header.id, new.index.into()), sender.id, new)?;
+            }
+            Ok(())
         })?;
         Ok(())
     }
@@ -72,7 +86,7 @@ impl Transaction<'_> {
     /// Moves every message that is complete, and whose predecessor is read or unavailable, to the inbox.
     pub fn read_messages(&mut self, horizon: Horizon, is_revoked: impl Fn(ClientId) -> Result<bool>) -> Result<()> {
         for id in self.list_due_peers(Task::CheckGaps, u64::MAX, usize::MAX)? {
-            self.update_peer(id, |records, Peer { contact, conversation }| {
+            self.update_peer(id, |records, Peer { contact, conversation, .. }| {
                 let find_in_history = |records: &Self, message_id| records.get(HISTORY, (id.0.into(), message_id, 0));
                 while let Some(step) = conversation.incoming.take_step(horizon, |id| find_in_history(records, id))? {
                     records.apply_step(contact, is_revoked(id)?, step)?;
@@ -106,16 +120,6 @@ impl Transaction<'_> {
     pub(super) fn remove_from_inbox(&mut self, index: u64) -> Result<()> {
         self.update_counters(|counters| counters.inbox_count = counters.inbox_count.saturating_sub(1))?;
         self.remove(INBOX, (index, 0, 0))
-    }
-
-    /// Erases the text key of `peer`, and keeps the fragments of its incomplete messages under the next.
-    pub(super) fn rotate_text_key(&mut self, peer: ClientId) -> Result<()> {
-        let peer_key = u64::from(peer.0);
-        let fragments = self.list_erasable(FRAGMENTS, (peer_key, 0, 0)..=(peer_key, u64::MAX, u64::MAX))?;
-        self.rotate_key(peer, KeyKind::Text)?;
-        fragments.iter().try_for_each(|fragment| {
-            self.insert_text(FRAGMENTS, (peer_key, fragment.header.id, fragment.index.into()), peer, fragment)
-        })
     }
 
     /// Removes the fragments of a message, and returns their concatenation with invalid UTF-8 replaced.

@@ -4,16 +4,19 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use super::agenda::Task;
+use super::outbox::OutboxRecord;
 use super::timeline::MessageReference;
-use super::{COUNTERS, OUTBOX, OUTBOX_TEXTS, SINGLE_KEY, Transaction};
-use crate::conversation::{CellIndex, CellResult, Frame, Transition};
-use crate::directory::Contact;
+use super::{COUNTERS, DRAFTS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SINGLE_KEY, Transaction};
+use crate::conversation::{CellResult, FragmentIndex, Frame, Transition};
+use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
-use crate::{Event, MessageState, OutboxMessage};
+use crate::{Event, MessageState};
 
 /// The conversations whose retention is checked in one round, which bounds the work before a submission.
 const MAX_RETENTION_CHECKS: usize = 4;
+/// Exceeds the cells that a client sends in one round.
+const TURNS_PER_ROUND: u64 = 1 << 16;
 
 /// The sizes of the inbox and the outbox, and the cells that could not be read.
 #[derive(Default, Serialize, Deserialize)]
@@ -29,16 +32,13 @@ pub struct Counters {
 }
 
 /// What a real submission carries.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Cargo {
     peer: ClientId,
-    /// `None` if the cell has only receipts or a session request.
-    cell: Option<CellIndex>,
+    /// Empty if the cell has only receipts or a session request. Release 0.1.0 stores an `Option`, which has the
+    /// encoding of a list of at most one.
+    fragments: Vec<FragmentIndex>,
     is_request: bool,
-}
-
-fn is_unsent(state: MessageState) -> bool {
-    matches!(state, MessageState::Queued | MessageState::Resending)
 }
 
 impl Transaction<'_> {
@@ -51,7 +51,8 @@ impl Transaction<'_> {
     }
 
     /// Appends `text` to the outbox, and returns its outbox identifier.
-    pub fn queue_message(&mut self, to: Contact, text: String, nonce: u32, unix_millis: u64) -> Result<u64> {
+    pub fn queue_message(&mut self, to: Contact, text: String, nonce: u32) -> Result<u64> {
+        let unix_millis = self.unix_millis;
         let id = self.update_counters(|counters| {
             counters.unsent_count += 1;
             counters.outbox_count += 1;
@@ -66,15 +67,18 @@ impl Transaction<'_> {
         self.append_to_timeline(&to, MessageReference::Outbox(id))?;
         let (state, byte_count) = (MessageState::Queued, text.len());
         let message =
-            OutboxMessage { id, to: to.name, to_id: to.id, state, byte_count, queued_unix_millis: unix_millis };
+            OutboxRecord { id, to: to.name, to_id: to.id, state, byte_count, queued_unix_millis: unix_millis };
         self.insert(OUTBOX, (id, 0, 0), &message)?;
         self.insert_text(OUTBOX_TEXTS, (id, 0, 0), to.id, &text)?;
+        if self.get_draft(to.id)? == text {
+            self.remove(DRAFTS, (to.id.0.into(), 0, 0))?;
+        }
         self.events.push(Event::Queued { id, to: to.id });
         Ok(id)
     }
 
     pub(super) fn remove_from_outbox(&mut self, id: u64) -> Result<()> {
-        let was_unsent = self.get(OUTBOX, (id, 0, 0))?.is_some_and(|message| is_unsent(message.state));
+        let was_unsent = self.get(OUTBOX, (id, 0, 0))?.is_some_and(|message| message.state.is_unsent());
         self.update_counters(|counters| {
             counters.outbox_count = counters.outbox_count.saturating_sub(1);
             counters.unsent_count = counters.unsent_count.saturating_sub(was_unsent.into());
@@ -83,40 +87,78 @@ impl Transaction<'_> {
         self.remove(OUTBOX_TEXTS, (id, 0, 0))
     }
 
-    /// Returns what to submit in `round`: the oldest queued fragment, else the oldest due session
-    /// request, else the oldest due receipts if more than `max_receipt_backlog` peers have some, else `None`.
+    /// Returns what to submit in one cell of `round`: the next peer's queued fragments. Without any, and if more than
+    /// `max_backlog` session requests and receipts are due, it is the oldest request, or else the oldest receipts.
+    ///
+    /// Every real cell comes from here, and none goes to a peer that is blocked, or that `directory` revokes or replaces.
     pub fn take_frame(
         &mut self,
         secret: &MessageSecret,
+        directory: &Directory,
         round: Round,
-        max_receipt_backlog: usize,
+        max_backlog: usize,
     ) -> Result<Option<(Contact, Frame, Cargo)>> {
-        let sending_peer = self.list_due_peers(Task::SendFragment, u64::MAX, 1)?.pop();
-        if sending_peer.is_none()
-            && let Some((contact, frame)) = self.take_request(round)?
-        {
-            let cargo = Cargo { peer: contact.id, cell: None, is_request: true };
-            return Ok(Some((contact, frame, cargo)));
+        let mut recipient = self.take_turn(directory, round)?;
+        if recipient.is_none() && self.count_backlog(round, max_backlog.saturating_add(1))? > max_backlog {
+            if let Some((contact, frame)) = self.take_request(directory, round)? {
+                let cargo = Cargo { peer: contact.id, fragments: Vec::new(), is_request: true };
+                return Ok(Some((contact, frame, cargo)));
+            }
+            recipient = self.find_receipt_peer(directory, round)?;
         }
-        let backlog = self.list_due_peers(Task::SendReceipts, round, max_receipt_backlog.saturating_add(1))?;
-        let receipt_peer = backlog.first().copied().filter(|_| backlog.len() > max_receipt_backlog);
-        let Some(id) = sending_peer.or(receipt_peer) else { return Ok(None) };
+        let Some(id) = recipient else { return Ok(None) };
         self.update_peer(id, |records, peer| {
             let read_text = |id| records.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id));
-            let (payload, cell) = peer.conversation.take_payload(round, read_text)?;
-            let frame = records.encrypt_payload(secret, &peer.contact, payload)?;
-            Ok((peer.contact.clone(), frame, Cargo { peer: id, cell, is_request: false }))
+            let payload = peer.conversation.take_payload(round, read_text)?;
+            let cargo = Cargo { peer: id, fragments: payload.list_fragment_indices(), is_request: false };
+            Ok((peer.contact.clone(), records.encrypt_payload(secret, &peer.contact, payload)?, cargo))
         })
     }
 
+    /// Returns the peer with a queued fragment whose previous cell is the oldest, and moves it behind the others.
+    fn take_turn(&mut self, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
+        let mut candidates = Vec::new();
+        for id in self.list_due_peers(Task::SendFragment, u64::MAX, usize::MAX)? {
+            candidates.push((id, self.get_peer_state(id)?));
+        }
+        // The sort is stable, so peers without a previous cell stay in send order.
+        candidates.sort_by_key(|(_, state)| state.last_turn);
+        let next_turn = candidates.last().map_or(0, |(_, state)| state.last_turn).saturating_add(1);
+        for (id, mut state) in candidates {
+            if !self.get_peer(id)?.is_held(directory)? {
+                state.last_turn = next_turn.max(round.saturating_mul(TURNS_PER_ROUND));
+                self.insert(PEER_STATES, (id.0.into(), 0, 0), &state)?;
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Counts the session requests and the receipts that are due in `round`, up to `limit` of each.
+    fn count_backlog(&self, round: Round, limit: usize) -> Result<usize> {
+        Ok(self.list_due_requests(round, limit)?.len() + self.list_due_peers(Task::SendReceipts, round, limit)?.len())
+    }
+
+    fn find_receipt_peer(&mut self, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
+        for id in self.list_due_peers(Task::SendReceipts, round, usize::MAX)? {
+            let peer = self.get_peer(id)?;
+            // The index of release 0.1.0 also has peers that are not accepted.
+            if peer.is_accepted() && !peer.is_held(directory)? {
+                return Ok(Some(id));
+            }
+            self.skip_receipts(&peer)?;
+        }
+        Ok(None)
+    }
+
     /// Records what became of `submission`, which carried `cargo`.
-    pub fn record_result(&mut self, submission: SubmissionId, cargo: Cargo, result: CellResult) -> Result<()> {
+    pub fn record_result(&mut self, submission: SubmissionId, cargo: &Cargo, result: CellResult) -> Result<()> {
         if cargo.is_request {
             let is_failed = result == CellResult::Failed;
             return if is_failed { self.schedule_request(cargo.peer, submission.round) } else { Ok(()) };
         }
         let transitions = self.update_peer(cargo.peer, |_, peer| {
-            Ok(peer.conversation.record_result(cargo.cell, submission.round, result))
+            Ok(peer.conversation.record_result(&cargo.fragments, submission.round, result))
         })?;
         self.apply_transitions(submission.client, transitions.unwrap_or_default())
     }
@@ -124,8 +166,9 @@ impl Transaction<'_> {
     /// Resends or expires messages that have no receipt, and a cell of `last_expired_round` or earlier.
     pub fn apply_retention(&mut self, own_id: ClientId, last_expired_round: Round) -> Result<()> {
         for id in self.list_due_peers(Task::CheckRetention, last_expired_round, MAX_RETENTION_CHECKS)? {
-            let transitions =
-                self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.apply_retention(last_expired_round)))?;
+            let transitions = self.update_peer(id, |_, peer| {
+                Ok(peer.conversation.outgoing.apply_retention(last_expired_round, peer.state.has_answered))
+            })?;
             self.apply_transitions(own_id, transitions.unwrap_or_default())?;
         }
         Ok(())
@@ -133,12 +176,12 @@ impl Transaction<'_> {
 
     pub(super) fn apply_transitions(&mut self, own_id: ClientId, transitions: Vec<Transition>) -> Result<()> {
         for Transition { outbox_id: id, state, rounds } in transitions {
-            let mut message = self.get(OUTBOX, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id))?;
-            let was_unsent = is_unsent(std::mem::replace(&mut message.state, state));
+            let mut message = self.get_outbox_record(id)?;
+            let was_unsent = std::mem::replace(&mut message.state, state).is_unsent();
             self.insert(OUTBOX, (id, 0, 0), &message)?;
             self.update_counters(|counters| {
                 counters.unsent_count =
-                    (counters.unsent_count + u64::from(is_unsent(state))).saturating_sub(was_unsent.into());
+                    (counters.unsent_count + u64::from(state.is_unsent())).saturating_sub(was_unsent.into());
             })?;
             let submissions = rounds.into_iter().map(|round| SubmissionId { round, client: own_id }).collect();
             self.events.push(match state {

@@ -1,67 +1,155 @@
-//! Each conversation's messages of both directions in local order, with its unread count.
+//! Each conversation's messages of both directions in local order, with its unread count and its draft.
+
+use std::cmp::Reverse;
+use std::ops::Range;
 
 use qpost_protocol::ClientId;
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
-use super::{ALL_KEYS, INBOX, OUTBOX, OUTBOX_TEXTS, RawKey, Records, SUMMARIES, TIMELINE, Transaction};
-use crate::directory::Contact;
-use crate::error::Result;
-use crate::{ConversationMessage, ConversationSummary, Direction};
+use super::outbox::ProgressCache;
+use super::{ALL_KEYS, DRAFTS, INBOX, OUTBOX_TEXTS, RawKey, Records, SUMMARIES, TIMELINE, Transaction, decode_value};
+use crate::contacts::SearchQuery;
+use crate::directory::{Contact, Directory};
+use crate::error::{ClientError, Result};
+use crate::{ConversationMessage, ConversationSummary, Direction, InboxMessage, SearchResult};
+
+const PREVIEW_CHARACTERS: usize = 100;
 
 /// A reference to a message of the inbox or the outbox.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum MessageReference {
     Inbox(u64),
     Outbox(u64),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct TimelineEntry {
-    position: u64,
+    pub(super) position: u64,
     unix_millis: u64,
-    reference: MessageReference,
+    pub(super) reference: MessageReference,
 }
 
-/// A conversation's summary, and the position of its first message that is not marked as read.
+/// The stored part of a [`ConversationSummary`]. It outlives a deletion, so that no position is used twice.
 #[derive(Serialize, Deserialize)]
 pub struct StoredSummary {
-    summary: ConversationSummary,
+    peer_id: ClientId,
+    name: String,
+    end_position: u64,
+    unread_count: u64,
+    /// The local time at which a message or the draft was last stored.
+    changed_unix_millis: u64,
     first_unread_position: u64,
 }
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
-    /// Returns the conversations that have a message, the most recently active first.
+    /// Returns the conversations that have a message or a draft, the latest first.
     pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>> {
-        let stored = self.list_values(SUMMARIES, ALL_KEYS, usize::MAX)?;
-        let mut summaries: Vec<_> = stored.into_iter().map(|stored| stored.summary).collect();
-        summaries.sort_by_key(|summary| std::cmp::Reverse(summary.last_unix_millis));
+        let mut summaries = Vec::new();
+        for stored in self.list_values(SUMMARIES, ALL_KEYS, usize::MAX)? {
+            let StoredSummary { peer_id, name, end_position, unread_count, first_unread_position, .. } = stored;
+            let latest = self.list_last_entries(peer_id, 0..u64::MAX, 1)?.pop();
+            let latest = latest.map(|entry| self.load_text_and_time(entry)).transpose()?.flatten();
+            let draft = self.get_draft(peer_id)?;
+            let has_draft = !draft.is_empty();
+            if latest.is_none() && !has_draft {
+                continue;
+            }
+            let (text, last_unix_millis) = latest.unwrap_or((String::new(), stored.changed_unix_millis));
+            summaries.push(ConversationSummary {
+                peer_id,
+                name,
+                message_count: end_position.saturating_sub(self.get_peer_state(peer_id)?.deleted_count),
+                end_position,
+                unread_count,
+                first_unread_position,
+                last_unix_millis,
+                has_draft,
+                preview: if has_draft { draft } else { text }.chars().take(PREVIEW_CHARACTERS).collect(),
+            });
+        }
+        summaries.sort_by_key(|summary| Reverse(summary.last_unix_millis));
         Ok(summaries)
     }
 
     /// Returns the last `limit` messages with `peer` before `end_position`, the oldest first.
-    pub fn list_messages(&self, peer: ClientId, end_position: u64, limit: usize) -> Result<Vec<ConversationMessage>> {
-        let count = self.get(SUMMARIES, (peer.0.into(), 0, 0))?.map_or(0, |stored| stored.summary.message_count);
-        let end_position = end_position.min(count);
-        let entries = self.list_entries(peer, end_position.saturating_sub(limit as u64), end_position)?;
-        entries.into_iter().filter_map(|entry| self.load_message(entry).transpose()).collect()
+    pub fn list_messages(
+        &self,
+        directory: &Directory,
+        peer: ClientId,
+        end_position: u64,
+        limit: usize,
+    ) -> Result<Vec<ConversationMessage>> {
+        let (entries, mut cache) =
+            (self.list_last_entries(peer, 0..end_position, limit)?, ProgressCache::new(directory));
+        entries.into_iter().rev().filter_map(|entry| self.load_message(&mut cache, entry).transpose()).collect()
     }
 
-    fn list_entries(&self, peer: ClientId, start_position: u64, end_position: u64) -> Result<Vec<TimelineEntry>> {
-        let keys = (peer.0.into(), start_position, 0)..=(peer.0.into(), u64::MAX, 0);
-        self.list_values(TIMELINE, keys, end_position.saturating_sub(start_position) as usize)
+    /// Returns the latest `limit` messages that match `query`, except those with blocked contacts.
+    pub fn search_messages(
+        &self,
+        directory: &Directory,
+        query: &SearchQuery,
+        limit: usize,
+    ) -> Result<Vec<SearchResult>> {
+        let (summaries, mut entries) = (self.list_values(SUMMARIES, ALL_KEYS, usize::MAX)?, Vec::new());
+        for summary in &summaries {
+            if !self.get_peer_state(summary.peer_id)?.is_blocked {
+                let timeline = self.list_last_entries(summary.peer_id, 0..u64::MAX, usize::MAX)?;
+                entries.extend(timeline.into_iter().map(|entry| (summary, entry)));
+            }
+        }
+        entries.sort_by_key(|(_, entry)| Reverse(entry.unix_millis));
+        let mut cache = ProgressCache::new(directory);
+        let results = entries.into_iter().filter_map(|(summary, entry)| {
+            let message = self.load_message(&mut cache, entry);
+            let message = message.map(|message| message.filter(|message| query.matches_text(&message.text)));
+            let create_result =
+                |message| SearchResult { peer_id: summary.peer_id, name: summary.name.clone(), message };
+            Some(message.transpose()?.map(create_result))
+        });
+        results.take(limit).collect()
     }
 
-    fn load_message(&self, entry: TimelineEntry) -> Result<Option<ConversationMessage>> {
+    pub fn get_draft(&self, peer: ClientId) -> Result<String> {
+        Ok(self.get_erasable(DRAFTS, (peer.0.into(), 0, 0))?.unwrap_or_default())
+    }
+
+    /// Returns the last `limit` entries in `positions`, the latest first.
+    pub(super) fn list_last_entries(
+        &self,
+        peer: ClientId,
+        positions: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<TimelineEntry>> {
+        let [start, end] =
+            [positions.start, positions.end].map(|position| TIMELINE.to_raw_key((peer.0.into(), position, 0)));
+        let entries = self.raw.range(start..end).map_err(ClientError::from_database)?.rev().take(limit);
+        entries.map(|entry| decode_value(entry.map_err(ClientError::from_database)?.1.value())).collect()
+    }
+
+    /// Returns a message's text, and the time at which it was written. A sender cannot claim a time after the arrival.
+    fn load_text_and_time(&self, entry: TimelineEntry) -> Result<Option<(String, u64)>> {
+        Ok(match entry.reference {
+            MessageReference::Inbox(index) => self
+                .get_erasable(INBOX, (index, 0, 0))?
+                .map(|message| (message.text, message.sent_unix_millis.min(entry.unix_millis))),
+            MessageReference::Outbox(id) => self.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.zip(Some(entry.unix_millis)),
+        })
+    }
+
+    fn load_message(&self, cache: &mut ProgressCache, entry: TimelineEntry) -> Result<Option<ConversationMessage>> {
         let TimelineEntry { position, unix_millis, reference } = entry;
         let content = match reference {
             MessageReference::Inbox(index) => self.get_erasable(INBOX, (index, 0, 0))?.map(|message| {
-                let crate::InboxMessage { missing_count, is_sender_revoked, sent_unix_millis, .. } = message;
+                let InboxMessage { missing_count, is_sender_revoked, sent_unix_millis, .. } = message;
                 (message.text, Direction::Incoming { index, missing_count, is_sender_revoked, sent_unix_millis })
             }),
             MessageReference::Outbox(id) => {
-                let state = self.get(OUTBOX, (id, 0, 0))?.map(|message| message.state);
-                self.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.zip(state.map(|state| Direction::Outgoing { id, state }))
+                let record = self.get_outbox_record(id)?;
+                let delivery = self.compute_delivery(cache, &record)?;
+                let direction = Direction::Outgoing { id, state: record.state, delivery };
+                self.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.zip(Some(direction))
             }
         };
         Ok(content.map(|(text, direction)| ConversationMessage { position, unix_millis, text, direction }))
@@ -69,50 +157,54 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    pub(super) fn append_to_timeline(&mut self, peer: &Contact, reference: MessageReference) -> Result<()> {
-        let (key, unix_millis) = ((peer.id.0.into(), 0, 0), self.unix_millis);
-        let mut stored = self.get(SUMMARIES, key)?.unwrap_or_else(|| {
-            let (peer_id, name) = (peer.id, peer.name.clone());
-            let summary = ConversationSummary { peer_id, name, message_count: 0, unread_count: 0, last_unix_millis: 0 };
-            StoredSummary { summary, first_unread_position: 0 }
+    /// Applies `function` to the summary for `peer`, which it creates if necessary.
+    fn update_summary<T>(&mut self, peer: &Contact, function: impl FnOnce(&mut StoredSummary) -> T) -> Result<T> {
+        let key = (peer.id.0.into(), 0, 0);
+        let mut summary = self.get(SUMMARIES, key)?.unwrap_or_else(|| StoredSummary {
+            peer_id: peer.id,
+            name: peer.name.clone(),
+            end_position: 0,
+            unread_count: 0,
+            changed_unix_millis: 0,
+            first_unread_position: 0,
         });
-        let position = stored.summary.message_count;
-        stored.summary.message_count += 1;
-        stored.summary.unread_count += u64::from(matches!(reference, MessageReference::Inbox(_)));
-        stored.summary.last_unix_millis = unix_millis;
-        self.insert(TIMELINE, (key.0, position, 0), &TimelineEntry { position, unix_millis, reference })?;
-        self.insert(SUMMARIES, key, &stored)
+        summary.changed_unix_millis = self.unix_millis;
+        let output = function(&mut summary);
+        self.insert(SUMMARIES, key, &summary)?;
+        Ok(output)
+    }
+
+    pub(super) fn append_to_timeline(&mut self, peer: &Contact, reference: MessageReference) -> Result<()> {
+        let position = self.update_summary(peer, |summary| {
+            summary.unread_count += u64::from(matches!(reference, MessageReference::Inbox(_)));
+            summary.end_position += 1;
+            summary.end_position - 1
+        })?;
+        let entry = TimelineEntry { position, unix_millis: self.unix_millis, reference };
+        self.insert(TIMELINE, (peer.id.0.into(), position, 0), &entry)
+    }
+
+    pub fn store_draft(&mut self, peer: &Contact, text: String) -> Result<()> {
+        let key = (peer.id.0.into(), 0, 0);
+        if text.is_empty() {
+            return self.remove(DRAFTS, key);
+        }
+        self.add_contact(peer)?;
+        self.update_summary(peer, |_| ())?;
+        self.insert_text(DRAFTS, key, peer.id, &text)
     }
 
     /// Marks the messages from `peer` before `end_position` as read.
     pub fn mark_read(&mut self, peer: ClientId, end_position: u64) -> Result<()> {
         let key = (peer.0.into(), 0, 0);
-        let Some(mut stored) = self.get(SUMMARIES, key)? else { return Ok(()) };
-        let end_position = end_position.min(stored.summary.message_count);
-        if end_position <= stored.first_unread_position {
+        let Some(mut summary) = self.get(SUMMARIES, key)? else { return Ok(()) };
+        let end_position = end_position.min(summary.end_position);
+        if end_position <= summary.first_unread_position {
             return Ok(());
         }
-        let later_entries = self.list_entries(peer, end_position, stored.summary.message_count)?;
+        let later_entries = self.list_last_entries(peer, end_position..u64::MAX, usize::MAX)?;
         let unread = later_entries.iter().filter(|entry| matches!(entry.reference, MessageReference::Inbox(_)));
-        (stored.summary.unread_count, stored.first_unread_position) = (unread.count() as u64, end_position);
-        self.insert(SUMMARIES, key, &stored)
-    }
-
-    /// Removes every message with `peer`, cancels those without a receipt, and returns the number removed.
-    pub fn delete_conversation(&mut self, peer: ClientId) -> Result<u64> {
-        self.update_peer(peer, |records, stored| {
-            stored.conversation.outgoing.cancel_messages();
-            records.rotate_text_key(peer)
-        })?;
-        let entries = self.list_entries(peer, 0, u64::MAX)?;
-        for entry in &entries {
-            match entry.reference {
-                MessageReference::Inbox(index) => self.remove_from_inbox(index)?,
-                MessageReference::Outbox(id) => self.remove_from_outbox(id)?,
-            }
-            self.remove(TIMELINE, (peer.0.into(), entry.position, 0))?;
-        }
-        self.remove(SUMMARIES, (peer.0.into(), 0, 0))?;
-        Ok(entries.len() as u64)
+        (summary.unread_count, summary.first_unread_position) = (unread.count() as u64, end_position);
+        self.insert(SUMMARIES, key, &summary)
     }
 }

@@ -71,7 +71,7 @@ fn create_row_count_view(scenario: &Scenario, column_count: usize, policy: Recei
         receipt_round.into_iter().chain([round]).for_each(|round| cell_counts[round] += 1);
     }
     if policy == ReceiptPolicy::ReplaceCover {
-        let probability = qpost_client::get_cover_probability(column_count, scenario.client_count);
+        let probability = (column_count as f64 / (2.0 * scenario.client_count as f64)).min(1.0);
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         for (cell_count, clients) in cell_counts.iter_mut().zip(is_idle) {
             *cell_count += clients.into_iter().filter(|&is_idle| is_idle && rng.random_bool(probability)).count();

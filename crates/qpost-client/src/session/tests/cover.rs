@@ -9,6 +9,7 @@ const DIRECTORY_LENGTH: usize = 20;
 fn run_pair(has_messages: bool) -> Network {
     let mut network = Network::new(DIRECTORY_LENGTH);
     network.clients[2..].iter().for_each(|client| network.simulation.crash_host(client.host));
+    network.accept_contact(1, 0);
     for _ in 0..3 {
         if has_messages {
             network.queue_message(0, 1, "text");

@@ -81,12 +81,13 @@ fn mutated_payloads_of_a_peer_cause_no_panic() {
     for round in 0..3000 {
         sender.outgoing.queue_message(round, round as u32, 4, 0);
         recipient.outgoing.queue_message(round, round as u32, 4, 0);
-        let (mut payload, _) = sender.take_payload(round, |_| Ok::<_, ()>("text".to_owned())).unwrap();
+        let mut payload = sender.take_payload(round, |_| Ok::<_, ()>("text".to_owned())).unwrap();
         payload.receipts[0] = Some(crate::conversation::Receipt { id: round, first_sequence: 0 });
-        sender.outgoing.cancel_messages();
+        sender.record_result(&payload.list_fragment_indices(), round, crate::conversation::CellResult::Saved);
+        sender.outgoing.remove_message(round);
         let mut bytes = qpost_protocol::codec::encode(&payload);
         mutate_bytes(&mut rng, &mut bytes);
-        let Some(payload) = Payload::decode_plaintext(&[&[0; 15], &bytes[..]].concat()) else { continue };
+        let Some((payload, _)) = Payload::decode_plaintext(&[&[0; 15], &bytes[..]].concat()) else { continue };
         decoded_count += 1;
         payload.receipts.iter().flatten().for_each(|&receipt| drop(recipient.outgoing.apply_receipt(receipt)));
         let find_in_history = |_| Ok::<_, ()>(None);

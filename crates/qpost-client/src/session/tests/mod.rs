@@ -96,6 +96,14 @@ impl Network {
         self.call_client(from, async |client| client.queue_message(&format!("client{to}"), text).await).unwrap();
     }
 
+    fn accept_contact(&self, index: usize, id: u32) {
+        let accept_contact = async |client: &Client| {
+            let fingerprint = client.get_contact(ClientId(id)).await?.fingerprint;
+            client.approve_key(ClientId(id), crate::KeyApproval { fingerprint, is_verified: false }).await
+        };
+        self.call_client(index, accept_contact).unwrap();
+    }
+
     /// Returns the inbox's texts, after checking that it has no gap.
     fn list_texts(&self, index: usize) -> Vec<String> {
         let inbox = self.call_client(index, async |client| client.list_inbox(0).await).unwrap();
@@ -129,6 +137,7 @@ impl Network {
 #[test]
 fn delivers_long_texts_in_order_with_receipts_across_epochs() {
     let mut network = Network::new(2);
+    network.accept_contact(1, 0);
     let texts = ["first".to_owned(), "é".repeat(MAX_TEXT_BYTES / 2), "last".to_owned()];
     texts.iter().for_each(|text| network.queue_message(0, 1, text));
     network.queue_message(1, 1, "to myself");
@@ -163,7 +172,8 @@ fn resends_with_new_ciphertexts_after_refusals_and_losses() {
         (4, Fault::Refuse(Refusal::Unavailable)),
     ]);
     network.add_faults(&[(5, Fault::DropPollReplies), (6, Fault::CorruptReplies), (7, Fault::DropPollReplies)]);
-    let texts = ["a", "b", "c", "d"];
+    // Each text takes a cell of its own.
+    let texts = ["a", "b", "c", "d"].map(|letter| letter.repeat(3000));
     texts.iter().for_each(|text| network.queue_message(0, 1, text));
     network.run_rounds(1.0);
     assert_eq!(network.list_states(0)[0], MessageState::Resending);
@@ -195,6 +205,7 @@ fn sends_the_shares_itself_only_in_the_round_in_which_the_gateway_drops_the_uplo
 #[test]
 fn resends_after_retention_and_the_recipient_shows_it_once() {
     let mut network = Network::with_parameters(2, Parameters { retention_rounds: 8, ..create_parameters() });
+    network.accept_contact(1, 0);
     network.simulation.crash_host(network.clients[1].host);
     network.queue_message(0, 1, "text");
     network.run_rounds(10.0);
@@ -210,6 +221,7 @@ fn resends_after_retention_and_the_recipient_shows_it_once() {
 #[test]
 fn crashes_at_any_time_lose_and_repeat_nothing() {
     let mut network = Network::new(2);
+    network.accept_contact(1, 0);
     let texts: Vec<String> = (0..12).map(|index| index.to_string().repeat(1 + index % 3 * 2000)).collect();
     texts.iter().for_each(|text| network.queue_message(0, 1, text));
     for step in 0..50 {

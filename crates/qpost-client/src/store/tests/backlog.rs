@@ -12,7 +12,7 @@ const RETENTION_ROUNDS: u64 = 100_000;
 /// Returns a cell whose text is `index`. The sender cannot resend it.
 fn send_once(sender: &Party, recipient: &Party, index: usize) -> Cell {
     let cell = sender.send_message(recipient, &index.to_string(), index as u64);
-    sender.update(|records| records.delete_conversation(recipient.contact.id));
+    sender.delete_conversation(recipient);
     cell
 }
 
@@ -40,6 +40,7 @@ fn list_expected_texts(count: usize) -> Vec<String> {
 #[test]
 fn newer_cells_wait_for_an_index_search() {
     let (mut sender, recipient, mut model) = (Party::create(0), Party::create(1), Model::new(16, 600));
+    sender.receive_cell(&recipient, &recipient.send_message(&sender, "starts forward secrecy", 0), None);
     let mut addresses = model.deliver_mail(600, 0..600);
     model.read_mailbox(0);
     model.extent.row_count = 620;
@@ -70,6 +71,7 @@ fn newer_cells_wait_for_an_index_search() {
 #[test]
 fn newer_cell_waits_for_deferred_cells() {
     let (sender, recipient, mailbox) = (Party::create(0), Party::create(1), Mailbox::default());
+    sender.receive_cell(&recipient, &recipient.send_message(&sender, "starts forward secrecy", 0), None);
     let mut cells = Vec::from_iter((0..100).map(|index| (index as u64, send_once(&sender, &recipient, index))));
     let deferred = DeferredCell { address: (0, 0), round: 100, body: Vec::new().into() };
     recipient.update(|records| records.insert(DEFERRED_CELLS, (0, 0, 0), &deferred));

@@ -54,7 +54,7 @@ fn deletion_erases_the_key_of_old_records_and_keeps_everything_else() {
     alice.receive_cell(&bob, &bob.send_message(&alice, &long_text, 10), None);
     alice.queue_message(&bob, "cancelled");
     let old_record = alice.update(|records| records.get(INBOX, (0, 0, 0))).unwrap();
-    assert_eq!(run_call(alice.client.delete_conversation(bob.contact.id)), 3);
+    assert_eq!(run_call(alice.client.delete_conversation(bob.contact.id, u64::MAX)), 3);
 
     let disk = alice.disk.copy_contents();
     disk.lose_random_unsynced_writes(&mut Rng::seed_from_u64(0));
@@ -132,7 +132,8 @@ proptest! {
         disk.replace_file(name, &damaged).unwrap();
         let count_messages = || {
             let client = Client::open(create_environment(&disk, 7), Arc::new(()))?;
-            client.context.store.read(|records| records.list_messages(ClientId(1), u64::MAX, 9)).map(|page| page.len())
+            let directory = client.context.open_directory()?;
+            client.context.store.read(|records| records.list_messages(&directory, ClientId(1), u64::MAX, 9)).map(|page| page.len())
         };
         match count_messages() {
             Ok(count) => prop_assert!(count == 2),

@@ -1,7 +1,9 @@
 //! Tests of whole stores that exchange frames directly.
 
+mod acceptance;
 mod backlog;
 mod files;
+mod outbox;
 mod ratchets;
 mod scale;
 
@@ -57,14 +59,30 @@ impl Party {
     fn queue_message(&self, to: &Party, text: &str) {
         self.update(|records| {
             let nonce = records.rng.random();
-            records.queue_message(to.contact.clone(), text.to_owned(), nonce, 0)
+            records.queue_message(to.contact.clone(), text.to_owned(), nonce)
         });
     }
 
+    fn accept_contact(&self, peer: &Party) {
+        let approval = crate::KeyApproval { fingerprint: String::new(), is_verified: false };
+        self.update(|records| records.record_approval(&peer.contact, &approval));
+    }
+
+    fn delete_conversation(&self, peer: &Party) {
+        self.update(|records| records.delete_conversation(self.contact.id, peer.contact.id, u64::MAX));
+    }
+
+    fn list_states(&self) -> Vec<MessageState> {
+        run_call(self.client.list_outbox()).iter().map(|message| message.state).collect()
+    }
+
     fn submit_cell(&self, round: Round, result: CellResult) -> Option<Cell> {
+        let directory = self.client.context.open_directory().unwrap();
         self.update(|records| {
-            let Some((_, frame, cargo)) = records.take_frame(&self.secret, round, 0)? else { return Ok(None) };
-            records.record_result(qpost_protocol::SubmissionId { round, client: self.contact.id }, cargo, result)?;
+            let Some((_, frame, cargo)) = records.take_frame(&self.secret, &directory, round, 0)? else {
+                return Ok(None);
+            };
+            records.record_result(qpost_protocol::SubmissionId { round, client: self.contact.id }, &cargo, result)?;
             Ok(Some((round, encode(&frame))))
         })
     }

@@ -42,10 +42,12 @@ fn a_backlog_in_shuffled_batches_needs_no_resend() {
     // More than the 2,000 messages that the library can skip.
     const CELL_COUNT: u64 = 2304;
     let (alice, bob) = (Party::create(0), Party::create(1));
+    // The answer makes all cells part of one chain, which the static prekey does not decrypt.
+    alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 0), None);
     let mut cells = Vec::new();
     for round in 0..CELL_COUNT {
         cells.push(alice.send_message(&bob, &round.to_string(), round));
-        alice.update(|records| records.delete_conversation(bob.contact.id));
+        alice.delete_conversation(&bob);
     }
     let mut pending_rows: std::collections::BTreeSet<u64> = (0..CELL_COUNT).collect();
     for batch in cells.chunks_mut(256) {
@@ -61,6 +63,7 @@ fn a_backlog_in_shuffled_batches_needs_no_resend() {
 #[test]
 fn a_replay_causes_no_request() {
     let (alice, bob) = (Party::create(0), Party::create(1));
+    bob.accept_contact(&alice);
     let cell = alice.send_message(&bob, "text", 0);
     bob.receive_cell(&alice, &cell, None);
     assert_eq!(exchange_cells(&alice, &bob, 1..30), 1);
@@ -71,6 +74,7 @@ fn a_replay_causes_no_request() {
 #[test]
 fn a_restored_sender_resends_with_forward_secrecy_although_a_request_is_lost() {
     let (alice, bob) = (Party::create(0), Party::create(1));
+    bob.accept_contact(&alice);
     alice.queue_message(&bob, "first");
     exchange_cells(&alice, &bob, 0..10);
     bob.receive_cell(&alice, &alice.send_message(&bob, "second", 10), None);
@@ -119,6 +123,7 @@ fn two_copies_of_a_sender_share_no_ciphertext_block_for_the_same_text() {
 #[test]
 fn cells_from_before_a_restore_are_read_first_in_every_fetch_order() {
     let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 0), None);
     bob.receive_cell(&alice, &alice.send_message(&bob, "0", 0), None);
     let (alice_copy, bob_copy) = (alice.disk.copy_contents(), bob.disk.copy_contents());
     let mut cells = Vec::from_iter((1..3).map(|round| alice.send_message(&bob, &round.to_string(), round)));
@@ -226,7 +231,7 @@ proptest! {
     fn arbitrary_bytes_do_not_decrypt_or_panic(ciphertext in any::<Vec<u8>>(), session_id: u32) {
         let message = RatchetMessage { order: SendOrder { run_round: u32::MAX, serial: u32::MAX }, session_id, ciphertext };
         prop_assert!(Ratchet::default().decrypt_message(&message, &Secret::from_bytes([0; 32])).is_none());
-        let fragment = Payload::decode_plaintext(&message.ciphertext).and_then(|payload| payload.fragment);
-        prop_assert!(fragment.is_none_or(|fragment| fragment.index < fragment.header.fragment_count));
+        let mut fragments = Payload::decode_plaintext(&message.ciphertext).into_iter().flat_map(|(payload, _)| payload.fragments);
+        prop_assert!(fragments.all(|fragment| fragment.index < fragment.header.fragment_count));
     }
 }

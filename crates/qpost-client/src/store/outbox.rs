@@ -1,0 +1,97 @@
+//! What the user sees of the outbox: each message's progress, and the cells that are left to send.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::RangeInclusive;
+
+use qpost_protocol::ClientId;
+use redb::ReadableTable;
+use serde::{Deserialize, Serialize};
+
+use super::agenda::Task;
+use super::{OUTBOX, RawKey, Records};
+use crate::conversation::{Progress, count_fragments};
+use crate::directory::Directory;
+use crate::error::{ClientError, Result};
+use crate::{Delivery, MessageState, OutboxMessage};
+
+/// The stored part of an [`OutboxMessage`].
+#[derive(Serialize, Deserialize)]
+pub struct OutboxRecord {
+    pub id: u64,
+    pub to: String,
+    pub to_id: ClientId,
+    pub state: MessageState,
+    pub byte_count: usize,
+    pub queued_unix_millis: u64,
+}
+
+/// What waits to be submitted.
+#[derive(Default)]
+pub struct QueueSize {
+    /// Without those of held messages.
+    pub cell_count: u64,
+    pub held_message_count: u64,
+}
+
+/// For each peer that a listing has met: whether its mail is held, and the progress by outbox identifier.
+pub(super) struct ProgressCache<'a> {
+    directory: &'a Directory,
+    peers: BTreeMap<ClientId, (bool, BTreeMap<u64, Progress>)>,
+}
+
+impl<'a> ProgressCache<'a> {
+    pub fn new(directory: &'a Directory) -> Self {
+        Self { directory, peers: BTreeMap::new() }
+    }
+}
+
+impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
+    pub fn list_outbox(&self, directory: &Directory, ids: RangeInclusive<u64>) -> Result<Vec<OutboxMessage>> {
+        let mut cache = ProgressCache::new(directory);
+        let create_message = |record: OutboxRecord| {
+            let delivery = self.compute_delivery(&mut cache, &record)?;
+            let OutboxRecord { id, to, to_id, state, byte_count, queued_unix_millis } = record;
+            Ok(OutboxMessage { id, to, to_id, state, byte_count, queued_unix_millis, delivery })
+        };
+        let records = self.list_values(OUTBOX, (*ids.start(), 0, 0)..=(*ids.end(), 0, 0), usize::MAX)?;
+        records.into_iter().map(create_message).collect()
+    }
+
+    pub(super) fn get_outbox_record(&self, id: u64) -> Result<OutboxRecord> {
+        self.get(OUTBOX, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id))
+    }
+
+    pub(super) fn compute_delivery(&self, cache: &mut ProgressCache, record: &OutboxRecord) -> Result<Delivery> {
+        let (is_held, progress) = match cache.peers.entry(record.to_id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let peer = self.get_peer(record.to_id)?;
+                entry.insert((peer.is_held(cache.directory)?, peer.conversation.outgoing.iter_progress().collect()))
+            }
+        };
+        let (progress, part_count) = (progress.get(&record.id), count_fragments(record.byte_count));
+        Ok(Delivery {
+            part_count,
+            saved_part_count: progress.map_or(part_count, |progress| progress.saved_count),
+            is_held: *is_held && progress.is_some_and(|progress| progress.is_queued),
+            is_unconfirmed: progress.is_some_and(|progress| progress.is_suspended),
+        })
+    }
+
+    pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
+        let mut size = QueueSize::default();
+        for id in self.list_due_peers(Task::SendFragment, u64::MAX, usize::MAX)? {
+            let peer = self.get_peer(id)?;
+            let outgoing = &peer.conversation.outgoing;
+            if peer.is_held(directory)? {
+                let queued = outgoing.iter_progress().filter(|(_, progress)| progress.is_queued);
+                size.held_message_count += queued.count() as u64;
+            } else {
+                let get_byte_count = |id| self.get_outbox_record(id).map(|record| record.byte_count);
+                size.cell_count += outgoing.count_queued_cells(get_byte_count)?;
+            }
+        }
+        Ok(size)
+    }
+}

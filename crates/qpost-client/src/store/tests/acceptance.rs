@@ -1,0 +1,144 @@
+//! Whom a client answers, and what becomes of a message to a recipient that does not.
+
+use super::*;
+use crate::conversation::Payload;
+
+/// Ends `count` retention periods at `sender`, and passes its resends to `recipient` if there is one.
+fn pass_retention_periods(sender: &Party, recipient: Option<&Party>, count: u64) {
+    for round in (1..=count).map(|period| period * 1000) {
+        sender.update(|records| records.apply_retention(sender.contact.id, round - 1));
+        if let Some((cell, recipient)) = sender.submit_cell(round, CellResult::Delivered).zip(recipient) {
+            recipient.receive_cell(sender, &cell, None);
+        }
+    }
+}
+
+#[test]
+fn recipient_sends_nothing_until_it_accepts_and_the_message_does_not_expire() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "text");
+    assert_eq!(exchange_cells(&alice, &bob, 0..50), 1);
+    pass_retention_periods(&alice, Some(&bob), 5);
+    assert_eq!(exchange_cells(&alice, &bob, 6000..6050), 0);
+    assert_eq!(alice.list_states(), [MessageState::Delivered]);
+    assert!(run_call(alice.client.get_outbox_message(0)).delivery.is_unconfirmed);
+
+    bob.accept_contact(&alice);
+    assert_eq!(exchange_cells(&alice, &bob, 6050..6100), 1);
+    assert_eq!((alice.list_states(), bob.list_texts()), (vec![MessageState::Read], vec!["text".to_owned()]));
+}
+
+#[test]
+fn missed_message_delays_no_later_one_and_is_resent_when_the_recipient_answers() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "first", 0), None);
+    alice.send_message(&bob, "missed", 1);
+    pass_retention_periods(&alice, None, 3);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "later", 4000), None);
+    assert_eq!(run_call(bob.client.list_inbox(1))[0].missing_count, 1);
+
+    bob.queue_message(&alice, "answer");
+    exchange_cells(&alice, &bob, 4001..4100);
+    assert_eq!(bob.list_texts(), ["first", "later", "missed"]);
+    assert!(alice.is_everything_read());
+}
+
+#[test]
+fn message_to_a_recipient_that_has_answered_expires_and_both_sides_see_it() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "greeting", 0), None);
+    alice.send_message(&bob, "missed", 1);
+    pass_retention_periods(&alice, None, 3);
+    assert_eq!(alice.list_states(), [MessageState::Expired]);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "later", 4000), None);
+    assert_eq!(run_call(bob.client.list_inbox(0))[0].missing_count, 1);
+}
+
+#[test]
+fn sender_that_is_not_accepted_is_read_after_a_restore_at_either_end() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let bob_copy = bob.disk.copy_contents();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "first", 0), None);
+    let alice_copy = alice.disk.copy_contents();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "second", 1), None);
+    let alice = Party::open(alice_copy, 7);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "repeats a key", 2), None);
+    assert_eq!(bob.list_texts(), ["first", "second", "repeats a key"]);
+
+    // More failed submissions than the 2,000 keys that the library skips.
+    alice.delete_conversation(&bob);
+    alice.queue_message(&bob, "last");
+    (3..2100).for_each(|round| drop(alice.submit_cell(round, CellResult::Failed)));
+    let bob = Party::open(bob_copy, 8);
+    assert_eq!(exchange_cells(&alice, &bob, 2100..2150), 1);
+    assert_eq!(bob.list_texts(), ["last"]);
+}
+
+#[test]
+fn session_request_waits_for_acceptance_and_the_user_is_told() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let bob_copy = bob.disk.copy_contents();
+    alice.receive_cell(&bob, &bob.send_message(&alice, "greeting", 0), None);
+    let bob = Party::open(bob_copy, 7);
+    alice.queue_message(&bob, "text");
+    assert_eq!(exchange_cells(&alice, &bob, 1..50), 1);
+    assert!(run_call(bob.client.list_notices())[0].has_unreadable_mail);
+
+    bob.accept_contact(&alice);
+    exchange_cells(&alice, &bob, 50..60);
+    assert_eq!(bob.list_texts(), ["text"]);
+    assert!(run_call(bob.client.list_notices()).is_empty());
+}
+
+#[test]
+fn revoked_peer_gets_no_fragment_resend_receipt_or_session_request() {
+    let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "first", 0), None);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "needs a receipt", 1), None);
+    let bob_copy = Party::open(bob.disk.copy_contents(), 7);
+    alice.send_message(&bob, "needs a resend", 2);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "uses a key", 3), None);
+    alice.receive_cell(&bob, &bob_copy.send_message(&alice, "repeats the key", 4), None);
+    alice.update(|records| records.apply_retention(alice.contact.id, 2));
+    alice.queue_message(&bob, "queued");
+    alice.queue_message(&carol, "to another");
+
+    let revoked = [bob.contact.id].into_iter().collect();
+    crate::directory::Directory::replace(&alice.client.context.environment, &[], revoked).unwrap();
+    assert_eq!(exchange_cells(&alice, &carol, 5..100), 1);
+    assert_eq!(carol.list_texts(), ["to another"]);
+    let status = run_call(alice.client.get_status());
+    assert_eq!((status.unsent_message_count, status.held_message_count, status.undecryptable_cell_count), (0, 2, 1));
+    let outbox = run_call(alice.client.list_outbox());
+    assert_eq!(Vec::from_iter(outbox.iter().map(|message| message.delivery.is_held)), [false, true, true, false]);
+}
+
+#[test]
+fn blocking_hides_mail_and_holds_cells_until_it_is_undone() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "question");
+    assert!(run_call(alice.client.set_blocked(bob.contact.id, true)).is_blocked);
+    bob.queue_message(&alice, "insult");
+    assert_eq!(exchange_cells(&alice, &bob, 0..50), 1);
+    assert!(run_call(alice.client.list_inbox(0)).is_empty());
+    assert!(run_call(alice.client.search_messages("insult", 9)).is_empty());
+
+    run_call(alice.client.set_blocked(bob.contact.id, false));
+    exchange_cells(&alice, &bob, 50..100);
+    assert_eq!(run_call(alice.client.search_messages("INSULT", 9)).len(), 1);
+    assert!(alice.is_everything_read() && bob.is_everything_read());
+}
+
+#[test]
+fn payload_and_submission_of_release_0_1_0_decode() {
+    let header = (5u64, 9u64, Some(8u64), 1u8, 1000u64);
+    let receipts = [Some((3u64, 0u64)), None];
+    let plaintext = encode(&([0u8; 15], 7u64, 5u64, receipts, Some((header, 0u8, b"text".to_vec()))));
+    let (payload, is_answer) = Payload::decode_plaintext(&plaintext).unwrap();
+    assert_eq!((payload.list_fragment_indices(), &payload.fragments[0].bytes[..]), (vec![(5, 0)], &b"text"[..]));
+    assert!(!is_answer);
+    for fragment in [None, Some((5u64, 2u8))] {
+        let bytes = encode(&(ClientId(1), fragment, false));
+        assert_eq!(encode(&decode::<Cargo>(&bytes).unwrap()), bytes);
+    }
+}

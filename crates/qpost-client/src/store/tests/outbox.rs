@@ -1,0 +1,125 @@
+//! Packing, the order of recipients, cancellation, deletion and drafts.
+
+use qpost_protocol::parameters::CELL_TEXT_BYTES;
+
+use super::*;
+
+fn list_inbox(party: &Party) -> Vec<(String, u64)> {
+    run_call(party.client.list_inbox(0)).into_iter().map(|message| (message.text, message.missing_count)).collect()
+}
+
+#[test]
+fn short_notes_share_cells_as_the_status_predicts() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let texts = Vec::from_iter((0..100).map(|index| format!("{index:80}")));
+    texts.iter().for_each(|text| alice.queue_message(&bob, text));
+    assert_eq!(run_call(alice.client.get_status()).queued_cell_count, 3);
+    alice.submit_cell(0, CellResult::Failed);
+    assert_eq!(exchange_cells(&alice, &bob, 1..50), 3);
+    assert_eq!((bob.list_texts(), alice.list_states()), (texts, vec![MessageState::Delivered; 100]));
+}
+
+#[test]
+fn recipients_take_turns_and_a_long_text_shows_its_progress() {
+    let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+    alice.send_message(&bob, &"x".repeat(10 * CELL_TEXT_BYTES), 0);
+    alice.queue_message(&carol, &"y".repeat(2 * CELL_TEXT_BYTES));
+    // The last two cells share a round, as with several mailboxes.
+    for (round, expected_counts) in [(1, [1, 1]), (2, [2, 1]), (3, [2, 2]), (3, [3, 2])] {
+        alice.submit_cell(round, CellResult::Saved);
+        let outbox = run_call(alice.client.list_outbox());
+        assert_eq!([0, 1].map(|id| outbox[id].delivery.saved_part_count), expected_counts);
+    }
+    assert_eq!(run_call(alice.client.get_status()).queued_cell_count, 7);
+}
+
+#[test]
+fn cancelled_messages_are_erased_and_leave_no_gap() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "first", 0), None);
+    bob.receive_cell(&alice, &alice.send_message(&bob, &"partly sent".repeat(1000), 1), None);
+    ["queued", "kept", "last"].iter().for_each(|text| alice.queue_message(&bob, text));
+    let old_record = alice.update(|records| records.get(OUTBOX_TEXTS, (2, 0, 0))).unwrap();
+    assert_eq!([2, 1, 4].map(|id| run_call(alice.client.cancel_message(id))), [false; 3]);
+    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none());
+    let result = alice.client.context.store.update(|records| records.cancel_message(alice.contact.id, 0));
+    assert!(matches!(result, Err(ClientError::NotCancellable { id: 0, state: MessageState::Delivered })));
+
+    alice.queue_message(&bob, "new");
+    bob.accept_contact(&alice);
+    exchange_cells(&alice, &bob, 2..30);
+    assert_eq!(list_inbox(&bob), ["first", "kept", "new"].map(|text| (text.to_owned(), 0)));
+    assert_eq!(alice.list_states(), [MessageState::Read; 3]);
+    assert_eq!(run_call(alice.client.list_conversations())[0].message_count, 3);
+}
+
+#[test]
+fn successor_that_has_arrived_does_not_wait_for_a_cancelled_message() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "lost");
+    let directory = alice.client.context.open_directory().unwrap();
+    let (.., cargo) = alice.update(|records| records.take_frame(&alice.secret, &directory, 0, 0)).unwrap();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "second", 1), None);
+    let submission = qpost_protocol::SubmissionId { round: 0, client: alice.contact.id };
+    alice.update(|records| records.record_result(submission, &cargo, CellResult::Failed));
+    assert!(run_call(alice.client.cancel_message(0)));
+    assert!(bob.list_texts().is_empty());
+    exchange_cells(&alice, &bob, 2..3);
+    assert_eq!(list_inbox(&bob), [("second".to_owned(), 0)]);
+}
+
+#[test]
+fn cancelled_first_message_does_not_accept_its_recipient() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "text", 0), None);
+    alice.queue_message(&bob, "misdirected");
+    run_call(alice.client.cancel_message(0));
+    assert_eq!(exchange_cells(&alice, &bob, 1..50), 0);
+}
+
+#[test]
+fn deletion_keeps_later_mail_also_when_it_is_repeated() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "seen", 0), None);
+    let end_position = run_call(alice.client.list_conversations())[0].end_position;
+    alice.receive_cell(&bob, &bob.send_message(&alice, "unseen", 1), None);
+    assert_eq!([(); 2].map(|()| run_call(alice.client.delete_conversation(bob.contact.id, end_position))), [1, 0]);
+    let alice = Party::open(alice.disk.copy_contents(), 7);
+    let summary = run_call(alice.client.list_conversations()).remove(0);
+    assert_eq!((alice.list_texts(), summary.message_count, summary.unread_count), (vec!["unseen".to_owned()], 1, 1));
+}
+
+#[test]
+fn conversation_shows_the_time_of_writing_unless_that_is_after_the_arrival() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    for (round, sent_unix_millis) in [(0, 5000), (1, 1 << 41)] {
+        bob.update(|records| {
+            records.unix_millis = sent_unix_millis;
+            records.queue_message(alice.contact.clone(), "text".to_owned(), 0)
+        });
+        exchange_cells(&alice, &bob, round..round + 1);
+        let arrival_millis = run_call(alice.client.list_messages(bob.contact.id, u64::MAX, 1))[0].unix_millis;
+        let expected_millis = [5000, arrival_millis][round as usize];
+        assert_eq!(run_call(alice.client.list_conversations())[0].last_unix_millis, expected_millis);
+    }
+}
+
+#[test]
+fn draft_survives_a_backup_and_ends_when_it_is_sent_or_deleted() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.update(|records| records.store_draft(&bob.contact, "draft".to_owned()));
+    let disk = MemoryDisk::new();
+    let backup = run_call(alice.client.create_backup());
+    crate::restore_backup(&create_environment(&disk, 7), &backup, crate::Passphrase::refuse_request).unwrap();
+    let restored = Party::open(disk, 8);
+    assert_eq!(run_call(restored.client.list_conversations())[0].preview, "draft");
+    for (text, expected_draft) in [("another text", "draft"), ("draft", "")] {
+        restored.queue_message(&bob, text);
+        assert_eq!(run_call(restored.client.get_draft(bob.contact.id)), expected_draft);
+    }
+
+    let old_record = alice.update(|records| records.get(DRAFTS, (1, 0, 0))).unwrap();
+    alice.delete_conversation(&bob);
+    assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none());
+    assert!(run_call(alice.client.list_conversations()).is_empty());
+}
