@@ -52,6 +52,8 @@ impl Context {
             self.store.read(|records| Ok((records.get_single(COUNTERS)?, records.measure_queue(&directory)?)))?;
         let (usage, round_millis) =
             self.store.read(|records| Ok((records.get_single(USAGE)?, records.get(ROUND_MILLIS, SINGLE_KEY)?)))?;
+        let network = self.network_status.lock().clone();
+        let problem = network.as_ref().and_then(|network| network.problem.as_deref());
         Ok(ClientStatus {
             name: self.identity.admission.grant.value.name.clone(),
             id: self.identity.get_id(),
@@ -62,14 +64,15 @@ impl Context {
             queued_cell_count: queue.cell_count,
             cells_per_round: 1,
             round_millis,
-            is_revoked: directory.get_revoked().contains(self.identity.get_id()),
+            is_revoked: directory.get_revoked().contains(self.identity.get_id())
+                || problem.is_some_and(crate::advice::states_revocation),
             data_usage: usage.compute_usage(self.environment.clock.get_unix_millis()),
             pending_poll_count: mailbox.get_pending_count(),
             expired_cell_count: mailbox.count_expired_cells(),
             undecryptable_cell_count: counters.undecryptable_count,
             mailbox: mailbox.get_health(),
             directory_length: self.open_directory()?.get_length(),
-            network: self.network_status.lock().clone(),
+            network,
         })
     }
 }

@@ -6,6 +6,8 @@ use qpost_protocol::parameters::CommitteeSizes;
 use qpost_protocol::wire::{Outcome, PublicStatus, Refusal};
 use qpost_protocol::{Round, ServerId};
 
+use crate::advice::{describe_missing_acknowledgements, describe_refusal};
+
 /// The largest clock error that a client corrects: an hour. A dishonest entry committee sets the offset, and could
 /// otherwise move the clock past retention, which expires the outbox.
 const MAX_CLOCK_OFFSET_MILLIS: i64 = 3600 * 1000;
@@ -111,13 +113,8 @@ impl Tally {
     /// Returns the reason that the submission is not saved.
     pub fn describe_problem(&self) -> Option<String> {
         (!self.is_saved()).then(|| match self.find_refusal() {
-            Some(refusal) => format!("the entry committee refuses submissions: {refusal}"),
-            None => {
-                let (count, required) = (self.count_acknowledgements(), self.sizes.save_count);
-                format!(
-                    "{count} members of the entry committee acknowledged the submission, but {required} are required"
-                )
-            }
+            Some(refusal) => describe_refusal(refusal),
+            None => describe_missing_acknowledgements(self.count_acknowledgements(), self.sizes.save_count),
         })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qpost_admin::format_client_name;
-use qpost_client::{Client, Event};
+use qpost_client::{Client, Event, KeyApproval};
 use qpost_protocol::Round;
 use qpost_runtime::Environment;
 use qpost_server::ByteCounts;
@@ -43,6 +43,8 @@ struct State {
     /// The fields of the `Stop` command that is in effect.
     stop: Option<(Round, u64)>,
     reported_round: Round,
+    /// The number of [`Event::CellsMissed`].
+    missed_count: usize,
 }
 
 /// The lab's state of one client. It outlives a simulated crash of the client.
@@ -89,6 +91,7 @@ impl ClientNode {
         tokio::select! {
             biased;
             result = self.queue_messages(&client) => result,
+            result = self.accept_unreadable_senders(&client) => result,
             result = self.follow_presence(&client) => result,
         }
     }
@@ -110,6 +113,18 @@ impl ClientNode {
             let Message { id, to, bytes } = self.wait_for_state(|state| state.messages.get(index).copied()).await;
             client.queue_message(&format_client_name(to), &generate_text(self.text_seed, id, bytes)).await?;
             index += 1;
+        }
+    }
+
+    /// Accepts a contact when the client says that its mail cannot be read otherwise, as a user would.
+    async fn accept_unreadable_senders(&self, client: &Client) -> Result<Infallible> {
+        let mut handled_count = 0;
+        loop {
+            handled_count =
+                self.wait_for_state(|state| Some(state.missed_count).filter(|&count| count > handled_count)).await;
+            for card in client.list_notices().await?.into_iter().filter(|card| card.has_unreadable_mail) {
+                client.approve_key(card.id, KeyApproval { fingerprint: card.fingerprint, is_verified: false }).await?;
+            }
         }
     }
 
@@ -149,7 +164,10 @@ impl ClientNode {
             Event::Read { from, text, .. } => {
                 Observation::Read { from: from.0 as usize, to: self.index, sha256: hash_text(&text) }
             }
-            Event::CellsMissed => Observation::Missed { client: self.index },
+            Event::CellsMissed => {
+                self.state.send_modify(|state| state.missed_count += 1);
+                Observation::Missed { client: self.index }
+            }
             Event::Traffic { round, cells_sent, polls_sent, bytes_sent, bytes_received } => {
                 self.state.send_modify(|state| state.reported_round = round);
                 let bytes = ByteCounts { sent: bytes_sent, received: bytes_received };

@@ -225,10 +225,9 @@ fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
         }
         MailboxHealth::Corrupt => add_field("mailbox", "the latest reply was corrupt; the next round reads it again"),
     }
-    let progress = match status.unsent_message_count {
-        0 => "all saved, so it is safe to go offline".to_owned(),
-        count => format!("{count} not saved yet"),
-    };
-    add_field("outbox", &format!("{} messages, {progress}", status.outbox_count));
+    add_field("outbox", &format!("{} messages, {}", status.outbox_count, super::mail::describe_queue(status)));
+    let [last_day, total] =
+        [status.data_usage.last_day_bytes, status.data_usage.total_bytes].map(indicatif::DecimalBytes);
+    add_field("data used", &format!("{last_day} in the last 24 hours, {total} in all"));
     fields
 }

@@ -1,4 +1,4 @@
-//! `qpost contacts`: search, fingerprints and notices.
+//! `qpost contacts`: search, fingerprints, blocking and notices.
 
 use std::path::PathBuf;
 
@@ -17,7 +17,7 @@ pub struct ContactsArgs {
     /// The client's directory
     #[arg(long = "dir", value_name = "DIRECTORY")]
     directory: PathBuf,
-    /// Part of a name, or the complete name with --verify and --accept [default: all contacts]
+    /// Part of a name, or the complete name with an action [default: all contacts]
     name: Option<String>,
     /// Show your own fingerprint
     #[arg(long, group = "action", conflicts_with = "name")]
@@ -28,15 +28,21 @@ pub struct ContactsArgs {
     /// Check the fingerprint that the contact gave you, and mark the key as verified
     #[arg(long, value_name = "FINGERPRINT", num_args = 1.., group = "action", requires = "name")]
     verify: Option<Vec<String>>,
-    /// Use the contact's changed key without comparing fingerprints
+    /// Send the contact receipts, and use its key even if it has changed, without comparing fingerprints
     #[arg(long, group = "action", requires = "name")]
     accept: bool,
+    /// Hide the contact's messages, and send it nothing; it is not told
+    #[arg(long, group = "action", requires = "name")]
+    block: bool,
+    /// Undo --block, and show the messages that have arrived since
+    #[arg(long, group = "action", requires = "name")]
+    unblock: bool,
     /// Print a JSON array
     #[arg(long)]
     json: bool,
 }
 
-/// Lists contacts, or approves the key of one.
+/// Lists contacts, or approves or blocks one.
 pub fn run_contacts(args: ContactsArgs) -> Result<()> {
     let client = open_client(&args.directory);
     let name = args.name.unwrap_or_default();
@@ -44,6 +50,8 @@ pub fn run_contacts(args: ContactsArgs) -> Result<()> {
         vec![client.get_contact(client.get_status()?.id)?]
     } else if args.notices {
         client.list_notices()?
+    } else if args.block || args.unblock {
+        vec![client.set_blocked(client.resolve_contact(&name)?.id, args.block)?]
     } else if args.accept || args.verify.is_some() {
         let card = client.resolve_contact(&name)?;
         let fingerprint = args.verify.map_or(card.fingerprint, |groups| groups.join(" "));
@@ -72,7 +80,9 @@ pub fn run_contacts(args: ContactsArgs) -> Result<()> {
 fn describe_key(card: &ContactCard) -> &'static str {
     match card.trust {
         _ if card.is_revoked => "REVOKED",
+        _ if card.is_blocked => "BLOCKED",
         Trust::Changed => "KEY CHANGED",
+        _ if card.has_unreadable_mail => "MAIL WAITS",
         Trust::Unverified => "unverified",
         Trust::Accepted => "accepted",
         Trust::Verified => "verified",

@@ -34,7 +34,11 @@ enum Command {
     Inbox(mail::InboxArgs),
     /// Show the state of each sent message
     Outbox(mail::OutboxArgs),
-    /// Find contacts, compare fingerprints, and show changed keys
+    /// Cancel a message that the servers have not saved yet
+    Cancel(mail::CancelArgs),
+    /// Find sent and received messages by their words
+    Search(mail::SearchArgs),
+    /// Find, accept, verify and block contacts, and show changed keys
     Contacts(contacts::ContactsArgs),
     /// Print a one-time link to the running client's web page
     Web(web::WebArgs),
@@ -66,6 +70,8 @@ pub fn run_command(cli: Cli) -> Result<()> {
         Command::Send(args) => mail::run_send(args),
         Command::Inbox(args) => mail::run_inbox(args),
         Command::Outbox(args) => mail::run_outbox(args),
+        Command::Cancel(args) => mail::run_cancel(args),
+        Command::Search(args) => mail::run_search(args),
         Command::Contacts(args) => contacts::run_contacts(args),
         Command::Web(args) => web::run_web(args),
         Command::Client(command) => client::run_client(command),

@@ -177,7 +177,7 @@ fn resends_with_new_ciphertexts_after_refusals_and_losses() {
     texts.iter().for_each(|text| network.queue_message(0, 1, text));
     network.run_rounds(1.0);
     assert_eq!(network.list_states(0)[0], MessageState::Resending);
-    assert!(network.get_status(0).network.unwrap().problem.unwrap().contains("unsealed"));
+    assert!(network.get_status(0).network.unwrap().problem.unwrap().contains("not completing rounds"));
     network.run_rounds(15.0);
     assert_eq!(network.list_texts(1), texts);
     assert_eq!(network.count_events(0, |event| matches!(event, Event::Resend { .. })), 3);

@@ -58,6 +58,7 @@ impl Party {
 
     fn queue_message(&self, to: &Party, text: &str) {
         self.update(|records| {
+            records.unix_millis = 0;
             let nonce = records.rng.random();
             records.queue_message(to.contact.clone(), text.to_owned(), nonce)
         });

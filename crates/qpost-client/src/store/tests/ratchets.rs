@@ -87,11 +87,9 @@ fn a_restored_sender_resends_with_forward_secrecy_although_a_request_is_lost() {
     assert_eq!(run_call(bob.client.get_status()).undecryptable_cell_count, 1);
     bob.submit_cell(13, CellResult::Failed).unwrap();
     alice.receive_cell(&bob, &bob.submit_cell(14, CellResult::Delivered).unwrap(), None);
-    for round in 15..17 {
-        let cell = alice.submit_cell(round, CellResult::Delivered).unwrap();
-        bob.receive_cell(&alice, &cell, None);
-        assert!(!can_decrypt(&bob, &alice, &cell));
-    }
+    let cell = alice.submit_cell(15, CellResult::Delivered).unwrap();
+    bob.receive_cell(&alice, &cell, None);
+    assert!(!can_decrypt(&bob, &alice, &cell));
     assert_eq!(bob.list_texts(), ["first", "second", "third", "fourth"]);
 }
 

@@ -1,0 +1,39 @@
+//! The descriptions of network problems. Each says what the user can do.
+
+use qpost_protocol::wire::Refusal;
+
+/// Describes why the servers refuse this client or its submissions.
+pub fn describe_refusal(refusal: Refusal) -> String {
+    let advice = match refusal {
+        Refusal::Backlog => {
+            return "the network is not completing rounds, so the servers take no more mail for now; nothing is lost, \
+                    and the client keeps trying; tell the organizer if this lasts an hour"
+                .to_owned();
+        }
+        Refusal::StorageFull => {
+            return "the servers' storage is full, so they take no new mail; it stays queued on this device; ask the \
+                    organizer to raise the storage budget"
+                .to_owned();
+        }
+        Refusal::Revoked | Refusal::InvitationExpired | Refusal::Rejected => "ask the organizer for a new invitation",
+        Refusal::InvitationUsed => "unless you used it yourself, tell the organizer at once; ask for a new invitation",
+        Refusal::WrongRound => "check this device's date and time",
+        Refusal::OverQuota => "check that no second copy of this client is running",
+        Refusal::Malformed => "install the release of qpost that the organizer names",
+        _ => "the client keeps trying; tell the organizer if this lasts an hour",
+    };
+    format!("the servers refuse this client, because {refusal}; {advice}")
+}
+
+/// Describes a submission that only `count` of `required_count` servers have acknowledged.
+pub fn describe_missing_acknowledgements(count: usize, required_count: usize) -> String {
+    format!(
+        "only {count} of the {required_count} required servers answered; check this device's internet connection; the \
+         client keeps trying"
+    )
+}
+
+/// Returns whether `problem` states that this client is revoked. No server tells a revoked client anything else.
+pub fn states_revocation(problem: &str) -> bool {
+    problem.contains(&Refusal::Revoked.to_string())
+}

@@ -1,0 +1,208 @@
+//! `qpost inbox` and `qpost search`.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use qpost_client::local::LocalClient;
+use qpost_client::{Direction, InboxMessage, SearchQuery, SearchResult, Trust};
+use serde::Serialize;
+
+use super::{escape_line, wait_until};
+use crate::arguments::parse_seconds;
+use crate::commands::passphrase::open_client;
+use crate::output::{print_json, print_line};
+
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The arguments of `qpost inbox`.
+#[derive(Args)]
+pub struct InboxArgs {
+    /// The client's directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// Print a JSON array, or with --follow one object on each line
+    #[arg(long)]
+    json: bool,
+    /// Show only the senders whose names contain these words
+    #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
+    from: String,
+    /// Keep running, and print each new message
+    #[arg(long, short, conflicts_with_all = ["wait_count", "timeout"])]
+    follow: bool,
+    /// Wait until the inbox has at least this many messages
+    #[arg(long, value_name = "COUNT")]
+    wait_count: Option<usize>,
+    /// Fail if waiting takes longer
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    timeout: Option<Duration>,
+}
+
+/// The arguments of `qpost search`.
+#[derive(Args)]
+pub struct SearchArgs {
+    /// The client's directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The words that a message must contain; case and diacritics do not matter
+    #[arg(required = true)]
+    words: Vec<String>,
+    /// Print a JSON array
+    #[arg(long)]
+    json: bool,
+}
+
+/// A message, with what is now known about its sender's key.
+#[derive(Serialize)]
+struct InboxEntry {
+    #[serde(flatten)]
+    message: InboxMessage,
+    is_sender_key_changed: bool,
+    is_sender_accepted: bool,
+}
+
+/// Returns the messages of `senders` from `next_index` on, and advances it. Deletions leave gaps between indices.
+fn read_inbox(client: &LocalClient, senders: &SearchQuery, next_index: &mut u64) -> Result<Vec<InboxEntry>> {
+    let (mut entries, mut cards) = (Vec::new(), BTreeMap::new());
+    for message in client.list_inbox(*next_index)? {
+        *next_index = message.index + 1;
+        if senders.matches_text(&message.from) {
+            let card = match cards.entry(message.from_id) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(client.get_contact(message.from_id)?),
+            };
+            let is_sender_key_changed = card.trust == Trust::Changed;
+            entries.push(InboxEntry { message, is_sender_key_changed, is_sender_accepted: card.is_accepted });
+        }
+    }
+    Ok(entries)
+}
+
+/// Prints the messages that have been read, in reading order.
+pub fn run_inbox(args: InboxArgs) -> Result<()> {
+    let client = open_client(&args.directory);
+    if let Some(warning) = client.get_status()?.describe_missed_cells() {
+        eprintln!("Mail may be missing: {warning}.");
+    }
+    for card in client.list_notices()?.iter().filter(|card| card.has_unreadable_mail) {
+        let name = escape_line(&card.name);
+        eprintln!("Mail from {name} cannot be read until you accept that contact with `qpost contacts --accept`.");
+    }
+    let senders = SearchQuery::new(&args.from);
+    if args.follow {
+        return follow_inbox(&client, &senders, args.json);
+    }
+    let (expected_count, mut entries, mut next_index) = (args.wait_count.unwrap_or(0), Vec::new(), 0);
+    wait_until(&client, args.timeout, || {
+        entries.extend(read_inbox(&client, &senders, &mut next_index)?);
+        let count = entries.len();
+        Ok((count < expected_count).then(|| format!("the inbox has {count} of {expected_count} messages")))
+    })?;
+    if args.json { print_json(&entries) } else { print_messages(&entries) }
+}
+
+fn follow_inbox(client: &LocalClient, senders: &SearchQuery, is_json: bool) -> Result<()> {
+    if client.get_status()?.network.is_none() {
+        eprintln!("The client is not running, so no mail arrives until `qpost client run` starts.");
+    }
+    let mut next_index = 0;
+    loop {
+        let entries = read_inbox(client, senders, &mut next_index)?;
+        match is_json {
+            true => entries.iter().try_for_each(|entry| print_line(serde_json::to_string(entry)?))?,
+            false => print_messages(&entries)?,
+        }
+        std::thread::sleep(FOLLOW_INTERVAL);
+    }
+}
+
+fn print_messages(entries: &[InboxEntry]) -> Result<()> {
+    let mut output = io::BufWriter::new(io::stdout().lock());
+    entries.iter().try_for_each(|entry| write_message(&mut output, entry))?;
+    Ok(output.flush()?)
+}
+
+fn write_message(output: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
+    let (message, sender) = (&entry.message, escape_line(&entry.message.from));
+    if message.missing_count > 0 {
+        writeln!(output, "[unavailable: {} earlier message(s) from {sender}]", message.missing_count)?;
+    }
+    let warning = match (message.is_sender_revoked, entry.is_sender_key_changed) {
+        (true, _) => " (revoked)",
+        (false, true) => " (KEY CHANGED: compare fingerprints with `qpost contacts`)",
+        (false, false) if !entry.is_sender_accepted => " (not accepted)",
+        (false, false) => "",
+    };
+    write_text(output, &format!("From {sender}{warning}"), message.sent_unix_millis, &message.text)
+}
+
+/// Indents every line of the text, so that a sender cannot imitate the heading of another message.
+fn write_text(output: &mut impl Write, heading: &str, unix_millis: u64, text: &str) -> io::Result<()> {
+    writeln!(output, "{heading}, {}:", format_time(unix_millis))?;
+    text.lines().try_for_each(|line| writeln!(output, "    {}", escape_line(line)))?;
+    writeln!(output)
+}
+
+/// A sender can state any `unix_millis`.
+fn format_time(unix_millis: u64) -> String {
+    match i64::try_from(unix_millis).ok().and_then(|millis| Timestamp::from_millisecond(millis).ok()) {
+        Some(time) => time.to_zoned(TimeZone::system()).strftime("%F %R %Z").to_string(),
+        None => "invalid time".to_owned(),
+    }
+}
+
+/// Prints the sent and received messages that contain each word, the latest last.
+pub fn run_search(args: SearchArgs) -> Result<()> {
+    let mut results = open_client(&args.directory).search_messages(&args.words.join(" "), usize::MAX)?;
+    results.reverse();
+    if args.json {
+        return print_json(&results);
+    }
+    if results.is_empty() {
+        return print_line("No message has these words.");
+    }
+    let mut output = io::BufWriter::new(io::stdout().lock());
+    for SearchResult { name, message, .. } in results {
+        let (heading, unix_millis) = match message.direction {
+            Direction::Incoming { sent_unix_millis, is_sender_revoked: true, .. } => {
+                (format!("From {name} (revoked)"), sent_unix_millis)
+            }
+            Direction::Incoming { sent_unix_millis, .. } => (format!("From {name}"), sent_unix_millis),
+            Direction::Outgoing { .. } => (format!("To {name}"), message.unix_millis),
+        };
+        write_text(&mut output, &escape_line(&heading), unix_millis, &message.text)?;
+    }
+    Ok(output.flush()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::ClientId;
+
+    use super::*;
+
+    #[test]
+    fn message_text_is_inert() {
+        let message = InboxMessage {
+            index: 0,
+            from: "eve\n".to_owned(),
+            from_id: ClientId(1),
+            text: "\x1b[2J\u{9b}a\rb\u{202e}שלום\nFrom kiona:".to_owned(),
+            missing_count: 2,
+            is_sender_revoked: false,
+            sent_unix_millis: u64::MAX,
+        };
+        let mut output = Vec::new();
+        write_message(&mut output, &InboxEntry { message, is_sender_key_changed: false, is_sender_accepted: true })
+            .unwrap();
+        let expected = "[unavailable: 2 earlier message(s) from eve\\u{a}]\nFrom eve\\u{a}, invalid time:\n    \
+                        \\u{1b}[2J\\u{9b}a\\u{d}b\\u{202e}שלום\n    From kiona:\n\n";
+        assert_eq!(String::from_utf8(output).unwrap(), expected);
+    }
+}

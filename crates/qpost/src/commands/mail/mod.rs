@@ -1,0 +1,54 @@
+//! The commands that write and read messages.
+
+mod inbox;
+mod outbox;
+mod send;
+mod unused_input;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use qpost_client::local::LocalClient;
+
+pub use inbox::{InboxArgs, SearchArgs, run_inbox, run_search};
+pub use outbox::{CancelArgs, OutboxArgs, describe_queue, run_cancel, run_outbox};
+pub use send::{SendArgs, run_send};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Calls `describe_pending` until it returns `None`. Otherwise it describes what is still awaited.
+fn wait_until(
+    client: &LocalClient,
+    timeout: Option<Duration>,
+    mut describe_pending: impl FnMut() -> Result<Option<String>>,
+) -> Result<()> {
+    let start = Instant::now();
+    while let Some(description) = describe_pending()? {
+        if let Some(timeout) = timeout.filter(|&timeout| start.elapsed() >= timeout) {
+            let problem = client
+                .get_status()?
+                .network
+                .map_or(Some("the daemon is not running".to_owned()), |network| network.problem);
+            let cause = problem.map(|problem| format!(" ({})", escape_line(&problem))).unwrap_or_default();
+            bail!("timeout after {timeout:?}: {description}{cause}");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+/// Replaces control characters other than tab, line separators, and bidirectional embeddings,
+/// overrides and isolates by `\u{..}`, so that a terminal does not interpret them.
+pub fn escape_line(line: &str) -> String {
+    let mut escaped = String::with_capacity(line.len());
+    for character in line.chars() {
+        if (character.is_control() && character != '\t')
+            || matches!(character, '\u{2028}'..='\u{202E}' | '\u{2066}'..='\u{2069}')
+        {
+            escaped.extend(character.escape_unicode());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}

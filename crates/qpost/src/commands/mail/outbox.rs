@@ -1,0 +1,89 @@
+//! `qpost outbox` and `qpost cancel`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use indicatif::HumanDuration;
+use qpost_client::{ClientStatus, Delivery, MessageState, OutboxMessage};
+
+use super::escape_line;
+use crate::commands::passphrase::open_client;
+use crate::output::{print_json, print_line};
+
+/// The arguments of `qpost outbox`.
+#[derive(Args)]
+pub struct OutboxArgs {
+    /// The client's directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// Print a JSON array
+    #[arg(long)]
+    json: bool,
+}
+
+/// The arguments of `qpost cancel`.
+#[derive(Args)]
+pub struct CancelArgs {
+    /// The client's directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The id that `qpost send` and `qpost outbox` print
+    id: u64,
+}
+
+/// Prints each sent message and its state.
+pub fn run_outbox(args: OutboxArgs) -> Result<()> {
+    let client = open_client(&args.directory);
+    let messages = client.list_outbox()?;
+    if args.json {
+        return print_json(&messages);
+    }
+    let mut output = io::BufWriter::new(io::stdout().lock());
+    writeln!(output, "{:>6}  {:<9}  {:>5}  to", "id", "state", "bytes")?;
+    for message @ OutboxMessage { id, state, byte_count, to, .. } in &messages {
+        let details = describe_delivery(message).map(|details| format!("  ({details})")).unwrap_or_default();
+        writeln!(output, "{id:>6}  {state:<9}  {byte_count:>5}  {}{details}", escape_line(to))?;
+    }
+    writeln!(output, "Outbox: {}.", describe_queue(&client.get_status()?))?;
+    Ok(output.flush()?)
+}
+
+/// Erases a message that is not saved yet.
+pub fn run_cancel(CancelArgs { directory, id }: CancelArgs) -> Result<()> {
+    print_line(match open_client(&directory).cancel_message(id)? {
+        true => format!("Cancelled message {id}. An attempt to send it had already begun, so it may still arrive."),
+        false => format!("Cancelled message {id}. It will not arrive."),
+    })
+}
+
+/// Returns what the user should know about `message` beside its state.
+pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
+    let Delivery { part_count, saved_part_count, is_held, is_unconfirmed } = message.delivery;
+    Some(match message.state {
+        _ if is_held => "HELD, because the recipient is revoked or blocked; `qpost cancel` removes it".to_owned(),
+        _ if is_unconfirmed => "unconfirmed: the recipient is away, or has not accepted you".to_owned(),
+        MessageState::Expired => "the recipient never confirmed it; send it again if it still matters".to_owned(),
+        state if state.is_unsent() && part_count > 1 => format!("{saved_part_count} of {part_count} parts saved"),
+        _ => return None,
+    })
+}
+
+/// Returns how long the user should stay online, and which messages are not sent at all.
+pub fn describe_queue(status: &ClientStatus) -> String {
+    let duration = status.estimate_send_duration().map(|duration| format!(" for about {}", HumanDuration(duration)));
+    let action = if status.network.is_some() { "stay online" } else { "run `qpost client run`" };
+    let advice = match status.unsent_message_count {
+        _ if status.is_revoked => {
+            return "this device is revoked and sends nothing; ask the organizer for a new invitation".to_owned();
+        }
+        0 if status.held_message_count > 0 => "it is safe to go offline".to_owned(),
+        0 => "all saved, so it is safe to go offline".to_owned(),
+        count => format!("{count} not saved yet, so {action}{}", duration.unwrap_or_default()),
+    };
+    match status.held_message_count {
+        0 => advice,
+        count => format!("{count} held for a revoked or blocked recipient; {advice}"),
+    }
+}

@@ -1,0 +1,118 @@
+//! `qpost send`.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, ValueEnum};
+use qpost_client::local::LocalClient;
+use qpost_client::{ClientError, MessageState, OutboxMessage};
+use qpost_protocol::admission::MAX_NAME_BYTES;
+
+use super::outbox::describe_delivery;
+use super::unused_input::has_unused_input;
+use super::{describe_queue, escape_line, wait_until};
+use crate::arguments::parse_seconds;
+use crate::commands::passphrase::open_client;
+use crate::output::{print_line, start_spinner};
+use crate::text_input::read_text;
+
+/// The arguments of `qpost send`.
+#[derive(Args)]
+pub struct SendArgs {
+    /// The client's directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The recipient's complete name; case and spacing do not matter
+    recipient: String,
+    /// The text, of at most 64 KiB [default: standard input]
+    text: Option<String>,
+    /// Send a copy to this contact too; may be repeated, and no recipient sees the others
+    #[arg(long, value_name = "RECIPIENT")]
+    also: Vec<String>,
+    /// Wait until the message has reached this state
+    #[arg(long, value_name = "STATE")]
+    wait: Option<AwaitedState>,
+    /// Fail if waiting takes longer; the message stays in the outbox
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    timeout: Option<Duration>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum AwaitedState {
+    /// The entry committee has saved it, so the sender may go offline
+    Saved,
+    /// It is in the recipient's mailbox
+    Delivered,
+    /// The recipient's client has sent a receipt, which it does only once its user has accepted you
+    Read,
+}
+
+/// Queues a message for each recipient, prints their identifiers, and waits for the requested state.
+pub fn run_send(args: SendArgs) -> Result<()> {
+    let client = open_client(&args.directory);
+    let text = read_message_text(&client, &args)?;
+    if text.trim().is_empty() {
+        return Err(ClientError::EmptyText.into());
+    }
+    let ids = client.queue_messages(&args.recipient, &args.also, &text)?;
+    ids.iter().try_for_each(print_line)?;
+    // The messages are queued, so a missing status must not look like a failure to send.
+    if io::stderr().is_terminal()
+        && let Ok(status) = client.get_status()
+    {
+        eprintln!("Outbox: {}.", describe_queue(&status));
+    }
+    let Some(awaited_state) = args.wait else { return Ok(()) };
+    let spinner = start_spinner("");
+    wait_until(&client, args.timeout, || {
+        for &id in &ids {
+            if let Some(description) = describe_pending(&client, &client.get_outbox_message(id)?, awaited_state)? {
+                spinner.set_message(description.clone());
+                return Ok(Some(description));
+            }
+        }
+        Ok(None)
+    })
+}
+
+fn read_message_text(client: &LocalClient, args: &SendArgs) -> Result<String> {
+    if let Some(text) = &args.text {
+        let is_text_a_name = || text.len() <= MAX_NAME_BYTES && client.resolve_contact(text).is_ok();
+        ensure!(
+            !has_unused_input(is_text_a_name).context("cannot inspect standard input")?,
+            "nothing was queued, because there is both a text argument and standard input; name further recipients \
+             with --also, or add `< /dev/null` to send only the argument"
+        );
+        return Ok(text.clone());
+    }
+    if io::stdin().is_terminal() {
+        // A wrong name must fail before the user types a long text.
+        let names = std::iter::once(&args.recipient).chain(&args.also);
+        let names = names.map(|name| Ok(client.resolve_contact(name)?.name)).collect::<Result<Vec<_>>>()?;
+        eprintln!("Type the message to {}, and then press Ctrl+D on an empty line.", escape_line(&names.join(", ")));
+    }
+    read_text(io::stdin())
+}
+
+/// Returns `None` once `message` has reached `awaited_state`, and an error if it never will.
+fn describe_pending(
+    client: &LocalClient,
+    message: &OutboxMessage,
+    awaited_state: AwaitedState,
+) -> Result<Option<String>> {
+    let (OutboxMessage { id, state, .. }, details) = (message, describe_delivery(message));
+    let details = details.map(|details| format!(" ({details})")).unwrap_or_default();
+    match (awaited_state, state) {
+        (_, MessageState::Read)
+        | (AwaitedState::Saved | AwaitedState::Delivered, MessageState::Delivered)
+        | (AwaitedState::Saved, MessageState::Saved) => Ok(None),
+        (_, MessageState::Expired) => bail!("message {id} has expired{details}"),
+        _ if message.delivery.is_held => bail!("message {id} is not sent{details}"),
+        (_, MessageState::Delivered) if !client.get_contact(message.to_id)?.has_answered => {
+            Ok(Some(format!("message {id} is delivered, and gets a receipt once its recipient accepts you or replies")))
+        }
+        _ => Ok(Some(format!("message {id} is still in state {state}{details}"))),
+    }
+}
