@@ -147,7 +147,7 @@ impl Synchronizer<'_> {
                     continue 'pages;
                 }
             }
-            let cause = survey.refusals.last().map(ToString::to_string).or(rejection);
+            let cause = survey.refusals.last().copied().map(crate::advice::describe_refusal).or(rejection);
             let mut cause = cause.unwrap_or_else(|| survey.describe_failure());
             if survey.refusals.is_empty() && self.is_view_expired() {
                 cause += "; if all known servers have left, add a current one with `qpost client add-server`";
