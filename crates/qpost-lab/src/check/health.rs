@@ -1,7 +1,6 @@
 //! Derives the health of each round from the injected faults alone, never from the outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use super::Presence;
 use crate::history::History;
@@ -11,13 +10,15 @@ use crate::workload::{Action, Event};
 const RECOVERY_ROUNDS: usize = 3;
 /// The rounds that a network gets to exclude a corrupt server.
 const EXCLUSION_ROUNDS: usize = 5;
+/// The servers on which one fetch depends: its gateway, and the leaders of the round's shuffle and polls.
+const FETCH_ROLE_COUNT: i32 = 3;
 
 /// Which rounds the injected faults affect.
 pub(crate) struct Health {
     is_healthy: Vec<bool>,
     has_outage: Vec<bool>,
-    /// By round: the servers that are killed, stopped or paused in it.
-    failure_counts: Vec<usize>,
+    /// By round: an upper bound of the probability that its faults cost a client a fetch.
+    fetch_loss_probabilities: Vec<f64>,
     /// By round: the clients that a partition cuts off.
     partitioned_clients: Vec<BTreeSet<usize>>,
 }
@@ -33,17 +34,17 @@ impl Health {
         let mut health = Self {
             is_healthy: vec![true; round_count],
             has_outage: vec![false; round_count],
-            failure_counts: Vec::new(),
+            fetch_loss_probabilities: Vec::new(),
             partitioned_clients: Vec::new(),
         };
-        let (mut stopped, mut corrupt) = (BTreeSet::new(), BTreeSet::new());
+        let (mut stopped, mut corrupt, mut delayed_count) = (BTreeSet::new(), BTreeSet::new(), 0);
         let (mut join_count, mut is_partitioned, mut partitioned_clients) = (0, false, BTreeSet::new());
         for round in 0..round_count {
             let is_outage = |stopped: &BTreeSet<usize>, corrupt: &BTreeSet<usize>, join_count: usize| {
                 stopped.union(corrupt).count() > size / 5 + join_count
             };
             let mut has_outage = is_partitioned || is_outage(&stopped, &corrupt, join_count);
-            let mut failure_count = 0;
+            let (mut failure_count, mut disturbance_count) = (0, delayed_count);
             health.partitioned_clients.push(partitioned_clients.clone());
             for event in events_by_round.remove(&(round as u64)).unwrap_or_default() {
                 match event.action {
@@ -54,6 +55,7 @@ impl Health {
                     }
                     Action::ServerRestart { server, .. } | Action::ServerResume { server } => {
                         stopped.remove(&server);
+ disturbance_count += 1;
                     }
                     Action::ServerJoin { .. } => join_count += 1,
                     Action::ServerCorrupt { server, .. } => {
@@ -65,13 +67,20 @@ impl Health {
                         partitioned_clients.extend(&partition.clients);
                         health.partitioned_clients[round].extend(&partition.clients);
                     }
-                    Action::NetworkHeal => (is_partitioned, partitioned_clients) = Default::default(),
+                    Action::NetworkDelay { ref servers, .. } => {
+delayed_count += servers.len();
+disturbance_count += servers.len();
+}
+Action::NetworkHeal => (is_partitioned, partitioned_clients, delayed_count) = Default::default(),
                     _ => {}
                 }
                 has_outage |= is_partitioned || is_outage(&stopped, &corrupt, join_count);
             }
             health.has_outage[round] = has_outage;
-            health.failure_counts.push(failure_count);
+            let faulty_count = failure_count + disturbance_count + corrupt.len();
+let live_count = size.saturating_add(join_count).saturating_sub(stopped.len()).max(1);
+let correct_share = 1.0 - (faulty_count as f64 / live_count as f64).min(1.0);
+health.fetch_loss_probabilities.push(1.0 - correct_share.powi(FETCH_ROLE_COUNT));
             if has_outage || failure_count > (size / 10).max(1) {
                 health.mark_unhealthy(round, RECOVERY_ROUNDS);
             }
@@ -99,9 +108,9 @@ impl Health {
         self.has_outage(round) || clients.is_some_and(|clients| clients.contains(&client))
     }
 
-    /// Returns the number of servers that are killed, stopped or paused in `rounds`.
-    pub fn count_failures(&self, rounds: RangeInclusive<u64>) -> usize {
-        rounds.filter_map(|round| self.failure_counts.get(round as usize)).sum()
+    /// Returns the probability that a fetch depends on a server that fails, returns, is delayed or is corrupt in `round`.
+    pub fn get_fetch_loss_probability(&self, round: u64) -> f64 {
+        self.fetch_loss_probabilities.get(round as usize).copied().unwrap_or(0.0)
     }
 
     /// Returns whether `round` is healthy, and `client` is online and reachable throughout.

@@ -44,7 +44,8 @@ pub enum Promise {
     Authenticity,
     /// A saved message is delivered within [`MAX_DELIVERY_ROUNDS`] healthy rounds.
     Latency,
-    /// An online recipient without a backlog reads a delivered message within [`MAX_READ_ROUNDS`] healthy rounds.
+    /// An online recipient reads a delivered message within [`MAX_READ_ROUNDS`] healthy rounds, and a backlog at the rate
+    /// of one cell per column in two rounds.
     ReadLatency,
     /// A round commits within [`MAX_RECOVERY_ROUNDS`] of a failure of up to 20% of the servers.
     Recovery,

@@ -1,55 +1,148 @@
-//! Checks that polls do not stall: an online recipient without a backlog reads what has been delivered.
+//! Checks that an online recipient reads what has been delivered, at the rate that the window schedule guarantees.
+//!
+//! `docs/promises.md` derives each term of the deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use qpost_protocol::parameters::CELL_TEXT_BYTES;
+use qpost_client::{MIN_WINDOW_ROWS, ORDINARY_PASSES, SWEEP_PERIOD_PASSES};
+use qpost_protocol::parameters::{CELL_TEXT_BYTES, COLUMN_COUNT, MAILBOX_ELEMENTS};
+use statrs::distribution::{Binomial, DiscreteCDF};
 
 use super::messages::{Conversations, Message};
 use super::{Health, MAX_READ_ROUNDS, Presence, Promise, Verdict};
 use crate::history::{Entry, History};
 use crate::workload::Action;
 
-/// The age up to which a message is checked. An older one may have left the recent window.
-const MAX_AGE_ROUNDS: u64 = 500;
-/// The rounds that a client loses with the reply of a gateway that fails. `MAX_READ_ROUNDS` includes one such loss.
-const RETRY_ROUNDS: u64 = 2;
-/// The further failures of servers that each extend the limit by `RETRY_ROUNDS`.
-const MAX_FURTHER_RETRIES: usize = 2;
-/// The fewest columns of a dropbox. As many cells for one recipient in one round can occupy every column of a row.
-const MIN_COLUMN_COUNT: usize = 16;
-/// The extension of the limit for such cells. Polls draw their columns independently whatever mail is waiting, so the last
-/// cell waits for a draw of its column. The 180 polls of 30 rounds miss 1 given column of 16 with probability 10^-5.
-const FULL_ROW_ROUNDS: u64 = 30;
+/// The probability with which a correct system exceeds each random term of a deadline.
+const TAIL_PROBABILITY: f64 = 1e-7;
+/// The answered fetches of a pass.
+const PASS_ROUNDS: u64 = 2;
+/// The fewest rows of an index page, up to 1,000 servers.
+const MIN_PAGE_ROWS: u64 = 94;
 
-/// Returns the last round in which a message that is readable in `start_round` may be read.
-fn find_deadline(health: &Health, start_round: u64) -> u64 {
-    let end_round = start_round + MAX_READ_ROUNDS;
-    let failure_count = health.count_failures(start_round.saturating_sub(RETRY_ROUNDS)..=end_round);
-    end_round + RETRY_ROUNDS * failure_count.saturating_sub(1).min(MAX_FURTHER_RETRIES) as u64
+/// Returns the least count that `trial_count` trials exceed with at most [`TAIL_PROBABILITY`].
+pub(super) fn compute_upper_quantile(trial_count: u64, probability: f64) -> u64 {
+    let distribution = Binomial::new(probability, trial_count).expect("probability is from 0 to 1");
+    let mean = (trial_count as f64 * probability) as u64;
+    (mean..trial_count).find(|&count| distribution.sf(count) <= TAIL_PROBABILITY).unwrap_or(trial_count)
 }
 
-/// Returns the cells of the `messages` that are queued and unread at the end of `round`, and of the duplicates that were
-/// resent in the `MAX_READ_ROUNDS` before. `resends` has each resent identifier with the round.
-fn count_backlog(messages: &[&Message], resends: &BTreeSet<(u64, u64)>, round: u64) -> usize {
-    let is_resent = |id| resends.range((id, round.saturating_sub(MAX_READ_ROUNDS))..=(id, round)).next().is_some();
-    let is_waiting = |message: &&&Message| {
-        message.queued <= round && (message.read.is_none_or(|read| read > round) || is_resent(message.id))
-    };
-    messages.iter().filter(is_waiting).map(|message| message.byte_count.div_ceil(CELL_TEXT_BYTES).max(1)).sum()
+fn count_cells(message: &Message) -> u64 {
+    message.byte_count.div_ceil(CELL_TEXT_BYTES).clamp(1, u16::MAX.into()) as u64
 }
 
-/// Returns the rounds that delivered at least `MIN_COLUMN_COUNT` of one recipient's `messages`.
-fn find_full_row_rounds(messages: &[&Message]) -> BTreeSet<u64> {
-    let mut message_counts: BTreeMap<u64, usize> = BTreeMap::new();
-    for round in messages.iter().filter_map(|message| message.delivered) {
-        *message_counts.entry(round).or_default() += 1;
+/// Everything that takes polls of one client.
+#[derive(Default)]
+struct Inbox<'a> {
+    messages: Vec<&'a Message<'a>>,
+    /// The round of each resend of one of `messages`, with the duplicate cells that it can cause.
+    resends: Vec<(u64, u64)>,
+    /// By round: the peers whose receipts the client read.
+    receipt_counts: BTreeMap<u64, u64>,
+    /// By round: the client's fetches, which is one for each of its mailboxes.
+    fetch_counts: BTreeMap<u64, u64>,
+}
+
+struct Deadlines<'a> {
+    health: &'a Health,
+    presence: &'a Presence,
+    inboxes: BTreeMap<usize, Inbox<'a>>,
+    /// By round: the cells that all clients sent.
+    cell_counts: BTreeMap<u64, u64>,
+}
+
+impl<'a> Deadlines<'a> {
+    fn new(history: &History, conversations: &'a Conversations, health: &'a Health, presence: &'a Presence) -> Self {
+        let mut deadlines = Self { health, presence, inboxes: BTreeMap::new(), cell_counts: BTreeMap::new() };
+        let mut recipients = BTreeMap::new();
+        for (&(_, to), messages) in conversations {
+            deadlines.inboxes.entry(to).or_default().messages.extend(messages);
+            recipients.extend(messages.iter().map(|message| (message.id, (to, count_cells(message)))));
+        }
+        for entry in &history.entries {
+            match *entry {
+                Entry::Resend { round, id } => {
+                    let Some(&(to, cell_count)) = recipients.get(&id) else { continue };
+                    deadlines.inboxes.entry(to).or_default().resends.push((round, cell_count));
+                }
+                Entry::Traffic { round, client, receipts_read, .. } => {
+                    *deadlines.cell_counts.entry(round).or_default() += 1;
+                    let Some(inbox) = deadlines.inboxes.get_mut(&client) else { continue };
+                    *inbox.fetch_counts.entry(round).or_default() += 1;
+                    inbox.receipt_counts.insert(round, receipts_read.into());
+                }
+                _ => {}
+            }
+        }
+        deadlines
     }
-    message_counts.into_iter().filter(|&(_, count)| count >= MIN_COLUMN_COUNT).map(|(round, _)| round).collect()
+
+    fn count_fetch_rounds(&self, client: usize, rounds: std::ops::Range<u64>) -> u64 {
+        rounds.filter(|&round| self.health.can_fetch(self.presence, client, round)).count() as u64
+    }
+
+    /// Returns an upper bound of the rows that `rounds` published. The shuffle's grid has empty slots.
+    fn count_rows(&self, rounds: RangeInclusive<u64>) -> u64 {
+        let slot_counts = self.cell_counts.range(rounds).map(|(_, &count)| count + 4 * count.isqrt());
+        slot_counts.map(|count| count.div_ceil(COLUMN_COUNT as u64)).sum()
+    }
+
+    /// Returns the most fetches that injected faults in `rounds` cost one client.
+    fn count_lost_fetches(&self, rounds: RangeInclusive<u64>) -> u64 {
+        let probabilities = rounds.map(|round| self.health.get_fetch_loss_probability(round));
+        let (count, sum) = probabilities.filter(|&value| value > 0.0).fold((0, 0.0), |(count, sum), value| (count + 1, sum + value));
+        compute_upper_quantile(count, (sum / count.max(1) as f64).min(1.0))
+    }
+
+    /// Returns the last round in which `client`, fetching from `start` on, may read a message that needs the cells that
+    /// were delivered through `delivered`. The result is at most `read`, the round in which it did.
+    fn find_deadline(&self, client: usize, delivered: u64, start: u64, read: u64) -> u64 {
+        let inbox = &self.inboxes[&client];
+        let is_unread = |message: &&Message| message.read.is_none_or(|round| round > start);
+        let unread = Vec::from_iter(inbox.messages.iter().copied().filter(is_unread));
+        let count_cells_through = |round: u64| -> u64 {
+            let queued = unread.iter().filter(|message| message.queued <= round);
+            queued.map(|message| count_cells(message) - u64::from(message.delivered.is_none_or(|last| last > round))).sum()
+        };
+        let oldest_round = unread.iter().filter_map(|message| message.delivered).fold(start, u64::min).saturating_sub(1);
+        // After an overflow, later cells precede the index pages.
+        let is_overflowed = count_cells_through(start) >= MAILBOX_ELEMENTS as u64;
+        let page_count = if is_overflowed { self.count_rows(oldest_round..=start) / MIN_PAGE_ROWS + 2 } else { 0 };
+        let owed_rounds = PASS_ROUNDS * ORDINARY_PASSES;
+        let duplicates = inbox.resends.iter().filter(|&&(round, _)| {
+            round <= delivered && (round >= oldest_round || self.count_fetch_rounds(client, round..start) < owed_rounds)
+        });
+        let other_cell_count = count_cells_through(if is_overflowed { read } else { delivered }).saturating_sub(1)
+            + duplicates.map(|(_, cell_count)| cell_count).sum::<u64>()
+            + inbox.receipt_counts.range(start + 1..=read).map(|(_, count)| count).sum::<u64>();
+
+        let mailbox_count = inbox.fetch_counts.get(&start).copied().unwrap_or(1);
+        let earlier_pass_count = compute_upper_quantile(other_cell_count, 1.0 / COLUMN_COUNT as f64) / mailbox_count;
+        let lossless_deadline = start + MAX_READ_ROUNDS + PASS_ROUNDS * (earlier_pass_count + page_count);
+        // `MAX_READ_ROUNDS` includes one lost fetch.
+        let is_sufficient = |end: &u64| end - lossless_deadline + 1 >= self.count_lost_fetches(start.saturating_sub(1)..=*end);
+        let deadline = (lossless_deadline..read).find(is_sufficient).unwrap_or(read);
+        if self.count_rows(oldest_round..=deadline) <= MIN_WINDOW_ROWS {
+            return deadline;
+        }
+        let window_end = start + owed_rounds.saturating_sub(self.count_fetch_rounds(client, oldest_round..start));
+        read.min(deadline + deadline.saturating_sub(window_end).next_multiple_of(PASS_ROUNDS) * (SWEEP_PERIOD_PASSES - 1))
+    }
+
+    /// Returns the deadline that `client` missed although it could fetch in every round up to it, if there is one. A fault
+    /// or an absence restarts the limit.
+    fn find_missed_deadline(&self, client: usize, delivered: u64, read: u64) -> Option<u64> {
+        let can_fetch = |round| self.health.can_fetch(self.presence, client, round);
+        let starts = delivered..read.saturating_sub(MAX_READ_ROUNDS);
+        starts.filter(|&start| can_fetch(start) && (start == delivered || !can_fetch(start - 1))).find_map(|start| {
+            let deadline = self.find_deadline(client, delivered, start, read);
+            (deadline < read && (start..=deadline).all(can_fetch)).then_some(deadline)
+        })
+    }
 }
 
-/// Reports each message that stayed unread from a round in which it was readable through its deadline,
-/// although its recipient could fetch in all of them. It is readable if it is delivered and within retention, its
-/// predecessor is read, and one fetch covers its recipient's backlog. A pair with a restored client needs resends.
+/// Reports each message that was read after its deadline. A pair with a restored client needs resends, and is skipped.
 pub(super) fn check_read_latency(
     history: &History,
     conversations: &Conversations,
@@ -59,39 +152,28 @@ pub(super) fn check_read_latency(
 ) {
     let restores = history.iter_events().filter(|event| matches!(event.action, Action::ClientRestore { .. }));
     let restored: BTreeSet<usize> = restores.filter_map(|event| event.action.get_client()).collect();
-    let mut inboxes: BTreeMap<usize, Vec<&Message>> = BTreeMap::new();
-    conversations.iter().for_each(|(&(_, to), messages)| inboxes.entry(to).or_default().extend(messages));
-    let full_row_rounds = BTreeMap::from_iter(inboxes.iter().map(|(&to, inbox)| (to, find_full_row_rounds(inbox))));
-    let resends = BTreeSet::from_iter(history.entries.iter().filter_map(|entry| match *entry {
-        Entry::Resend { round, id } => Some((id, round)),
-        _ => None,
-    }));
-    let mut backlogs = BTreeMap::new();
-    let max_age = history.header.retention_rounds.unwrap_or(u64::MAX).min(MAX_AGE_ROUNDS);
-
+    let deadlines = Deadlines::new(history, conversations, health, presence);
+    let retention_rounds = history.header.retention_rounds.unwrap_or(u64::MAX);
     let pairs = conversations.iter().filter(|((from, to), _)| !restored.contains(from) && !restored.contains(to));
     for (&(_, to), messages) in pairs {
-        let mut predecessor_read = 0;
+        // The round from which the message and all of its predecessors are retrievable.
+        let mut delivered = 0;
         for message in messages {
             // `no_loss` judges a message that is never read.
             let Some(read) = message.read else { break };
-            let delivered = message.delivered.unwrap_or(read);
-            let end_round = read.min(message.queued.saturating_add(max_age));
-            let extension_rounds = if full_row_rounds[&to].contains(&delivered) { FULL_ROW_ROUNDS } else { 0 };
-            let is_stalled_from = |start| {
-                let deadline = find_deadline(health, start) + extension_rounds;
-                deadline < end_round
-                    && (start..=deadline).all(|round| health.can_fetch(presence, to, round))
-                    && *backlogs.entry((to, start)).or_insert_with(|| count_backlog(&inboxes[&to], &resends, start))
-                        <= history.header.fetch_cells
-            };
-            if (delivered.max(predecessor_read)..end_round).any(is_stalled_from) {
-                let id = message.id;
-                let detail =
-                    format!("message {id} to client {to} was delivered in round {delivered} and read in round {read}");
+            delivered = delivered.max(message.delivered.unwrap_or(read));
+            let expiry_round = message.queued.saturating_add(retention_rounds);
+            if let Some(deadline) = deadlines.find_missed_deadline(to, delivered, read.min(expiry_round)) {
+                let detail = format!(
+                    "message {} to client {to} was retrievable in round {delivered}, due in round {deadline} and read in round {read}",
+                    message.id
+                );
                 verdict.add_violation(Promise::ReadLatency, detail);
             }
-            predecessor_read = read;
+            if read > expiry_round {
+                // Its successors have waited for a resend.
+                delivered = read;
+            }
         }
     }
 }

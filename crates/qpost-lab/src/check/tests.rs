@@ -28,7 +28,7 @@ fn build_round(round: u64) -> impl Iterator<Item = Entry> {
 }
 
 fn build_traffic(round: u64, client: usize, cells_sent: usize, polls_sent: usize) -> Entry {
-    Entry::Traffic { round, client, cells_sent, polls_sent, bytes_sent: 1, bytes_received: 1 }
+    Entry::Traffic { round, client, cells_sent, polls_sent, bytes_sent: 1, bytes_received: 1, receipts_read: 0 }
 }
 
 fn replace_entry(history: &mut History, old: Entry, new: Option<Entry>) {
@@ -272,12 +272,15 @@ fn restores_at_both_ends_excuse_only_a_delivered_message_whose_loss_is_reported(
 }
 
 #[test]
-fn read_over_four_rounds_after_delivery_is_late_unless_the_recipient_is_absent_or_has_a_backlog() {
+fn read_over_four_rounds_after_delivery_is_late_unless_an_absence_or_earlier_cells_of_its_column_explain_it() {
     for (message_count, read_round, absence, expected) in [
         (1, 6, None, vec![]),
         (1, 7, None, vec![Promise::ReadLatency]),
-        (6, 7, None, vec![Promise::ReadLatency]),
-        (7, 7, None, vec![]),
+        (2, 8, None, vec![]),
+        (2, 9, None, vec![Promise::ReadLatency]),
+        (7, 18, None, vec![]),
+        (7, 19, None, vec![Promise::ReadLatency]),
+        (7, 400, None, vec![Promise::ReadLatency]),
         (1, 9, Some(4.2..4.8), vec![]),
         (1, 10, Some(4.2..4.8), vec![Promise::ReadLatency]),
     ] {
@@ -291,46 +294,50 @@ fn read_over_four_rounds_after_delivery_is_late_unless_the_recipient_is_absent_o
     }
 }
 
+#[track_caller]
+fn assert_read_deadline(mut history: History, last_timely_round: u64) {
+    for (read_round, expected) in [(last_timely_round, vec![]), (last_timely_round + 1, vec![Promise::ReadLatency])] {
+        move_reads(&mut history, read_round);
+        assert_eq!(list_broken_promises(&history), expected, "read_round is {read_round}");
+    }
+}
+
+/// The table of `docs/promises.md`.
 #[test]
-fn second_and_third_server_failure_each_allow_two_more_rounds_for_a_read() {
-    for (failure_count, last_timely_round) in [(1, 6), (2, 8), (3, 10), (4, 10)] {
+fn backlog_must_be_read_at_the_minimum_rate() {
+    for (cell_count, max_rounds) in [(1, 4), (6, 14), (30, 30), (100, 56), (500, 158), (5000, 1052)] {
+        assert_read_deadline(build_history(&vec!["a"; cell_count], &vec!["a"; cell_count]), 2 + max_rounds);
+    }
+}
+
+#[test]
+fn backlog_of_one_sender_that_is_read_at_one_message_per_round_is_late() {
+    let mut history = build_history(&["a"; 100], &[]);
+    history.entries.extend((3..103).map(|round| Entry::Read { round, from: 0, to: 1, sha256: "a".into() }));
+    assert_eq!(list_broken_promises(&history), [Promise::ReadLatency]);
+}
+
+#[test]
+fn each_round_with_a_server_failure_after_the_first_allows_one_more_round_for_a_read() {
+    for (failure_count, last_timely_round) in [(1, 6), (2, 7), (3, 8), (4, 9)] {
         let mut history = build_history(&["a"], &["a"]);
         (0..failure_count)
             .for_each(|server| add_events(&mut history, 2.0 + server as f64, kill_servers(server..server + 1)));
-        for (read_round, expected) in [(last_timely_round, vec![]), (last_timely_round + 1, vec![Promise::ReadLatency])]
-        {
-            move_reads(&mut history, read_round);
-            assert_eq!(list_broken_promises(&history), expected, "{failure_count} failures");
-        }
+        assert_read_deadline(history, last_timely_round);
     }
 }
 
 #[test]
-fn sixteen_deliveries_to_one_recipient_in_one_round_allow_thirty_more_rounds_for_their_reads() {
-    // All messages but the last are delivered in round 2 and read in round 3.
-    for (message_count, last_delivery_round, last_timely_round) in [(15, 2, 7), (16, 2, 37), (16, 3, 7), (17, 3, 7)] {
-        for (round, expected) in [(last_timely_round, vec![]), (last_timely_round + 1, vec![Promise::ReadLatency])] {
-            let mut history = build_history(&vec!["a"; message_count], &vec!["a"; message_count - 1]);
-            history.entries.extend((20..40).flat_map(build_round));
-            let id = message_count as u64 - 1;
-            let delivery = Entry::Delivered { round: last_delivery_round, id };
-            replace_entry(&mut history, Entry::Delivered { round: 2, id }, Some(delivery));
-            history.entries.push(Entry::Read { round, from: 0, to: 1, sha256: "a".into() });
-            let case = format!("message {id} is delivered in round {last_delivery_round} and read in round {round}");
-            assert_eq!(list_broken_promises(&history), expected, "{case}");
-        }
-    }
-}
-
-#[test]
-fn recent_duplicates_count_as_backlog() {
-    for (duplicate_count, read_round, expected) in
-        [(6, 12, vec![]), (6, 13, vec![Promise::ReadLatency]), (5, 12, vec![Promise::ReadLatency])]
-    {
-        let mut history = build_history(&["a"; 7], &["a"; 6]);
-        history.entries.extend((0..duplicate_count).map(|id| Entry::Resend { round: 3, id }));
-        history.entries.push(Entry::Read { round: read_round, from: 0, to: 1, sha256: "a".into() });
-        assert_eq!(list_broken_promises(&history), expected, "{duplicate_count} duplicates, round {read_round}");
+fn duplicate_or_receipt_allows_one_more_pass() {
+    let mut history = build_history(&["a"], &["a"]);
+    history.entries.push(Entry::Resend { round: 1, id: 0 });
+    assert_read_deadline(history, 8);
+    for (round, last_timely_round) in [(2, 6), (3, 8)] {
+        let (mut history, mut traffic) = (build_history(&["a"], &["a"]), build_traffic(round, 1, 1, 6));
+        let Entry::Traffic { receipts_read, .. } = &mut traffic else { unreachable!() };
+        *receipts_read = 1;
+        replace_entry(&mut history, build_traffic(round, 1, 1, 6), Some(traffic));
+        assert_read_deadline(history, last_timely_round);
     }
 }
 

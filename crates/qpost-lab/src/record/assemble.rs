@@ -18,6 +18,23 @@ fn find_submissions<'a>(reports: &[(u64, &'a Commit)]) -> &'a SubmissionSet {
     &commit.delivered
 }
 
+/// Sets `receipts_read` in each traffic entry of `entries`, which are in time order.
+fn count_receipts(entries: &mut [(u64, Entry)]) {
+    let (mut pairs, mut receipts) = (BTreeMap::new(), BTreeSet::new());
+    for (_, entry) in entries.iter() {
+        match *entry {
+            Entry::Queued { id, from, to, .. } => _ = pairs.insert(id, (from, to)),
+            Entry::Confirmed { round, id } => receipts.extend(pairs.get(&id).map(|&(from, to)| (round, from, to))),
+            _ => {}
+        }
+    }
+    for (_, entry) in entries {
+        if let &mut Entry::Traffic { round, client, ref mut receipts_read, .. } = entry {
+            *receipts_read = receipts.range((round, client, 0)..=(round, client, usize::MAX)).count() as u16;
+        }
+    }
+}
+
 impl Record {
     /// Derives the history. Entries are ordered by the Unix time of their observation.
     pub fn assemble_history(&self) -> History {
@@ -32,6 +49,7 @@ impl Record {
             Entry::Applied(event) => Some(event.clone()),
             _ => None,
         }));
+        count_receipts(&mut entries);
         let presence = Presence::from_events(events.iter());
         let has_restore = events.iter().any(|event| matches!(event.action, Action::ClientRestore { .. }));
         entries.retain(|(_, entry)| match *entry {
@@ -79,6 +97,7 @@ impl Record {
                 polls_sent,
                 bytes_sent: bytes.sent,
                 bytes_received: bytes.received,
+receipts_read: 0,
             },
             _ => return None,
         })
