@@ -9,8 +9,9 @@ use crate::directory::Directory;
 use crate::error::Result;
 use crate::identity::Identity;
 use crate::passphrase::Passphrase;
+use crate::polling::ReadingProfile;
 use crate::session::{Worker, run_session};
-use crate::store::{COUNTERS, MAILBOX, ROUND_MILLIS, SINGLE_KEY, Store, USAGE};
+use crate::store::{COUNTERS, FORECAST, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE};
 use crate::usage::UsageMeter;
 use crate::{ClientStatus, NetworkStatus, Observer};
 
@@ -46,7 +47,13 @@ impl Context {
     }
 
     fn get_status(&self) -> Result<ClientStatus> {
-        let mailbox = self.store.read(|records| records.get_single(MAILBOX))?;
+        let (backlog, reading_profile, forecast) = self.store.read(|records| {
+            Ok((
+                records.load_backlog_for_status()?,
+                records.get_single(READING_PROFILE)?,
+                records.get(FORECAST, SINGLE_KEY)?,
+            ))
+        })?;
         let directory = self.open_directory()?;
         let (counters, queue) =
             self.store.read(|records| Ok((records.get_single(COUNTERS)?, records.measure_queue(&directory)?)))?;
@@ -67,10 +74,12 @@ impl Context {
             is_revoked: directory.get_revoked().contains(self.identity.get_id())
                 || problem.is_some_and(crate::advice::states_revocation),
             data_usage: usage.compute_usage(self.environment.clock.get_unix_millis()),
-            pending_poll_count: mailbox.get_pending_count(),
-            expired_cell_count: mailbox.count_expired_cells(),
+            pending_poll_count: backlog.count_waiting_cells(u64::MAX),
+            reading_profile,
+            forecast,
+            expired_cell_count: backlog.count_expired_cells(),
             undecryptable_cell_count: counters.undecryptable_count,
-            mailbox: mailbox.get_health(),
+            mailbox: backlog.get_health(),
             directory_length: self.open_directory()?.get_length(),
             network,
         })
@@ -112,6 +121,12 @@ impl Client {
     /// Returns a backup for [`crate::restore_backup`], which the client's passphrase protects, if it has one.
     pub async fn create_backup(&self) -> Result<Vec<u8>> {
         self.context.run_blocking(crate::backup::create_backup).await
+    }
+
+    /// Sets the profile of all later fetches. Servers see it, and [`ReadingProfile::DISCLOSURE`] says what that reveals.
+    pub async fn set_reading_profile(&self, profile: ReadingProfile) -> Result<()> {
+        let store_profile = move |records: &mut Transaction| records.insert(READING_PROFILE, SINGLE_KEY, &profile);
+        self.context.run_blocking(move |context| context.store.update(store_profile)).await
     }
 
     /// Returns the client's state.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
+use crate::ReadingProfile;
+
 /// The progress of a sent message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -168,6 +170,17 @@ pub enum MailboxHealth {
     Corrupt,
 }
 
+/// The prospects of the waiting cells, as of the client's latest round.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadingForecast {
+    /// The time for which the network currently keeps a cell.
+    pub retention_seconds: u64,
+    /// An estimate of the time at which the oldest waiting cell expires, if one waits.
+    pub expiry_unix_millis: Option<u64>,
+    /// The waiting cells that the standard profile reads only in its rare sweeps of all rows.
+    pub old_cell_count: u64,
+}
+
 /// The state of the round loop.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NetworkStatus {
@@ -221,8 +234,12 @@ pub struct ClientStatus {
     pub is_revoked: bool,
     /// The data that the client has used.
     pub data_usage: DataUsage,
-    /// The cells that the mailbox named and that are not fetched yet.
-    pub pending_poll_count: usize,
+    /// The cells that are in the mailbox, within retention and not fetched yet.
+    pub pending_poll_count: u64,
+    /// The user's choice of windows.
+    pub reading_profile: ReadingProfile,
+    /// `None` until the client has taken part in a round.
+    pub forecast: Option<ReadingForecast>,
     /// The cells that left retention before they were fetched. Their senders resend them, unless they were restored.
     pub expired_cell_count: u64,
     /// The authentic cells whose key this client lacked, after a restore at either end. The same applies to them.

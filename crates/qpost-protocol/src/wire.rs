@@ -192,6 +192,8 @@ pub struct PublicStatus {
     pub first_row: u64,
     /// The number of committed dropbox rows since genesis.
     pub row_count: u64,
+    /// The rounds for which the dropbox currently keeps a row. The storage budget can shorten the signed period.
+    pub retention_rounds: u64,
     /// The number of admissions in the directory.
     pub directory_length: u32,
     /// The number of revoked clients.

@@ -29,7 +29,7 @@ pub struct Horizon {
     pub retention_rounds: u64,
     /// The lowest dropbox row in which a cell for this client is still to be polled.
     pub lowest_pending_row: Option<u64>,
-    /// The same, without the cells that wait for an index search or for a dummy poll of their column.
+    /// The same, without the cells that wait for an index search or did not decrypt.
     pub lowest_scheduled_row: Option<u64>,
 }
 
@@ -80,6 +80,11 @@ pub struct Incoming {
 }
 
 impl Incoming {
+    /// Renumbers the dropbox rows that the conversation refers to.
+    pub fn convert_rows(&mut self, convert_row: impl Fn(u64) -> u64) {
+        self.floor.row = convert_row(self.floor.row);
+    }
+
     /// Returns whether a message waits for a fragment or a predecessor.
     pub fn is_blocked(&self) -> bool {
         !self.buffered.is_empty()

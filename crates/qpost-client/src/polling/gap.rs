@@ -1,141 +1,119 @@
-//! The search of index pages for the cells of rows that the mailbox could not name.
-//!
-//! Pages are read only in place of dummy polls, so the search does not show on the wire. The cells
-//! that it finds are withheld until it ends: they lie in the columns that it has read, and polling
-//! them earlier would repeat those columns.
+//! The search of index pages for the cells that an overflowed mailbox could not name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_field::{Elements, Fp};
-use qpost_protocol::index::{IndexEntry, compute_fingerprint, get_page, get_page_rows, read_entries};
+use qpost_protocol::ClientId;
+use qpost_protocol::index::{IndexEntry, compute_fingerprint};
 use qpost_protocol::mailbox::reconcile_positions;
+use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::position::Position;
 use serde::{Deserialize, Serialize};
 
-use super::{CellAddress, MAX_PENDING_CELLS};
+use super::backlog::MAX_PENDING_CELLS;
 
-/// The expected number of cells in unread columns at which the power sums are decoded. It is over 6
-/// standard deviations below their capacity, so the time of success does not depend on the cells' columns.
-const MAX_EXPECTED_MISSING_CELLS: usize = 384;
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Reading {
-    Missing,
-    /// The fingerprint of the entries. A server may have altered them.
-    Unconfirmed(u32),
-    /// Two polls returned the same entries.
-    Confirmed,
+/// Consecutive rows of one column whose entries are not confirmed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Segment {
+    start_row: u64,
+    poll_count: u32,
+    /// The fingerprint of the latest reading. A server may have altered it, so only an equal one confirms it.
+    fingerprint: Option<u32>,
 }
 
-/// A range of rows in which the client's cells are unknown.
+/// A range of rows in which the cells of one mailbox are unknown.
 #[derive(Serialize, Deserialize)]
 pub struct Gap {
-    rows: Range<u64>,
-    /// The power sums of the client's cells in `rows`, if they are known.
+    pub mailbox: ClientId,
+    pub end_row: u64,
+    /// The power sums of the mailbox's cells in the rows, if they are known.
     sums: Option<Elements>,
-    /// The cells that have a tag of this client.
-    candidates: BTreeSet<CellAddress>,
-    /// By page, then column.
-    readings: BTreeMap<u64, Vec<Reading>>,
+    /// The cells that have a tag of the mailbox.
+    candidates: BTreeSet<Position>,
+    /// By column, then by end row.
+    segments: [BTreeMap<u64, Segment>; COLUMN_COUNT],
 }
 
 impl Gap {
-    pub fn new(rows: Range<u64>, sums: Option<Vec<Fp>>) -> Self {
-        Self { rows, sums: sums.map(Into::into), candidates: BTreeSet::new(), readings: BTreeMap::new() }
+    pub fn new(mailbox: ClientId, rows: Range<u64>, sums: Option<Elements>) -> Self {
+        let segment = Segment { start_row: rows.start, poll_count: 0, fingerprint: None };
+        let segments = std::array::from_fn(|_| (!rows.is_empty()).then_some((rows.end, segment)).into_iter().collect());
+        Self { mailbox, end_row: rows.end, sums, candidates: BTreeSet::new(), segments }
     }
 
-    pub fn get_end_row(&self) -> u64 {
-        self.rows.end
+    fn iter_segments(&self, column: usize, rows: Range<u64>) -> impl Iterator<Item = (u64, Segment)> {
+        let segments =
+            self.segments[column].range(rows.start.saturating_add(1)..).map(|(&end, &segment)| (end, segment));
+        segments.take_while(move |(_, segment)| segment.start_row.max(rows.start) < rows.end)
     }
 
-    /// Returns the rows from `first_row` on.
-    pub fn get_live_rows(&self, first_row: u64) -> Range<u64> {
-        self.rows.start.max(first_row)..self.rows.end
+    /// Returns the lowest row from `first_row` on that may hold an unknown cell.
+    pub fn find_lowest_row(&self, first_row: u64) -> Option<u64> {
+        let segments = (0..COLUMN_COUNT).filter_map(|column| self.iter_segments(column, first_row..u64::MAX).next());
+        segments.map(|(_, segment)| segment.start_row.max(first_row)).min()
     }
 
-    /// Iterates over the pages that list rows from `first_row` on, with the lowest such row of each.
-    fn iter_pages(&self, first_row: u64) -> impl Iterator<Item = (u64, u64)> {
-        let rows = self.get_live_rows(first_row);
-        let pages = if rows.is_empty() { 0..0 } else { get_page(rows.start)..get_page(rows.end - 1) + 1 };
-        pages.map(move |page| (page, get_page_rows(page).start.max(rows.start)))
+    /// Returns the cells that the search has not found. Without power sums it is 1.
+    pub fn count_unknown_cells(&self) -> u64 {
+        let cell_count = self.sums.as_ref().and_then(|sums| sums.first()).map_or(0, |count| u64::from(count.value()));
+        cell_count.saturating_sub(self.candidates.len() as u64).max(1)
     }
 
-    fn get_reading(&self, page: u64, column: usize) -> Reading {
-        self.readings.get(&page).and_then(|readings| readings.get(column)).copied().unwrap_or(Reading::Missing)
+    /// Iterates over the unconfirmed parts of `rows` in `column`, each with the number of its polls.
+    pub fn iter_open_rows(&self, column: usize, rows: Range<u64>) -> impl Iterator<Item = (u32, Range<u64>)> {
+        let segments = self.iter_segments(column, rows.clone());
+        segments.map(move |(end, segment)| (segment.poll_count, segment.start_row.max(rows.start)..end.min(rows.end)))
     }
 
-    /// Returns the next page to read in `column` among those that start in `window_rows`, and whether
-    /// it has been read before.
-    pub fn find_page(&self, column: usize, window_rows: &Range<u64>, first_row: u64) -> Option<(bool, u64)> {
-        let pages = self.iter_pages(first_row).filter(|(_, start_row)| window_rows.contains(start_row));
-        let readings = pages.map(|(page, _)| (self.get_reading(page, column), page));
-        let open_readings = readings.filter(|&(reading, _)| reading != Reading::Confirmed);
-        open_readings.map(|(reading, page)| (reading != Reading::Missing, page)).min()
-    }
-
-    /// Records the `body` of a page. `find_rows` returns the rows of the entries with a tag of this client.
+    /// Records the `entries` that a poll for the page of `page_rows` in `column` returned, and returns the cells that
+    /// this identifies. `find_rows` returns the rows of the entries that have a tag of the mailbox.
     pub fn record_page(
         &mut self,
-        (page, column): (u64, usize),
-        body: &[Fp],
-        column_count: usize,
-        find_rows: impl FnOnce(&[IndexEntry]) -> Vec<u64>,
-    ) {
-        let page_rows = get_page_rows(page);
-        let rows = page_rows.start.max(self.rows.start)..page_rows.end.min(self.rows.end);
-        let entries = read_entries(body, rows.clone());
-        // The poll may have been answered before the last rows were stored.
-        if entries.last().is_none_or(|entry| entry.row + 1 != rows.end) {
-            return;
+        column: usize,
+        page_rows: Range<u64>,
+        entries: &[IndexEntry],
+        mut find_rows: impl FnMut(&[IndexEntry]) -> Vec<u64>,
+    ) -> Vec<Position> {
+        let mut cells = Vec::new();
+        for (end_row, segment) in Vec::from_iter(self.iter_segments(column, page_rows.clone())) {
+            let rows = segment.start_row.max(page_rows.start)..end_row.min(page_rows.end);
+            let entries = Vec::from_iter(entries.iter().copied().filter(|entry| rows.contains(&entry.row)));
+            // Servers can cause an empty reply at will, so two of them confirm nothing.
+            let fingerprint = (!entries.is_empty()).then(|| compute_fingerprint(&entries));
+            let segments = &mut self.segments[column];
+            segments.remove(&end_row);
+            for rest in [segment.start_row..rows.start, rows.end..end_row].into_iter().filter(|rest| !rest.is_empty()) {
+                segments.insert(rest.end, Segment { start_row: rest.start, fingerprint: None, ..segment });
+            }
+            if fingerprint.is_none() || fingerprint != segment.fingerprint {
+                let poll_count = segment.poll_count.saturating_add(1);
+                segments.insert(rows.end, Segment { start_row: rows.start, poll_count, fingerprint });
+                cells.extend(find_rows(&entries).into_iter().map(|row| Position { row, column }));
+            }
         }
-        let readings = self.readings.entry(page).or_insert_with(|| vec![Reading::Missing; column_count]);
-        let Some(reading) = readings.get_mut(column).filter(|reading| **reading != Reading::Confirmed) else { return };
-        let new_reading = Reading::Unconfirmed(compute_fingerprint(&entries));
-        if *reading == new_reading {
-            *reading = Reading::Confirmed;
-            return;
+        cells.retain(|&cell| self.candidates.len() < MAX_PENDING_CELLS && self.candidates.insert(cell));
+        if !cells.is_empty()
+            && let Some(all_cells) = self.decode_cells()
+        {
+            cells.extend(all_cells.into_iter().filter(|cell| !self.candidates.contains(cell)));
+            self.segments = Default::default();
         }
-        *reading = new_reading;
-        let free_count = MAX_PENDING_CELLS.saturating_sub(self.candidates.len());
-        self.candidates.extend(find_rows(&entries).into_iter().take(free_count).map(|row| (row, column)));
+        cells
     }
 
-    /// Ends the search if it can, and returns the cells. What remains of the gap is at most the rows
-    /// before `first_row`, in case the claim that they have expired is withdrawn.
-    pub fn take_cells(&mut self, first_row: u64, column_count: usize) -> Option<Vec<CellAddress>> {
-        if let Some(cells) = self.decode_cells(first_row, column_count) {
-            *self = Self::new(0..0, None);
-            return Some(cells);
-        }
-        // Cells without a valid tag, or in expired rows, keep the sums from decoding.
-        let is_confirmed = |page| (0..column_count).all(|column| self.get_reading(page, column) == Reading::Confirmed);
-        if self.get_live_rows(first_row).is_empty() || !self.iter_pages(first_row).all(|(page, _)| is_confirmed(page)) {
-            return None;
-        }
-        let cells = self.candidates.split_off(&(first_row, 0));
-        *self = Self::new(if self.rows.start < first_row { self.rows.start..first_row } else { 0..0 }, None);
-        Some(cells.into_iter().collect())
-    }
-
-    fn decode_cells(&self, first_row: u64, column_count: usize) -> Option<Vec<CellAddress>> {
+    /// Returns all cells of the gap, once the candidates differ from them by less than a mailbox holds.
+    fn decode_cells(&self) -> Option<Vec<Position>> {
         let sums = self.sums.as_ref()?;
-        let count_unread =
-            |page| (0..column_count).filter(|&column| self.get_reading(page, column) == Reading::Missing).count();
-        let unread_count = self.iter_pages(first_row).map(|(page, _)| count_unread(page)).max()?;
-        let cell_count = sums.first()?.value() as usize;
-        let is_due = cell_count.saturating_mul(unread_count) <= MAX_EXPECTED_MISSING_CELLS * column_count;
-        if !is_due || cell_count.abs_diff(self.candidates.len()) >= sums.len() {
+        if (sums.first()?.value() as usize).abs_diff(self.candidates.len()) >= sums.len() {
             return None;
         }
-        let to_element = |&(row, column): &CellAddress| Position { row, column }.to_element(column_count);
-        let candidates: Vec<Fp> = self.candidates.iter().map(to_element).collect();
-        locate_cells(&reconcile_positions(sums, &candidates)?, column_count, self.rows.end)
+        let candidates = Vec::from_iter(self.candidates.iter().map(|position| position.to_element()));
+        locate_cells(&reconcile_positions(sums, &candidates)?, self.end_row)
     }
 }
 
 /// Returns the cells that position `elements` represent in a dropbox of `row_count` rows.
-pub fn locate_cells(elements: &[Fp], column_count: usize, row_count: u64) -> Option<Vec<CellAddress>> {
-    let positions = elements.iter().map(|&element| Position::from_element(element, column_count, row_count));
-    positions.map(|position| position.map(|Position { row, column }| (row, column))).collect()
+pub fn locate_cells(elements: &[Fp], row_count: u64) -> Option<Vec<Position>> {
+    elements.iter().map(|&element| Position::from_element(element, row_count)).collect()
 }

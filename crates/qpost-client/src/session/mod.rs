@@ -4,9 +4,10 @@
 //! public state alone. `worker` builds each round's requests ahead of their public time, and
 //! processes the replies, so that no socket ever waits for work that depends on mail.
 
+mod gateway;
 mod link;
 mod prepared_rounds;
-mod replies;
+mod reader;
 mod rounds;
 mod survey;
 mod sync;
@@ -31,7 +32,6 @@ pub use worker::{WireState, Worker};
 
 use crate::client::Context;
 use crate::error::{ClientError, Result};
-use crate::store::WIRE_STATE;
 use worker::Job;
 
 /// The public state that the tasks of one call of [`run_session`] share.
@@ -106,7 +106,7 @@ impl Drop for RunningGuard<'_> {
 pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -> Result<()> {
     let _guard = RunningGuard::acquire(context)?;
     let local_start_millis = context.environment.clock.get_unix_millis();
-    let state = context.run_blocking(|context| context.store.read(|records| records.get_single(WIRE_STATE))).await?;
+    let state = context.run_blocking(|context| context.store.read(|records| records.load_wire_state())).await?;
     let start_unix_millis = local_start_millis.saturating_add_signed(state.clock_offset_millis);
     let session = Arc::new(Session {
         context: context.clone(),

@@ -9,16 +9,17 @@ use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::COMMITTEE_CHOICES;
 use qpost_protocol::parameters::{FETCH_CELLS, SEND_CELLS};
 use qpost_protocol::wire::{PublicStatus, Request, Response};
-use qpost_protocol::{ClientId, Round, ServerId};
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Session;
+use super::gateway::GatewayConnection;
 use super::link::{Delivery, Link, LinkState};
 use super::tally::{Answer, Tally, estimate_offset};
 use super::view::View;
 use super::worker::{Job, Requests, SubmitFrames};
 use crate::Event;
-use crate::polling::MAX_STATUS_AGE_ROUNDS;
+use crate::polling::REPLY_ROUNDS;
 
 // The timeline, in fractions of a round.
 /// The time after the first epoch in which `sync` can correct the clock. A round is used only once, so a submission
@@ -38,10 +39,8 @@ const RELAY_TIMEOUT: f64 = 0.1;
 /// A client that cannot send by this time skips the round.
 const LAST_SEND_TIME: f64 = 0.97;
 
-/// The rounds after a fetch in which its gateway may reply.
-const REPLY_ROUNDS: u64 = 2;
-/// One reply for the polls, and up to two for the mailbox.
-const MAX_REPLIES: u8 = 3;
+/// The age at which a status no longer tells which rows are stored.
+const MAX_STATUS_AGE_ROUNDS: u64 = 3;
 /// The consecutive unanswered submissions after which a connection is presumed dead.
 const MAX_SILENT_ROUNDS: u8 = 2;
 const DELIVERY_QUEUE_LENGTH: usize = 64;
@@ -84,8 +83,8 @@ struct RoundLoop {
     status_tally: Option<Tally>,
     /// The round of the latest agreed status in this session.
     status_round: Option<Round>,
-    /// The gateway of each recent fetch, and the number of its replies.
-    gateways: BTreeMap<Round, (ServerId, u8)>,
+    /// The connection of each recent fetch.
+    gateways: BTreeMap<Round, GatewayConnection>,
     meter: TrafficMeter,
 }
 
@@ -151,6 +150,7 @@ impl RoundLoop {
         self.wait_until(round, TALLY_TIMEOUT).await?;
         self.close_tally();
         self.connect_committee(round);
+        self.connect_gateway(round);
         self.wait_until(round, COMMITTEE_CHECK_TIME).await?;
         let sizes = self.view.epoch.get_committee_sizes();
         if self.count_members(LinkState::Failed) > sizes.member_count - sizes.save_count {
@@ -227,7 +227,20 @@ impl RoundLoop {
         }
     }
 
-    /// Requests the committee's status unless a recent one is known. Without one, the polls of `round` would be dummies.
+    /// Starts to connect to a gateway for the fetch of `round`, unless that is under way for the current epoch.
+    fn connect_gateway(&mut self, round: Round) {
+        if !self.view.is_expired(round)
+            && self.gateways.get(&round).is_none_or(|gateway| !gateway.is_usable(&self.view))
+        {
+            let id = SubmissionId { round, client: self.get_client_id() };
+            self.gateways.insert(
+                round,
+                GatewayConnection::start(self.session.clone(), self.view.clone(), id, self.jobs.clone()),
+            );
+        }
+    }
+
+    /// Requests the committee's status unless a recent one is known.
     fn request_status(&mut self, round: Round) {
         self.status_tally = None;
         if self.status_round.is_some_and(|status_round| status_round.abs_diff(round) <= MAX_STATUS_AGE_ROUNDS) {
@@ -246,7 +259,7 @@ impl RoundLoop {
         let Some(tally) = self.status_tally.take() else { return };
         if let Some(status) = tally.find_status() {
             self.status_round = Some(tally.round);
-            self.queue_job(Job::RecordExtent { view: self.view.clone(), round: tally.round, status });
+            self.queue_job(Job::RecordStatus(status));
         }
     }
 
@@ -262,6 +275,7 @@ impl RoundLoop {
             return BTreeMap::new();
         }
         self.connect_committee(round);
+        self.connect_gateway(round);
         let (clock, parameters) = (self.session.get_network_clock(), self.view.get_parameters());
         let send_unix_millis = clock.get_unix_millis() + (parameters.round_millis as f64 * PREPARATION_TIME) as u64;
         if send_unix_millis > parameters.get_round_time(round, LAST_SEND_TIME) {
@@ -303,14 +317,13 @@ impl RoundLoop {
             recipients.extend(send_frame(member, frame).then_some(member));
             attached_submits.extend(fallback.map(|frame| (member, frame)));
         }
-        let gateway = gateway.filter(|&gateway| send_frame(gateway, fetch));
+        let is_fetch_sent = self.gateways.get_mut(&round).is_some_and(|gateway| gateway.send_fetch(fetch));
 
-        self.gateways.extend(gateway.map(|gateway| (round, (gateway, 0))));
         self.tally =
             Some(Tally::new(round, sent_unix_millis, self.view.epoch.get_committee_sizes(), queries, &recipients));
         if self.meter.round == round {
             self.meter.cells_sent += SEND_CELLS * usize::from(!recipients.is_empty());
-            self.meter.polls_sent += FETCH_CELLS * usize::from(gateway.is_some());
+            self.meter.polls_sent += FETCH_CELLS * usize::from(is_fetch_sent);
         }
         let connected_count = self.count_members(LinkState::Connected);
         self.session.context.update_status(|status| status.connected_count = connected_count);
@@ -340,22 +353,9 @@ impl RoundLoop {
                 let clock_offset = self.session.get_clock_offset();
                 tally.record_answer(server, Answer { result: Ok(()), status, outcomes: Vec::new(), clock_offset });
             }
-            Response::Mailbox { round, reply } if self.accept_reply(server, round) => {
-                self.queue_job(Job::OpenMailbox { round, reply });
-            }
-            Response::Polls { round, reply } if self.accept_reply(server, round) => {
-                self.queue_job(Job::OpenPolls { round, reply });
-            }
             Response::Refused(refusal) => tracing::debug!(%server, %refusal, "request refused"),
             _ => {}
         }
-    }
-
-    /// Returns whether `server` is the gateway of `round`, and has not exceeded its replies.
-    fn accept_reply(&mut self, server: ServerId, round: Round) -> bool {
-        let gateway =
-            self.gateways.get_mut(&round).filter(|(gateway, count)| *gateway == server && *count < MAX_REPLIES);
-        gateway.map(|(_, count)| *count += 1).is_some()
     }
 
     /// Acts on the acknowledgements of the latest submission, and ignores later ones.

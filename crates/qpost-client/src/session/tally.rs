@@ -135,6 +135,7 @@ impl Tally {
             epoch: self.find_counter(|status| status.epoch)?,
             first_row: self.find_counter(|status| status.first_row)?,
             row_count: self.find_counter(|status| status.row_count)?,
+            retention_rounds: self.find_counter(|status| status.retention_rounds)?,
             directory_length: self.find_counter(|status| status.directory_length)?,
             revoked_count: self.find_counter(|status| status.revoked_count)?,
         })
@@ -167,6 +168,7 @@ mod tests {
                 epoch: value,
                 first_row: 0,
                 row_count: value,
+                retention_rounds: 0,
                 directory_length: 0,
                 revoked_count: 0,
             };

@@ -4,7 +4,7 @@ use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::{ChainError, ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::{Committees, Epoch, ThresholdBound};
 use qpost_protocol::keys::LinkKey;
-use qpost_protocol::parameters::{FETCH_CELLS, MIN_SERVERS, Parameters};
+use qpost_protocol::parameters::{MIN_SERVERS, Parameters};
 use qpost_protocol::{Round, ServerId};
 
 use crate::identity::Identity;
@@ -74,7 +74,6 @@ pub fn verify_proof(
         return Err(EpochError::Outdated);
     }
     let has_valid_sizes = parameters.round_millis > 0
-        && parameters.column_count >= FETCH_CELLS
         && epoch.holders.len() >= MIN_SERVERS / 2
         && epoch.holders.is_sorted_by(|left, right| left.id < right.id)
         && epoch.input_lanes > 0

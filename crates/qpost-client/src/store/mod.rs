@@ -6,6 +6,7 @@ mod deletion;
 mod erasure;
 mod export;
 mod key_file;
+mod migration;
 mod outbox;
 mod pages;
 mod ratchets;
@@ -36,7 +37,8 @@ pub use sending::{Cargo, Counters};
 
 use crate::conversation::{Fragment, Ratchet, Receipt};
 use crate::error::{ClientError, Result};
-use crate::polling::Mailbox;
+use crate::polling::{Backlog, ReadingProfile, Schedule};
+use crate::report::ReadingForecast;
 use crate::session::WireState;
 use crate::usage::UsageLog;
 use crate::{Event, InboxMessage, Observer};
@@ -75,8 +77,7 @@ impl<Value> Table<Value> {
     }
 }
 
-pub const WIRE_STATE: Table<WireState> = Table::new(0);
-pub const MAILBOX: Table<Mailbox> = Table::new(1);
+// Tables 0 and 1 are in `migration`.
 pub const COUNTERS: Table<Counters> = Table::new(2);
 /// By task, due value and peer.
 const AGENDA: Table<ClientId> = Table::new(3);
@@ -94,6 +95,11 @@ const HISTORY: Table<Receipt> = Table::new(8);
 const FRAGMENTS: Table<Erasable<Fragment>> = Table::new(9);
 /// By dropbox row and column.
 pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
+pub const WIRE_STATE: Table<WireState> = Table::new(11);
+pub const BACKLOG: Table<Backlog> = Table::new(12);
+pub const SCHEDULES: Table<BTreeMap<ClientId, Schedule>> = Table::new(13);
+pub const READING_PROFILE: Table<ReadingProfile> = Table::new(14);
+pub const FORECAST: Table<ReadingForecast> = Table::new(31);
 /// By peer and position.
 const TIMELINE: Table<TimelineEntry> = Table::new(32);
 /// By peer.

@@ -18,12 +18,12 @@ use crate::error::{ClientError, Result};
 pub struct WaitingCell {
     sender: ClientId,
     digest: u64,
-    arrival: Arrival,
+    pub(super) arrival: Arrival,
     message: RatchetMessage,
 }
 
 impl WaitingCell {
-    fn get_key(&self) -> Key {
+    pub(super) fn get_key(&self) -> Key {
         (self.sender.0.into(), self.message.order.to_sort_key(), self.digest)
     }
 

@@ -1,25 +1,32 @@
 //! The inbox: fragments, their assembly in send order, and the receipts that arrive with them.
 
 use qpost_field::Elements;
+use qpost_protocol::position::Position;
 use qpost_protocol::{ClientId, Round};
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
 use super::agenda::{Peer, Task};
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, RawKey, Records, Transaction};
+use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, RawKey, Records, Transaction};
 use crate::conversation::{Arrival, Horizon, MessageHeader, Payload, Step};
 use crate::directory::Contact;
 use crate::error::Result;
-use crate::polling::{CellAddress, Mailbox};
+use crate::polling::Backlog;
 use crate::{Event, InboxMessage};
 
 /// A cell whose claimed sender is not in the directory yet.
 #[derive(Serialize, Deserialize)]
 pub struct DeferredCell {
-    pub address: CellAddress,
+    pub position: Position,
     pub round: Round,
     pub body: Elements,
+}
+
+impl DeferredCell {
+    pub fn get_key(&self) -> Key {
+        (self.position.row, self.position.column as u64, 0)
+    }
 }
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
@@ -34,22 +41,22 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    /// Returns the horizon of the cells that are pending in `mailbox`, and of the deferred ones.
-    pub fn compute_horizon(&self, mailbox: &Mailbox, round: Round, retention_rounds: u64) -> Result<Horizon> {
-        let deferred_row = self.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.pop().map(|cell| cell.address.0);
-        let lowest_pending_row = mailbox.find_lowest_pending_row().into_iter().chain(deferred_row).min();
+    /// Returns the horizon of the cells that are pending in `backlog`, and of the deferred ones.
+    pub fn compute_horizon(&self, backlog: &Backlog, round: Round, retention_rounds: u64) -> Result<Horizon> {
+        let deferred_row = self.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.pop().map(|cell| cell.position.row);
+        let lowest_pending_row = backlog.find_lowest_pending_row().into_iter().chain(deferred_row).min();
         Ok(Horizon {
             round,
             retention_rounds,
             lowest_pending_row,
-            lowest_scheduled_row: mailbox.find_lowest_scheduled_row(),
+            lowest_scheduled_row: backlog.find_lowest_scheduled_row(),
         })
     }
 
-    /// Reports the cells of `mailbox` that have expired since the last call. A restored sender does not know that it
+    /// Reports the cells of `backlog` that have expired since the last call. A restored sender does not know that it
     /// sent them, so nothing else shows their loss.
-    pub fn report_expired_cells(&mut self, mailbox: &Mailbox) -> Result<()> {
-        let count = mailbox.count_expired_cells();
+    pub fn report_expired_cells(&mut self, backlog: &Backlog) -> Result<()> {
+        let count = backlog.count_expired_cells();
         if self.update_counters(|counters| std::mem::replace(&mut counters.reported_expired_count, count))? < count {
             self.events.push(Event::CellsMissed);
         }

@@ -1,6 +1,6 @@
 //! Whole clients on virtual time, against mock servers.
 
-mod cover;
+mod fetches;
 mod malformed;
 mod reading;
 mod servers;
@@ -273,8 +273,15 @@ fn entry_committee_that_moves_the_clock_back_gets_no_second_sharing_of_a_round()
     let mut network = Network::new(1);
     network.run_rounds(5.0);
     let unix_millis = network.servers.lock().get_parameters().get_round_time(1, 0.1);
-    let status =
-        PublicStatus { unix_millis, epoch: 0, first_row: 0, row_count: 0, directory_length: 1, revoked_count: 0 };
+    let status = PublicStatus {
+        unix_millis,
+        epoch: 0,
+        first_row: 0,
+        row_count: 0,
+        retention_rounds: 0,
+        directory_length: 1,
+        revoked_count: 0,
+    };
     network.servers.lock().forged_status = Some(status);
     network.run_rounds(8.0);
     let observations = &network.servers.lock().observations[&ClientId(0)];
@@ -290,8 +297,15 @@ fn entry_committee_that_stops_the_clock_cannot_conceal_the_next_epoch() {
     for step in 0..32 {
         // The client submits once per round number, so the forged clock alternates between two rounds.
         let unix_millis = network.servers.lock().get_parameters().get_round_time(step / 3 % 2 * 2, 0.1);
-        let status =
-            PublicStatus { unix_millis, epoch: 0, first_row: 0, row_count: 0, directory_length: 1, revoked_count: 0 };
+        let status = PublicStatus {
+            unix_millis,
+            epoch: 0,
+            first_row: 0,
+            row_count: 0,
+            retention_rounds: 0,
+            directory_length: 1,
+            revoked_count: 0,
+        };
         network.servers.lock().forged_status = Some(status);
         network.run_rounds(1.0);
     }

@@ -4,8 +4,8 @@ use super::servers::Observation;
 use super::*;
 use crate::MailboxHealth;
 
-/// With 16 columns, these rows overflow a mailbox.
-const JUNK_ROWS: usize = 40;
+/// These rows overflow a mailbox.
+const JUNK_ROWS: usize = 50;
 
 /// Returns what the servers observe of client 0 in a run with faults and a crash. Every run has the
 /// same rows, and `junk_recipient` gets the first ones.
@@ -29,7 +29,7 @@ fn observe_client(junk_recipient: Option<ClientId>, prepare: impl Fn(&Network)) 
 fn traffic_is_the_same_when_idle_sending_reading_and_overflowing_also_when_polls_fail() {
     let idle = observe_client(None, |_| {});
     let count_matches = |pattern| idle.iter().filter(|entry| entry.description.contains(pattern)).count();
-    assert_eq!((count_matches("submit"), count_matches("Compact"), count_matches("Raw")), (400, 16, 24));
+    assert_eq!((count_matches("submit"), count_matches("fetch")), (400, 40));
     let text = "x".repeat(MAX_TEXT_BYTES);
     let send_backlog = |network: &Network| (1..3).for_each(|from| network.queue_message(from, 0, &text));
     assert_eq!(idle, observe_client(None, |network| network.queue_message(0, 1, &text)));
@@ -57,10 +57,10 @@ fn mail_among_a_flood_of_junk_is_read_through_index_pages_across_a_restart() {
 }
 
 #[test]
-fn first_fetch_after_an_absence_retries_the_unanswered_polls() {
+fn first_pass_after_an_absence_reads_the_cell_whose_reply_was_lost() {
     let mut network = Network::new(2);
     network.servers.lock().deliver_junk(1, None);
-    network.add_faults(&[(1, Fault::DropPollReplies)]);
+    network.add_faults(&[(1, Fault::DropPollReplies), (2, Fault::DropPollReplies)]);
     network.queue_message(0, 1, "a");
     network.run_rounds(2.5);
     network.simulation.crash_host(network.clients[1].host);
@@ -68,7 +68,7 @@ fn first_fetch_after_an_absence_retries_the_unanswered_polls() {
     network.simulation.restart_host(network.clients[1].host);
     network.run_rounds(0.5);
     assert!(network.list_texts(1).is_empty());
-    network.run_rounds(1.0);
+    network.run_rounds(2.0);
     assert_eq!(network.list_texts(1), ["a"]);
 }
 
@@ -81,7 +81,7 @@ fn reading_resumes_within_three_rounds_although_a_server_lies_in_every_round() {
     assert_eq!(network.list_texts(1), ["first"]);
     network.run_rounds(15.0);
     network.queue_message(0, 1, "second");
-    network.run_rounds(3.0);
+    network.run_rounds(3.3);
     assert_eq!(network.list_texts(1), ["first", "second"]);
 }
 

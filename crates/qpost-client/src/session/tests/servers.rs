@@ -11,15 +11,13 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
 use qpost_protocol::chain::{ChainLink, ChainPosition, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
-use qpost_protocol::index::{STAMP_INDEX, create_empty_page, encode_stamp, get_index_row, get_page_rows, write_entry};
+use qpost_protocol::index::{STAMP_INDEX, encode_stamp};
 use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret};
 use qpost_protocol::mailbox::compute_power_sums;
-use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, FETCH_CELLS, Parameters, WINDOW_SIDE, get_input_lanes};
-use qpost_protocol::poll::{DigitLayout, FetchShare, FetchUpload};
-use qpost_protocol::position::{Position, compute_checksum};
-use qpost_protocol::reply::{ReplyEncoding, ReplyFormat, ReplyKind, combine_reply, concatenate_reply, pad_reply_share};
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, Parameters, get_input_lanes};
+use qpost_protocol::poll::{FetchUpload, list_gateways};
+use qpost_protocol::position::Position;
 use qpost_protocol::submission::{EntryShare, SubmissionUpload, join_pieces};
-use qpost_protocol::window::HIGH_DIGIT_BASE;
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Outcome, PublicStatus, Refusal, Request, Response, ShareSource};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
@@ -27,6 +25,7 @@ use qpost_simulation::find_mutation;
 use rand::RngExt;
 use tokio::sync::mpsc;
 
+use super::fetches::OpenedFetch;
 use crate::testing::{get_network, get_organizer_key};
 
 const SERVER_COUNT: u16 = 10;
@@ -59,7 +58,6 @@ type Outlet = mpsc::UnboundedSender<Response>;
 struct Fetch {
     epoch: u64,
     upload: FetchUpload,
-    encoding: ReplyEncoding,
     gateway: ServerId,
     outlet: Outlet,
 }
@@ -146,7 +144,7 @@ pub fn prove_epoch(epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof
 }
 
 /// Returns the secrets of one share per server, in element order.
-fn reconstruct_elements(shares: Vec<Vec<Fp>>, lanes: usize) -> Vec<Fp> {
+pub fn reconstruct_elements(shares: Vec<Vec<Fp>>, lanes: usize) -> Vec<Fp> {
     let points: Vec<Fp> = (0..SERVER_COUNT).map(get_party_point).collect();
     let shares = Matrix::from_vec(shares.len(), shares[0].len(), shares.concat());
     compute_interpolation_matrix(&points, &get_lane_points(lanes)).multiply(&shares).transpose().into_vec()
@@ -200,10 +198,7 @@ impl Servers {
                 Some(format!("submit {epoch} {round} {choice} {queries:?}"))
             }
             Request::Relay { epoch, round, choice, .. } => Some(format!("relay {epoch} {round} {choice}")),
-            Request::Fetch { epoch, round, upload, encoding } => Some(format!(
-                "fetch {epoch} {round} {encoding:?} {:?}",
-                upload.get_targets().map(|target| target.window)
-            )),
+            Request::Fetch { epoch, round, upload } => Some(format!("fetch {epoch} {round} {:?}", upload.get_header())),
             _ => None,
         };
         if let Some(description) = description {
@@ -226,6 +221,7 @@ impl Servers {
             epoch: self.epochs.len() as u64 - 1,
             first_row: 0,
             row_count: self.rows.len() as u64,
+            retention_rounds: self.get_parameters().retention_rounds,
             directory_length: self.directory.len() as u32,
             revoked_count: self.forged_revoked.as_ref().unwrap_or(&self.revoked).len() as u32,
         };
@@ -274,11 +270,12 @@ impl Servers {
                     outcomes: queries.into_iter().map(get_outcome).collect(),
                 }
             }
-            Request::Fetch { epoch, round, upload, encoding } => {
+            Request::Fetch { epoch, round, upload } => {
+                assert!(list_gateways(&self.epochs[epoch as usize], SubmissionId { round, client }).contains(&server));
                 assert!(upload.is_well_formed(&self.epochs[epoch as usize], SubmissionId { round, client }));
                 self.fetches.insert(
                     SubmissionId { round, client },
-                    Fetch { epoch, upload, encoding, gateway: server, outlet: outlet.clone() },
+                    Fetch { epoch, upload, gateway: server, outlet: outlet.clone() },
                 );
                 return;
             }
@@ -348,8 +345,8 @@ impl Servers {
     /// Publishes the cells of `round` and earlier in one row, and answers the fetches.
     fn commit_round(&mut self, round: Round) {
         let (parameters, row) = (self.get_parameters(), self.rows.len() as u64);
-        let (layout, column_count) = (parameters.get_cell_layout(), parameters.column_count);
-        let mut bodies = generate_fillers(row, column_count);
+        let layout = parameters.get_cell_layout();
+        let mut bodies = generate_fillers(row);
         for (id, (epoch, shares)) in self.submissions.extract_if(.., |id, _| id.round <= round).collect::<Vec<_>>() {
             let cell = self.reconstruct_cell(id, &self.epochs[epoch as usize], &shares);
             let cell = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::LoseSubmissions));
@@ -357,11 +354,11 @@ impl Servers {
             let Some(cell) = cell.filter(|cell| cell[CellLayout::FLAG_INDEX] == Fp::ONE) else { continue };
             let [(high, _), (low, _)] =
                 [CellLayout::HIGH_DIGIT_INDEX, layout.get_low_digit_index()].map(|start| find_digit(&cell[start..]));
-            let column = (id.client.0 as usize + 5 * row as usize) % column_count;
+            let column = (id.client.0 as usize + 5 * row as usize) % COLUMN_COUNT;
             bodies[column] = cell[..BODY_ELEMENTS].to_vec();
             let recipient = ClientId(qpost_protocol::cell::join_digits(high, low) as u32);
             self.kept_cells.push((id, recipient));
-            self.mailboxes.entry(recipient).or_default().push(Position { row, column }.to_element(column_count));
+            self.mailboxes.entry(recipient).or_default().push(Position { row, column }.to_element());
         }
         bodies.iter_mut().for_each(|body| body[STAMP_INDEX] = encode_stamp(round.saturating_sub(1)..=round));
         self.rows.push(bodies);
@@ -370,58 +367,15 @@ impl Servers {
         }
     }
 
-    /// Returns the body that the one-hot digits select in `column`. All rows are in the first window.
-    fn read_body(&self, high: usize, low: usize, column: usize) -> (u64, Vec<Fp>) {
-        if high < WINDOW_SIDE {
-            return ((high * WINDOW_SIDE + low) as u64, self.rows[high * WINDOW_SIDE + low][column].clone());
-        }
-        let mut body = create_empty_page(get_index_row(low as u64));
-        for row in get_page_rows(low as u64).take_while(|&row| row < self.rows.len() as u64) {
-            write_entry(&mut body, row, &self.rows[row as usize][column]);
-        }
-        (get_index_row(low as u64), body)
-    }
-
-    fn answer_fetch(&mut self, id: SubmissionId, Fetch { epoch, upload, encoding, gateway, outlet }: Fetch) {
-        let epoch = &self.epochs[epoch as usize];
-        let keys = self.derive_link_keys(id.client, epoch.number);
-        let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key).unwrap();
-        let shares: Vec<FetchShare> = keys.iter().enumerate().map(open_part).collect();
-        let digit_shares = shares.iter().map(|share| share.digit_shares.clone()).collect();
-        let digits = reconstruct_elements(digit_shares, DigitLayout::from_epoch(epoch).lanes);
-        let mut cells = Vec::new();
-        for (target, digits) in upload.get_targets().iter().zip(digits.chunks(digits.len() / FETCH_CELLS)) {
-            let ((high, high_factor), (low, low_factor)) = (find_digit(digits), find_digit(&digits[HIGH_DIGIT_BASE..]));
-            let (row, body) = self.read_body(high, low, target.column);
-            let checksum =
-                compute_checksum(Position { row, column: target.column }, self.get_parameters().column_count, &body);
-            cells.extend(body.iter().chain(&checksum).map(|&element| element * high_factor * low_factor));
-        }
-        let sums = compute_power_sums(self.mailboxes.get(&id.client).map_or(&[], Vec::as_slice));
+    fn answer_fetch(&mut self, id: SubmissionId, Fetch { epoch, upload, gateway, outlet }: Fetch) {
         let (round, fault) = (id.round, self.faults.get(&id.round).copied());
-
-        // Every server's share of a value is the value itself.
-        let build_reply = |kind, values: &[Fp]| {
-            let format = ReplyFormat { kind, degree: epoch.threshold, lanes: 1 };
-            let pad_share = |(index, key): (usize, &LinkKey)| {
-                let mut share = values.to_vec();
-                share[0] += Fp::new((fault == Some(Fault::LyingServer) && index == 0).into());
-                pad_reply_share(key, &shares[index], id, format, &mut share);
-                share
-            };
-            let padded: Vec<_> = keys.iter().enumerate().map(pad_share).collect();
-            let padded: Vec<_> = (0..).map(ServerId).zip(padded.iter().map(Vec::as_slice)).collect();
-            let encode_reply = if encoding == ReplyEncoding::Raw { concatenate_reply } else { combine_reply };
-            let mut reply = encode_reply(format, &padded).unwrap();
-            if fault == Some(Fault::CorruptReplies) {
-                reply.values.iter_mut().for_each(|value| *value += Fp::ONE);
-            }
-            reply
-        };
-        let kind = ReplyKind::Mailbox { version: self.rows.len() as u64, first_row: 0 };
-        let mut responses = vec![Response::Mailbox { round, reply: build_reply(kind, &sums) }];
+        let fetch =
+            OpenedFetch::new(&self.epochs[epoch as usize], id, self.derive_link_keys(id.client, epoch), upload, fault);
+        let sums = compute_power_sums(self.mailboxes.get(&id.client).map_or(&[], Vec::as_slice));
+        let mut responses =
+            vec![Response::Mailbox { round, reply: fetch.build_mailbox_reply(&sums, self.rows.len() as u64) }];
         if fault != Some(Fault::DropPollReplies) {
-            responses.push(Response::Polls { round, reply: build_reply(ReplyKind::Polls, &cells) });
+            responses.push(Response::Polls { round, reply: fetch.build_poll_reply(&self.rows) });
         }
         for response in responses {
             let (byte_count, description) = (encode(&response).len(), format!("reply {round}"));
@@ -439,10 +393,9 @@ impl Servers {
 
     /// Publishes `row_count` rows of random cells, and delivers all of them to `recipient`.
     pub fn deliver_junk(&mut self, row_count: usize, recipient: Option<ClientId>) {
-        let column_count = self.get_parameters().column_count;
         for row in (self.rows.len() as u64..).take(row_count) {
-            self.rows.push(generate_fillers(row, column_count));
-            let elements = (0..column_count).map(|column| Position { row, column }.to_element(column_count));
+            self.rows.push(generate_fillers(row));
+            let elements = (0..COLUMN_COUNT).map(|column| Position { row, column }.to_element());
             recipient
                 .iter()
                 .for_each(|&recipient| self.mailboxes.entry(recipient).or_default().extend(elements.clone()));
@@ -450,9 +403,9 @@ impl Servers {
     }
 }
 
-fn generate_fillers(row: u64, column_count: usize) -> Vec<Vec<Fp>> {
+fn generate_fillers(row: u64) -> Vec<Vec<Fp>> {
     let mut fillers = Prf::new(&[4; 32], &row.to_le_bytes());
-    (0..column_count).map(|_| fillers.take_elements(BODY_ELEMENTS)).collect()
+    (0..COLUMN_COUNT).map(|_| fillers.take_elements(BODY_ELEMENTS)).collect()
 }
 
 /// Listens on every server's port, and commits each round at 0.3 of the next.

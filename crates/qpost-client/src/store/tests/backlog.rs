@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use qpost_protocol::position::Position;
+
 use super::*;
 use crate::MailboxHealth;
-use crate::polling::search_tests::Model;
-use crate::polling::{CellAddress, Mailbox};
+use crate::polling::Backlog;
+use crate::polling::tests::Model;
 
 const RETENTION_ROUNDS: u64 = 100_000;
 
@@ -16,8 +18,8 @@ fn send_once(sender: &Party, recipient: &Party, index: usize) -> Cell {
     cell
 }
 
-/// Records `cells` with their rows, and reads what the horizon of `mailbox` allows.
-fn receive_cells(recipient: &Party, sender: &Party, cells: Vec<(u64, Cell)>, mailbox: &Mailbox, round: Round) {
+/// Records `cells` with their rows, and reads what the horizon of `backlog` allows.
+fn receive_cells(recipient: &Party, sender: &Party, cells: Vec<(u64, Cell)>, backlog: &Backlog, round: Round) {
     recipient.update(|records| {
         for (row, (_, frame)) in cells {
             records.record_frame(
@@ -27,7 +29,7 @@ fn receive_cells(recipient: &Party, sender: &Party, cells: Vec<(u64, Cell)>, mai
                 Arrival { round, row },
             )?;
         }
-        let horizon = records.compute_horizon(mailbox, round, RETENTION_ROUNDS)?;
+        let horizon = records.compute_horizon(backlog, round, RETENTION_ROUNDS)?;
         records.decrypt_cells(&recipient.secret, horizon)?;
         records.read_messages(horizon, |_| Ok(false))
     });
@@ -39,44 +41,44 @@ fn list_expected_texts(count: usize) -> Vec<String> {
 
 #[test]
 fn newer_cells_wait_for_an_index_search() {
-    let (mut sender, recipient, mut model) = (Party::create(0), Party::create(1), Model::new(16, 600));
+    let (mut sender, recipient, mut model) = (Party::create(0), Party::create(1), Model::start_online(1, 1, 1));
     sender.receive_cell(&recipient, &recipient.send_message(&sender, "starts forward secrecy", 0), None);
-    let mut addresses = model.deliver_mail(600, 0..600);
-    model.read_mailbox(0);
-    model.extent.row_count = 620;
-    addresses.extend(model.deliver_mail(20, 600..620));
-    model.read_mailbox(0);
+    model.publish_rounds(600, 600, 0);
+    model.run_round(0);
+    model.publish_rounds(20, 20, 0);
+    model.reset_mailboxes();
+    model.publish_rounds(20, 20, 0);
 
-    let mut unfetched: BTreeMap<CellAddress, Cell> = BTreeMap::new();
-    for (index, address) in addresses.into_iter().enumerate() {
+    let mut unfetched = BTreeMap::new();
+    for (index, &position) in model.unread.iter().enumerate() {
         if index % 100 == 0 {
             sender = Party::open(sender.disk.copy_contents(), 1000 + index as u64);
         }
-        unfetched.insert(address, send_once(&sender, &recipient, index));
+        unfetched.insert(position, send_once(&sender, &recipient, index));
     }
     let mut fetch_count_during_search = 0;
     while !unfetched.is_empty() {
-        model.run_round();
-        let fetched = unfetched.extract_if(.., |address, _| model.fetched.contains(address));
-        let cells = Vec::from_iter(fetched.map(|((row, _), cell)| (row, cell)));
-        if model.mailbox.get_health() == MailboxHealth::Overflow {
+        model.run_round(0);
+        let fetched = unfetched.extract_if(.., |position, _| !model.unread.contains(position));
+        let cells = Vec::from_iter(fetched.map(|(position, cell)| (position.row, cell)));
+        if model.backlog.get_health() == MailboxHealth::Overflow {
             fetch_count_during_search += cells.len();
         }
-        receive_cells(&recipient, &sender, cells, &model.mailbox, model.round);
+        receive_cells(&recipient, &sender, cells, &model.backlog, model.inputs.round);
     }
     assert!(fetch_count_during_search > 0);
-    assert_eq!(recipient.list_texts(), list_expected_texts(620));
+    assert_eq!(recipient.list_texts(), list_expected_texts(640));
 }
 
 #[test]
 fn newer_cell_waits_for_deferred_cells() {
-    let (sender, recipient, mailbox) = (Party::create(0), Party::create(1), Mailbox::default());
+    let (sender, recipient, backlog) = (Party::create(0), Party::create(1), Backlog::default());
     sender.receive_cell(&recipient, &recipient.send_message(&sender, "starts forward secrecy", 0), None);
     let mut cells = Vec::from_iter((0..100).map(|index| (index as u64, send_once(&sender, &recipient, index))));
-    let deferred = DeferredCell { address: (0, 0), round: 100, body: Vec::new().into() };
+    let deferred = DeferredCell { position: Position { row: 0, column: 0 }, round: 100, body: Vec::new().into() };
     recipient.update(|records| records.insert(DEFERRED_CELLS, (0, 0, 0), &deferred));
-    receive_cells(&recipient, &sender, cells.split_off(99), &mailbox, 101);
+    receive_cells(&recipient, &sender, cells.split_off(99), &backlog, 101);
     recipient.update(|records| records.remove(DEFERRED_CELLS, (0, 0, 0)));
-    receive_cells(&recipient, &sender, cells, &mailbox, 102);
+    receive_cells(&recipient, &sender, cells, &backlog, 102);
     assert_eq!(recipient.list_texts(), list_expected_texts(100));
 }

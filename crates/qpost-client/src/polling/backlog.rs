@@ -1,0 +1,297 @@
+//! The private half of a fetch: the cells that are still to be polled, and the choice among them.
+//!
+//! A client has one backlog for all of its mailboxes, and the fetch of any mailbox polls any of its cells.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use qpost_field::{Elements, Fp};
+use qpost_protocol::code::Code;
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::index::{IndexEntry, get_page_rows};
+use qpost_protocol::mailbox::{MailboxDelta, decode_mailbox};
+use qpost_protocol::parameters::{FETCH_CELLS, MAILBOX_ELEMENTS};
+use qpost_protocol::poll::{FetchHeader, PollTarget};
+use qpost_protocol::position::Position;
+use qpost_protocol::{ClientId, Round};
+use serde::{Deserialize, Serialize};
+
+use super::Extent;
+use super::gap::{Gap, locate_cells};
+use crate::MailboxHealth;
+
+/// The cells at which snapshots stop advancing, which bounds the size of the stored backlog.
+pub(super) const MAX_PENDING_CELLS: usize = 1 << 16;
+/// The same for the gaps of one mailbox.
+const MAX_GAPS: usize = 16;
+
+/// A poll that is not a dummy.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Poll {
+    Cell(Position),
+    /// The index entries of `rows`, which lie in one page.
+    Page {
+        column: usize,
+        rows: Range<u64>,
+    },
+}
+
+impl Poll {
+    pub fn to_target(&self) -> PollTarget {
+        match self {
+            Self::Cell(position) => PollTarget::Cell(position.row),
+            Self::Page { rows, .. } => PollTarget::IndexPage(rows.start),
+        }
+    }
+}
+
+/// An authenticated mailbox reply.
+pub struct MailboxReading {
+    pub sums: Vec<Fp>,
+    /// The rows whose cells are in `sums`.
+    pub rows: Range<u64>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct PendingCell {
+    /// The replies that did not decrypt.
+    failure_count: u32,
+    /// The hash of the latest body that did not decrypt.
+    body_hash: Option<u64>,
+}
+
+/// The latest decoded state of one mailbox.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Snapshot {
+    pub sums: Elements,
+    /// The rows whose cells are in `sums`.
+    pub rows: Range<u64>,
+    /// The result of the latest reply. Unless it is `Ok`, the snapshot did not advance.
+    pub health: MailboxHealth,
+}
+
+impl Default for Snapshot {
+    fn default() -> Self {
+        Self { sums: vec![Fp::ZERO; MAILBOX_ELEMENTS].into(), rows: 0..0, health: MailboxHealth::Ok }
+    }
+}
+
+/// What a client knows of its unread cells.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Backlog {
+    pub(super) snapshots: BTreeMap<ClientId, Snapshot>,
+    pub(super) gaps: Vec<Gap>,
+    pub(super) cells: BTreeMap<Position, PendingCell>,
+    /// The entry committee's claim. Cells before its first row are ignored.
+    pub(super) extent: Extent,
+    /// A round and the newest row count at that time. One retention period later, all of those rows have expired.
+    pub(super) checkpoint: (Round, u64),
+    /// The expired cells that have been removed from `cells` and `gaps`.
+    pub(super) removed_expired_count: u64,
+}
+
+fn get_first_position(row: u64) -> Position {
+    Position { row, column: 0 }
+}
+
+impl Backlog {
+    /// Makes `mailbox` known, so that the cells of other mailboxes do not count as all cells before its first reply.
+    pub fn add_mailbox(&mut self, mailbox: ClientId) {
+        self.snapshots.entry(mailbox).or_default();
+    }
+
+    pub fn get_health(&self) -> MailboxHealth {
+        let overflow = self.find_lowest_gap_row().map(|_| MailboxHealth::Overflow);
+        let mut results = self.snapshots.values().map(|snapshot| snapshot.health);
+        overflow.or(results.find(|&health| health != MailboxHealth::Ok)).unwrap_or_default()
+    }
+
+    fn iter_cells(&self, rows: Range<u64>) -> impl Iterator<Item = (&Position, &PendingCell)> {
+        self.cells.range(get_first_position(rows.start)..get_first_position(rows.end.max(rows.start)))
+    }
+
+    /// Returns the unexpired cells below `end_row`. It includes the unknown cells of each gap that starts there.
+    pub fn count_waiting_cells(&self, end_row: u64) -> u64 {
+        let first_row = self.extent.first_row;
+        let gaps = self.gaps.iter().filter(|gap| gap.find_lowest_row(first_row).is_some_and(|row| row < end_row));
+        self.iter_cells(first_row..end_row).count() as u64 + gaps.map(Gap::count_unknown_cells).sum::<u64>()
+    }
+
+    /// Returns the cells that have left retention unread. A gap with expired rows counts as one until its search ends.
+    pub fn count_expired_cells(&self) -> u64 {
+        let first_row = self.extent.first_row;
+        let gaps = self.gaps.iter().filter(|gap| gap.find_lowest_row(0).is_some_and(|row| row < first_row));
+        let gap_counts = gaps.map(|gap| gap.find_lowest_row(first_row).map_or(gap.count_unknown_cells(), |_| 1));
+        self.removed_expired_count + self.iter_cells(0..first_row).count() as u64 + gap_counts.sum::<u64>()
+    }
+
+    pub fn is_pending(&self, position: Position) -> bool {
+        self.cells.contains_key(&position)
+    }
+
+    fn get_newest_version(&self) -> u64 {
+        self.snapshots.values().map(|snapshot| snapshot.rows.end).max().unwrap_or(0)
+    }
+
+    fn find_lowest_gap_row(&self) -> Option<u64> {
+        self.gaps.iter().filter_map(|gap| gap.find_lowest_row(self.extent.first_row)).min()
+    }
+
+    /// Returns the lowest row that has a cell to be read, or may have one that the client does not know.
+    pub fn find_lowest_pending_row(&self) -> Option<u64> {
+        let cell_row = self.iter_cells(self.extent.first_row..u64::MAX).next().map(|(position, _)| position.row);
+        let newest_version = self.get_newest_version();
+        let is_stale =
+            |snapshot: &&Snapshot| snapshot.health != MailboxHealth::Ok || snapshot.rows.end < newest_version;
+        let unread_rows = self.snapshots.values().filter(is_stale).map(|snapshot| snapshot.rows.end);
+        unread_rows.chain(cell_row).chain(self.find_lowest_gap_row()).min()
+    }
+
+    /// Returns the lowest row that has a known cell for which no reply has arrived.
+    pub fn find_lowest_scheduled_row(&self) -> Option<u64> {
+        let mut cells = self.iter_cells(self.extent.first_row..u64::MAX);
+        cells.find(|(_, cell)| cell.failure_count == 0).map(|(position, _)| position.row)
+    }
+
+    /// Estimates the round in which the oldest waiting cell expires, as if rows had been added at a constant rate.
+    pub fn estimate_expiry_round(&self, round: Round) -> Option<Round> {
+        let Extent { first_row, row_count, retention_rounds } = self.extent;
+        let row = self.find_lowest_pending_row().filter(|_| self.count_waiting_cells(u64::MAX) > 0)?.max(first_row);
+        let scaled_age = row_count.saturating_sub(row).saturating_mul(retention_rounds.min(round));
+        let age = scaled_age.checked_div(row_count.saturating_sub(first_row))?;
+        Some((round - age).saturating_add(retention_rounds))
+    }
+
+    /// Returns the polls of a fetch with `header`, by column. `None` is a dummy. `unanswered` has the polls of other
+    /// fetches whose reply may still arrive, which are repeated only in place of a dummy.
+    pub fn choose_polls(&self, header: FetchHeader, code: Code, unanswered: &[&Poll]) -> [Option<Poll>; FETCH_CELLS] {
+        let (rows, first_column) = (header.window.get_rows(), header.get_columns().start);
+        std::array::from_fn(|index| self.choose_poll(first_column + index, rows.clone(), code, unanswered))
+    }
+
+    /// The least tried goes first, so that junk cannot block a column. Among equals, cells precede pages, and older
+    /// rows newer ones.
+    fn choose_poll(&self, column: usize, window: Range<u64>, code: Code, unanswered: &[&Poll]) -> Option<Poll> {
+        let cells = self.iter_cells(window.clone()).filter(|(position, _)| position.column == column);
+        let cells = cells.map(|(&position, cell)| (cell.failure_count, Poll::Cell(position)));
+        let open_rows = self.gaps.iter().flat_map(|gap| gap.iter_open_rows(column, window.clone()));
+        let pages = open_rows.flat_map(|(poll_count, rows)| {
+            let get_next_page = move |page: &Range<u64>| (page.end < rows.end).then(|| get_page_rows(code, page.end));
+            let pages = std::iter::successors(Some(get_page_rows(code, rows.start)), get_next_page);
+            let clipped_pages = pages.map(|page| page.start.max(window.start)..page.end.min(window.end));
+            clipped_pages.map(move |rows| (poll_count, Poll::Page { column, rows }))
+        });
+        let mut best: Option<((usize, u32), Poll)> = None;
+        for (poll_count, poll) in cells.chain(pages) {
+            let rank = (unanswered.iter().filter(|&&other| *other == poll).count(), poll_count);
+            if rank == (0, 0) {
+                return Some(poll);
+            }
+            best = best.filter(|(best_rank, _)| *best_rank <= rank).or(Some((rank, poll)));
+        }
+        best.map(|(_, poll)| poll)
+    }
+
+    /// Compares `reading` with the snapshot of `mailbox`. It is `None` if the reply did not open. Returns whether
+    /// anything but the snapshot's rows changed.
+    pub fn apply_reading(&mut self, mailbox: ClientId, reading: Option<MailboxReading>) -> bool {
+        let mut snapshot = self.snapshots.remove(&mailbox).unwrap_or_default();
+        let old_summary = (snapshot.health, self.cells.len(), self.gaps.len());
+        snapshot.health = match reading {
+            None => MailboxHealth::Corrupt,
+            Some(MailboxReading { rows, .. }) if (rows.start, rows.end) < (snapshot.rows.start, snapshot.rows.end) => {
+                snapshot.health
+            }
+            Some(reading) => self.advance_snapshot(mailbox, &mut snapshot, reading),
+        };
+        let is_changed = old_summary != (snapshot.health, self.cells.len(), self.gaps.len());
+        self.snapshots.insert(mailbox, snapshot);
+        is_changed
+    }
+
+    fn advance_snapshot(
+        &mut self,
+        mailbox: ClientId,
+        snapshot: &mut Snapshot,
+        reading: MailboxReading,
+    ) -> MailboxHealth {
+        let MailboxReading { sums, rows } = reading;
+        if rows.start > snapshot.rows.start {
+            // The mailboxes were reset, and the cells since the snapshot are known to the index alone.
+            let lost_rows = snapshot.rows.end..rows.start;
+            self.gaps.extend((!lost_rows.is_empty()).then(|| Gap::new(mailbox, lost_rows, None)));
+            *snapshot = Snapshot { rows: rows.start..rows.start, ..Snapshot::default() };
+        }
+        if self.cells.len() >= MAX_PENDING_CELLS {
+            return MailboxHealth::Overflow;
+        }
+        let cells = match decode_mailbox(&sums, &snapshot.sums) {
+            MailboxDelta::Positions(elements) => locate_cells(&elements, rows.end),
+            MailboxDelta::Overflow { .. } | MailboxDelta::Corrupt => None,
+        };
+        match cells {
+            Some(cells) => self.add_cells(cells),
+            None if self.gaps.iter().filter(|gap| gap.mailbox == mailbox).count() >= MAX_GAPS => {
+                return MailboxHealth::Overflow;
+            }
+            None => {
+                let difference = Vec::from_iter(sums.iter().zip(snapshot.sums.iter()).map(|(&new, &old)| new - old));
+                self.gaps.push(Gap::new(mailbox, snapshot.rows.end..rows.end, Some(difference.into())));
+            }
+        }
+        (snapshot.sums, snapshot.rows) = (sums.into(), rows);
+        MailboxHealth::Ok
+    }
+
+    pub(super) fn add_cells(&mut self, positions: impl IntoIterator<Item = Position>) {
+        positions.into_iter().for_each(|position| _ = self.cells.entry(position).or_default());
+    }
+
+    /// Records the `entries` that a poll of a page returned. `find_rows` returns the rows of the entries that have a tag
+    /// of the given mailbox.
+    pub fn record_page(
+        &mut self,
+        column: usize,
+        rows: Range<u64>,
+        entries: &[IndexEntry],
+        mut find_rows: impl FnMut(ClientId, &[IndexEntry]) -> Vec<u64>,
+    ) {
+        let mut cells = Vec::new();
+        for gap in &mut self.gaps {
+            let mailbox = gap.mailbox;
+            cells.extend(gap.record_page(column, rows.clone(), entries, |entries| find_rows(mailbox, entries)));
+        }
+        self.add_cells(cells);
+        self.gaps.retain(|gap| gap.find_lowest_row(0).is_some());
+    }
+
+    /// Removes a cell that has been decrypted.
+    pub fn remove_cell(&mut self, position: Position) {
+        self.cells.remove(&position);
+    }
+
+    /// Records a reply that did not decrypt. `body` is `None` if it was all zeros. The cell is removed once two polls have
+    /// returned the same body, because a body that a server has altered is different each time.
+    pub fn record_failure(&mut self, position: Position, body: Option<&[Fp]>) {
+        let Some(cell) = self.cells.get_mut(&position) else { return };
+        cell.failure_count = cell.failure_count.saturating_add(1);
+        let Some(hash) = body.map(|body| hash_value("undecryptable body", body)) else { return };
+        let body_hash = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
+        if cell.body_hash.replace(body_hash) == Some(body_hash) {
+            self.cells.remove(&position);
+        }
+    }
+
+    /// Records the claim that rows before `extent.first_row` have expired. Their cells and gaps are deleted only when
+    /// the client's own record and the signed `max_retention_rounds` confirm it, so a false claim cannot destroy mail.
+    pub fn record_extent(&mut self, extent: Extent, round: Round, max_retention_rounds: u64) {
+        self.extent = extent;
+        if round.saturating_sub(self.checkpoint.0) > max_retention_rounds {
+            let first_kept_row = extent.first_row.min(self.checkpoint.1);
+            let cell_count = self.cells.extract_if(..get_first_position(first_kept_row), |_, _| true).count() as u64;
+            let gaps = self.gaps.extract_if(.., |gap| gap.end_row <= first_kept_row);
+            self.removed_expired_count += cell_count + gaps.map(|gap| gap.count_unknown_cells()).sum::<u64>();
+            self.checkpoint = (round, self.get_newest_version());
+        }
+    }
+}

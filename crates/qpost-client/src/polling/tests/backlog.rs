@@ -1,0 +1,135 @@
+use qpost_field::Fp;
+use qpost_protocol::ClientId;
+use qpost_protocol::mailbox::compute_power_sums;
+use qpost_protocol::parameters::MAILBOX_ELEMENTS;
+use qpost_protocol::position::Position;
+
+use super::model::*;
+use crate::MailboxHealth;
+use crate::polling::{Backlog, Extent, MailboxReading, ReadingProfile};
+
+const POSITION: Position = Position { row: 3, column: 5 };
+
+fn create_backlog() -> Backlog {
+    let mut backlog = Backlog::default();
+    let reading = MailboxReading { sums: compute_power_sums(&[POSITION.to_element()]), rows: 0..100 };
+    backlog.apply_reading(ClientId(0), Some(reading));
+    backlog
+}
+
+#[test]
+fn undecryptable_cell_is_removed_only_when_its_body_repeats() {
+    let mut backlog = create_backlog();
+    for (element, is_pending) in [(None, true), (None, true), (Some(2), true), (Some(3), true), (Some(3), false)] {
+        backlog.record_failure(POSITION, element.map(Fp::new).as_ref().map(std::slice::from_ref));
+        assert_eq!(backlog.is_pending(POSITION), is_pending);
+    }
+}
+
+#[test]
+fn ignores_old_and_corrupt_replies_and_advances_past_an_overflow() {
+    const CAPACITY: u64 = MAILBOX_ELEMENTS as u64 - 1;
+    let mut backlog = Backlog::default();
+    for (cell_count, version, health, waiting_count) in [
+        (Some(2), 1, MailboxHealth::Ok, 2),
+        (Some(0), 0, MailboxHealth::Ok, 2),
+        (None, 2, MailboxHealth::Corrupt, 2),
+        (Some(CAPACITY + 2), 50, MailboxHealth::Ok, CAPACITY + 2),
+        (Some(2 * CAPACITY + 3), 100, MailboxHealth::Overflow, 2 * CAPACITY + 3),
+        (Some(2 * CAPACITY + 4), 101, MailboxHealth::Overflow, 2 * CAPACITY + 4),
+    ] {
+        let sums = cell_count.map(|count| compute_power_sums(&Vec::from_iter((1..=count).map(Fp::from_u64))));
+        backlog.apply_reading(ClientId(0), sums.map(|sums| MailboxReading { sums, rows: 0..version }));
+        assert_eq!((backlog.get_health(), backlog.count_waiting_cells(u64::MAX)), (health, waiting_count));
+    }
+}
+
+#[test]
+fn false_claim_of_expiry_destroys_no_pending_cell() {
+    let mut backlog = create_backlog();
+    // The claim is withdrawn in round 12, and confirmed by the client's own record in round 22.
+    for (first_row, round, waiting_count) in [(50, 11, 0), (0, 12, 1), (50, 22, 0), (0, 23, 0)] {
+        backlog.record_extent(Extent { first_row, row_count: 100, retention_rounds: 1 }, round, 10);
+        assert_eq!(backlog.count_waiting_cells(u64::MAX), waiting_count);
+        assert_eq!(backlog.count_expired_cells(), 1 - waiting_count);
+    }
+}
+
+#[test]
+fn expiry_is_predicted_and_every_expired_cell_is_counted() {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
+    let expected_round = model.inputs.round + RETENTION_ROUNDS;
+    model.run_round(200);
+    model.run_rounds(4);
+    assert!(model.backlog.estimate_expiry_round(model.inputs.round - 1).unwrap().abs_diff(expected_round) <= 1);
+    model.publish_rounds(2 * RETENTION_ROUNDS, 50, 0);
+    model.drain_backlog(0);
+    assert!(model.unread.len() > 176);
+    assert_eq!(model.backlog.count_expired_cells(), model.unread.len() as u64);
+    assert_eq!(model.backlog.estimate_expiry_round(model.inputs.round), None);
+}
+
+#[test]
+fn overflowed_mailbox_yields_its_cells_with_one_reading_of_each_page_despite_false_tags() {
+    let mut model = Model::start_online(1, 1, 2);
+    let rows = model.publish_rounds(1870, 1200, 0);
+    for position in model.draw_cells(20, rows) {
+        model.tagged.insert(position, model.inputs.mailbox);
+    }
+    let round_count = model.drain_backlog(0);
+    assert!(model.unread.is_empty() && round_count < 270, "round_count is {round_count}");
+}
+
+#[test]
+fn new_mail_is_read_within_one_pass_during_a_search() {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, 3);
+    let rows = model.publish_rounds(100, 0, 3000);
+    model.run_round(1);
+    model.run_rounds(2);
+    assert!(model.unread.is_empty());
+    assert_eq!(model.backlog.find_lowest_pending_row(), Some(rows.start));
+}
+
+#[test]
+fn mail_among_junk_is_found_although_pages_are_altered() {
+    let mut model = Model::start_online(1, 1, 4);
+    model.publish_rounds(1500, 300, 10_000);
+    model.alteration_probability = 0.4;
+    model.drain_backlog(0);
+    assert!(model.unread.is_empty());
+    assert_eq!(model.backlog.count_expired_cells(), 0);
+}
+
+#[test]
+fn junk_that_was_tried_once_does_not_delay_new_mail() {
+    let mut model = Model::start_online(1, 1, 5);
+    model.publish_rounds(10, 0, 120);
+    model.run_rounds(20);
+    model.run_round(1);
+    model.run_rounds(2);
+    assert!(model.unread.is_empty() && model.backlog.count_waiting_cells(u64::MAX) > 100);
+}
+
+#[test]
+fn expired_cells_of_an_overflow_are_counted_and_do_not_hide_the_others() {
+    let mut model = Model::start_online(1, 1, 6);
+    model.inputs.profile = ReadingProfile::Long;
+    model.publish_rounds(1000, 900, 0);
+    model.publish_rounds(RETENTION_ROUNDS, 0, 0);
+    model.publish_rounds(1000, 700, 0);
+    model.drain_backlog(0);
+    assert_eq!((model.unread.len(), model.backlog.count_expired_cells()), (900, 900));
+    assert_eq!(model.backlog.get_health(), MailboxHealth::Ok);
+}
+
+#[test]
+fn cells_from_before_a_reset_of_the_mailboxes_are_found() {
+    for mailbox_count in [1, 3] {
+        let mut model = Model::start_online(mailbox_count, 1, 7);
+        model.publish_rounds(600, 40, 0);
+        model.reset_mailboxes();
+        model.publish_rounds(100, 3, 0);
+        model.drain_backlog(0);
+        assert!(model.unread.is_empty());
+    }
+}

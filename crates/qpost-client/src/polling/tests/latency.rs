@@ -1,0 +1,108 @@
+//! The rounds until mail is read, with 5,000 clients online. `--nocapture` prints the figures of the documentation.
+
+use super::model::*;
+use crate::polling::ReadingProfile;
+
+/// About five times the share of fetches whose gateway leaves, at 10% churn an hour.
+const CHURN_LOSS_PROBABILITY: f64 = 0.01;
+
+struct Case {
+    mailbox_count: usize,
+    profile: ReadingProfile,
+    rows_per_round: u64,
+    /// With 0, all cells arrive in one round while the client is online.
+    absent_rounds: u64,
+    cell_count: usize,
+    loss_probability: f64,
+    alteration_probability: f64,
+}
+
+const SINGLE_CELL: Case = Case {
+    mailbox_count: 1,
+    profile: ReadingProfile::Standard,
+    rows_per_round: ROWS_PER_ROUND,
+    absent_rounds: 0,
+    cell_count: 1,
+    loss_probability: CHURN_LOSS_PROBABILITY,
+    alteration_probability: 0.0,
+};
+
+/// Returns the mean, the 99th percentile and the maximum of the rounds from the queuing or the return to the last read.
+fn measure_rounds(name: &str, case: &Case, trial_count: u64) -> (f64, u64, u64) {
+    let mut rounds = Vec::from_iter((0..trial_count).map(|seed| {
+        let mut model = Model::start_online(case.mailbox_count, case.rows_per_round, seed);
+        (model.loss_probability, model.alteration_probability) = (case.loss_probability, case.alteration_probability);
+        model.inputs.profile = case.profile;
+        let burst_count = if case.absent_rounds == 0 { case.cell_count } else { 0 };
+        model.publish_rounds(case.absent_rounds, case.cell_count - burst_count, 0);
+        let round_count = model.drain_backlog(burst_count);
+        assert!(model.unread.is_empty(), "{name}: {} cells expired with seed {seed}", model.unread.len());
+        round_count
+    }));
+    rounds.sort_unstable();
+    let mean = rounds.iter().sum::<u64>() as f64 / trial_count as f64;
+    let (p99, max) = (rounds[rounds.len() * 99 / 100], rounds[rounds.len() - 1]);
+    println!("| {name} | {trial_count} | {mean:.1} | {p99} | {max} |");
+    (mean, p99, max)
+}
+
+#[test]
+fn single_cell_is_read_within_four_rounds_of_being_queued() {
+    assert!(measure_rounds("1 cell", &SINGLE_CELL, 1000).1 <= 4);
+    assert_eq!(measure_rounds("1 cell, no loss", &Case { loss_probability: 0.0, ..SINGLE_CELL }, 200).2, 3);
+}
+
+#[test]
+fn reporter_reads_30_cells_in_15_rounds_after_three_days() {
+    let case = Case { absent_rounds: 3 * DAY_ROUNDS, cell_count: 30, ..SINGLE_CELL };
+    assert!(measure_rounds("30 after 3 days", &case, 200).0 <= 15.0);
+    assert!(measure_rounds("20% of gateways drop", &Case { loss_probability: 0.2, ..case }, 200).0 <= 20.0);
+    assert!(measure_rounds("20% of gateways alter", &Case { alteration_probability: 0.2, ..case }, 200).0 <= 20.0);
+}
+
+#[test]
+fn editor_reads_a_burst_of_600_within_15_rounds_and_5000_after_three_days_within_100() {
+    let burst = Case { mailbox_count: 12, cell_count: 600, ..SINGLE_CELL };
+    assert!(measure_rounds("editor, burst of 600", &burst, 50).2 <= 15);
+    assert!(measure_rounds("editor, burst of 5000", &Case { cell_count: 5000, ..burst }, 5).2 <= 100);
+    let absence = Case { absent_rounds: 3 * DAY_ROUNDS, cell_count: 5000, ..burst };
+    assert!(measure_rounds("editor, 5000 after 3 days", &absence, 10).2 <= 100);
+}
+
+#[test]
+fn full_mailbox_is_read_within_retention_by_sweeps_and_at_the_full_rate_with_the_long_profile() {
+    let burst = Case { cell_count: 400, ..SINGLE_CELL };
+    measure_rounds("burst of 60", &Case { cell_count: 60, ..burst }, 200);
+    measure_rounds("burst of 400", &burst, 5);
+    assert!(measure_rounds("burst of 400, long", &Case { profile: ReadingProfile::Long, ..burst }, 20).2 <= 120);
+    assert!(measure_rounds("400 after 3 days", &Case { absent_rounds: 3 * DAY_ROUNDS, ..burst }, 20).2 <= 120);
+}
+
+#[test]
+fn one_mailbox_reads_5000_cells_through_index_pages() {
+    let case = Case { absent_rounds: 35, cell_count: 5000, profile: ReadingProfile::Long, ..SINGLE_CELL };
+    assert!(measure_rounds("5000 in 35 rounds, long", &case, 2).2 <= 1200);
+    measure_rounds("5000 in a day, long", &Case { absent_rounds: DAY_ROUNDS, ..case }, 1);
+}
+
+#[test]
+fn reporter_who_is_online_for_10_minutes_a_day_misses_none_of_20_daily_cells() {
+    let mut max_unread_count = 0;
+    for seed in 0..100 {
+        let mut model = Model::new(1, ROWS_PER_ROUND, seed);
+        model.loss_probability = CHURN_LOSS_PROBABILITY;
+        // The last week shows whether cells of the month expire.
+        for _ in 0..30 + 7 {
+            model.publish_rounds(DAY_ROUNDS - 10, 20, 0);
+            model.run_rounds(9);
+            // The reply to the last fetch arrives after the client has left.
+            let loss_probability = std::mem::replace(&mut model.loss_probability, 1.0);
+            model.run_rounds(1);
+            model.loss_probability = loss_probability;
+            max_unread_count = max_unread_count.max(model.unread.len());
+        }
+        assert_eq!(model.backlog.count_expired_cells(), 0, "seed is {seed}");
+        assert!(model.unread.iter().all(|position| position.row >= model.inputs.first_row), "seed is {seed}");
+    }
+    println!("at most {max_unread_count} cells wait for the next day");
+}

@@ -1,0 +1,6 @@
+mod backlog;
+mod latency;
+mod model;
+mod schedule;
+
+pub use model::Model;

@@ -1,0 +1,112 @@
+//! The connection over which one fetch is sent and answered. Every round has other gateways.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qpost_net::Connection;
+use qpost_protocol::codec::decode;
+use qpost_protocol::poll::list_gateways;
+use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Response};
+use qpost_protocol::{ServerId, SubmissionId};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+use super::Session;
+use super::view::View;
+use super::worker::Job;
+
+/// The fraction of a round after which the next candidate is tried beside those that have not connected.
+const CANDIDATE_DELAY: f64 = 0.125;
+/// One reply for the polls, and up to two for the mailbox.
+const MAX_REPLIES: usize = 3;
+
+/// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the worker.
+pub struct GatewayConnection {
+    epoch: u64,
+    frame_sender: Option<oneshot::Sender<Vec<u8>>>,
+    task: JoinHandle<Option<()>>,
+}
+
+impl GatewayConnection {
+    pub fn start(session: Arc<Session>, view: Arc<View>, id: SubmissionId, jobs: mpsc::UnboundedSender<Job>) -> Self {
+        let (frame_sender, frame) = oneshot::channel();
+        let epoch = view.epoch.number;
+        let task = tokio::spawn(async move { exchange_fetch(&session, &view, id, frame, &jobs).await });
+        Self { epoch, frame_sender: Some(frame_sender), task }
+    }
+
+    /// Returns whether a fetch of `view` can still be sent.
+    pub fn is_usable(&self, view: &View) -> bool {
+        self.epoch == view.epoch.number && self.frame_sender.as_ref().is_some_and(|sender| !sender.is_closed())
+    }
+
+    /// Queues the fetch, and returns false if every candidate has failed. It is sent to one gateway at most.
+    pub fn send_fetch(&mut self, frame: Vec<u8>) -> bool {
+        self.frame_sender.take().is_some_and(|sender| sender.send(frame).is_ok())
+    }
+}
+
+impl Drop for GatewayConnection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Connects to `candidates` in order, and removes and returns the first that accepts.
+async fn connect_candidate(session: &Session, view: &View, candidates: &mut Vec<ServerId>) -> Option<Connection> {
+    let connect = |server| async move {
+        let result = session.connect(view.find_endpoint(server)?).await;
+        Some((server, result.inspect_err(|error| tracing::debug!(%server, %error, "cannot connect")).ok()?))
+    };
+    let delay = view.get_parameters().get_round_duration().mul_f64(CANDIDATE_DELAY);
+    let (mut untried, mut attempts) = (candidates.clone().into_iter(), FuturesUnordered::new());
+    loop {
+        attempts.extend(untried.next().map(connect));
+        if let Ok(attempt) = tokio::time::timeout(delay, attempts.next()).await
+            && let Some((server, connection)) = attempt?
+        {
+            candidates.retain(|&candidate| candidate != server);
+            return Some(connection);
+        }
+    }
+}
+
+async fn exchange_fetch(
+    session: &Session,
+    view: &View,
+    id: SubmissionId,
+    mut frame: oneshot::Receiver<Vec<u8>>,
+    jobs: &mpsc::UnboundedSender<Job>,
+) -> Option<()> {
+    let mut candidates = list_gateways(&view.epoch, id);
+    let (mut sender, mut receiver, frame) = loop {
+        let (sender, mut receiver) = connect_candidate(session, view, &mut candidates).await?.split();
+        tokio::select! {
+            biased;
+            // A gateway sends nothing before the fetch, so this is the end of the connection.
+            _ = receiver.receive_frame(MAX_RESPONSE_BYTES) => {}
+            frame = &mut frame => break (sender, receiver, frame.ok()?),
+        }
+    };
+    sender.send_frame(&frame).await.ok()?;
+    let (mut has_polls, mut has_new_mailbox) = (false, false);
+    for _ in 0..MAX_REPLIES {
+        match decode(&receiver.receive_frame(MAX_RESPONSE_BYTES).await.ok()?).ok()? {
+            Response::Polls { round, reply } if round == id.round && !has_polls => {
+                has_polls = true;
+                jobs.send(Job::OpenPolls { id, reply }).ok()?;
+            }
+            Response::Mailbox { round, reply } if round == id.round => {
+                has_new_mailbox |= reply.format.commit_round >= round;
+                jobs.send(Job::OpenMailbox { id, reply }).ok()?;
+            }
+            Response::Refused(refusal) => tracing::debug!(%refusal, "fetch refused"),
+            _ => {}
+        }
+        if has_polls && has_new_mailbox {
+            break;
+        }
+    }
+    Some(())
+}

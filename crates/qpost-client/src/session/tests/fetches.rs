@@ -1,0 +1,85 @@
+//! The mock servers' replies to a fetch. Every server's share of a value is the value itself.
+
+use qpost_field::Fp;
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::index::{STAMP_INDEX, TAG_INDEX, get_page_length};
+use qpost_protocol::keys::LinkKey;
+use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS};
+use qpost_protocol::poll::{FetchContext, FetchShare, FetchUpload};
+use qpost_protocol::reply::{MailboxFormat, MailboxReply, PaddedShares, PollReply, pad_mailbox_share, pad_poll_share};
+use qpost_protocol::window::get_entry_pair;
+use qpost_protocol::{ServerId, SubmissionId};
+
+use super::servers::{Fault, reconstruct_elements};
+
+pub struct OpenedFetch<'a> {
+    epoch: &'a Epoch,
+    keys: Vec<LinkKey>,
+    upload: FetchUpload,
+    context: FetchContext,
+    selectors: Vec<Fp>,
+    fault: Option<Fault>,
+}
+
+impl<'a> OpenedFetch<'a> {
+    /// The window of `upload` must be short.
+    pub fn new(
+        epoch: &'a Epoch,
+        id: SubmissionId,
+        keys: Vec<LinkKey>,
+        upload: FetchUpload,
+        fault: Option<Fault>,
+    ) -> Self {
+        let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key).unwrap();
+        let shares: Vec<FetchShare> = keys.iter().enumerate().map(open_part).collect();
+        let context = shares[0].context;
+        let selectors = reconstruct_elements(shares.into_iter().map(|share| share.shares).collect(), epoch.input_lanes);
+        Self { epoch, keys, upload, context, selectors, fault }
+    }
+
+    fn pad_shares(&self, values: &[Fp], pad_share: impl Fn(&LinkKey, &mut Vec<Fp>)) -> PaddedShares {
+        let create_share = |(server, key)| {
+            let mut share = values.to_vec();
+            share[0] += Fp::new((self.fault == Some(Fault::LyingServer) && server == 0).into());
+            pad_share(key, &mut share);
+            (ServerId(server), share)
+        };
+        (0..).zip(&self.keys).map(create_share).collect()
+    }
+
+    fn corrupt_values(&self, values: &mut [Fp]) {
+        values.iter_mut().for_each(|value| *value += Fp::new((self.fault == Some(Fault::CorruptReplies)).into()));
+    }
+
+    pub fn build_mailbox_reply(&self, sums: &[Fp], version: u64) -> MailboxReply {
+        let (commit_round, degree) = (self.context.id.round, self.epoch.threshold);
+        let format = MailboxFormat { version, first_row: 0, commit_round, degree, lanes: 1 };
+        let shares = self.pad_shares(sums, |key, share| pad_mailbox_share(key, &self.context, format, share));
+        let mut reply = MailboxReply::from_shares(self.epoch, format, &shares).unwrap();
+        self.corrupt_values(&mut reply.values);
+        reply
+    }
+
+    /// `rows` has the bodies of the dropbox.
+    pub fn build_poll_reply(&self, rows: &[Vec<Vec<Fp>>]) -> PollReply {
+        let (header, code, mut cells) = (self.context.header, self.epoch.get_code(), Vec::new());
+        for (column, selector) in header.get_columns().zip(self.selectors.chunks(self.selectors.len() / FETCH_CELLS)) {
+            let get_weight =
+                |entry| get_entry_pair(entry).into_iter().fold(Fp::ONE, |product, index| product * selector[index]);
+            let mut cell = vec![Fp::ZERO; BODY_ELEMENTS];
+            for (row, bodies) in (0..).zip(rows).filter(|(row, _)| header.window.get_rows().contains(row)) {
+                let (body, weight) = (&bodies[column], get_weight(row - header.window.start));
+                (0..BODY_ELEMENTS).for_each(|index| cell[(index + 1) % BODY_ELEMENTS] += weight * body[index]);
+                let entry = &mut cell[2 * (row % get_page_length(code)) as usize..];
+                for (element, index) in entry.iter_mut().zip([STAMP_INDEX, TAG_INDEX]) {
+                    *element += get_weight(header.window.get_page_entry(code, row)) * body[index];
+                }
+            }
+            cells.extend(cell);
+        }
+        let shares = self.pad_shares(&cells, |key, share| pad_poll_share(key, &self.context, share));
+        let mut reply = PollReply::from_shares(self.epoch, &self.upload, &shares);
+        self.corrupt_values(&mut reply.values);
+        reply
+    }
+}
