@@ -30,7 +30,7 @@ const ABSENT_ROUNDS_PER_PASS: u64 = 16;
 /// The mailboxes that sweep in the same rounds, so that servers read all rows once for them.
 const SWEEP_GROUP_SIZE: u64 = 52;
 /// The unanswered long fetches from which each further one is followed by a short pass, which reads new mail.
-const MAX_UNANSWERED_LONG_FETCHES: u8 = 2;
+const MAX_UNANSWERED_LONG_FETCHES: u8 = 3;
 /// The excess of gateways that ask for narrow fetches over those that do not, from which fetches are narrow.
 const NARROW_VOTES: u8 = 3;
 /// The rounds after a fetch in which its reply counts.

@@ -66,8 +66,8 @@ fn half_repeats_after_a_lost_reply_but_not_while_all_replies_are_late() {
 #[test]
 fn short_pass_follows_each_further_unanswered_long_fetch() {
     let headers = list_headers(|round, header| (!is_long(header)).then_some(round));
-    assert_eq!(Vec::from_iter((0..12).filter(|&index| is_long(&headers[index]))), [0, 1, 4, 7, 10]);
-    assert_ne!(headers[2].is_upper_half, headers[3].is_upper_half);
+    assert_eq!(Vec::from_iter((0..12).filter(|&index| is_long(&headers[index]))), [0, 1, 2, 5, 8, 11]);
+    assert_ne!(headers[3].is_upper_half, headers[4].is_upper_half);
 }
 
 #[test]
