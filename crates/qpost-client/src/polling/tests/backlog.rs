@@ -84,6 +84,7 @@ fn overflowed_mailbox_yields_its_cells_with_one_reading_of_each_page_despite_fal
 fn new_mail_is_read_within_one_pass_during_a_search() {
     let mut model = Model::start_online(1, ROWS_PER_ROUND, 3);
     let rows = model.publish_rounds(100, 0, 3000);
+    model.run_round(0);
     model.run_round(1);
     model.run_rounds(2);
     assert!(model.unread.is_empty());

@@ -1,4 +1,5 @@
 mod backlog;
+mod budget;
 mod latency;
 mod model;
 mod schedule;

@@ -2,24 +2,42 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use qpost_field::{Fp, add_assign};
-use qpost_protocol::code::Code;
 use qpost_protocol::index::IndexEntry;
 use qpost_protocol::mailbox::compute_power_sums;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
-use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::poll::{FetchHeader, select_deferred_fetches};
 use qpost_protocol::position::Position;
-use qpost_protocol::{ClientId, Round};
+use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_runtime::Rng;
 use rand::{RngExt, SeedableRng};
 
+use super::budget::{LongFetch, create_scheme, get_budget, simulate_network};
 use crate::polling::{Backlog, Extent, MailboxReading, Poll, PublicInputs, ReadingProfile, Schedule};
 
 pub const DAY_ROUNDS: u64 = 1440;
 pub const RETENTION_ROUNDS: u64 = 7 * DAY_ROUNDS;
 /// The rows of 5,000 submissions, with the empty slots of the shuffle's grid.
 pub const ROWS_PER_ROUND: u64 = 430;
+
+/// The rounds after which a client owes nothing for its absences.
+pub const WARM_UP_ROUNDS: u64 = 140;
+
+static MAX_SHORT_ROWS: LazyLock<u64> = LazyLock::new(|| create_scheme().get_max_short_rows());
+/// The long fetches of the other clients in a sample of rounds. Every 4 rounds, one returns after 3 days.
+static OTHER_FETCHES: LazyLock<Vec<Vec<LongFetch>>> =
+    LazyLock::new(|| simulate_network(400, |mailbox| Some(4 * u64::from(mailbox.checked_sub(4900)?))).split_off(200));
+
+fn is_deferred(inputs: &PublicInputs, header: &FetchHeader) -> bool {
+    let (id, cost) =
+        (SubmissionId { round: inputs.round, client: inputs.mailbox }, create_scheme().get_fetch_cost(header));
+    let others = OTHER_FETCHES[id.round as usize % OTHER_FETCHES.len()].iter().map(|&(id, cost, _)| (id, cost));
+    let costs = others.chain([(id, cost)]);
+    let is_over_budget = cost > 0 && costs.clone().map(|(_, cost)| cost).sum::<u64>() > get_budget();
+    is_over_budget && select_deferred_fetches(&Vec::from_iter(costs), get_budget()).contains(&id)
+}
 
 /// Returns the inputs of a client of 500 servers and 5,000 clients, which are all online.
 pub fn create_inputs(round: Round, mailbox: u32) -> PublicInputs {
@@ -30,7 +48,7 @@ pub fn create_inputs(round: Round, mailbox: u32) -> PublicInputs {
         mailbox_count: 1,
         client_capacity: 5000,
         first_row: round.saturating_sub(RETENTION_ROUNDS) * ROWS_PER_ROUND,
-        max_short_rows: 11_000,
+        max_short_rows: *MAX_SHORT_ROWS,
     }
 }
 
@@ -84,7 +102,7 @@ impl Model {
     /// Returns a client that has been online for longer than any debt lasts.
     pub fn start_online(mailbox_count: usize, rows_per_round: u64, seed: u64) -> Self {
         let mut model = Self::new(mailbox_count, rows_per_round, seed);
-        model.run_rounds(140);
+        model.run_rounds(WARM_UP_ROUNDS);
         model
     }
 
@@ -130,7 +148,7 @@ impl Model {
             self.backlog.add_mailbox(inputs.mailbox);
             let header = schedule.choose_header(&inputs);
             let unanswered = Vec::from_iter(fetches.iter().flat_map(|fetch| &fetch.2));
-            let polls = self.backlog.choose_polls(header, Code::from_lanes(72), &unanswered);
+            let polls = self.backlog.choose_polls(header, create_scheme().code, &unanswered);
             fetches.push((inputs, header, polls.into_iter().flatten().collect()));
         }
         self.publish_rounds(1, mail_count, 0);
@@ -140,9 +158,12 @@ impl Model {
             }
             let (schedule, sums) = &mut self.mailboxes[index];
             schedule.record_version(inputs, self.row_count);
-            schedule.record_answer(inputs);
             let reading = MailboxReading { sums: sums.clone(), rows: self.reset_row..self.row_count };
             self.backlog.apply_reading(inputs.mailbox, Some(reading));
+            if is_deferred(inputs, header) {
+                continue;
+            }
+            schedule.record_answer(inputs);
             let is_altered = self.fault_rng.random_bool(self.alteration_probability);
             polls.iter().for_each(|poll| self.answer_poll(*header, poll.clone(), is_altered));
             if let Some(position) = self.unread.range(Position { row: extent.first_row, column: 0 }..).next() {

@@ -3,6 +3,7 @@
 mod acceptance;
 mod backlog;
 mod files;
+mod migration;
 mod outbox;
 mod ratchets;
 mod scale;
