@@ -123,10 +123,11 @@ impl Client {
         self.context.run_blocking(crate::backup::create_backup).await
     }
 
-    /// Sets the profile of all later fetches. Servers see it, and [`ReadingProfile::DISCLOSURE`] says what that reveals.
-    pub async fn set_reading_profile(&self, profile: ReadingProfile) -> Result<()> {
+    /// Sets the profile of later fetches, and returns the status. [`ReadingProfile::DISCLOSURE`] says what that reveals.
+    pub async fn set_reading_profile(&self, profile: ReadingProfile) -> Result<ClientStatus> {
         let store_profile = move |records: &mut Transaction| records.insert(READING_PROFILE, SINGLE_KEY, &profile);
-        self.context.run_blocking(move |context| context.store.update(store_profile)).await
+        self.context.run_blocking(move |context| context.store.update(store_profile)).await?;
+        self.get_status().await
     }
 
     /// Returns the client's state.

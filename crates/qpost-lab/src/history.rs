@@ -55,10 +55,17 @@ pub enum Entry {
     /// The recipient's client returned a text with the hash `sha256`.
     Read { round: u64, from: usize, to: usize, sha256: String },
     /// What a client that was online throughout the round sent, with the bytes at its sockets.
-    Traffic { round: u64, client: usize, cells_sent: usize, polls_sent: usize, bytes_sent: u64, bytes_received: u64,
-/// The peers from which a new receipt arrived in the round. Each may have taken a poll.
-#[serde(default, skip_serializing_if = "is_zero")]
-receipts_read: u16 },
+    Traffic {
+        round: u64,
+        client: usize,
+        cells_sent: usize,
+        polls_sent: usize,
+        bytes_sent: u64,
+        bytes_received: u64,
+        /// The peers from which a new receipt arrived in the round. Each may have taken a poll.
+        #[serde(default, skip_serializing_if = "is_zero")]
+        receipts_read: u16,
+    },
     /// The result of the round's deadline.
     Round { round: u64, outcome: Outcome, attempts: u32, live_servers: usize },
     /// A node stopped without a workload event, or servers reported conflicting commits.

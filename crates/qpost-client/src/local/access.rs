@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 
-use super::api::{CancelResponse, ErrorResponse, SendRequest, SendResponse};
+use super::api::{CancelResponse, ErrorResponse, ProfileRequest, SendRequest, SendResponse};
 use super::conversations::BlockRequest;
 use super::guard::PageLink;
 use super::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file};
 use crate::error::{ClientError, Result};
 use crate::{
     Client, ClientStatus, ContactCard, Identity, InboxMessage, KeyApproval, OutboxMessage, Passphrase,
-    PassphraseSource, SearchResult, check_text_length,
+    PassphraseSource, ReadingProfile, SearchResult, check_text_length,
 };
 
 /// The longest wait for the store's lock or the daemon's answer.
@@ -116,6 +116,12 @@ impl LocalClient {
     /// See [`Client::get_status`].
     pub fn get_status(&self) -> Result<ClientStatus> {
         self.call("status", None, Client::get_status)
+    }
+
+    /// See [`Client::set_reading_profile`].
+    pub fn set_reading_profile(&self, profile: ReadingProfile) -> Result<ClientStatus> {
+        let body = serde_json::to_vec(&ProfileRequest { profile }).map_err(io::Error::from)?;
+        self.call("reading-profile", Some(&body), async |client| client.set_reading_profile(profile).await)
     }
 
     /// See [`Client::search_contacts`].

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::guard::{Guard, create_page_link, log_in, require_own_origin, require_token};
 use super::{ApiEndpoint, conversations, page};
 use crate::error::{ClientError, Result};
-use crate::{Client, ClientStatus, InboxMessage, OutboxMessage};
+use crate::{Client, ClientStatus, InboxMessage, OutboxMessage, ReadingProfile};
 
 /// JSON escapes a byte to at most 6.
 const MAX_BODY_BYTES: usize = 8 * MAX_TEXT_BYTES;
@@ -44,6 +44,12 @@ impl SendResponse {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProfileRequest {
+    pub profile: ReadingProfile,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct CancelResponse {
     pub may_arrive: bool,
 }
@@ -65,6 +71,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/backup", get(create_backup))
+        .route("/v1/reading-profile", post(set_reading_profile))
         .route("/v1/inbox", get(list_inbox))
         .route("/v1/outbox", get(list_outbox).post(queue_message))
         .route("/v1/outbox/{id}", get(get_outbox_message))
@@ -143,6 +150,13 @@ async fn get_outbox_message(State(client): State<Client>, Path(id): Path<u64>) -
 async fn queue_message(State(client): State<Client>, Json(request): Json<SendRequest>) -> Result<Json<SendResponse>> {
     let names = [vec![request.to], request.also_to].concat();
     client.queue_messages(names, &request.text).await.map(SendResponse::from_ids).map(Json)
+}
+
+async fn set_reading_profile(
+    State(client): State<Client>,
+    Json(request): Json<ProfileRequest>,
+) -> Result<Json<ClientStatus>> {
+    client.set_reading_profile(request.profile).await.map(Json)
 }
 
 async fn cancel_message(State(client): State<Client>, Path(id): Path<u64>) -> Result<Json<CancelResponse>> {

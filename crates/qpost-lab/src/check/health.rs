@@ -55,7 +55,7 @@ impl Health {
                     }
                     Action::ServerRestart { server, .. } | Action::ServerResume { server } => {
                         stopped.remove(&server);
- disturbance_count += 1;
+                        disturbance_count += 1;
                     }
                     Action::ServerJoin { .. } => join_count += 1,
                     Action::ServerCorrupt { server, .. } => {
@@ -68,19 +68,19 @@ impl Health {
                         health.partitioned_clients[round].extend(&partition.clients);
                     }
                     Action::NetworkDelay { ref servers, .. } => {
-delayed_count += servers.len();
-disturbance_count += servers.len();
-}
-Action::NetworkHeal => (is_partitioned, partitioned_clients, delayed_count) = Default::default(),
+                        delayed_count += servers.len();
+                        disturbance_count += servers.len();
+                    }
+                    Action::NetworkHeal => (is_partitioned, partitioned_clients, delayed_count) = Default::default(),
                     _ => {}
                 }
                 has_outage |= is_partitioned || is_outage(&stopped, &corrupt, join_count);
             }
             health.has_outage[round] = has_outage;
             let faulty_count = failure_count + disturbance_count + corrupt.len();
-let live_count = size.saturating_add(join_count).saturating_sub(stopped.len()).max(1);
-let correct_share = 1.0 - (faulty_count as f64 / live_count as f64).min(1.0);
-health.fetch_loss_probabilities.push(1.0 - correct_share.powi(FETCH_ROLE_COUNT));
+            let live_count = size.saturating_add(join_count).saturating_sub(stopped.len()).max(1);
+            let correct_share = 1.0 - (faulty_count as f64 / live_count as f64).min(1.0);
+            health.fetch_loss_probabilities.push(1.0 - correct_share.powi(FETCH_ROLE_COUNT));
             if has_outage || failure_count > (size / 10).max(1) {
                 health.mark_unhealthy(round, RECOVERY_ROUNDS);
             }

@@ -91,7 +91,8 @@ impl<'a> Deadlines<'a> {
     /// Returns the most fetches that injected faults in `rounds` cost one client.
     fn count_lost_fetches(&self, rounds: RangeInclusive<u64>) -> u64 {
         let probabilities = rounds.map(|round| self.health.get_fetch_loss_probability(round));
-        let (count, sum) = probabilities.filter(|&value| value > 0.0).fold((0, 0.0), |(count, sum), value| (count + 1, sum + value));
+        let (count, sum) =
+            probabilities.filter(|&value| value > 0.0).fold((0, 0.0), |(count, sum), value| (count + 1, sum + value));
         compute_upper_quantile(count, (sum / count.max(1) as f64).min(1.0))
     }
 
@@ -103,9 +104,12 @@ impl<'a> Deadlines<'a> {
         let unread = Vec::from_iter(inbox.messages.iter().copied().filter(is_unread));
         let count_cells_through = |round: u64| -> u64 {
             let queued = unread.iter().filter(|message| message.queued <= round);
-            queued.map(|message| count_cells(message) - u64::from(message.delivered.is_none_or(|last| last > round))).sum()
+            queued
+                .map(|message| count_cells(message) - u64::from(message.delivered.is_none_or(|last| last > round)))
+                .sum()
         };
-        let oldest_round = unread.iter().filter_map(|message| message.delivered).fold(start, u64::min).saturating_sub(1);
+        let oldest_round =
+            unread.iter().filter_map(|message| message.delivered).fold(start, u64::min).saturating_sub(1);
         // After an overflow, later cells precede the index pages.
         let is_overflowed = count_cells_through(start) >= MAILBOX_ELEMENTS as u64;
         let page_count = if is_overflowed { self.count_rows(oldest_round..=start) / MIN_PAGE_ROWS + 2 } else { 0 };
@@ -121,13 +125,16 @@ impl<'a> Deadlines<'a> {
         let earlier_pass_count = compute_upper_quantile(other_cell_count, 1.0 / COLUMN_COUNT as f64) / mailbox_count;
         let lossless_deadline = start + MAX_READ_ROUNDS + PASS_ROUNDS * (earlier_pass_count + page_count);
         // `MAX_READ_ROUNDS` includes one lost fetch.
-        let is_sufficient = |end: &u64| end - lossless_deadline + 1 >= self.count_lost_fetches(start.saturating_sub(1)..=*end);
+        let is_sufficient =
+            |end: &u64| end - lossless_deadline + 1 >= self.count_lost_fetches(start.saturating_sub(1)..=*end);
         let deadline = (lossless_deadline..read).find(is_sufficient).unwrap_or(read);
         if self.count_rows(oldest_round..=deadline) <= MIN_WINDOW_ROWS {
             return deadline;
         }
         let window_end = start + owed_rounds.saturating_sub(self.count_fetch_rounds(client, oldest_round..start));
-        read.min(deadline + deadline.saturating_sub(window_end).next_multiple_of(PASS_ROUNDS) * (SWEEP_PERIOD_PASSES - 1))
+        read.min(
+            deadline + deadline.saturating_sub(window_end).next_multiple_of(PASS_ROUNDS) * (SWEEP_PERIOD_PASSES - 1),
+        )
     }
 
     /// Returns the deadline that `client` missed although it could fetch in every round up to it, if there is one. A fault

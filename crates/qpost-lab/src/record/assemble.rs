@@ -97,7 +97,7 @@ impl Record {
                 polls_sent,
                 bytes_sent: bytes.sent,
                 bytes_received: bytes.received,
-receipts_read: 0,
+                receipts_read: 0,
             },
             _ => return None,
         })

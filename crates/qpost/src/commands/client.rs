@@ -22,6 +22,7 @@ use super::mail::escape_line;
 use super::passphrase::{
     NEW_PASSPHRASE_VARIABLE, PASSPHRASE_VARIABLE, choose_passphrase, open_client, read_passphrase,
 };
+use super::reading::{ProfileName, describe_reading, run_profile};
 use crate::logging::{LogFormat, init_logging};
 use crate::output::{print_fields, print_json, print_line};
 
@@ -92,6 +93,18 @@ pub enum ClientCommand {
         /// The file that `qpost client backup` wrote
         file: PathBuf,
     },
+    /// Show or set how far back the client searches for mail
+    #[command(after_help = qpost_client::ReadingProfile::DISCLOSURE)]
+    Profile {
+        /// The client's directory
+        #[arg(long = "dir", value_name = "DIRECTORY")]
+        directory: PathBuf,
+        /// The new profile
+        name: Option<ProfileName>,
+        /// Accept what the long profile reveals
+        #[arg(long)]
+        yes: bool,
+    },
     /// Show the connection, the backlog and whether it is safe to go offline
     Status {
         /// The client's directory
@@ -137,6 +150,7 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
             restore_backup(&Environment::from_directory(&directory)?, &bytes, read_passphrase)?;
             print_line(format!("Restored. Start the client with: qpost client run --dir {}", directory.display()))
         }
+        ClientCommand::Profile { directory, name, yes } => run_profile(&directory, name, yes),
         ClientCommand::Status { directory, json } => {
             let status = &open_client(&directory).get_status()?;
             let epoch = status.network.as_ref().and_then(|network| network.epoch);
@@ -215,6 +229,7 @@ fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
         }
     }
     add_field("inbox", &format!("{} messages, {} cells still to fetch", status.inbox_count, status.pending_poll_count));
+    describe_reading(status).iter().for_each(|(label, value)| add_field(label, value));
     if let Some(warning) = status.describe_missed_cells() {
         add_field("missed", &warning);
     }

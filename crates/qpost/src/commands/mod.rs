@@ -7,6 +7,7 @@ mod mail;
 mod network;
 mod passphrase;
 mod plan;
+mod reading;
 mod server;
 mod web;
 
