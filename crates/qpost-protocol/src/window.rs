@@ -13,11 +13,11 @@ use crate::code::Code;
 use crate::index::get_page_length;
 
 /// The length of a *digit*, which names an index of a selector as a selector names an entry.
-pub const DIGIT_LENGTH: usize = 78;
+pub const DIGIT_LENGTH: usize = 79;
 /// The number of indices that a digit can name.
 pub const MAX_SELECTOR_LENGTH: usize = DIGIT_LENGTH * (DIGIT_LENGTH - 1) / 2;
-/// The most rows of a window. With their index pages they fit [`MAX_SELECTOR_LENGTH`].
-pub const MAX_WINDOW_ROWS: u64 = 4_200_000;
+/// The most rows of a window: 7 days of 5,000 clients. With their index pages they fit [`MAX_SELECTOR_LENGTH`].
+pub const MAX_WINDOW_ROWS: u64 = 4_500_000;
 
 /// The rows that a fetch covers. Those that the dropbox does not store read as zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
