@@ -194,7 +194,7 @@ fn cheater_is_excluded_again_after_its_exclusion_expires() {
 
 #[test]
 fn dealer_that_corrupts_only_polls_is_excluded() {
-    for step in ["poll_digits", "poll_replies"] {
+    for step in ["poll_selectors", "poll_products"] {
         assert_eq!(assert_delivery(&Scenario::new(10, 1, &[step], CorruptionMode::LastElement)).participant_count, 9);
     }
 }

@@ -27,18 +27,19 @@ fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
         (Malformation::AddressNotOneHot, false),
         (Malformation::KeepNotABit, false),
         (Malformation::DigitsWithoutKeep, false),
-        (Malformation::DifferingTargets(1), true),
-        (Malformation::DifferingTargets(5 * threshold / 2), true),
+        (Malformation::DifferingHeaders(1), true),
+        (Malformation::DifferingHeaders(5 * threshold / 2), true),
         (Malformation::TwoSharings(1), true),
         (Malformation::TwoSharings(threshold + 1), true),
         (Malformation::TwoSharings(5 * threshold / 2), true),
-        (Malformation::RandomDigits, true),
+        (Malformation::RandomSelectors, true),
+        (Malformation::WrongPadSyndromes, true),
         (Malformation::Replay, false),
     ]
 }
 
 /// Starts a fleet whose last `bad_count` clients send the returned malformation.
-fn start_fleet(server_count: usize, honest_count: usize, bad_count: usize) -> (Fleet, Arc<Mutex<Malformation>>) {
+pub fn start_fleet(server_count: usize, honest_count: usize, bad_count: usize) -> (Fleet, Arc<Mutex<Malformation>>) {
     let options = FleetOptions { client_count: honest_count + bad_count, has_jitter: true, row_count: 0 };
     let mut fleet = Fleet::start_with_options(1, server_count, ParameterChanges::default(), options);
     let current = Arc::new(Mutex::new(Malformation::None));

@@ -33,7 +33,7 @@ struct StepRecorder(Arc<Mutex<Vec<String>>>);
 
 impl Observer for StepRecorder {
     fn intercept_payload(&self, to: ServerId, step: &str, _: &mut Vec<u8>) {
-        let is_recorded = ["input_shares", "input_syndromes", "input", "poll_digits"].contains(&step);
+        let is_recorded = ["input_shares", "input_syndromes", "input", "poll_selectors"].contains(&step);
         self.0.lock().extend((to.0 == 2 && is_recorded).then(|| step.to_owned()));
     }
 }
@@ -71,8 +71,8 @@ fn member_that_mixes_two_sharings_gets_no_nonzero_syndrome() {
         let context = format!("mixed_count is {mixed_count}, and steps is {steps:?}");
         assert!(is_delivered, "{context}");
         // With this many mixed holders, the others suffice as dealers.
-        for (reshare_step, spare_count) in [("input", 1), ("poll_digits", 3)] {
-            let corrections = steps.split_inclusive(|step| step == "input" || step == "poll_digits");
+        for (reshare_step, spare_count) in [("input", 1), ("poll_selectors", 3)] {
+            let corrections = steps.split_inclusive(|step| step == "input" || step == "poll_selectors");
             let corrections = Vec::from_iter(corrections.filter(|steps| steps.ends_with(&[reshare_step.to_owned()])));
             let count_steps = |steps: &[String], name| steps.iter().filter(|step| *step == name).count();
             let has_conflict = corrections.iter().any(|steps| count_steps(steps, "input_shares") == 2);

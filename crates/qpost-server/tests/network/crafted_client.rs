@@ -1,5 +1,6 @@
 //! An admitted client that sends malformed submissions and fetches.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -12,8 +13,9 @@ use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{IdentitySeed, LinkKey, NetworkId, Secret};
 use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, FETCH_CELLS};
-use qpost_protocol::poll::{DIGIT_ELEMENTS, FetchUpload, Nonce, PollTarget, Window};
-use qpost_protocol::reply::ReplyEncoding;
+use qpost_protocol::poll::{
+    FetchContext, FetchHeader, FetchScheme, FetchUpload, LONG_POLL_ELEMENTS, Nonce, list_gateways,
+};
 use qpost_protocol::submission::{SubmissionUpload, split_submission};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Request, Response, ShareSource};
 use qpost_protocol::{ClientId, SubmissionId};
@@ -26,20 +28,22 @@ use crate::fleet::ROUND;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Malformation {
     None,
-    /// The shares of the cell and of the digits have valid MACs, but lie on another polynomial.
+    /// The shares of the cell and of the selectors have valid MACs, but lie on another polynomial.
     WrongShares(usize),
     WrongMacs(usize),
     AddressNotOneHot,
     KeepNotABit,
     DigitsWithoutKeep,
-    /// Two gateways get fetches with different targets, and the second is valid for this many holders only.
-    DifferingTargets(usize),
+    /// Two gateways get fetches with different headers, and the second is valid for this many holders only.
+    DifferingHeaders(usize),
     /// The first server also gets a second sharing of the cell and of the fetch, which is valid for this many holders.
     TwoSharings(usize),
     /// The same, but the second sharings are valid for all holders.
     Copied,
-    /// The digits of the polls are random, and their sharing is consistent.
-    RandomDigits,
+    /// The selectors of the polls are random, and their sharing is consistent.
+    RandomSelectors,
+    /// The gateway sees errors in the shares of honest servers.
+    WrongPadSyndromes,
     /// The previous submission is sent again, under its own round and under the current one.
     Replay,
 }
@@ -47,6 +51,9 @@ pub enum Malformation {
 /// The envelopes of an upload, in their wire encoding.
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Envelopes(#[serde(with = "qpost_field::dense")] Elements);
+
+/// The nonce, the header, the pad syndromes and the envelopes of a fetch.
+type FetchFields = (Nonce, [u8; 18], ([u8; 32], Envelopes), Envelopes);
 
 struct Crafter<'a> {
     epoch: &'a Epoch,
@@ -113,44 +120,54 @@ impl Crafter<'_> {
         decode(&encode(&(nonce, envelopes))).unwrap()
     }
 
-    fn create_fetch(&mut self, keys: &[LinkKey], first_column: usize) -> FetchUpload {
-        type Fields = (Nonce, [PollTarget; FETCH_CELLS], Envelopes);
-        let targets = std::array::from_fn(|poll| PollTarget { window: Window::Recent, column: first_column + poll });
-        let nonce: Nonce = std::array::from_fn(|_| Fp::random(&mut self.rng));
-        let mut digits =
-            [vec![Fp::ZERO; FETCH_CELLS * DIGIT_ELEMENTS], self.draw_elements(FETCH_CELLS * DIGIT_ELEMENTS)];
-        digits.rotate_left(usize::from(self.malformation == Malformation::RandomDigits));
-        let [own, other] = digits.map(|digits| FetchUpload::new(self.epoch, self.id, keys, nonce, targets, &digits));
+    /// The windows of odd clients are long, and the fetches of every third are narrow.
+    fn create_fetch(&mut self, keys: &[LinkKey], is_upper_half: bool) -> FetchUpload {
+        let (scheme, ClientId(client)) = (FetchScheme::from_epoch(self.epoch), self.id.client);
+        let window = (0..u64::from(client) + u64::from(client % 2) * scheme.get_max_short_rows()).into();
+        let header = FetchHeader { window, is_upper_half, is_narrow: client % 3 == 0 };
+        let context =
+            FetchContext { id: self.id, nonce: std::array::from_fn(|_| Fp::random(&mut self.rng)), scheme, header };
+        let poll_length =
+            if scheme.is_long(window) { LONG_POLL_ELEMENTS } else { window.get_selector_length(scheme.code) };
+        let mut elements = [vec![Fp::ZERO; FETCH_CELLS * poll_length], self.draw_elements(FETCH_CELLS * poll_length)];
+        elements.rotate_left(usize::from(self.malformation == Malformation::RandomSelectors));
+        let [own, other] = elements.map(|elements| FetchUpload::new(self.epoch, &context, keys, &elements, [0; 32]));
+        if self.malformation == Malformation::WrongPadSyndromes {
+            let mut fields: FetchFields = decode(&encode(&own)).unwrap();
+            fields.2.1.0 = self.draw_elements(fields.2.1.0.len()).into();
+            return decode(&encode(&fields)).unwrap();
+        }
         let Malformation::WrongShares(count) = self.malformation else { return own };
         let get_envelope = |upload: &FetchUpload, index| {
-            decode::<Fields>(&encode(&upload.get_part(self.epoch, self.id, index))).unwrap().2.0.0
+            decode::<(Nonce, FetchHeader, Envelopes)>(&encode(&upload.get_part(self.epoch, self.id, index)))
+                .unwrap()
+                .2
+                .0
+                .0
         };
-        let mut fields: Fields = decode(&encode(&own)).unwrap();
+        let mut fields: FetchFields = decode(&encode(&own)).unwrap();
         let pairs = self.iter_holders().map(|index| (get_envelope(&own, index), get_envelope(&other, index)));
-        replace_envelopes(&mut fields.2.0, pairs, count);
+        replace_envelopes(&mut fields.3.0, pairs, count);
         decode(&encode(&fields)).unwrap()
     }
 
-    /// Returns the requests of a second copy of the client, whose fetch has the same targets.
-    fn create_second_requests(&mut self) -> Vec<Request> {
+    /// Returns the requests of a second copy of the client, whose fetch has the same header.
+    fn create_second_requests(&mut self) -> Option<[Request; 2]> {
         let keys = match self.malformation {
             Malformation::TwoSharings(count) => self.corrupt_keys(self.iter_holders().skip(count)),
             Malformation::Copied => self.keys.clone(),
-            _ => return Vec::new(),
+            _ => return None,
         };
         let (epoch, round, cell) = (self.epoch.number, self.id.round, self.create_cell());
         let submission = split_submission(self.epoch, self.id, &keys, &cell, &mut self.rng);
-        let targets = *self.create_fetch(&keys, self.id.client.0 as usize % 8).get_targets();
-        let nonce = std::array::from_fn(|_| Fp::random(&mut self.rng));
-        let fetch =
-            FetchUpload::new(self.epoch, self.id, &keys, nonce, targets, &[Fp::ONE; FETCH_CELLS * DIGIT_ELEMENTS]);
-        vec![
+        let fetch = self.create_fetch(&keys, false);
+        Some([
             Request::Relay { epoch, round, choice: 0, upload: submission },
-            Request::Fetch { epoch, round, upload: fetch, encoding: ReplyEncoding::Compact },
-        ]
+            Request::Fetch { epoch, round, upload: fetch },
+        ])
     }
 
-    /// Returns the requests for each member of the entry committee. `previous` is the last round's submission.
+    /// Returns the requests for each committee member and gateway. `previous` is the last round's submission.
     fn create_requests(
         &mut self,
         previous: &mut Option<(SubmissionId, SubmissionUpload)>,
@@ -161,15 +178,19 @@ impl Crafter<'_> {
             _ => vec![(id, upload)],
         };
         let committee = epoch.assign_committees().get_committee(id.client, 0);
-        let mut requests = vec![Vec::new(); committee.len()];
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        let mut add_request = |server, request| requests.entry(server).or_default().push(request);
         for (id, upload) in submissions {
-            for (requests, share) in requests.iter_mut().zip(upload.encode_shares(epoch, id, &committee)) {
+            for (&member, share) in committee.iter().zip(upload.encode_shares(epoch, id, &committee)) {
                 let (share, queries) = (ShareSource::Attached(share), Vec::new());
-                requests.push(Request::Submit { epoch: epoch.number, round: id.round, choice: 0, share, queries });
+                add_request(
+                    member,
+                    Request::Submit { epoch: epoch.number, round: id.round, choice: 0, share, queries },
+                );
             }
         }
         let key_sets = match self.malformation {
-            Malformation::DifferingTargets(count) => {
+            Malformation::DifferingHeaders(count) => {
                 vec![
                     self.corrupt_keys(self.iter_holders().take(count)),
                     self.corrupt_keys(self.iter_holders().skip(count)),
@@ -178,18 +199,19 @@ impl Crafter<'_> {
             _ => vec![self.select_keys()],
         };
         // Holders open the parts of the lowest server first.
-        let first_index = (0..committee.len()).min_by_key(|&index| committee[index]).unwrap();
-        let second_requests = self.create_second_requests();
-        let first_gateway = if second_requests.is_empty() { id.client.0 as usize } else { first_index + 1 };
-        requests[first_index].extend(second_requests);
-        for (index, keys) in key_sets.iter().enumerate() {
-            let (upload, encoding) =
-                (self.create_fetch(keys, id.client.0 as usize % 8 + index), ReplyEncoding::Compact);
-            let gateway = (first_gateway + index) % committee.len();
-            requests[gateway].push(Request::Fetch { epoch: epoch.number, round: id.round, upload, encoding });
+        let mut gateways = list_gateways(epoch, id);
+        gateways.sort();
+        let second_receivers = [*committee.iter().min().unwrap(), gateways.remove(0)];
+        for (server, request) in second_receivers.into_iter().zip(self.create_second_requests().into_iter().flatten()) {
+            add_request(server, request);
         }
-        let get_endpoint = |&member| epoch.holders[epoch.find_holder_index(member).unwrap()].endpoint.clone();
-        committee.iter().map(get_endpoint).zip(requests).collect()
+        for (index, keys) in key_sets.iter().enumerate() {
+            let (gateway, upload) =
+                (gateways[(id.client.0 as usize + index) % gateways.len()], self.create_fetch(keys, index == 1));
+            add_request(gateway, Request::Fetch { epoch: epoch.number, round: id.round, upload });
+        }
+        let get_endpoint = |server| epoch.holders[epoch.find_holder_index(server).unwrap()].endpoint.clone();
+        requests.into_iter().map(|(server, requests)| (get_endpoint(server), requests)).collect()
     }
 }
 

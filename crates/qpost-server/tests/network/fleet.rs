@@ -12,6 +12,7 @@ use qpost_admin::{
 };
 use qpost_client::{Client, ClientError, Event};
 use qpost_field::Fp;
+use qpost_protocol::reply::{PollOutcome, PollReply};
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionSet};
 use qpost_runtime::{Disk, Environment};
@@ -43,9 +44,7 @@ pub struct ServerLog {
     pub corrupts_input_shares: bool,
     /// The time of each fetch, and of each mailbox that answered it.
     pub fetch_times: BTreeMap<(Round, ClientId), Vec<Instant>>,
-    /// The messages with shares of poll replies that it has sent to other servers.
-    pub poll_return_count: usize,
-    /// The fetches whose poll reply it has sent as the gateway.
+    /// The fetches whose polled cells it has decoded and sent as the gateway.
     pub answered_polls: BTreeSet<(Round, ClientId)>,
 }
 
@@ -81,7 +80,7 @@ impl Observer for LogObserver {
     }
 
     fn observe_response(&self, client: ClientId, response: &Response) {
-        if let &Response::Polls { round, .. } = response {
+        if let &Response::Polls { round, reply: PollReply { outcome: PollOutcome::Decoded { .. }, .. } } = response {
             self.0.lock().answered_polls.insert((round, client));
         }
         if let &Response::Mailbox { round, .. } = response {
@@ -100,7 +99,6 @@ impl Observer for LogObserver {
     }
 
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
-        self.0.lock().poll_return_count += usize::from(step == "poll return");
         self.1.lock().iter().for_each(|interceptor| interceptor.intercept_payload(to, step, payload));
     }
 }

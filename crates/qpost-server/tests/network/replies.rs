@@ -1,21 +1,25 @@
-//! The servers send no shares of replies that a client does not need.
+//! Which fetches get replies, and when.
+
+use std::collections::BTreeSet;
 
 use qpost_admin::ParameterChanges;
 
+use crate::bad_clients::start_fleet;
 use crate::fleet::{Fleet, ROUND};
 
 #[test]
-fn spare_servers_send_no_shares_of_poll_replies_while_the_others_answer() {
-    let mut fleet = Fleet::start_network(1, 20, ParameterChanges::default());
-    fleet.send_text(0, 1);
-    fleet.assert_all_read(6);
-    (0..2).for_each(|client| fleet.stop_client(client));
-    fleet.run_rounds(2);
-    let logs = || fleet.servers.iter().map(|server| server.log.lock());
-    let message_count: usize = logs().map(|log| log.poll_return_count).sum();
-    let fetch_count: usize = logs().map(|log| log.fetch_times.len()).sum();
-    // A reply needs 16 shares, the margin is 1, and the gateway has its own.
-    assert!(fetch_count > 0 && message_count <= 16 * fetch_count, "{message_count} for {fetch_count} fetches");
+fn long_fetches_are_answered_in_every_round_through_changing_gateways() {
+    let (mut fleet, _) = start_fleet(10, 1, 1);
+    fleet.run_rounds(12);
+    let list_rounds = |server: usize| {
+        let answered = fleet.servers[server].log.lock().answered_polls.clone();
+        Vec::from_iter(answered.into_iter().filter(|&(_, client)| client.0 == 1).map(|(round, _)| round))
+    };
+    let rounds = BTreeSet::from_iter((0..10).flat_map(list_rounds));
+    assert!(
+        rounds.len() >= 10 && (0..10).all(|server| list_rounds(server).len() < rounds.len()),
+        "rounds is {rounds:?}"
+    );
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn permutations_and_polls_are_outside_the_time_before_the_commit() {
     for _ in 0..2 {
         let [critical_steps, other_steps] = record_round(&mut fleet);
         assert!(count_step(&critical_steps, "first_stage") > 0, "{critical_steps:?}");
-        for step in ["powers", "permutations", "poll forward", "poll_digits"] {
+        for step in ["powers", "permutations", "poll_value_check"] {
             assert_eq!(count_step(&critical_steps, step), 0, "step {step}");
             assert!(count_step(&other_steps, step) > 0, "step {step}");
         }
