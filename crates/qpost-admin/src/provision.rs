@@ -269,8 +269,7 @@ fn provision_hosts(
         StartTime::At(unix_millis) => unix_millis,
         StartTime::After(delay) => environment.clock.get_unix_millis().saturating_add(delay.as_millis() as u64),
     };
-    let founding =
-        FoundingOptions { round_duration, start_unix_millis, client_capacity, row_count, changes };
+    let founding = FoundingOptions { round_duration, start_unix_millis, client_capacity, row_count, changes };
     let genesis = organizer.sign_genesis(server_admissions, client_admissions, &founding)?;
     map_in_parallel(servers.len(), thread_count, |index| {
         if needs_genesis(index) {

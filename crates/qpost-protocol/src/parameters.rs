@@ -100,7 +100,8 @@ impl Parameters {
     /// Returns the default storage budget, which holds the minimum retention in `code` with every client online.
     pub fn derive_storage_budget(&self, code: Code) -> u64 {
         // The margin is for the unused slots of the shuffle grid, and for rows that await their checkpoint.
-        let round_rows = self.client_capacity.saturating_add(self.client_capacity / 12).div_ceil(COLUMN_COUNT) as u64 + 1;
+        let round_rows =
+            self.client_capacity.saturating_add(self.client_capacity / 12).div_ceil(COLUMN_COUNT) as u64 + 1;
         let round_bytes = round_rows.saturating_mul(code.get_row_bytes());
         round_bytes.saturating_mul(self.get_min_retention_rounds()).max(MIN_DEFAULT_STORAGE_BUDGET_BYTES)
     }

@@ -6,6 +6,7 @@ use qpost_net::Credentials;
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::{Endpoint, Genesis, Invitation, MAX_NAME_BYTES, ServerAdmission, ServerKeys};
 use qpost_protocol::chain::{ChainPosition, Checkpoint};
+use qpost_protocol::code::Code;
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret, Signed};
 use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
@@ -106,7 +107,8 @@ pub fn prefill_dropbox(environment: &Environment, mut fill_rows: impl FnMut(&mut
     let store = Dropbox::open(environment, parameters.founding_column_count)?.open_code(code);
     let batch_rows = PREFILL_BATCH_BYTES / code.get_row_bytes();
     for first_row in (0..genesis.row_count).step_by(batch_rows as usize) {
-        let mut elements = vec![Fp::ZERO; batch_rows.min(genesis.row_count - first_row) as usize * code.get_row_elements()];
+        let mut elements =
+            vec![Fp::ZERO; batch_rows.min(genesis.row_count - first_row) as usize * code.get_row_elements()];
         fill_rows(&mut elements);
         store.write_rows(first_row, &elements)?;
     }

@@ -1,8 +1,10 @@
 //! The size limits of frames between servers, derived from the network's parameters. See journal/memory-limits.md.
 
 use qpost_consensus::MAX_BLOCK_BYTES;
+use qpost_dropbox::MAX_REPAIR_PAYLOAD_BYTES;
 use qpost_net::{Limits, MAX_FRAME_BYTES};
-use qpost_protocol::parameters::{FETCH_CELLS, MAX_PENDING_SUBMISSIONS, Parameters, STORED_CELL_ELEMENTS};
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::{COLUMN_COUNT, MAX_PENDING_SUBMISSIONS, Parameters};
 use qpost_protocol::wire::{MAX_REQUEST_BYTES, MAX_SNAPSHOT_BYTES};
 
 use crate::gateway::{get_max_dealing_elements, get_max_reply_elements};
@@ -16,15 +18,15 @@ const BATCH_BUDGET_BYTES: usize = 512 << 20;
 /// Holds a few snapshots, or the shares that several servers repair.
 const QUEUE_POOL_BYTES: usize = 256 << 20;
 
-/// Returns the limits for a network of `member_count` servers with the privacy threshold `threshold`.
-pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: usize) -> Limits {
-    let Parameters { client_capacity, column_count, code_lanes, .. } = *parameters;
+/// Returns the limits for a network of `member_count` servers with the privacy threshold `threshold`, whose narrowest
+/// stored code is `code`.
+pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: usize, code: Code) -> Limits {
+    let client_capacity = parameters.client_capacity;
     let member_count = member_count.max(1);
     // The fewest lanes of an attempt that meets the round quorum.
     let lanes = (3 * threshold / 16).max(1);
     let cell_bytes = parameters.get_cell_layout().get_element_count() * ELEMENT_BYTES;
-    let backlog_bytes = (MAX_PENDING_SUBMISSIONS * client_capacity + column_count) * cell_bytes;
-    let stored_cell_bytes = STORED_CELL_ELEMENTS * ELEMENT_BYTES;
+    let backlog_bytes = (MAX_PENDING_SUBMISSIONS * client_capacity + COLUMN_COUNT) * cell_bytes;
     let get_limit = |topic| {
         let payload_bytes = match topic {
             Topic::Consensus | Topic::Transaction => MAX_BLOCK_BYTES,
@@ -36,7 +38,7 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
             Topic::Round | Topic::Preparation => 3 * backlog_bytes / (lanes * lanes),
             Topic::Poll => get_max_dealing_elements(parameters, member_count, threshold) * ELEMENT_BYTES,
             Topic::Reply => get_max_reply_elements(parameters, member_count, code) * ELEMENT_BYTES,
-            Topic::Repair => 4 * parameters.get_group_count() * stored_cell_bytes,
+            Topic::Repair => MAX_REPAIR_PAYLOAD_BYTES,
         };
         (payload_bytes + MARGIN_BYTES).min(MAX_FRAME_BYTES)
     };
@@ -75,8 +77,9 @@ mod tests {
         for (server_count, client_count) in SIZES {
             let parameters = Parameters::derive_defaults(server_count, client_count, Duration::from_secs(60), 0);
             let threshold = get_threshold(server_count);
-            let limits = derive_limits(&parameters, server_count, threshold);
-            let quorum = get_round_quorum(server_count, threshold, parameters.code_lanes);
+            let limits =
+                derive_limits(&parameters, server_count, threshold, Code::from_membership(server_count, threshold));
+            let quorum = get_round_quorum(server_count, threshold);
             for live_count in [quorum, server_count] {
                 for (step, sent_bytes) in
                     predict_traffic(&parameters, server_count, live_count, client_count).share_bytes
@@ -98,7 +101,12 @@ mod tests {
 
     #[test]
     fn frames_of_the_reference_network_have_at_most_2_mib() {
-        let limits = derive_limits(&Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0), 500, 100);
+        let limits = derive_limits(
+            &Parameters::derive_defaults(500, 5000, Duration::from_secs(60), 0),
+            500,
+            100,
+            Code::from_lanes(72),
+        );
         assert!(limits.frame_bytes.values().all(|&max_bytes| max_bytes <= 2 << 20), "{limits:?}");
     }
 }

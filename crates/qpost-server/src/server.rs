@@ -10,7 +10,7 @@ use qpost_dropbox::{Dropbox, RepairConfig, create_repair_channel, run_repair};
 use qpost_net::{Mesh, Pacing, Traffic};
 use qpost_protocol::admission::Endpoint;
 use qpost_runtime::Environment;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;
 
 use crate::attempt::{AttemptDriver, EvidenceStore, Timeouts, UnresponsiveServers, run_accusations};
@@ -25,11 +25,12 @@ use crate::membership::{
     EpochKeys, Membership, Presence, check_first_start, download_base_view, leave_network, read_base_view,
     run_introductions, run_link_downloads, run_link_key_derivation, run_membership,
 };
+use crate::migration::complete_upgrade;
 use crate::monitoring::{Monitoring, report_status, run_status_reports};
 use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
 use crate::round::{
-    ResultStore, Rounds, build_repair_view, run_preparations, run_repair_updates, run_rounds, run_row_receiver,
-    run_row_sender, run_settlement,
+    ResultStore, Rounds, run_preparations, run_repair_updates, run_rounds, run_row_receiver, run_row_sender,
+    run_settlement,
 };
 use crate::routing::{Router, create_interceptor};
 use crate::topic::Topic;
@@ -260,7 +261,7 @@ async fn start_tasks(
         environment: environment.clone(),
     });
     let (epoch_keys, presence) = (Arc::new(EpochKeys::open(&environment, id)?), process.presence.clone());
-    let dropbox = Dropbox::open(&environment, context.parameters.column_count)?;
+    let dropbox = Dropbox::open(&environment, context.parameters.founding_column_count)?;
     let results = Arc::new(ResultStore::new(&environment));
     let (evidence, unresponsive): (Arc<EvidenceStore>, Arc<UnresponsiveServers>) = Default::default();
     let create_driver = |topic| AttemptDriver::new(context.clone(), topic, evidence.clone(), unresponsive.clone());
@@ -277,7 +278,7 @@ async fn start_tasks(
         entry: entry.clone(),
         polls: polls.clone(),
         monitoring: monitoring.clone(),
-        results,
+        results: results.clone(),
         dropbox: dropbox.clone(),
     });
 
@@ -302,10 +303,10 @@ async fn start_tasks(
     );
     tasks.spawn(async move { Ok(engine.await?) });
 
-    let (repair_view_sender, repair_view) = watch::channel(build_repair_view(&context.get_view().state));
+    let (repair_view_sender, repair_view) = watch::channel(context.get_view().state.build_repair_view());
     let repair_config = RepairConfig { own_id: id, topic: Topic::Repair as u8, round_duration };
-    let repair = run_repair(environment, repair_config, dropbox, mesh, repair_inbox, repair_view.clone());
-    tasks.spawn(async move { Ok(repair.await?) });
+    let repair = run_repair(environment, repair_config, dropbox.clone(), mesh, repair_inbox, repair_view.clone());
+    let upgrade = Arc::new(SetOnce::new());
 
     let (mailbox_sender, mailboxes) = watch::channel(None);
     let (fetch_sender, fetches) = watch::channel(None);
@@ -315,6 +316,20 @@ async fn start_tasks(
             tasks.spawn(async move { $task.await });
         }};
     }
+    macro_rules! spawn_after_upgrade {
+        (|$($handle:ident),+| $task:expr) => {
+            spawn_task!(|upgrade, $($handle),+| async {
+                upgrade.wait().await;
+                $task.await
+            })
+        };
+    }
+    spawn_task!(|context, upgrade, repair_view_sender| async {
+        complete_upgrade(&context, &results, dropbox).await?;
+        repair_view_sender.send_replace(context.get_view().state.build_repair_view());
+        _ = upgrade.set(());
+        Ok(repair.await?)
+    });
     spawn_task!(|membership| run_membership(&membership, bootstrap));
     spawn_task!(|membership| run_link_key_derivation(&membership));
     spawn_task!(|membership| run_introductions(&membership));
@@ -322,15 +337,15 @@ async fn start_tasks(
     spawn_task!(|chain| run_certification(&chain));
     spawn_task!(|membership| run_link_downloads(&membership));
     spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
-    spawn_task!(|rounds, monitoring| run_settlement(&rounds, mailbox_sender, || report_status(&monitoring)));
-    spawn_task!(|rounds| run_preparations(&rounds));
-    spawn_task!(|rounds| run_rounds(&rounds));
-    spawn_task!(|rounds| run_row_sender(&rounds));
-    spawn_task!(|rounds| run_row_receiver(&rounds));
-    spawn_task!(|rounds| run_repair_updates(&rounds, repair_view_sender));
+    spawn_after_upgrade!(|rounds, monitoring| run_settlement(&rounds, mailbox_sender, || report_status(&monitoring)));
+    spawn_after_upgrade!(|rounds| run_preparations(&rounds));
+    spawn_after_upgrade!(|rounds| run_rounds(&rounds));
+    spawn_after_upgrade!(|rounds| run_row_sender(&rounds));
+    spawn_after_upgrade!(|rounds| run_row_receiver(&rounds));
+    spawn_after_upgrade!(|rounds| run_repair_updates(&rounds, repair_view_sender));
     spawn_task!(|context| run_accusations(&context, &evidence));
-    spawn_task!(|polls| run_polls(&polls, fetch_sender, repair_view));
-    spawn_task!(|polls| run_mailbox_reads(&polls, mailboxes, fetches));
+    spawn_after_upgrade!(|polls| run_polls(&polls, fetch_sender, repair_view));
+    spawn_after_upgrade!(|polls| run_mailbox_reads(&polls, mailboxes, fetches));
     tasks.spawn(serve_guests(inbound, guests));
     spawn_task!(|monitoring| run_status_reports(&monitoring));
 

@@ -161,13 +161,7 @@ impl Organizer {
             (self.get_network(), self.signing_key.clone(), self.environment.clone());
         servers.sort_by_key(ServerAdmission::get_id);
         self.update_registry(|registry| {
-            let FoundingOptions {
-                round_duration,
-                start_unix_millis,
-                client_capacity,
-                row_count,
-                changes,
-            } = *options;
+            let FoundingOptions { round_duration, start_unix_millis, client_capacity, row_count, changes } = *options;
             record_admissions(registry, network, &servers)?;
             let mut parameters = derive_parameters(servers.len(), client_capacity, round_duration, start_unix_millis)?;
             changes.apply_changes(&mut parameters, servers.len())?;

@@ -64,7 +64,8 @@ impl ParameterChanges {
 
         let code = Code::from_membership(server_count, get_threshold(server_count));
         if self.storage_budget_bytes.is_none() && parameters.client_capacity > *capacities.start() {
-            parameters.storage_budget_bytes = parameters.storage_budget_bytes.max(parameters.derive_storage_budget(code));
+            parameters.storage_budget_bytes =
+                parameters.storage_budget_bytes.max(parameters.derive_storage_budget(code));
         }
         let row_bytes = code.get_row_bytes();
         let min_budget_bytes = row_bytes.saturating_mul(parameters.get_min_retention_rounds());

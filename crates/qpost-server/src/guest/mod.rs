@@ -112,7 +112,9 @@ async fn serve_guest(inbound: &Inbound, quotas: &Quotas, guest: Guest) -> Result
     match decode(&hello)? {
         // Clients choose another gateway only if they have no connection.
         Hello::Client(_) | Hello::JoiningClient(_) if inbound.presence.is_leaving() => Err(GuestError::Leaving),
-        Hello::Client(_) | Hello::JoiningClient(_) if !inbound.context.get_view().state.is_upgraded() => Err(GuestError::NotUpgraded),
+        Hello::Client(_) | Hello::JoiningClient(_) if !inbound.context.get_view().state.is_upgraded() => {
+            Err(GuestError::NotUpgraded)
+        }
         Hello::Client(id) => {
             let admission = inbound.context.get_view().state.directory.find_client(id).cloned();
             let admission = admission.filter(|client| client.keys.value.transport_key == remote_key);

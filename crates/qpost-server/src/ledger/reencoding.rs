@@ -102,22 +102,22 @@ impl LedgerState {
 
     /// Returns what repair needs to know of an upgraded state.
     pub fn build_repair_view(&self) -> RepairView {
-        let (rows, codes, released_codes) = (self.rows.clone(), self.codes.clone(), self.extension.released_codes.clone());
+        let (rows, codes, released_codes) =
+            (self.rows.clone(), self.codes.clone(), self.extension.released_codes.clone());
         RepairView { rows, members: self.get_member_set(), threshold: self.threshold, codes, released_codes }
     }
 
     /// Returns whether an epoch with another code than the target may still have fetches.
     fn is_earlier_code_polled(&self) -> bool {
-        let recent_epochs = self.earlier_epochs.iter().filter(|open| self.round - open.end_round <= EPOCH_OVERLAP_ROUNDS);
+        let recent_epochs =
+            self.earlier_epochs.iter().filter(|open| self.round - open.end_round <= EPOCH_OVERLAP_ROUNDS);
         let mut epochs = recent_epochs.map(|open| &open.epoch).chain([&self.epoch]);
         self.is_upgraded() && epochs.any(|epoch| epoch.code_lanes != self.codes.target_lanes)
     }
 
     /// Returns whether the ledger waits for the report of `server`.
     pub fn needs_encoding_report(&self, server: ServerId) -> bool {
-        self.is_reencoding()
-            && self.members.contains_key(&server)
-            && !self.reencoding.complete_members.contains(server)
+        self.is_reencoding() && self.members.contains_key(&server) && !self.reencoding.complete_members.contains(server)
     }
 
     /// Returns whether 70% of the members, and enough for a poll, hold the target code. That is at least k + 2t, so the
@@ -138,6 +138,7 @@ impl LedgerState {
         self.reencoding.quorum_commit_count = commit_count;
         if commit_count >= DELETION_COMMITS && !self.is_earlier_code_polled() {
             (self.codes, self.reencoding) = (DropboxCodes::from_lanes(self.codes.target_lanes), Reencoding::default());
+            self.extension.released_codes.clear();
         } else if commit_count >= SWITCH_COMMITS {
             self.codes.polled_lanes = self.codes.target_lanes;
         }

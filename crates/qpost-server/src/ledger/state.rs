@@ -11,7 +11,9 @@ use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{NetworkId, Signed};
-use qpost_protocol::parameters::{COLUMN_COUNT, Parameters, get_product_quorum, get_dealer_quorum, get_round_quorum, get_threshold};
+use qpost_protocol::parameters::{
+    COLUMN_COUNT, Parameters, get_dealer_quorum, get_product_quorum, get_round_quorum, get_threshold,
+};
 use qpost_protocol::wire::Outcome;
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
@@ -144,9 +146,9 @@ impl LedgerState {
             extension: Extension::default(),
         };
         if genesis.parameters.value.founding_column_count == COLUMN_COUNT {
- state.apply_upgrade();
-}
-state
+            state.apply_upgrade();
+        }
+        state
     }
 
     pub fn compute_digest(&self) -> Digest {
@@ -195,7 +197,8 @@ state
 
     /// Returns the fewest servers with which a round can commit.
     pub fn get_round_quorum(&self) -> usize {
-        get_round_quorum(self.members.len(), self.threshold).max(get_product_quorum(self.threshold, self.get_quorum_lanes()))
+        get_round_quorum(self.members.len(), self.threshold)
+            .max(get_product_quorum(self.threshold, self.get_quorum_lanes()))
     }
 
     /// Returns the dealers that a client's sharing of `epoch` needs under the current threshold.

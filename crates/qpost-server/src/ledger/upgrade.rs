@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 
 use qpost_dropbox::ReleasedCode;
+use qpost_mpc::BodyLayout;
 use qpost_protocol::Round;
 use qpost_protocol::code::{Code, DropboxCodes};
 use qpost_protocol::parameters::COLUMN_COUNT;
-use qpost_mpc::BodyLayout;
 use serde::{Deserialize, Serialize};
 
 use super::reencoding::Reencoding;

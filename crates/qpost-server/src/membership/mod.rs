@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
+use qpost_protocol::code::Code;
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::{Round, ServerId};
@@ -74,9 +75,13 @@ impl MembershipTask<'_> {
     fn update_peers(&mut self, state: &LedgerState) {
         if state.height >= self.peers_height {
             // The code with the fewest lanes has the longest frames.
-            let parameters =
-                state.get_parameters().with_code_lanes(state.codes.stored_lanes.first().copied().unwrap_or(1));
-            self.membership.context.mesh.set_limits(derive_limits(&parameters, state.members.len(), state.threshold));
+            let code = Code::from_lanes(state.codes.stored_lanes.first().copied().unwrap_or(1));
+            self.membership.context.mesh.set_limits(derive_limits(
+                state.get_parameters(),
+                state.members.len(),
+                state.threshold,
+                code,
+            ));
             let peers = list_peers(self.membership, state);
             if peers != self.peers {
                 self.membership.context.mesh.set_peers(peers.clone());

@@ -24,7 +24,7 @@ pub use self::prepare::run_preparations;
 pub use self::results::ResultStore;
 use self::rows::{RowInbox, wait_for_rows};
 pub use self::rows::{deliver_row_message, run_row_receiver, run_row_sender};
-pub use self::settle::{CommittedMailboxes, build_repair_view, run_repair_updates, run_settlement};
+pub use self::settle::{CommittedMailboxes, run_repair_updates, run_settlement};
 use crate::attempt::{
     Attempt, AttemptDriver, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded,
 };

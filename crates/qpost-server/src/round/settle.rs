@@ -28,11 +28,6 @@ pub struct CommittedMailboxes {
     pub shares: MailboxShares,
 }
 
-pub fn build_repair_view(state: &LedgerState) -> RepairView {
-    let (rows, codes) = (state.rows.clone(), state.codes.clone());
-    RepairView { rows, members: state.get_member_set(), threshold: state.threshold, codes }
-}
-
 fn report_commit(rounds: &Rounds, state: &LedgerState) {
     let Some(committed) = &state.committed else { return };
     let (round, attempt_count, live_count) = (committed.round, committed.attempt_count, committed.participants.len());
@@ -73,7 +68,7 @@ pub async fn run_repair_updates(
     loop {
         let view = rounds.context.get_view();
         _ = timeout(rounds.context.timeouts.step, wait_for_rows(rounds, &view.state)).await;
-        repair_view.send_if_modified(|current| std::mem::replace(current, build_repair_view(&view.state)) != *current);
+        repair_view.send_if_modified(|current| std::mem::replace(current, view.state.build_repair_view()) != *current);
         rounds.context.ledger.wait_for_block(view.state.height).await;
     }
 }

@@ -189,9 +189,8 @@ impl Fleet {
         let clients = Vec::from_iter(client_hosts.iter().map(|&host| simulation.get_environment(host)));
         let network =
             provision_network(&simulation.get_environment(organizer_host), &servers, &clients, &options).unwrap();
-        let row = vec![Fp::ZERO; network.genesis.value.parameters.value.get_row_bytes() as usize / size_of::<Fp>()];
         for server in &servers {
-            prefill_dropbox(&server.environment, std::iter::repeat_n(row.clone(), row_count as usize)).unwrap();
+            prefill_dropbox(&server.environment, |elements| elements.fill(Fp::ZERO)).unwrap();
         }
         let sent_texts = vec![Vec::new(); client_hosts.len()];
         let mut fleet = Self {
