@@ -36,6 +36,7 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
             Topic::Forward | Topic::Pieces | Topic::Fetch => backlog_bytes.min(BATCH_BUDGET_BYTES / member_count),
             // A resharing packs twice. An attempt that locates cheaters has two thirds of the lanes.
             Topic::Round | Topic::Preparation => 3 * backlog_bytes / (lanes * lanes),
+            Topic::Rows => 3 * backlog_bytes / (lanes * code.get_lanes()),
             Topic::Poll => get_max_dealing_elements(parameters, member_count, threshold) * ELEMENT_BYTES,
             Topic::Reply => get_max_reply_elements(parameters, member_count, code) * ELEMENT_BYTES,
             Topic::Repair => MAX_REPAIR_PAYLOAD_BYTES,

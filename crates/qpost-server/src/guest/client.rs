@@ -42,6 +42,7 @@ fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
         epoch: state.chain.certified.as_ref().map_or(0, |certified| certified.epoch_number),
         first_row: state.find_first_pollable_row(state.get_parameters().get_round_at(unix_millis)),
         row_count: state.rows.end,
+        retention_rounds: state.estimate_retention_rounds(),
         directory_length: state.directory.get_admissions().len() as u32,
         revoked_count: state.revoked_clients.len() as u32,
     }
