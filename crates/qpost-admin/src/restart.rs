@@ -11,7 +11,7 @@ use futures::StreamExt;
 use qpost_net::{Credentials, Traffic, connect};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::{ChainPosition, SignerSet};
-use qpost_protocol::code::is_code_usable;
+use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode, hash_value};
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, NetworkId, Secret, Signed};
 use qpost_protocol::parameters::{MIN_SERVERS, get_dealer_quorum, get_round_quorum, get_threshold};
@@ -213,11 +213,7 @@ impl Survey {
             is_sealed_round_voided: is_lost(ledger.sealed_degree, |holding| holding.has_sealed_shares),
             are_mailboxes_reset: is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares),
             discarded_rows: ledger.rows.start..first_row,
-            is_reencoding_needed: !is_code_usable(
-                survivor_count,
-                threshold,
-                ledger.code_lanes.clamp(1, survivor_count),
-            ),
+            is_reencoding_needed: !Code::from_lanes(ledger.code_lanes).is_usable(survivor_count, threshold),
             survivors,
         })
     }

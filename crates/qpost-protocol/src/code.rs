@@ -69,6 +69,11 @@ impl Code {
                 && 5 * self.get_reply_quorum(threshold, self.get_stripe_lanes()) <= 3 * server_count)
     }
 
+    /// Returns whether all of `server_count` servers together can answer a fetch.
+    pub fn is_usable(self, server_count: usize, threshold: usize) -> bool {
+        self.get_reply_quorum(threshold, self.get_fetch_lanes()) <= server_count
+    }
+
     /// Returns k, the lanes of a codeword.
     pub fn get_lanes(self) -> usize {
         self.0

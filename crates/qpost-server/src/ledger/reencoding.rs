@@ -82,7 +82,7 @@ impl CodeRules for StripedCodeRules {
     }
 
     fn is_usable(&self, server_count: usize, lanes: usize) -> bool {
-        self.get_reply_quorum(lanes) <= server_count
+        Code::from_lanes(lanes).is_usable(server_count, self.threshold)
     }
 }
 
