@@ -118,3 +118,17 @@ fn saved_message_must_be_read_within_five_rounds() {
     assert!(is_late(6, Vec::new()));
     assert!(!is_late(9, vec![InboxEntry { sender: 1, digest: 7, missing_count: 0 }]));
 }
+
+#[test]
+fn backlog_that_is_read_at_one_message_per_round_is_late() {
+    let message = SentMessage { sender: 1, id: 0, recipient: 0, digest: 7, byte_count: 2, is_saved: true };
+    for (messages_per_round, is_late) in [(1, true), (5, false)] {
+        let entry = InboxEntry { sender: 1, digest: 7, missing_count: 0 };
+        let counts = (0..=100).step_by(messages_per_round);
+        let mut record =
+            build_record(counts.map(|count| Event::Inbox { client: 0, entries: vec![entry.clone(); count] }));
+        let sends = (0..100).map(|id| Event::Sent(SentMessage { id, ..message.clone() }));
+        record.entries.splice(0..0, sends.map(|event| Entry { start_round: 0.0, end_round: 0.0, event }));
+        assert_eq!(!check_latency(&record).violations.is_empty(), is_late);
+    }
+}

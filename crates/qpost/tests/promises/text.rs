@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
-const CELL_BYTES: usize = 4096;
+pub const CELL_BYTES: usize = 4096;
 const MAX_TEXT_BYTES: usize = 65_536;
 /// Characters of one to four bytes, with line ends, controls and a combining mark.
 const CHARACTERS: [char; 14] =
