@@ -53,13 +53,13 @@ impl Fixture {
 
     /// Asserts that the holders' `shares` have degree exactly t + `lanes` - 1, and returns the
     /// `lanes` x rows matrix of secrets.
-    pub fn reconstruct_secrets(&self, shares: &[Vec<Fp>], lanes: usize) -> Matrix {
+    pub fn reconstruct_secrets(&self, shares: &[Vec<Fp>], lanes: usize, first_lane: usize) -> Matrix {
         let (points, degree) = (self.list_points(), get_degree(self.epoch.threshold, lanes));
         let shares = Matrix::from_vec(shares.len(), shares[0].len(), shares.concat());
         let compute_syndromes = |degree| compute_parity_matrix(&points, degree).multiply(&shares);
         assert!(compute_syndromes(degree).as_slice().iter().all(|&syndrome| syndrome == Fp::ZERO));
         assert!(!compute_syndromes(degree - 1).row(points.len() - degree - 1).contains(&Fp::ZERO));
-        compute_interpolation_matrix(&points, &get_lane_points(lanes)).multiply(&shares)
+        compute_interpolation_matrix(&points, &get_lane_points(first_lane + lanes)[first_lane..]).multiply(&shares)
     }
 }
 

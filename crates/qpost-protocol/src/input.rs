@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use qpost_field::{Fp, Matrix, PackedDealer, Prf, add_assign, encode_elements, get_party_point};
+use qpost_field::{Fp, Matrix, PackedDealer, Prf, add_assign, encode_elements, get_lane_point, get_party_point};
 use rand::CryptoRng;
 use serde::Serialize;
 
@@ -80,13 +80,14 @@ impl InputSharing<'_> {
         }
     }
 
-    /// Shares `secrets` (`lanes` x `row_count`), and returns the concatenated envelopes.
+    /// Shares `secrets` (`lanes` x `row_count`) at the lane points from `first_lane`, and returns the concatenated envelopes.
     pub fn seal_envelopes(
         &self,
         keys: &[LinkKey],
         nonce: &Nonce,
         associated_data: &impl Serialize,
         secrets: &Matrix,
+        first_lane: usize,
     ) -> Vec<Fp> {
         assert_eq!(keys.len(), self.epoch.holders.len(), "keys must be parallel to epoch.holders");
         let labels = self.encode_labels(nonce, associated_data);
@@ -101,7 +102,8 @@ impl InputSharing<'_> {
             labels.open_stream(key).fill(seeded_shares.row_mut(rank));
             envelopes.extend(labels.compute_mac(key, &[], self.mac_length));
         }
-        let dealer = PackedDealer::new(self.lanes, &points[..seeded_count], &points[seeded_count..]);
+        let lane_points = Vec::from_iter((first_lane..first_lane + self.lanes).map(get_lane_point));
+        let dealer = PackedDealer::from_lane_points(&lane_points, &points[..seeded_count], &points[seeded_count..]);
         for (key, share) in keys[seeded_count..].iter().zip(dealer.deal(secrets, &seeded_shares).iter_rows()) {
             let mut ciphertext = labels.open_stream(key).take_elements(self.row_count);
             add_assign(&mut ciphertext, share);
@@ -203,7 +205,7 @@ mod tests {
         let other_epoch = Epoch { number: epoch.number + 1, ..epoch.clone() };
         let sharing = InputSharing { epoch: &epoch, id: ID, domain: "test", mac_length: 2, lanes: 3, row_count: 4 };
         let (nonce, other_nonce) = (generate_nonce(&mut rng), generate_nonce(&mut rng));
-        let envelopes = sharing.seal_envelopes(&keys, &nonce, &1, &Matrix::zeros(3, 4));
+        let envelopes = sharing.seal_envelopes(&keys, &nonce, &1, &Matrix::zeros(3, 4), 0);
         let other_sharings = [
             InputSharing { epoch: &other_epoch, ..sharing },
             InputSharing { id: SubmissionId { round: ID.round + 1, ..ID }, ..sharing },

@@ -128,7 +128,7 @@ pub fn split_submission(
     let (Layout { packing, sharing, .. }, nonce) = (Layout::new(epoch, id), generate_nonce(rng));
     SubmissionUpload {
         nonce,
-        envelopes: sharing.seal_envelopes(keys, &nonce, &(), &packing.pack_elements(cell)).into(),
+        envelopes: sharing.seal_envelopes(keys, &nonce, &(), &packing.pack_elements(cell), 0).into(),
     }
 }
 
@@ -308,7 +308,7 @@ mod tests {
                 submission.join_pieces(index, &pieces[first_index..]).unwrap()
             };
             let shares: Vec<Vec<Fp>> = (0..holder_count).map(join_share).collect();
-            let secrets = submission.fixture.reconstruct_secrets(&shares, epoch.input_lanes);
+            let secrets = submission.fixture.reconstruct_secrets(&shares, epoch.input_lanes, 0);
             assert_eq!(secrets.transpose().as_slice()[..submission.cell.len()], submission.cell);
         }
     }

@@ -7,6 +7,7 @@
 use qpost_field::{Fp, Matrix, dot_product, multiply_matrices};
 use qpost_protocol::ServerSet;
 
+use super::merging::{group_transpositions, merge_sources, split_result};
 use crate::coin::{CHALLENGE_COUNT, draw_challenges};
 use crate::correction::Correction;
 use crate::layer::{ClientInputs, Request, Shared, open_all, run_input_layer, run_requests, try_requests};
@@ -85,9 +86,16 @@ async fn reshare_without_surplus<C: Channel>(
             Fp::new(WRONG_DEALERS.with_borrow(|ids| ids.contains(session.config.own_id)).into());
         source
     };
-    let requests = transpositions.iter().map(|each| each.create_request(copy_source).defer_value_check()).collect();
+    let (groups, own_point) = (group_transpositions(&session.config, &transpositions), session.get_own_point());
+    let requests = groups
+        .iter()
+        .map(|group| merge_sources(group, own_point).create_request(copy_source).defer_value_check())
+        .collect();
     let layer = run_requests(session, Step::PollSelectors, requests).await?;
-    let (mut stream, transposed) = (layer.coin.create_stream("selector combinations"), { layer }.results);
+    let mut stream = layer.coin.create_stream("selector combinations");
+    let transposed = Vec::from_iter(
+        groups.into_iter().zip({ layer }.results).flat_map(|(group, result)| split_result(group, result)),
+    );
     let weights =
         Vec::from_iter(transposed.iter().map(|result| draw_challenges(&mut stream, result.get_layout().plane_count)));
 

@@ -12,6 +12,7 @@
 
 mod expansion;
 mod inputs;
+mod merging;
 mod plan;
 mod scan;
 mod selectors;

@@ -82,6 +82,7 @@ impl InputGroup {
 
 /// One request that transposes `[tile of a batch, lane; element]` to the lanes of the dropbox code.
 struct Spread {
+    first_source_lane: usize,
     first_lane: usize,
     lanes: usize,
     stripe_lanes: usize,
@@ -108,6 +109,7 @@ fn plan_spreads(plan: &PollPlan, inputs: &[(usize, usize)]) -> Vec<Spread> {
     for &(input, fetch) in inputs {
         let planned = &plan.fetches[fetch];
         let count = planned.get_selector_length().div_ceil(planned.scheme.input_lanes);
+        let first_source_lane = planned.scheme.get_first_input_lane(planned.id.client, planned.header.window);
         for (batch, polls) in planned.scheme.list_batches(&planned.header).into_iter().enumerate() {
             let tiles = (0..count).map(|index| SelectorTile {
                 fetch,
@@ -117,13 +119,19 @@ fn plan_spreads(plan: &PollPlan, inputs: &[(usize, usize)]) -> Vec<Spread> {
                 index,
                 count,
             });
-            tiles_by_lanes.entry((polls.lanes.start, polls.lanes.len())).or_default().extend(tiles);
+            tiles_by_lanes.entry((polls.lanes.start, polls.lanes.len(), first_source_lane)).or_default().extend(tiles);
         }
     }
     let stripe_lanes = plan.code.get_stripe_lanes();
     tiles_by_lanes
         .into_iter()
-        .map(|((first_lane, lanes), tiles)| Spread { first_lane, lanes, stripe_lanes, tiles })
+        .map(|((first_lane, lanes, first_source_lane), tiles)| Spread {
+            first_source_lane,
+            first_lane,
+            lanes,
+            stripe_lanes,
+            tiles,
+        })
         .collect()
 }
 
@@ -135,7 +143,12 @@ impl Spread {
         source: Shared<T>,
         get_share: impl Fn(&T, &SelectorTile, usize) -> Fp,
     ) -> Transposition {
-        let layout = Layout { plane_count: self.tiles.len(), row_count: self.lanes, ..layout };
+        let layout = Layout {
+            plane_count: self.tiles.len(),
+            row_count: self.lanes,
+            first_lane: self.first_source_lane,
+            ..layout
+        };
         let source = source.map(|source| {
             Tensor::from_fn(layout, |_, plane, lane| {
                 get_share(&source, &self.tiles[plane], self.tiles[plane].first_poll + lane / self.stripe_lanes)

@@ -170,7 +170,13 @@ impl FetchUpload {
         let FetchContext { id, nonce, scheme, header } = *context;
         let secrets = Zeroizing::new(scheme.get_packing(header.window).pack_elements(elements));
         let sharing = describe_sharing(epoch, id, secrets.column_count());
-        let mut envelopes = sharing.seal_envelopes(keys, &nonce, context, &secrets);
+        let mut envelopes = sharing.seal_envelopes(
+            keys,
+            &nonce,
+            context,
+            &secrets,
+            scheme.get_first_input_lane(id.client, header.window),
+        );
         envelopes.resize(describe_sharing(epoch, id, scheme.get_max_input_rows()).get_total_length(), Fp::ZERO);
         let pad_syndromes = PadSyndromes::new(epoch, context, keys, challenge_seed);
         Self { nonce, header, pad_syndromes, envelopes: envelopes.into() }

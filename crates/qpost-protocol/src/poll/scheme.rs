@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ClientId;
 use crate::code::Code;
 use crate::epoch::Epoch;
 use crate::index::get_page_length;
@@ -89,6 +90,12 @@ impl FetchScheme {
     /// Returns whether a client shares digits instead of selectors for `window`.
     pub fn is_long(&self, window: Window) -> bool {
         window.get_row_count() > self.get_max_short_rows()
+    }
+
+    /// Returns the index of the first lane point of a client's sharing. The short selectors of even and odd clients have
+    /// disjoint points, so that servers can reshare two at once.
+    pub fn get_first_input_lane(&self, client: ClientId, window: Window) -> usize {
+        if self.is_long(window) { 0 } else { client.0 as usize % 2 * self.input_lanes }
     }
 
     /// Each selector of a short window starts a new row. The digits of a long window are contiguous.

@@ -20,8 +20,12 @@ fn holders_obtain_a_sharing_of_scaled_pair_selectors() {
         assert!(upload.is_well_formed(epoch, ID));
         let open_share = |index| upload.get_part(epoch, ID, index).open_part(epoch, ID, index, &keys[index]);
         let shares: Vec<_> = (0..holder_count).map(|index| open_share(index).unwrap().shares).collect();
-        let elements =
-            scheme.get_packing(window).unpack_elements(&fixture.reconstruct_secrets(&shares, scheme.input_lanes));
+        let first_lane = scheme.get_first_input_lane(ID.client, window);
+        let elements = scheme.get_packing(window).unpack_elements(&fixture.reconstruct_secrets(
+            &shares,
+            scheme.input_lanes,
+            first_lane,
+        ));
         for (poll, elements) in secrets.polls.iter().zip(elements.chunks(elements.len() / FETCH_CELLS)) {
             let selector = if scheme.is_long(window) { expand_digits(elements) } else { elements.to_vec() };
             let expected = poll.iter().flat_map(|poll| {

@@ -33,7 +33,9 @@ impl<'a> OpenedFetch<'a> {
         let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key).unwrap();
         let shares: Vec<FetchShare> = keys.iter().enumerate().map(open_part).collect();
         let context = shares[0].context;
-        let selectors = reconstruct_elements(shares.into_iter().map(|share| share.shares).collect(), epoch.input_lanes);
+        let first_lane = context.scheme.get_first_input_lane(context.id.client, context.header.window);
+        let selectors =
+            reconstruct_elements(shares.into_iter().map(|share| share.shares).collect(), epoch.input_lanes, first_lane);
         Self { epoch, keys, upload, context, selectors, fault }
     }
 

@@ -144,10 +144,13 @@ pub fn prove_epoch(epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof
 }
 
 /// Returns the secrets of one share per server, in element order.
-pub fn reconstruct_elements(shares: Vec<Vec<Fp>>, lanes: usize) -> Vec<Fp> {
+pub fn reconstruct_elements(shares: Vec<Vec<Fp>>, lanes: usize, first_lane: usize) -> Vec<Fp> {
     let points: Vec<Fp> = (0..SERVER_COUNT).map(get_party_point).collect();
     let shares = Matrix::from_vec(shares.len(), shares[0].len(), shares.concat());
-    compute_interpolation_matrix(&points, &get_lane_points(lanes)).multiply(&shares).transpose().into_vec()
+    compute_interpolation_matrix(&points, &get_lane_points(first_lane + lanes)[first_lane..])
+        .multiply(&shares)
+        .transpose()
+        .into_vec()
 }
 
 fn find_digit(one_hot: &[Fp]) -> (usize, Fp) {
@@ -339,7 +342,7 @@ impl Servers {
             .map(|share| share.elements)
         };
         let shares = self.derive_link_keys(id.client, epoch.number).into_iter().enumerate().map(join_share);
-        Some(reconstruct_elements(shares.collect::<Option<_>>()?, epoch.input_lanes))
+        Some(reconstruct_elements(shares.collect::<Option<_>>()?, epoch.input_lanes, 0))
     }
 
     /// Publishes the cells of `round` and earlier in one row, and answers the fetches.

@@ -3,7 +3,7 @@ mod scenario;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use qpost_field::Fp;
+use qpost_field::{Fp, get_party_point};
 use qpost_protocol::poll::{FetchHeader, FetchScheme};
 use qpost_protocol::window::MAX_WINDOW_ROWS;
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
@@ -12,6 +12,7 @@ use self::scenario::{RowFault, STORED_ROWS, Scenario};
 use super::{PlannedFetch, PollPlan, RowSource, SelectorShares, scan_windows};
 use crate::Step;
 use crate::memory::Action;
+use crate::tensor::evaluate_vanishing_polynomial;
 
 const DEALING_STEPS: [Step; 3] = [Step::PollSelectors, Step::PollProducts, Step::PollLongSelectors];
 
@@ -66,6 +67,43 @@ async fn errors_in_one_lane_of_the_first_layer_are_found_before_any_reply() {
     super::inputs::WRONG_DEALERS.take();
     scenario.assert_all_read();
     assert!(scenario.network.get_sent_bytes().keys().any(|&(_, step)| step == Step::InputShares));
+}
+
+fn create_short_scenario(server_count: usize) -> Scenario {
+    let mut scenario = Scenario::new(server_count);
+    for index in 0..9 {
+        let window = (50_000 + 100 * index..STORED_ROWS.end).into();
+        scenario.add_fetch(FetchHeader { window, is_upper_half: index < 4, is_narrow: false });
+    }
+    scenario
+}
+
+#[tokio::test(start_paused = true)]
+async fn selectors_of_two_clients_are_dealt_together_while_enough_servers_deal() {
+    let mut byte_counts = Vec::new();
+    for dealer_count in [30, 28] {
+        let mut scenario = create_short_scenario(30);
+        scenario.dealers = scenario.dealers.iter().take(dealer_count).collect();
+        scenario.answer_fetches().await;
+        scenario.assert_all_read();
+        let sent_bytes = scenario.network.get_sent_bytes().into_iter();
+        byte_counts.push(
+            sent_bytes.filter(|((_, step), _)| *step == Step::PollSelectors).map(|(_, bytes)| bytes).sum::<u64>(),
+        );
+    }
+    assert!(10 * byte_counts[0] < 9 * byte_counts[1], "{byte_counts:?}");
+}
+
+/// The client's shares have no low degree, but its part of the merged sharing has, and is 1 in all lanes.
+#[tokio::test(start_paused = true)]
+async fn client_cannot_alter_the_lanes_of_the_client_that_it_is_merged_with() {
+    let mut scenario = create_short_scenario(30);
+    let lanes = scenario.epoch.input_lanes;
+    for (server, share) in (0..).zip(scenario.fetches[0].shares.iter_mut().flatten()) {
+        share.shares.fill(evaluate_vanishing_polynomial(lanes..2 * lanes, get_party_point(server)).inverse().unwrap());
+    }
+    scenario.answer_fetches().await;
+    (1..9).for_each(|index| scenario.assert_read(index));
 }
 
 #[tokio::test(start_paused = true)]
@@ -164,7 +202,7 @@ async fn measures_selector_bytes_on_the_reference_network() {
         scenario.rows = 0..0;
         for index in 0..fetch_count {
             let window = (STORED_ROWS.start..STORED_ROWS.start + row_count).into();
-            scenario.add_fetch(FetchHeader { window, is_upper_half: index % 2 == 0, is_narrow: false });
+            scenario.add_fetch(FetchHeader { window, is_upper_half: index % 4 < 2, is_narrow: false });
         }
         assert!(scenario.answer_fetches().await.values().all(Result::is_ok));
         let mut bytes_by_step = BTreeMap::<_, u64>::new();
