@@ -89,7 +89,8 @@ fn add_fetches(traffic: &mut Traffic, scheme: FetchScheme, window: Window, count
         add_sharings(Step::PollProducts, FETCH_CELLS * tile_count, 2 * scheme.threshold);
         add_sharings(Step::PollLongSelectors, batches.len() * tile_count, scheme.get_input_degree());
     } else {
-        add_sharings(Step::PollSelectors, batches.len() * tile_count, scheme.get_input_degree());
+        // Two clients' selectors form one sharing, which needs t + 2 `lanes` dealers.
+        add_sharings(Step::PollSelectors, (batches.len() * tile_count).div_ceil(2), 2 * lanes - 1);
     }
 }
 
@@ -114,7 +115,7 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     let mut traffic = Traffic::new(server_count, server_count, threshold);
     traffic.add_round(cell_count, capacity, input_lanes, code);
     fetches.iter().for_each(|&(window, count)| add_fetches(&mut traffic, scheme, window, count));
-    let layer_count = traffic.layer_count + if scheme.is_long(fetches[1].0) { 3 } else { 1 };
+    let layer_count = traffic.layer_count + if scheme.is_long(fetches[1].0) { 3 } else { 2 };
 
     let committee = CommitteeSizes::from_holder_count(server_count);
     let (member_count, reconstruct_count) = (committee.member_count as f64, committee.reconstruct_count as f64);

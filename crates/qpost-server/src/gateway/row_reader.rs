@@ -33,7 +33,7 @@ impl RowSource for RowReader {
 
 #[cfg(test)]
 mod tests {
-    use qpost_dropbox::DropboxStore;
+    use qpost_dropbox::Dropbox;
     use qpost_protocol::code::Code;
     use qpost_runtime::{Environment, MemoryDisk};
 
@@ -41,8 +41,8 @@ mod tests {
 
     #[test]
     fn reads_fail_once_the_guard_is_dropped() {
-        let dropbox = DropboxStore::open(&Environment::from_disk(Arc::new(MemoryDisk::new()))).unwrap();
-        let (reader, guard) = open_row_reader(dropbox.open_code(Code::from_lanes(2)).unwrap());
+        let dropbox = Dropbox::open(&Environment::from_disk(Arc::new(MemoryDisk::new()))).unwrap();
+        let (reader, guard) = open_row_reader(dropbox.open_code(Code::from_lanes(2)));
         assert!(reader.read_rows(0..0).is_some());
         drop(guard);
         assert!(reader.read_rows(0..0).is_none());
