@@ -97,6 +97,8 @@ define_steps! {
     Witnesses = "witnesses",
     /// Tells the leader which dealings arrived.
     Report = "report",
+    /// Carries a missing dealing through the leader, in a robust session.
+    Relay = "dealing_relay",
     /// Announces the leader's dealer set.
     Decision = "decision",
     /// Sends the leader a contribution to a coin.
@@ -109,6 +111,8 @@ define_steps! {
     SyndromeCheck = "syndrome_check",
     /// Sends masked digests of each dealer's dealings to a server whose share of an opening is wrong.
     Digests = "digests",
+    /// Shows all servers a signed dealing that is off its polynomial, in a robust session.
+    Proofs = "proofs",
     /// Opens syndromes that locate the dealers of wrong values.
     DealerSyndromes = "dealer_syndromes",
     /// Announces that the sender has left the attempt.

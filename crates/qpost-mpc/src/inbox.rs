@@ -1,6 +1,6 @@
 //! The message header, and the buffer for messages that arrive before their exchange.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use qpost_protocol::{ServerId, ServerSet};
@@ -22,12 +22,16 @@ const MAX_CONTROL_BYTES: usize = 64 << 10;
 pub(crate) enum Kind {
     /// From every server to every server.
     Shares,
-    /// From every server to the leader. A later one replaces an unread one.
+    /// From every server to the leader. A server can send several.
     Report,
     /// From the leader to every server.
     Decision,
     /// To a server that has to locate inconsistent dealers.
     Digests,
+    /// From a dealer's victim to every server.
+    Proofs,
+    /// Between the leader and the parties of a missing dealing. A server can send several.
+    Relay,
     /// From a server that votes to end the attempt.
     Overdue,
     /// From a server that leaves the attempt.
@@ -35,7 +39,16 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
-    const ALL: [Self; 6] = [Self::Shares, Self::Report, Self::Decision, Self::Digests, Self::Overdue, Self::Abort];
+    const ALL: [Self; 8] = [
+        Self::Shares,
+        Self::Report,
+        Self::Decision,
+        Self::Digests,
+        Self::Proofs,
+        Self::Relay,
+        Self::Overdue,
+        Self::Abort,
+    ];
 }
 
 /// A message whose tag is not verified yet.
@@ -62,10 +75,10 @@ fn decode_message(payload: &Bytes) -> Option<(Kind, u16, Message)> {
 #[derive(Default)]
 struct Slot {
     senders: ServerSet,
-    unread: BTreeMap<ServerId, Message>,
+    unread: VecDeque<(ServerId, Message)>,
 }
 
-/// Holds the first message of each participant for each kind and sequence number.
+/// Holds the unread messages of the current and later exchanges.
 pub(crate) struct Inbox {
     sequence: u16,
     slots: BTreeMap<(u16, Kind), Slot>,
@@ -103,17 +116,18 @@ impl Inbox {
         let budget = MAX_BUFFERED_BYTES / self.buffered_bytes.len().max(1);
         let Some(buffered_bytes) = self.buffered_bytes.get_mut(&sender) else { return false };
         let lookahead = sequence.wrapping_sub(self.sequence);
+        let is_repeated = self.slots.get(&(sequence, kind)).is_some_and(|slot| slot.senders.contains(sender));
         // The transport limits the length of shares.
-        let is_exempt = lookahead == 0 && (kind == Kind::Shares || message.body.len() <= MAX_CONTROL_BYTES);
-        if lookahead > MAX_LOOKAHEAD || (!is_exempt && *buffered_bytes + message.body.len() > budget) {
+        let is_exempt =
+            lookahead == 0 && !is_repeated && (kind == Kind::Shares || message.body.len() <= MAX_CONTROL_BYTES);
+        let is_over_budget = !is_exempt && *buffered_bytes + payload.len() > budget;
+        if lookahead > MAX_LOOKAHEAD || is_over_budget || (is_repeated && !matches!(kind, Kind::Report | Kind::Relay)) {
             return false;
         }
+        *buffered_bytes += payload.len();
         let slot = self.slots.entry((sequence, kind)).or_default();
-        if !slot.senders.insert(sender) && kind != Kind::Report {
-            return false;
-        }
-        *buffered_bytes += message.body.len();
-        *buffered_bytes -= slot.unread.insert(sender, message).map_or(0, |replaced| replaced.body.len());
+        slot.senders.insert(sender);
+        slot.unread.push_back((sender, message));
         self.departed.remove(sender);
         true
     }
@@ -136,8 +150,8 @@ impl Inbox {
 
     /// Removes one unread message of `kind` of the current exchange.
     pub fn take_message(&mut self, kind: Kind) -> Option<(ServerId, Message)> {
-        let (sender, message) = self.slots.get_mut(&(self.sequence, kind))?.unread.pop_first()?;
-        *self.buffered_bytes.get_mut(&sender)? -= message.body.len();
+        let (sender, message) = self.slots.get_mut(&(self.sequence, kind))?.unread.pop_front()?;
+        *self.buffered_bytes.get_mut(&sender)? -= HEADER_BYTES + message.body.len();
         Some((sender, message))
     }
 
@@ -165,7 +179,7 @@ mod tests {
     #[test]
     fn buffers_later_messages_within_the_budget() {
         let mut inbox = Inbox::new(&(0..1024).map(ServerId).collect());
-        let (sender, budget) = (ServerId(1), MAX_BUFFERED_BYTES / 1024);
+        let (sender, budget) = (ServerId(1), MAX_BUFFERED_BYTES / 1024 - HEADER_BYTES);
         assert!(inbox.insert_payload(sender, &create_payload(1, budget)));
         assert!(!inbox.insert_payload(sender, &create_payload(1, 0)), "duplicate");
         assert!(!inbox.insert_payload(sender, &create_payload(2, 1)), "over the budget");
@@ -193,7 +207,7 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
         #[test]
-        fn decodes_only_canonical_messages(kind in 0..6u8, rest in prop::collection::vec(any::<u8>(), 0..24)) {
+        fn decodes_only_canonical_messages(kind in 0..9u8, rest in prop::collection::vec(any::<u8>(), 0..24)) {
             let payload = Bytes::from([vec![kind], rest].concat());
             match decode_message(&payload) {
                 Some((kind, sequence, message)) => {

@@ -12,12 +12,15 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use qpost_field::{Fp, Matrix, PackedDealer, compute_interpolation_matrix, dot_product, get_lane_point};
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::{ServerId, ServerSet};
+use qpost_protocol::keys::{Secret, SigningKey};
+use qpost_protocol::{Digest, ServerId, ServerSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use crate::inbox::HEADER_BYTES;
+use crate::layer::{DealingId, Purpose, ServerKeys};
 use crate::session::get_server_points;
 use crate::{Channel, Event, Evidence, Layout, MpcError, Session, SessionConfig, Step, Tensor, Timeouts};
 
@@ -104,8 +107,23 @@ impl State {
 /// One server's connection to a [`MemoryNetwork`].
 pub struct MemoryChannel {
     own_id: ServerId,
+    label: Digest,
+    keys: Arc<ServerKeys>,
     state: Arc<Mutex<State>>,
     notify: Arc<Notify>,
+}
+
+impl MemoryChannel {
+    /// Renews the signature of a dealing that the interceptor has altered, since the interceptor acts as its sender.
+    fn sign_altered_dealing(&self, original: &[u8], envelope: &mut Envelope) -> Option<()> {
+        let (header, signed) = original.split_first_chunk::<HEADER_BYTES>().filter(|_| original != envelope.payload)?;
+        let sequence = u16::from_le_bytes([header[1], header[2]]);
+        let id = DealingId { label: self.label, sequence, dealer: self.own_id, receiver: envelope.receiver };
+        let body_start = original.len() - id.verify_body(&self.keys, Purpose::Dealing, signed)?.len();
+        let signed = id.sign_body(&self.keys.signing_key, Purpose::Dealing, envelope.payload.get(body_start..)?);
+        envelope.payload.splice(HEADER_BYTES.., signed);
+        Some(())
+    }
 }
 
 impl Channel for MemoryChannel {
@@ -115,8 +133,9 @@ impl Channel for MemoryChannel {
             return;
         }
         *state.sent_bytes.entry((sender, step)).or_default() += payload.len() as u64;
-        let mut envelope = Envelope { sender, receiver, step, payload };
+        let mut envelope = Envelope { sender, receiver, step, payload: payload.clone() };
         let action = (state.interceptor)(&mut envelope);
+        self.sign_altered_dealing(&payload, &mut envelope);
         let message = Event::Message(sender, envelope.payload.into());
         match action {
             Action::Deliver => state.enqueue_event(sender, receiver, Duration::ZERO, message),
@@ -217,8 +236,14 @@ impl MemoryNetwork {
             state.endpoints = participants.iter().map(|id| (id, Endpoint::default())).collect();
             state.failed = ServerSet::default();
         }
+        let verifying_keys =
+            BTreeMap::from_iter(participants.iter().map(|id| (id, derive_signing_key(id).get_verifying_key())));
         let run_server = async |own_id| {
-            let mut session = self.create_session(own_id, participants, leader, threshold);
+            let keys = Arc::new(ServerKeys {
+                signing_key: derive_signing_key(own_id),
+                verifying_keys: verifying_keys.clone(),
+            });
+            let mut session = self.create_session(own_id, participants, leader, threshold, keys);
             let result = protocol(&mut session).await;
             if session.evidence != Evidence::default() {
                 self.state.lock().evidence.push((own_id, session.evidence));
@@ -239,6 +264,7 @@ impl MemoryNetwork {
         participants: &ServerSet,
         leader: ServerId,
         threshold: usize,
+        keys: Arc<ServerKeys>,
     ) -> Session<MemoryChannel> {
         let label = hash_value("memory attempt", &(self.seed, self.run_count));
         let mut config = SessionConfig {
@@ -251,14 +277,19 @@ impl MemoryNetwork {
             quorum: participants.len() * 3 / 4,
             light_servers: ServerSet::default(),
             is_robust: false,
+            keys: keys.clone(),
             timeouts: TIMEOUTS,
             min_bytes_per_second: u64::MAX,
         };
         (self.configure_session)(&mut config);
         let notify = self.state.lock().endpoints.entry(own_id).or_default().notify.clone();
-        let channel = MemoryChannel { own_id, state: self.state.clone(), notify };
+        let channel = MemoryChannel { own_id, label, keys, state: self.state.clone(), notify };
         Session::new(channel, config, ChaCha20Rng::from_seed(hash_value("memory rng", &(label, own_id))))
     }
+}
+
+fn derive_signing_key(server: ServerId) -> SigningKey {
+    SigningKey::from_seed(&Secret::from_bytes(hash_value("memory key", &server)))
 }
 
 /// Shares the tensor `get_value(plane, row, column)` among `holders`, as a trusted dealer would.

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::error::require_argument;
 use crate::inbox::{Inbox, Kind, TAG_BYTES, encode_message};
+use crate::layer::ServerKeys;
 use crate::quorum::{Deficit, Quorum};
 use crate::reshare::Dealings;
 use crate::slices::Reshared;
@@ -23,7 +24,7 @@ use crate::{Channel, Event, Evidence, MpcError, Step, Timeouts, WaitRecord};
 
 const SALT_BYTES: usize = 4;
 
-/// The settings of one attempt. All participants must agree on all but `own_id`, `timeouts` and `min_bytes_per_second`.
+/// The settings of one attempt. All participants must agree on all but `own_id`, `keys`, `timeouts` and `min_bytes_per_second`.
 #[derive(Clone)]
 pub struct SessionConfig {
     /// This server.
@@ -40,8 +41,11 @@ pub struct SessionConfig {
     pub quorum: usize,
     /// Up to `threshold` participants with slow links. They receive seeds instead of shares, and deal last.
     pub light_servers: ServerSet,
-    /// Whether all holders deal, which tolerates more Byzantine dealers at the cost of up to a third more bytes.
+    /// Whether all holders deal and sign their dealings. That costs up to a third more bytes, and lets the servers
+    /// settle omitted dealings and prove wrong ones.
     pub is_robust: bool,
+    /// The keys of a robust session.
+    pub keys: Arc<ServerKeys>,
     /// Unique to the attempt.
     pub label: Digest,
     /// The timeouts.

@@ -115,7 +115,8 @@ impl<C: Channel> Session<C> {
         }
         wait.timer.as_mut().reset(now + wait.tick);
         wait.elapsed += wait.tick;
-        let is_overdue = wait.get_idle_time() >= self.config.timeouts.overdue;
+        // The leader of a robust session may be relaying dealings, which the others do not see.
+        let is_overdue = wait.get_idle_time() >= (1 + u32::from(self.config.is_robust)) * self.config.timeouts.overdue;
         if is_overdue && !std::mem::replace(&mut wait.has_voted, true) {
             self.broadcast_message(Step::Abort, Kind::Overdue, &[]);
         }

@@ -11,7 +11,10 @@ use super::dealing::{ABSTENTION, SeedOrder, count_dealt_bytes, encode_dealings};
 use super::decision::{Decision, Report, get_tree_depth};
 use super::leader::Leader;
 use super::ranking::Ranking;
-use super::request::{Dealings, Part};
+use super::received::{ReceivedDealings, assemble_dealings};
+use super::relay::RelayEndpoint;
+use super::request::Dealings;
+use super::signatures::Purpose;
 use super::{Plan, Shared};
 use crate::inbox::Kind;
 use crate::wait::{Wait, Wakeup};
@@ -21,18 +24,15 @@ use crate::{Channel, MpcError, Session, Step};
 const UNDECIDED_TIMEOUT_COUNT: u32 = 3;
 
 /// One server's state in the exchange.
-struct Agreement<'a> {
+struct Agreement<'a, 'b> {
     plan: &'a Plan<'a>,
     ranking: Ranking,
-    seed_order: SeedOrder,
+    received: &'a mut ReceivedDealings<'b>,
+    relay_endpoint: RelayEndpoint,
     leader: Option<Leader>,
     /// The holders that deal, as far as this server knows.
     selected: ServerSet,
     has_dealt: bool,
-    /// This server's shares of each part of each dealer in turn.
-    shares: BTreeMap<ServerId, Vec<Fp>>,
-    /// The keys of `shares`.
-    dealers: ServerSet,
     /// The servers that abstained, or sent a malformed dealing or another transcript's.
     refused: ServerSet,
     /// The reports that this server has sent.
@@ -44,16 +44,16 @@ struct Agreement<'a> {
 pub(super) async fn agree_on_dealings<C: Channel>(
     session: &mut Session<C>,
     plan: &Plan<'_>,
+    received: &mut ReceivedDealings<'_>,
 ) -> Result<(ServerSet, Shared<Vec<Dealings>>), MpcError> {
     let mut agreement = Agreement {
         plan,
         ranking: Ranking::new(session, &plan.quorum),
-        seed_order: SeedOrder::new(&session.config),
-        leader: session.is_leader().then(Leader::new),
+        received,
+        relay_endpoint: RelayEndpoint::default(),
+        leader: session.is_leader().then(Leader::default),
         selected: plan.holders.clone(),
         has_dealt: false,
-        shares: BTreeMap::new(),
-        dealers: ServerSet::default(),
         refused: ServerSet::default(),
         reports: Vec::new(),
     };
@@ -62,7 +62,7 @@ pub(super) async fn agree_on_dealings<C: Channel>(
     }
     let mut wait = session.start_wait(plan.step, count_dealt_bytes(&plan.parts, session.config.participants.len()));
     let result = agreement.wait_for_decision(session, &mut wait).await;
-    let timely = result.as_ref().map_or(&agreement.dealers, |(decision, _)| &decision.receivers);
+    let timely = result.as_ref().map_or(&agreement.received.dealers, |(decision, _)| &decision.receivers);
     session.finish_wait(wait, session.config.participants.difference(timely));
     let (decision, path) = result?;
 
@@ -71,13 +71,13 @@ pub(super) async fn agree_on_dealings<C: Channel>(
     session.latest_receivers = decision.receivers.clone();
     session.complete_holders = session.complete_holders.intersection(&decision.receivers);
     session.finish_exchange(&decision);
-    let assemble_dealings = |shares| assemble_dealings(&plan.parts, &decision.dealers, shares);
-    let held = is_timely.then(|| assemble_dealings(agreement.shares));
-    let dealings = Shared::from_option(decision.receivers.clone(), held, || assemble_dealings(BTreeMap::new()));
+    let held = is_timely.then(|| received.take_dealings(&decision.dealers));
+    let create_placeholder = || assemble_dealings(&plan.parts, &decision.dealers, &BTreeMap::new());
+    let dealings = Shared::from_option(decision.receivers.clone(), held, create_placeholder);
     Ok((decision.dealers, dealings))
 }
 
-impl Agreement<'_> {
+impl Agreement<'_, '_> {
     async fn wait_for_decision<C: Channel>(
         &mut self,
         session: &mut Session<C>,
@@ -90,18 +90,20 @@ impl Agreement<'_> {
                 return Ok(decision);
             }
             self.accept_dealings(session, wait);
+            self.handle_relay_messages(session, wait);
             let departed = session.inbox.get_departed();
             if departed.contains(leader) {
                 return Err(MpcError::LeaderUnavailable(leader));
             }
-            let unavailable = departed.difference(&self.dealers).union(&self.refused);
+            let unavailable = departed.difference(&self.received.dealers).union(&self.refused);
             // Byzantine dealers can refuse one server alone, which must still follow the decision.
-            plan.quorum.require_available(plan.step, &plan.holders.difference(&departed.difference(&self.dealers)))?;
-            let has_quorum = plan.quorum.is_met_by(&self.dealers);
+            plan.quorum
+                .require_available(plan.step, &plan.holders.difference(&departed.difference(&self.received.dealers)))?;
+            let has_quorum = plan.quorum.is_met_by(&self.received.dealers);
             if wakeup == Wakeup::Timeout {
                 return Err(plan
                     .quorum
-                    .describe_timeout(plan.step, &self.dealers)
+                    .describe_timeout(plan.step, &self.received.dealers)
                     .unwrap_or(MpcError::LeaderUnavailable(leader)));
             }
 
@@ -115,7 +117,7 @@ impl Agreement<'_> {
                 self.send_dealings(session);
                 continue;
             }
-            if has_quorum && (is_tick || self.selected.is_subset(&self.dealers)) {
+            if has_quorum && (is_tick || self.selected.is_subset(&self.received.dealers)) {
                 self.send_report(session);
             }
             if let Some(leader) = &mut self.leader {
@@ -145,45 +147,62 @@ impl Agreement<'_> {
         decision.map(Some).ok_or(MpcError::LeaderMisbehaved(leader))
     }
 
-    fn send_dealings<C: Channel>(&self, session: &mut Session<C>) {
+    fn send_dealings<C: Channel>(&mut self, session: &mut Session<C>) {
         let plan = self.plan;
-        for (receiver, body) in encode_dealings(session, &plan.parts, |index, rng| plan.create_secrets(index, rng)) {
+        for (receiver, mut body) in encode_dealings(session, &plan.parts, |index, rng| plan.create_secrets(index, rng))
+        {
+            if session.config.is_robust && body != ABSTENTION {
+                let id = self.received.get_id(session.config.own_id, receiver);
+                body = id.sign_body(&session.config.keys.signing_key, Purpose::Dealing, &body);
+                self.relay_endpoint.sent_dealings.insert(receiver, body.clone());
+            }
             session.send_message(receiver, plan.step, Kind::Shares, &body);
         }
     }
 
     fn accept_dealings<C: Channel>(&mut self, session: &mut Session<C>, wait: &mut Wait) {
-        let own_id = session.config.own_id;
         while let Some((dealer, body)) = session.take_message(Kind::Shares) {
-            let body = body.filter(|body| body != ABSTENTION && self.plan.holders.contains(dealer));
-            match body.map(|body| self.seed_order.decode_dealing(&self.plan.parts, dealer, own_id, &body)) {
-                Some(Some(shares)) => {
-                    self.shares.insert(dealer, shares);
-                    self.dealers.insert(dealer);
-                    // The first reserve that deals must not postpone the others.
-                    if self.selected.contains(dealer) {
-                        wait.record_progress();
-                    }
-                    continue;
-                }
-                Some(None) => _ = session.evidence.accused.insert(dealer),
-                None => {}
+            let body = body.filter(|body| body != ABSTENTION);
+            let is_valid = body.map(|body| self.received.accept_dealing(dealer, body));
+            if is_valid == Some(false) {
+                session.evidence.accused.insert(dealer);
             }
-            self.refused.insert(dealer);
+            if is_valid != Some(true) {
+                self.refused.insert(dealer);
+            } else if self.selected.contains(dealer) {
+                // The first reserve that deals must not postpone the others.
+                wait.record_progress();
+            }
+        }
+    }
+
+    fn handle_relay_messages<C: Channel>(&mut self, session: &mut Session<C>, wait: &mut Wait) {
+        while let Some((sender, body)) = session.take_message(Kind::Relay) {
+            let Some(message) = body.filter(|_| session.config.is_robust).and_then(|body| decode(&body).ok()) else {
+                continue;
+            };
+            if sender == session.config.leader {
+                self.relay_endpoint.handle_message(session, self.received, &message);
+            }
+            if let Some(leader) = &mut self.leader
+                && leader.relays.handle_message(session, self.received, sender, message).is_some()
+            {
+                wait.record_progress();
+            }
         }
     }
 
     /// Reports the dealings that this server holds with a fresh nonce, unless it has already reported all of them.
     fn send_report<C: Channel>(&mut self, session: &mut Session<C>) {
-        if self.reports.last().is_none_or(|report| report.dealers != self.dealers) {
-            let report = Report { dealers: self.dealers.clone(), nonce: session.rng.random() };
+        if self.reports.last().is_none_or(|report| report.dealers != self.received.dealers) {
+            let report = Report { dealers: self.received.dealers.clone(), nonce: session.rng.random() };
             session.send_message(session.config.leader, Step::Report, Kind::Report, &encode(&report));
             self.reports.push(report);
         }
     }
 
     fn pull_messages<C: Channel>(&self, session: &mut Session<C>, wait: &mut Wait) {
-        let (selected, arrived) = (&self.selected, self.dealers.union(&self.refused));
+        let (selected, arrived) = (&self.selected, self.received.dealers.union(&self.refused));
         match &self.leader {
             None if session.is_behind() => session.channel.pull(session.config.leader),
             Some(leader) if 2 * leader.get_reporters().len() > session.latest_receivers.len() => {
@@ -193,20 +212,4 @@ impl Agreement<'_> {
             _ => session.pull_late_messages(wait, selected, &arrived),
         }
     }
-}
-
-/// Returns the dealings of `dealers` for each of `parts`. The shares of a dealer that is missing in `shares` are zero.
-fn assemble_dealings(parts: &[Part], dealers: &ServerSet, shares: BTreeMap<ServerId, Vec<Fp>>) -> Vec<Dealings> {
-    let mut unread: BTreeMap<ServerId, &[Fp]> = shares.iter().map(|(&dealer, shares)| (dealer, &shares[..])).collect();
-    let assemble_part = |part: &Part| {
-        let dealers = dealers.intersection(&part.holders);
-        let mut shares = Matrix::zeros(dealers.len(), part.sharing_count);
-        for (index, dealer) in dealers.iter().enumerate() {
-            if let Some(row) = unread.get_mut(&dealer).and_then(|unread| unread.split_off(..part.sharing_count)) {
-                shares.row_mut(index).copy_from_slice(row);
-            }
-        }
-        Dealings { dealers, shares }
-    };
-    parts.iter().map(assemble_part).collect()
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use qpost_field::{Fp, Matrix, Prf, compute_parity_matrix, dot_product};
 use qpost_protocol::ServerSet;
 
-use super::digests::{accuse_inconsistent_dealers, send_digests};
+use super::digests::Location;
 use super::opening::{Opening, broadcast_shares};
+use super::received::ReceivedDealings;
 use super::request::{Dealings, Part};
 use super::{Plan, Shared};
 use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges};
@@ -58,6 +59,7 @@ pub(super) fn get_check_quorum(
 pub(super) async fn check_dealings<C: Channel>(
     session: &mut Session<C>,
     plan: &Plan<'_>,
+    received: &ReceivedDealings<'_>,
     dealings: Shared<Vec<Dealings>>,
     coin: Coin,
 ) -> Result<(Shared<Vec<Dealings>>, bool), MpcError> {
@@ -87,11 +89,14 @@ pub(super) async fn check_dealings<C: Channel>(
     if let Some(held) =
         dealings.as_ref().into_held().filter(|_| !victims.is_empty() && senders.len() >= transcript_quorum)
     {
-        send_digests(session, &plan.parts, held, coin, victims);
-        if is_victim {
-            let timeouts = session.config.timeouts;
-            let timeout = if result.is_ok() { timeouts.tick } else { timeouts.overdue / 2 };
-            accuse_inconsistent_dealers(session, plan.get_degree(), &held[0].dealers, receivers, timeout).await;
+        let (location, timeouts) = (Location { parts: &plan.parts, dealings: held, coin }, session.config.timeouts);
+        let is_joint = session.config.is_robust || result.is_err();
+        location.send_digests(session, if is_joint { receivers } else { victims });
+        if is_joint || is_victim {
+            // A victim that waits alone must not be late for the next layer.
+            location
+                .accuse_dealers(session, received, receivers, if is_joint { timeouts.straggler } else { timeouts.tick })
+                .await;
         }
     }
     let has_zero_syndromes = result?.tensors[1..].iter().all(OpenedTensor::is_zero);

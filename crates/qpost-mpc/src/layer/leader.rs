@@ -8,6 +8,7 @@ use qpost_protocol::{ServerId, ServerSet};
 
 use super::Plan;
 use super::decision::{Decision, Report, build_tree, get_tree_depth};
+use super::relay::Relays;
 use crate::inbox::Kind;
 use crate::quorum::Quorum;
 use crate::wait::Wait;
@@ -23,19 +24,18 @@ struct Selection {
 }
 
 /// The leader's state in one layer.
+#[derive(Default)]
 pub(super) struct Leader {
     /// The latest report of each server.
     reports: BTreeMap<ServerId, Report>,
     reporters: ServerSet,
     /// The time of the wait at which the receivers first had the session's quorum.
     quorum_time: Option<Duration>,
+    pub relays: Relays,
+    has_started_relays: bool,
 }
 
 impl Leader {
-    pub fn new() -> Self {
-        Self { reports: BTreeMap::new(), reporters: ServerSet::default(), quorum_time: None }
-    }
-
     pub fn get_reporters(&self) -> &ServerSet {
         &self.reporters
     }
@@ -85,20 +85,28 @@ impl Leader {
     /// Returns the best selection, unless it is worth waiting for a better one.
     fn select_partial<C: Channel>(
         &mut self,
-        session: &Session<C>,
+        session: &mut Session<C>,
         plan: &Plan,
         awaited: &ServerSet,
-        wait: &Wait,
+        wait: &mut Wait,
     ) -> Option<Selection> {
         // Each receiver that sends no share of the opening raises its quorum.
         self.reports.retain(|&id, _| !session.inbox.get_departed().contains(id));
         self.reporters = self.reports.keys().copied().collect();
-        let common = find_common_dealers(&self.reports, session.config.threshold);
-        let preferred =
-            plan.is_exhaustive.then(|| select_receivers(&self.reports, &plan.get_preferred_quorum(&common)));
-        let selection = (preferred.filter(|selection| has_quorum(session, plan, &selection.receivers)))
-            .unwrap_or_else(|| select_receivers(&self.reports, &plan.quorum));
+        let mut reports = self.reports.clone();
+        let failed_dealers = self.relays.find_failed_dealers();
+        reports.values_mut().for_each(|report| report.dealers = report.dealers.difference(&failed_dealers));
+        let select_preferred = || {
+            let common = find_common_dealers(&reports, reports.len().saturating_sub(session.config.threshold));
+            select_receivers(&reports, &plan.get_preferred_quorum(&common))
+        };
+        let selection = (plan.is_exhaustive.then(select_preferred))
+            .filter(|selection| has_quorum(session, plan, &selection.receivers))
+            .unwrap_or_else(|| select_receivers(&reports, &plan.quorum));
         let timeouts = session.config.timeouts;
+        if session.config.is_robust && self.is_relaying(session, plan, &selection, wait) {
+            return None;
+        }
         if !has_quorum(session, plan, &selection.receivers) {
             // Later steps may need fewer servers than the session's quorum.
             let is_due = selection.receivers.len() >= plan.min_receiver_count
@@ -113,6 +121,33 @@ impl Leader {
         // The spread of the servers grows with the duration of the layer.
         let straggler_timeout = timeouts.straggler.max((quorum_time / 2).min(timeouts.overdue / 2));
         (is_nearly_complete || wait.get_elapsed() >= quorum_time + straggler_timeout).then_some(selection)
+    }
+
+    /// Relays the missing dealings of the reporters that `selection` leaves out. Returns whether to wait for that.
+    ///
+    /// Byzantine dealers could otherwise replace honest receivers by their accomplices, which then go silent.
+    fn is_relaying<C: Channel>(
+        &mut self,
+        session: &mut Session<C>,
+        plan: &Plan,
+        selection: &Selection,
+        wait: &mut Wait,
+    ) -> bool {
+        let (left_out, threshold) = (self.reporters.difference(&selection.receivers), session.config.threshold);
+        let is_idle = wait.get_idle_time() >= session.config.timeouts.straggler;
+        if left_out.is_empty() || !has_quorum(session, plan, &self.reporters) {
+            return false;
+        }
+        if !is_idle || std::mem::replace(&mut self.has_started_relays, true) {
+            return !is_idle;
+        }
+        // At least one honest server holds a dealing of each of these.
+        let dealers = find_common_dealers(&self.reports, threshold + 1);
+        left_out
+            .iter()
+            .for_each(|id| self.relays.start_relays(session, id, dealers.difference(&self.reports[&id].dealers)));
+        wait.record_progress();
+        true
     }
 
     fn send_decision<C: Channel>(&self, session: &mut Session<C>, Selection { dealers, receivers }: Selection) {
@@ -149,10 +184,10 @@ fn find_reported_dealers(reports: &BTreeMap<ServerId, Report>) -> ServerSet {
     reports.values().fold(ServerSet::default(), |all, report| all.union(&report.dealers))
 }
 
-/// Returns the dealers that at most `threshold` of `reports` lack.
-fn find_common_dealers(reports: &BTreeMap<ServerId, Report>, threshold: usize) -> ServerSet {
-    let count_missing = |dealer| reports.values().filter(|report| !report.dealers.contains(dealer)).count();
-    find_reported_dealers(reports).iter().filter(|&dealer| count_missing(dealer) <= threshold).collect()
+/// Returns the dealers that at least `min_count` of `reports` have.
+fn find_common_dealers(reports: &BTreeMap<ServerId, Report>, min_count: usize) -> ServerSet {
+    let count_reports = |dealer| reports.values().filter(|report| report.dealers.contains(dealer)).count();
+    find_reported_dealers(reports).iter().filter(|&dealer| count_reports(dealer) >= min_count).collect()
 }
 
 /// Returns dealers that meet `quorum` and have many receivers, or no receivers if no report meets it.

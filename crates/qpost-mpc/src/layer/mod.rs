@@ -16,8 +16,11 @@ mod leader;
 mod open;
 mod opening;
 mod ranking;
+mod received;
+mod relay;
 mod request;
 mod shared;
+mod signatures;
 mod syndromes;
 #[cfg(test)]
 mod tests;
@@ -37,10 +40,13 @@ pub(crate) use self::inputs::{ClientInputs, run_input_layer};
 pub use self::open::open;
 pub(crate) use self::open::{exchange_endorsements, open_all, open_privately, reveal_transposed};
 pub(crate) use self::ranking::get_spare_count;
+use self::received::ReceivedDealings;
 pub(crate) use self::request::Dealings;
 use self::request::Part;
 pub use self::request::Request;
 pub use self::shared::Shared;
+pub use self::signatures::ServerKeys;
+pub(crate) use self::signatures::{DealingId, Purpose};
 use self::syndromes::remove_wrong_dealers;
 pub(crate) use self::zero_mask::{build_zero_mask, request_zero_mask};
 use crate::coin::Coin;
@@ -183,10 +189,11 @@ impl<'a> Plan<'a> {
     }
 
     async fn deal_and_check<C: Channel>(&self, session: &mut Session<C>) -> Result<Checked, MpcError> {
-        let agreed = agree_on_dealings(session, self).await;
+        let mut received = ReceivedDealings::new(session, &self.parts);
+        let agreed = agree_on_dealings(session, self, &mut received).await;
         let (dealers, dealings) = session.abort_on_error(agreed)?;
         let coin = Coin(session.get_transcript());
-        let checked = check_dealings(session, self, dealings, coin).await;
+        let checked = check_dealings(session, self, &received, dealings, coin).await;
         let (dealings, has_zero_syndromes) = session.abort_on_error(checked)?;
         Ok(Checked { dealers, dealings, coin, has_zero_syndromes })
     }

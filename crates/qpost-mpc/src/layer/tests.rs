@@ -1,13 +1,17 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use qpost_field::Fp;
+use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::{ServerId, ServerSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tokio::time::Instant;
 
+use super::relay::RelayMessage;
 use super::*;
 use crate::inbox::HEADER_BYTES;
 use crate::memory::{Action, Envelope, MemoryNetwork, TIMEOUTS, share_tensor};
@@ -88,6 +92,12 @@ impl Fixture {
         for (id, outcome) in self.run_layers().await {
             assert_eq!(outcome, Ok([!late_servers.contains(&id.0), true]), "server {id}");
         }
+    }
+
+    /// Asserts that servers 0 to 31 hold both results.
+    async fn assert_honest_success(&mut self) {
+        let outcomes = self.run_layers().await;
+        (0..32).for_each(|id| assert_eq!(outcomes[&ServerId(id)], Ok([true; 2]), "server {id}"));
     }
 
     fn find_senders(&self, step: Step) -> ServerSet {
@@ -256,6 +266,66 @@ async fn robust_layers_outlast_dealers_that_omit_dealings_and_go_silent() {
             });
         fixture.assert_success(0..0).await;
     }
+}
+
+/// Servers 32 to 39 omit their dealings to servers 1 to 8, deny the dealings of servers 9 to 20, and send no share of
+/// the check. The product cannot do without both groups of dealers, and their reports look alike.
+#[tokio::test(start_paused = true)]
+async fn leader_settles_omitted_and_denied_dealings_by_relaying_them() {
+    for answers_relays in [false, true] {
+        let mut is_product = false;
+        let mut fixture = Fixture::new_robust(move |envelope| {
+            is_product |= envelope.step == STEPS[1];
+            match envelope.step {
+                _ if envelope.sender.0 < 32 || !is_product => Action::Deliver,
+                Step::Powers if (1..9).contains(&envelope.receiver.0) => Action::Drop,
+                Step::Report => {
+                    let mut report: decision::Report = decode(&envelope.payload.split_off(HEADER_BYTES)).unwrap();
+                    let denied_count = if envelope.sender.0 < 36 { 6 } else { 12 };
+                    report.dealers = report.dealers.difference(&collect_servers(9..9 + denied_count));
+                    envelope.payload.extend(encode(&report));
+                    Action::Deliver
+                }
+                Step::Relay if !answers_relays => Action::Drop,
+                Step::DegreeCheck => Action::Silence,
+                _ => Action::Deliver,
+            }
+        });
+        fixture.assert_honest_success().await;
+        assert!(collect_servers(0..9).is_subset(&fixture.find_senders(Step::Relay)));
+    }
+}
+
+/// The leader alters the answers that it forwards. A complaint would let it decrypt the true ones.
+#[tokio::test(start_paused = true)]
+async fn receiver_reveals_no_key_for_an_answer_that_the_dealer_has_not_signed() {
+    let answer_count = Arc::new(AtomicUsize::new(0));
+    let counter = answer_count.clone();
+    let mut fixture =
+        Fixture::new_robust(move |envelope| match (envelope.step, decode(&envelope.payload[HEADER_BYTES..])) {
+            (Step::Powers, _) if (envelope.sender.0 + 1) % 4 == envelope.receiver.0 % 4 => Action::Drop,
+            (Step::Relay, Ok(RelayMessage::ForwardedAnswer { .. })) => {
+                counter.fetch_add(1, Ordering::Relaxed);
+                corrupt_body(envelope)
+            }
+            (Step::Relay, Ok(RelayMessage::Complaint { .. })) => panic!("server {} revealed a key", envelope.sender),
+            _ => Action::Deliver,
+        });
+    fixture.run_layers().await;
+    assert!(answer_count.load(Ordering::Relaxed) > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_victim_proves_a_wrong_dealing_to_all_and_a_false_victim_frames_nobody() {
+    let mut fixture = Fixture::new_robust(|envelope| match (envelope.sender.0, envelope.receiver.0, envelope.step) {
+        (39, 20, Step::Input) | (38, _, Step::DegreeCheck | Step::Digests) => corrupt_body(envelope),
+        // The proof of this victim no longer has the signature of its dealer.
+        (36, 37, Step::Input) | (37, _, Step::Proofs) => corrupt_body(envelope),
+        _ => Action::Deliver,
+    });
+    assert!(fixture.run_layers().await.values().all(Result::is_ok));
+    let accusations = fixture.take_accusations();
+    assert!((0..36).all(|id| accusations[&ServerId(id)] == collect_servers(39..40)), "{accusations:?}");
 }
 
 /// Computes the rank of the masks' weights if the leader gives each group of `group_size` honest servers its own coin.

@@ -1,0 +1,56 @@
+//! The signatures of a robust session, which let a third server verify what a dealer has sent.
+
+use std::collections::BTreeMap;
+
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::keys::{Signature, SigningKey, VerifyingKey};
+use qpost_protocol::{Digest, ServerId};
+use serde::Serialize;
+
+/// This server's private key, and the public keys of all participants.
+pub struct ServerKeys {
+    /// The private key.
+    pub signing_key: SigningKey,
+    /// The public keys. A participant without one cannot deal in a robust session.
+    pub verifying_keys: BTreeMap<ServerId, VerifyingKey>,
+}
+
+/// What a signed message says about one dealing.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) enum Purpose {
+    /// From the dealer: the dealing.
+    Dealing,
+    /// From the receiver: a one-time key, to which the dealer is to encrypt the dealing.
+    RelayKey,
+    /// From the dealer: the encrypted dealing.
+    RelayedDealing,
+}
+
+/// Identifies the dealing of one dealer to one receiver.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct DealingId {
+    /// The label of the session.
+    pub label: Digest,
+    /// The sequence number of the exchange.
+    pub sequence: u16,
+    pub dealer: ServerId,
+    pub receiver: ServerId,
+}
+
+impl DealingId {
+    fn hash_message(&self, purpose: Purpose, body: &[u8]) -> Digest {
+        hash_value("dealing signature", &(self, purpose, blake3::hash(body).as_bytes()))
+    }
+
+    /// Returns the signature of `body`, followed by `body`.
+    pub fn sign_body(&self, key: &SigningKey, purpose: Purpose, body: &[u8]) -> Vec<u8> {
+        [&key.sign_bytes(&self.hash_message(purpose, body)).to_bytes()[..], body].concat()
+    }
+
+    /// Returns the body of a result of [`Self::sign_body`], or `None` if its signature is invalid.
+    pub fn verify_body<'a>(&self, keys: &ServerKeys, purpose: Purpose, signed: &'a [u8]) -> Option<&'a [u8]> {
+        let signer = if matches!(purpose, Purpose::RelayKey) { self.receiver } else { self.dealer };
+        let ((signature, body), key) = (signed.split_first_chunk()?, keys.verifying_keys.get(&signer)?);
+        key.verify_bytes(&self.hash_message(purpose, body), &Signature::from_bytes(signature)).then_some(body)
+    }
+}
