@@ -93,28 +93,20 @@ define_steps! {
     PollLongSelectors = "poll_long_selectors",
     /// Endorses the one transcript under which a round's fetches are answered.
     PollEndorsement = "poll_endorsement",
-    /// Deals random combinations of the slices that the sender did not deal.
-    Witnesses = "witnesses",
     /// Tells the leader which dealings arrived.
     Report = "report",
     /// Carries a missing dealing through the leader, in a robust session.
     Relay = "dealing_relay",
-    /// Announces the leader's dealer set.
+    /// Announces a layer's dealers, receivers and coin.
     Decision = "decision",
-    /// Sends the leader a contribution to a coin.
-    Nonce = "nonce",
-    /// Proves that a coin depends on the receiver's nonce.
-    Coin = "coin",
-    /// Opens the masked degree check.
+    /// Opens a layer's masked degree check and its syndromes.
     DegreeCheck = "degree_check",
-    /// Opens the masked syndrome check.
-    SyndromeCheck = "syndrome_check",
     /// Sends masked digests of each dealer's dealings to a server whose share of an opening is wrong.
     Digests = "digests",
     /// Shows all servers a signed dealing that is off its polynomial, in a robust session.
     Proofs = "proofs",
     /// Opens syndromes that locate the dealers of wrong values.
     DealerSyndromes = "dealer_syndromes",
-    /// Announces that the sender has left the attempt.
+    /// Announces that the sender has left the attempt, or votes to end it.
     Abort = "abort",
 }

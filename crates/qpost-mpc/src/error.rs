@@ -17,8 +17,8 @@ pub enum MpcError {
         /// The servers that have answered or may still answer.
         available: usize,
     },
-    /// Too few servers answered within `step_timeout`.
-    #[error("step {step:?} needs {required} servers, but only {available} answered within step_timeout")]
+    /// Too few servers answered in time.
+    #[error("step {step:?} needs {required} servers, but only {available} answered in time")]
     Timeout {
         /// The step that timed out.
         step: Step,
@@ -27,15 +27,12 @@ pub enum MpcError {
         /// The servers that answered.
         available: usize,
     },
-    /// The leader disconnected, aborted or did not answer within `step_timeout`.
+    /// The leader disconnected, aborted or did not answer in time.
     #[error("leader {0} disconnected, aborted or timed out")]
     LeaderUnavailable(ServerId),
     /// The leader sent an invalid message.
-    #[error("leader {0} sent a malformed decision, or a dealer set below the quorum")]
+    #[error("leader {0} sent a malformed decision, or one with too few dealers or receivers")]
     LeaderMisbehaved(ServerId),
-    /// The leader drew a coin without this server's nonce, so this server cannot verify its shares.
-    #[error("this server's nonce reached leader {0} after the coin was drawn")]
-    NonceExcluded(ServerId),
     /// Shares of an opening do not lie on one polynomial.
     #[error("a server misbehaved: the shares opened in step {0:?} are inconsistent")]
     InconsistentShares(Step),

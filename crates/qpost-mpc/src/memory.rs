@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::inbox::HEADER_BYTES;
-use crate::layer::{DealingId, Purpose, ServerKeys};
+use crate::layer::{DealingId, Purpose, SessionKeys};
 use crate::session::get_server_points;
 use crate::{Channel, Event, Evidence, Layout, MpcError, Session, SessionConfig, Step, Tensor, Timeouts};
 
@@ -108,7 +108,7 @@ impl State {
 pub struct MemoryChannel {
     own_id: ServerId,
     label: Digest,
-    keys: Arc<ServerKeys>,
+    keys: Arc<SessionKeys>,
     state: Arc<Mutex<State>>,
     notify: Arc<Notify>,
 }
@@ -239,7 +239,7 @@ impl MemoryNetwork {
         let verifying_keys =
             BTreeMap::from_iter(participants.iter().map(|id| (id, derive_signing_key(id).get_verifying_key())));
         let run_server = async |own_id| {
-            let keys = Arc::new(ServerKeys {
+            let keys = Arc::new(SessionKeys {
                 signing_key: derive_signing_key(own_id),
                 verifying_keys: verifying_keys.clone(),
             });
@@ -264,7 +264,7 @@ impl MemoryNetwork {
         participants: &ServerSet,
         leader: ServerId,
         threshold: usize,
-        keys: Arc<ServerKeys>,
+        keys: Arc<SessionKeys>,
     ) -> Session<MemoryChannel> {
         let label = hash_value("memory attempt", &(self.seed, self.run_count));
         let mut config = SessionConfig {

@@ -9,13 +9,14 @@ use crate::{MpcError, Step};
 pub(crate) struct Quorum(Vec<(ServerSet, usize)>);
 
 /// An unmet requirement of a [`Quorum`].
-pub(crate) struct Deficit {
-    pub required: usize,
-    pub available: usize,
+struct Deficit {
+    required: usize,
+    available: usize,
 }
 
 impl Quorum {
     /// Returns the quorum of `count` servers from `members`.
+    #[cfg(test)]
     pub fn from_count(members: &ServerSet, count: usize) -> Self {
         Self(vec![(members.clone(), count)])
     }
@@ -24,14 +25,13 @@ impl Quorum {
     pub fn require_count(&mut self, members: &ServerSet, count: usize) {
         match self.0.iter_mut().find(|(existing, _)| existing == members) {
             Some((_, required)) => *required = count.max(*required),
-            // Every slice has its own members and a count of zero, and requirements are tested after each message.
             None if count == 0 => {}
             None => self.0.push((members.clone(), count)),
         }
     }
 
     /// Returns the first requirement that `servers` does not meet.
-    pub fn find_deficit(&self, servers: &ServerSet) -> Option<Deficit> {
+    fn find_deficit(&self, servers: &ServerSet) -> Option<Deficit> {
         self.0
             .iter()
             .map(|(members, required)| Deficit { required: *required, available: members.intersection(servers).len() })
@@ -61,13 +61,5 @@ impl Quorum {
     /// Returns whether `servers` meets every requirement.
     pub fn is_met_by(&self, servers: &ServerSet) -> bool {
         self.find_deficit(servers).is_none()
-    }
-
-    /// Returns each member of `servers` whose removal alone breaks no requirement.
-    pub fn get_removable_servers(&self, servers: &ServerSet) -> ServerSet {
-        self.0
-            .iter()
-            .filter(|(members, required)| members.intersection(servers).len() <= *required)
-            .fold(servers.clone(), |removable, (members, _)| removable.difference(members))
     }
 }

@@ -1,9 +1,7 @@
-//! One server's state in one attempt: the transcript, and sending and collecting messages.
+//! One server's state in one attempt: the transcript, and its messages.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use qpost_field::{Fp, PackedDealer, get_party_point};
@@ -12,15 +10,11 @@ use qpost_protocol::{Digest, ServerId, ServerSet};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 use serde::Serialize;
-use tokio::time::{Instant, sleep_until};
 
 use crate::error::require_argument;
 use crate::inbox::{Inbox, Kind, TAG_BYTES, encode_message};
-use crate::layer::ServerKeys;
-use crate::quorum::{Deficit, Quorum};
-use crate::reshare::Dealings;
-use crate::slices::Reshared;
-use crate::{Channel, Event, Evidence, MpcError, Step, Timeouts, WaitRecord};
+use crate::layer::SessionKeys;
+use crate::{Channel, Event, MpcError, Step, Timeouts, WaitRecord};
 
 const SALT_BYTES: usize = 4;
 
@@ -45,7 +39,7 @@ pub struct SessionConfig {
     /// settle omitted dealings and prove wrong ones.
     pub is_robust: bool,
     /// The keys of a robust session.
-    pub keys: Arc<ServerKeys>,
+    pub keys: Arc<SessionKeys>,
     /// Unique to the attempt.
     pub label: Digest,
     /// The timeouts.
@@ -67,18 +61,8 @@ pub struct Session<C> {
     pub(crate) inbox: Inbox,
     transcript: Digest,
     failure: Option<MpcError>,
-    /// The time by which the slowest awaited link has carried the latest all-to-all exchange.
-    transfer_end: Instant,
     pub(crate) config: SessionConfig,
     pub(crate) rng: ChaCha20Rng,
-    /// The servers that the next exchange waits for.
-    pub(crate) expected: ServerSet,
-    /// The dealings that the next verification covers.
-    pub(crate) unverified: Vec<Arc<Dealings>>,
-    /// The sliced requests whose syndromes the next verification covers.
-    pub(crate) unwitnessed: Vec<Arc<Reshared>>,
-    /// The latest dealer set. Unlike `expected`, it is part of the transcript.
-    pub(crate) latest_dealers: ServerSet,
     /// The receivers of the latest layer, which the next one waits for.
     pub(crate) latest_receivers: ServerSet,
     /// The servers that hold the results of all layers so far.
@@ -87,28 +71,15 @@ pub struct Session<C> {
     pub(crate) convicted: ServerSet,
     pub(crate) trace: Vec<WaitRecord>,
     pub(crate) evidence: Evidence,
-    /// For each dealer, the receivers that this leader has disregarded for lack of its dealing.
-    pub(crate) omission_counts: BTreeMap<ServerId, usize>,
     /// The encoders of this server's dealings, by first lane, lanes and number of seeded shares.
     pub(crate) encoders: BTreeMap<(usize, usize, usize), PackedDealer>,
 }
 
-/// The progress of collecting one kind of message in the current exchange.
-pub(crate) struct Collection {
-    step: Step,
-    kind: Kind,
-    /// The servers whose message is valid.
-    pub accepted: ServerSet,
-    /// The servers that abstained, or sent an invalid message or another transcript's.
-    pub refused: ServerSet,
-    /// Ends the collection when the leader decides, and fails it when the leader departs.
-    pub follows_leader: bool,
-}
-
-impl Collection {
-    pub fn new(step: Step, kind: Kind) -> Self {
-        Self { step, kind, accepted: ServerSet::default(), refused: ServerSet::default(), follows_leader: false }
-    }
+/// What one server has learned about the others in one session.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Evidence {
+    /// The servers that are certainly Byzantine.
+    pub accused: ServerSet,
 }
 
 impl<C: Channel> Session<C> {
@@ -123,18 +94,12 @@ impl<C: Channel> Session<C> {
             inbox: Inbox::new(participants),
             transcript: hash_value("mpc session", &(label, participants, leader, threshold, light_servers, is_robust)),
             failure: require_argument(is_valid, message).err(),
-            transfer_end: Instant::now(),
             rng,
-            expected: participants.clone(),
-            unverified: Vec::new(),
-            unwitnessed: Vec::new(),
-            latest_dealers: participants.clone(),
             latest_receivers: participants.clone(),
             complete_holders: participants.clone(),
             convicted: ServerSet::default(),
             trace: Vec::new(),
             evidence: Evidence::default(),
-            omission_counts: BTreeMap::new(),
             encoders: BTreeMap::new(),
             config,
         }
@@ -186,8 +151,6 @@ impl<C: Channel> Session<C> {
     pub fn abort_on_error<T>(&mut self, result: Result<T, MpcError>) -> Result<T, MpcError> {
         if let (Err(error), None) = (&result, &self.failure) {
             self.failure = Some(error.clone());
-            self.unverified.clear();
-            self.unwitnessed.clear();
             for peer in self.config.participants.iter().filter(|&id| id != self.config.own_id) {
                 self.channel.send(peer, Step::Abort, encode_message(Kind::Abort, 0, [0; TAG_BYTES], &[]));
             }
@@ -239,116 +202,11 @@ impl<C: Channel> Session<C> {
         self.inbox.advance_sequence();
     }
 
-    /// Passes message bodies to `accept` until the accepted senders meet `quorum`, and every server
-    /// of `awaited` has answered or departed, or the grace period has ended. The grace period starts
-    /// when at most `threshold` awaited servers are outstanding, and not before `transfer_end`.
-    pub(crate) async fn collect_messages(
-        &mut self,
-        collection: &mut Collection,
-        quorum: &Quorum,
-        awaited: &ServerSet,
-        accept: impl FnMut(ServerId, Bytes) -> bool,
-    ) -> Result<(), MpcError> {
-        let start = Instant::now();
-        let result = self.wait_for_messages(collection, quorum, awaited, accept).await;
-        tracing::trace!(
-            step = collection.step.get_name(),
-            millis = start.elapsed().as_millis(),
-            accepted_count = collection.accepted.len(),
-            missing_count = awaited.difference(&collection.accepted).len(),
-            "collection ended"
-        );
-        result
-    }
-
-    async fn wait_for_messages(
-        &mut self,
-        collection: &mut Collection,
-        quorum: &Quorum,
-        awaited: &ServerSet,
-        mut accept: impl FnMut(ServerId, Bytes) -> bool,
-    ) -> Result<(), MpcError> {
-        let (step, leader) = (collection.step, self.config.leader);
-        let start = Instant::now();
-        let mut timer = pin!(sleep_until(start + self.config.timeouts.step));
-        loop {
-            while let Some((sender, message)) = self.inbox.take_message(collection.kind) {
-                let body_bytes = message.body.len();
-                let is_valid =
-                    message.tag == self.compute_tag(&message.tag[..SALT_BYTES]) && accept(sender, message.body);
-                (if is_valid { &mut collection.accepted } else { &mut collection.refused }).insert(sender);
-                if is_valid && collection.kind == Kind::Shares {
-                    self.transfer_end = self.transfer_end.max(start + self.estimate_transfer_time(body_bytes));
-                }
-            }
-            let departed = self.inbox.get_departed();
-            if collection.follows_leader && self.inbox.has_message(Kind::Decision, leader) {
-                return Ok(());
-            }
-            if collection.follows_leader && departed.contains(leader) {
-                return Err(MpcError::LeaderUnavailable(leader));
-            }
-            let unavailable = departed.difference(&collection.accepted).union(&collection.refused);
-            let remaining = self.config.participants.difference(&unavailable);
-            if let Some(Deficit { required, available }) = quorum.find_deficit(&remaining) {
-                return Err(MpcError::QuorumLost { step, required, available });
-            }
-            if quorum.is_met_by(&collection.accepted) {
-                let outstanding_count = awaited.intersection(&remaining).difference(&collection.accepted).len();
-                if outstanding_count == 0 {
-                    return Ok(());
-                }
-                let grace_deadline = Instant::now().max(self.transfer_end) + self.config.timeouts.straggler;
-                if outstanding_count <= self.config.threshold && grace_deadline < timer.deadline() {
-                    timer.as_mut().reset(grace_deadline);
-                }
-            }
-            // Queued messages take priority over the timer, but discarded ones cannot postpone it.
-            let has_timed_out = tokio::select! {
-                biased;
-                event = self.channel.receive() => !self.store_event(event) && Instant::now() >= timer.deadline(),
-                () = &mut timer => true,
-            };
-            if has_timed_out {
-                return match quorum.find_deficit(&collection.accepted) {
-                    Some(Deficit { required, available }) => Err(MpcError::Timeout { step, required, available }),
-                    None => Ok(()),
-                };
-            }
-        }
-    }
-
-    /// Returns the time in which the slowest awaited link carries `body_bytes` for every participant. It is at most
-    /// half of `step_timeout`, so that the leader decides before the others time out.
-    fn estimate_transfer_time(&self, body_bytes: usize) -> Duration {
-        let total_bytes = body_bytes as f64 * self.config.participants.len() as f64;
-        let seconds = total_bytes / self.config.min_bytes_per_second.max(1) as f64;
-        Duration::from_secs_f64(seconds).min(self.config.timeouts.step / 2)
-    }
-
-    /// Returns whether `event` changed the inbox.
-    pub(crate) fn store_event(&mut self, event: Event) -> bool {
+    pub(crate) fn store_event(&mut self, event: Event) {
         match event {
             Event::Message(sender, payload) => self.inbox.insert_payload(sender, &payload),
             Event::Disconnected(server) => self.inbox.mark_departed(server),
-        }
-    }
-
-    /// Waits for the leader's message of the current exchange.
-    pub(crate) async fn receive_decision(&mut self, step: Step) -> Result<Bytes, MpcError> {
-        let leader = self.config.leader;
-        let quorum = Quorum::from_count(&ServerSet::from_iter([leader]), 1);
-        let mut decision = Bytes::new();
-        let accept = |sender, body| {
-            if sender == leader {
-                decision = body;
-            }
-            true
         };
-        self.collect_messages(&mut Collection::new(step, Kind::Decision), &quorum, &ServerSet::default(), accept)
-            .await
-            .map_err(|_| MpcError::LeaderUnavailable(leader))?;
-        Ok(decision)
     }
 }
 
@@ -360,30 +218,4 @@ pub(crate) fn get_server_points(servers: &ServerSet) -> Vec<Fp> {
 /// Returns the members of `servers` at the ascending `indices`.
 pub(crate) fn select_servers(servers: &ServerSet, indices: &[usize]) -> ServerSet {
     servers.iter().enumerate().filter(|(index, _)| indices.binary_search(index).is_ok()).map(|(_, id)| id).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::memory::{Action, GRACE, MemoryNetwork};
-    use crate::{Request, reshare};
-
-    #[tokio::test(start_paused = true)]
-    async fn grace_starts_after_the_transfer_on_the_slowest_link() {
-        // Each dealing has about 1,000 bytes per receiver.
-        for (min_bytes_per_second, expected_count) in [(10_000, 10), (100_000, 9)] {
-            let (servers, mut network): (ServerSet, _) = ((0..10).map(ServerId).collect(), MemoryNetwork::new(1));
-            network.set_interceptor(|envelope| match (envelope.sender, envelope.step) {
-                (ServerId(9), Step::Input) => Action::Delay(GRACE * 3 / 2),
-                _ => Action::Deliver,
-            });
-            let protocol = async |session: &mut Session<_>| {
-                session.config.min_bytes_per_second = min_bytes_per_second;
-                reshare(session, Step::Input, [Request::randomize([1, 750, 1], 1)]).await?;
-                Ok(session.latest_dealers.len())
-            };
-            let results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;
-            assert_eq!(results[&ServerId(0)], Ok(expected_count), "{min_bytes_per_second} bytes per second");
-        }
-    }
 }

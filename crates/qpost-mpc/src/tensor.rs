@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use qpost_field::{
-    Elements, Fp, add_assign, compute_interpolation_matrix, get_lane_point, get_lane_points, multiply_matrices,
+    Elements, Fp, Matrix, add_assign, compute_interpolation_matrix, get_lane_point, get_lane_points, multiply_matrices,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ pub struct Layout {
     pub lanes: usize,
     /// The degree of each sharing.
     pub degree: usize,
-    /// The index of the first lane's point. It is nonzero only in sharings whose products are merged with others.
+    /// The index of the first lane's point. It is nonzero only in the selectors of polls.
     pub first_lane: usize,
 }
 
@@ -103,11 +103,6 @@ impl Tensor {
     /// Returns all shares, ordered by tile, plane and row.
     pub fn get_shares(&self) -> &[Fp] {
         &self.shares
-    }
-
-    /// Returns the same shares with another [`Layout::first_lane`], which the caller knows to be their true one.
-    pub(crate) fn with_first_lane(self, first_lane: usize) -> Self {
-        Self { layout: Layout { first_lane, ..self.layout }, ..self }
     }
 
     pub(crate) fn get_shares_mut(&mut self) -> &mut [Fp] {
@@ -214,6 +209,31 @@ impl Tensor {
     fn assert_same_packing(&self, other: &Self) {
         let get_packing = |layout: Layout| (layout.column_count, layout.lanes, layout.first_lane);
         assert_eq!(get_packing(self.layout), get_packing(other.layout));
+    }
+}
+
+/// The values of an opened tensor.
+pub struct OpenedTensor {
+    pub(crate) layout: Layout,
+    /// One row per lane, and one column per sharing.
+    pub(crate) values: Matrix,
+}
+
+impl OpenedTensor {
+    /// Returns one value.
+    pub fn get_value(&self, plane: usize, row: usize, column: usize) -> Fp {
+        let Layout { plane_count, row_count, lanes, .. } = self.layout;
+        self.values[(column % lanes, (column / lanes * plane_count + plane) * row_count + row)]
+    }
+
+    /// Returns the values of every column of one row.
+    pub fn get_row(&self, plane: usize, row: usize) -> Vec<Fp> {
+        (0..self.layout.column_count).map(|column| self.get_value(plane, row, column)).collect()
+    }
+
+    /// Returns whether every lane of every sharing is zero.
+    pub fn is_zero(&self) -> bool {
+        self.values.as_slice().iter().all(|&value| value == Fp::ZERO)
     }
 }
 

@@ -102,7 +102,7 @@ impl<C: Channel> Session<C> {
     pub(crate) async fn wait_for_wakeup(&mut self, wait: &mut Wait) -> Wakeup {
         tokio::select! {
             biased;
-            event = self.channel.receive() => { self.store_event(event); }
+            event = self.channel.receive() => self.store_event(event),
             () = &mut wait.timer => {}
         }
         for _ in 0..MAX_BATCHED_EVENTS {

@@ -60,15 +60,6 @@ impl ClientSharings {
     }
 }
 
-/// The condition under which an input is valid.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Decoding {
-    /// A dealer quorum is consistent, so cheaters cannot have altered the input.
-    Verified,
-    /// The errors are within half of the syndromes. The consumer must authenticate the input.
-    Nearest,
-}
-
 /// The outcome of [`correct_sharings`].
 #[derive(Default)]
 pub(crate) struct Correction {
@@ -98,7 +89,6 @@ pub(crate) async fn correct_sharings<C: Channel>(
     session: &mut Session<C>,
     sharings: &mut ClientSharings,
     nonces: Option<&[Nonce]>,
-    decoding: Decoding,
     min_lanes: usize,
 ) -> Result<Correction, MpcError> {
     // The bytes of decoding depend on the fullest lane, which the clients must not choose.
@@ -110,7 +100,7 @@ pub(crate) async fn correct_sharings<C: Channel>(
         erase_conflicting_shares(session, sharings, nonces, dealt_nonces, &inputs).await?;
         (dealt, _) = deal_sharings(session, sharings, None, &inputs, min_lanes).await?;
     }
-    decode_sharings(session, sharings, dealt, &inputs, decoding).await
+    decode_sharings(session, sharings, dealt, &inputs).await
 }
 
 /// Decodes each column of the dealings, and replaces the shares of `sharings` by the corrected ones.
@@ -119,18 +109,16 @@ async fn decode_sharings<C: Channel>(
     sharings: &mut ClientSharings,
     Dealt { decoder, values: mut dealt }: Dealt,
     inputs: &[usize],
-    decoding: Decoding,
 ) -> Result<Correction, MpcError> {
     let threshold = session.config.threshold;
     sharings.holders = decoder.get_dealers().clone();
     let quorum = get_dealer_quorum(threshold, sharings.degree);
-    let min_dealer_count = if decoding == Decoding::Verified { quorum } else { sharings.degree + 1 };
 
     let all_columns = BTreeSet::from_iter(0..inputs.len());
-    let mut present = decoder.assign_present_dealers(&all_columns, &sharings.holders, min_dealer_count);
+    let mut present = decoder.assign_present_dealers(&all_columns, &sharings.holders, quorum);
     let inconsistent = remove_inconsistent_columns(session, &decoder, &mut present).await?;
     let mut assignment = assign_dealers(session, &decoder, inconsistent, quorum).await?;
-    assignment.retain(|dealers, _| dealers.len() >= min_dealer_count);
+    assignment.retain(|dealers, _| dealers.len() >= quorum);
     // Errors are located in one combination of the rows, and confirmed in all.
     let unconfirmed = remove_inconsistent_columns(session, &decoder, &mut assignment).await?;
     merge_assignments(&mut assignment, present);

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use qpost_protocol::poll::{NONCE_ELEMENTS, Nonce};
 
 use super::decoder::Decoder;
-use super::{ClientSharings, Correction, Dealt, Decoding, decode_sharings};
+use super::{ClientSharings, Correction, Dealt, decode_sharings};
 use crate::error::require_argument;
 use crate::layer::Shared;
 use crate::{Channel, MpcError, Session};
@@ -46,8 +46,7 @@ pub(super) async fn erase_conflicting_shares<C: Channel>(
     inputs: &[usize],
 ) -> Result<(), MpcError> {
     let own_nonces = nonces.shares.clone().unwrap_or_default();
-    let Correction { invalid, ambiguous, .. } =
-        decode_sharings(session, &mut nonces, dealt, inputs, Decoding::Verified).await?;
+    let Correction { invalid, ambiguous, .. } = decode_sharings(session, &mut nonces, dealt, inputs).await?;
     sharings.holders = nonces.holders;
     sharings.shares = sharings.shares.take().zip(nonces.shares).map(|(mut shares, decoded_nonces)| {
         for (input, share) in shares.iter_mut().enumerate() {

@@ -74,7 +74,7 @@ impl Fixture {
                 shares: Some(own),
                 refuted: refuted.clone(),
             };
-            let correction = correct_sharings(session, &mut sharings, None, Decoding::Verified, 1).await?;
+            let correction = correct_sharings(session, &mut sharings, None, 1).await?;
             Ok((correction, sharings.shares.unwrap().into_iter().flatten().collect()))
         };
         network.run_attempt(servers, ServerId(0), *threshold, protocol).await
@@ -253,7 +253,7 @@ async fn correct_mixed_sharings(has_third_nonce: bool) -> (Vec<usize>, usize) {
             shares: Some(own),
             refuted,
         };
-        let correction = correct_sharings(session, &mut sharings, Some(&nonces), Decoding::Verified, 1).await?;
+        let correction = correct_sharings(session, &mut sharings, Some(&nonces), 1).await?;
         for (input, share) in sharings.shares.unwrap().into_iter().flatten().enumerate() {
             assert!(correction.invalid.contains(&input) || share == shares[&own_id][input], "input {input} is altered");
         }

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use qpost_field::{Fp, Matrix};
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::{Digest, ServerId, ServerSet};
+use qpost_protocol::{Digest, ServerSet};
 use rand::RngExt;
 
-use super::dealing::{ABSTENTION, SeedOrder, count_dealt_bytes, encode_dealings};
+use super::dealing::{ABSTENTION, count_dealt_bytes, encode_dealings};
 use super::decision::{Decision, Report, get_tree_depth};
 use super::leader::Leader;
 use super::ranking::Ranking;

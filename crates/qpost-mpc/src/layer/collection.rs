@@ -19,8 +19,6 @@ pub(super) struct Collection {
     elements: BTreeMap<ServerId, Vec<Fp>>,
     /// The servers whose message is accepted.
     pub holders: ServerSet,
-    /// The holders that are expected to send. Only their messages count as progress.
-    pub awaited: ServerSet,
     /// The holders whose message is valid.
     pub senders: ServerSet,
     /// The servers that abstained, or sent a malformed message or another transcript's.
@@ -30,15 +28,7 @@ pub(super) struct Collection {
 impl Collection {
     pub fn new(kind: Kind, holders: &ServerSet, element_count: usize) -> Self {
         let (senders, refused) = Default::default();
-        Self {
-            kind,
-            element_count,
-            elements: BTreeMap::new(),
-            holders: holders.clone(),
-            awaited: holders.clone(),
-            senders,
-            refused,
-        }
+        Self { kind, element_count, elements: BTreeMap::new(), holders: holders.clone(), senders, refused }
     }
 
     pub fn start_wait<C: Channel>(&self, session: &Session<C>, step: Step) -> Wait {
@@ -53,9 +43,7 @@ impl Collection {
                 Some(elements) => {
                     self.elements.insert(sender, elements);
                     self.senders.insert(sender);
-                    if self.awaited.contains(sender) {
-                        wait.record_progress();
-                    }
+                    wait.record_progress();
                 }
                 None => _ = self.refused.insert(sender),
             }

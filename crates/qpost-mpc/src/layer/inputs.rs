@@ -5,7 +5,7 @@ use qpost_protocol::ServerSet;
 use qpost_protocol::poll::Nonce;
 
 use super::{Layer, Request, Shared, run_requests, try_requests};
-use crate::correction::{ClientSharings, Correction, Decoding, correct_sharings};
+use crate::correction::{ClientSharings, Correction, correct_sharings};
 use crate::{Channel, MpcError, Session, Step};
 
 /// Clients' sharings with the same degree and number of rows.
@@ -52,7 +52,7 @@ pub(crate) async fn run_input_layer<C: Channel>(
     let mut corrections = Vec::new();
     for ClientInputs { sharings, dealers, nonces } in &mut groups {
         let nonces = (*dealers != sharings.holders).then_some(&nonces[..]);
-        corrections.push(correct_sharings(session, sharings, nonces, Decoding::Verified, min_lanes).await?);
+        corrections.push(correct_sharings(session, sharings, nonces, min_lanes).await?);
         *dealers = sharings.holders.clone();
     }
     Ok((run_requests(session, step, request_inputs(&groups)).await?, corrections))

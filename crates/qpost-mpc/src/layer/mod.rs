@@ -2,7 +2,6 @@
 //!
 //! A server uses shares only if it has verified them under a coin that includes its own nonce, drawn after they arrived.
 //! A server that is late for that discards them, deals nothing that depends on them, and keeps following the attempt.
-#![allow(dead_code, unused_imports)]
 
 mod agreement;
 mod broadcast;
@@ -38,14 +37,14 @@ use self::check::{check_dealings, describe_masks};
 pub(crate) use self::dealing::ELEMENT_BYTES;
 pub(crate) use self::inputs::{ClientInputs, run_input_layer};
 pub use self::open::open;
-pub(crate) use self::open::{exchange_endorsements, open_all, open_privately, reveal_transposed};
+pub(crate) use self::open::{exchange_endorsements, open_all, open_privately};
 pub(crate) use self::ranking::get_spare_count;
 use self::received::ReceivedDealings;
 pub(crate) use self::request::Dealings;
 use self::request::Part;
 pub use self::request::Request;
 pub use self::shared::Shared;
-pub use self::signatures::ServerKeys;
+pub use self::signatures::SessionKeys;
 pub(crate) use self::signatures::{DealingId, Purpose};
 use self::syndromes::remove_wrong_dealers;
 pub(crate) use self::zero_mask::{build_zero_mask, request_zero_mask};

@@ -5,13 +5,9 @@ use std::collections::BTreeMap;
 use qpost_field::{Elements, Fp};
 use qpost_protocol::{ServerId, ServerSet};
 
-use super::dealing::encode_dealings;
 use super::opening::{Decoded, Opening, broadcast_shares, encode_shares};
-use super::ranking::Ranking;
-use super::request::Part;
-use super::{Request, Shared, take_array};
+use super::{Shared, take_array};
 use crate::inbox::Kind;
-use crate::quorum::Quorum;
 use crate::{Channel, Layout, MpcError, OpenedTensor, Session, Step, Tensor};
 
 /// Reveals `tensors` to all participants, from at least `degree + 1 + threshold` consistent shares.
@@ -100,56 +96,6 @@ pub(crate) async fn open_privately<C: Channel>(
     }
     session.finish_exchange(&());
     Ok(opened)
-}
-
-/// Turns each of `sources`, `[a, b; c]`, into `[a, c; b]` with the given lanes and degree `lanes - 1`, which reveals it.
-///
-/// What one server receives from the dealers is a sharing with the degree of the source, so it takes one hop, and every
-/// participant obtains its shares. There must be at least one source.
-pub(crate) async fn reveal_transposed<C: Channel>(
-    session: &mut Session<C>,
-    step: Step,
-    sources: Vec<(Shared, usize)>,
-) -> Result<Vec<Tensor>, MpcError> {
-    session.require_running()?;
-    let (own_id, threshold) = (session.config.own_id, session.config.threshold);
-    let holders = sources
-        .iter()
-        .fold(session.config.participants.clone(), |all, (source, _)| all.intersection(source.get_holders()));
-    let source_layouts = Vec::from_iter(sources.iter().map(|(source, _)| source.get_layout()));
-    let requests =
-        Vec::from_iter(sources.into_iter().map(|(source, lanes)| Request::transpose(source, lanes).without_privacy()));
-    let parts = Vec::from_iter(requests.iter().map(|request| request.describe_part(&holders, threshold)));
-    let describe_received = |(part, &source): (&Part, &Layout)| Layout {
-        plane_count: 1,
-        row_count: part.sharing_count,
-        column_count: source.lanes,
-        ..source
-    };
-    let layouts = parts.iter().zip(&source_layouts).map(describe_received).collect();
-
-    let required = parts.iter().map(|part| part.min_dealer_count).max().unwrap_or(0);
-    let (mut ranking, mut has_dealt) = (Ranking::new(session, &Quorum::from_count(&holders, required)), false);
-    let mut opening = Opening::new(session, step, &holders, layouts);
-    let decoded = opening.receive_selected_shares(session, |session, collection, wait| {
-        if wait.get_idle_time() >= session.config.timeouts.straggler {
-            ranking.add_reserves();
-        }
-        let dealers = ranking.select_dealers(collection.get_unavailable(session)).clone();
-        if dealers.contains(own_id) && !std::mem::replace(&mut has_dealt, true) {
-            for (receiver, body) in
-                encode_dealings(session, &parts, |index, rng| requests[index].create_secrets(&parts[index], rng))
-            {
-                session.send_message(receiver, step, Kind::Shares, &body);
-            }
-        }
-        dealers
-    });
-    let decoded = decoded.await;
-    let outputs = accuse_wrong_senders(session, step, decoded)?;
-    session.finish_exchange(&());
-    let results = parts.iter().zip(source_layouts).zip(outputs);
-    Ok(results.map(|((part, source), outputs)| part.arrange_outputs(source, &outputs.values)).collect())
 }
 
 /// Endorses this server's transcript, and waits for so many endorsements that no other transcript can have as many.

@@ -13,7 +13,7 @@ use super::dealing::ABSTENTION;
 use crate::coin::CHALLENGE_COUNT;
 use crate::inbox::Kind;
 use crate::session::{get_server_points, select_servers};
-use crate::wait::{Wait, Wakeup};
+use crate::wait::Wakeup;
 use crate::{Channel, Layout, MpcError, OpenedTensor, Session, Step};
 
 /// Sends `shares` to all participants. A holder that lacks them abstains, so that nobody waits for it.
@@ -73,21 +73,11 @@ impl Opening {
 
     /// Waits until the shares decode.
     pub async fn receive_shares<C: Channel>(&mut self, session: &mut Session<C>) -> Result<Decoded, MpcError> {
-        self.receive_selected_shares(session, |_, collection, _| collection.holders.clone()).await
-    }
-
-    /// Like [`Self::receive_shares`], if only the holders that `select_senders` returns send. It runs at each wake-up.
-    pub async fn receive_selected_shares<C: Channel>(
-        &mut self,
-        session: &mut Session<C>,
-        mut select_senders: impl FnMut(&mut Session<C>, &Collection, &Wait) -> ServerSet,
-    ) -> Result<Decoded, MpcError> {
         let (step, required) = (self.step, self.required);
         let (mut wait, mut wakeup) = (self.collection.start_wait(session, step), Wakeup::Event);
         // The number of shares that have failed to decode.
         let mut failed_count = 0;
         loop {
-            self.collection.awaited = select_senders(session, &self.collection, &wait);
             self.collection.accept_messages(session, &mut wait);
             let (count, outstanding) = (self.collection.senders.len(), self.collection.get_outstanding(session));
             let is_final = outstanding.is_empty() || wakeup == Wakeup::Timeout;
@@ -100,7 +90,7 @@ impl Opening {
             }
             let available = count + outstanding.len();
             if is_final || available < required {
-                session.finish_wait(wait, outstanding.intersection(&self.collection.awaited));
+                session.finish_wait(wait, outstanding);
                 return Err(match () {
                     () if count >= required => MpcError::InconsistentShares(step),
                     () if available < required => MpcError::QuorumLost { step, required, available },
@@ -109,7 +99,7 @@ impl Opening {
             }
             if wakeup == Wakeup::Tick {
                 let arrived = self.collection.senders.union(&self.collection.refused);
-                session.pull_late_messages(&mut wait, &self.collection.awaited, &arrived);
+                session.pull_late_messages(&mut wait, &self.collection.holders, &arrived);
             }
             wakeup = session.wait_for_wakeup(&mut wait).await;
         }

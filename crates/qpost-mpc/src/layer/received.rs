@@ -9,7 +9,7 @@ use qpost_protocol::{ServerId, ServerSet};
 
 use super::dealing::SeedOrder;
 use super::request::{Dealings, Part};
-use super::signatures::{DealingId, Purpose, ServerKeys};
+use super::signatures::{DealingId, Purpose, SessionKeys};
 use crate::{Channel, Session};
 
 /// The first valid dealing of each dealer.
@@ -17,7 +17,7 @@ pub(super) struct ReceivedDealings<'a> {
     parts: &'a [Part],
     seed_order: SeedOrder,
     /// The keys that verify dealings, in a robust session.
-    keys: Option<Arc<ServerKeys>>,
+    keys: Option<Arc<SessionKeys>>,
     /// Identifies this server's dealing to itself.
     own_dealing: DealingId,
     /// This server's shares of each part of each dealer in turn.

@@ -8,7 +8,7 @@ use qpost_protocol::{Digest, ServerId};
 use serde::Serialize;
 
 /// This server's private key, and the public keys of all participants.
-pub struct ServerKeys {
+pub struct SessionKeys {
     /// The private key.
     pub signing_key: SigningKey,
     /// The public keys. A participant without one cannot deal in a robust session.
@@ -48,7 +48,7 @@ impl DealingId {
     }
 
     /// Returns the body of a result of [`Self::sign_body`], or `None` if its signature is invalid.
-    pub fn verify_body<'a>(&self, keys: &ServerKeys, purpose: Purpose, signed: &'a [u8]) -> Option<&'a [u8]> {
+    pub fn verify_body<'a>(&self, keys: &SessionKeys, purpose: Purpose, signed: &'a [u8]) -> Option<&'a [u8]> {
         let signer = if matches!(purpose, Purpose::RelayKey) { self.receiver } else { self.dealer };
         let ((signature, body), key) = (signed.split_first_chunk()?, keys.verifying_keys.get(&signer)?);
         key.verify_bytes(&self.hash_message(purpose, body), &Signature::from_bytes(signature)).then_some(body)

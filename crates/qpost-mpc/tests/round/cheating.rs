@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::Fp;
+use qpost_mpc::layer::{Shared, open};
 use qpost_mpc::memory::{Action, MemoryNetwork, share_tensor};
-use qpost_mpc::{Layout, MpcError, Request, Step, Tensor, open, reshare, reshare_and_verify};
+use qpost_mpc::{Layout, Step, Tensor};
 use qpost_protocol::parameters::CellLayout;
 use qpost_protocol::{ServerId, ServerSet};
 use rand::SeedableRng;
@@ -60,30 +61,6 @@ fn create_shares(servers: &ServerSet, layout: Layout) -> BTreeMap<ServerId, Tens
 }
 
 #[tokio::test(start_paused = true)]
-async fn detects_a_well_formed_dealing_of_a_wrong_product() {
-    let (servers, layout) = (create_servers(0..15), Layout::new([2, 3, 5], 2, 4));
-    let shares = create_shares(&servers, layout);
-    for cheater_count in 0..=3 {
-        let results = MemoryNetwork::new(1)
-            .run_attempt(&servers, get_server(0), 3, async |session| {
-                let own_id = session.get_config().own_id;
-                let mut squares = shares[&own_id].multiply_elements(&shares[&own_id]);
-                if create_servers(0..cheater_count).contains(own_id) {
-                    squares.get_plane_mut(1, 1)[2] += Fp::ONE;
-                }
-                // The verification is deferred, and covers results with different lanes.
-                let [squares] = reshare(session, Step::Powers, [Request::transpose(squares, 1)]).await?;
-                let [squares] = reshare_and_verify(session, Step::Powers, [Request::transpose(squares, 3)]).await?;
-                let [squares] = open(session, Step::PowerSums, [&squares]).await?;
-                Ok(squares.get_value(1, 2, 3))
-            })
-            .await;
-        let expected = if cheater_count == 0 { Ok(Fp::new(123 * 123)) } else { Err(MpcError::NonzeroSyndrome) };
-        assert!(results.values().all(|result| *result == expected), "{results:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_opening_corrects_wrong_shares() {
     let (servers, layout) = (create_servers(0..15), Layout::new([2, 3, 5], 2, 4));
     let (shares, mut network) = (create_shares(&servers, layout), MemoryNetwork::new(2));
@@ -95,7 +72,7 @@ async fn an_opening_corrects_wrong_shares() {
     });
     let results = network
         .run_attempt(&servers, get_server(0), 3, async |session| {
-            let own_shares = &shares[&session.get_config().own_id];
+            let own_shares = &Shared::new(layout, servers.clone(), shares.get(&session.get_config().own_id).cloned());
             let [opened] = open(session, Step::PowerSums, [own_shares]).await?;
             Ok(opened.get_value(1, 2, 4))
         })

@@ -128,12 +128,10 @@ async fn a_slow_sender_or_a_broken_link_excludes_one_server_at_most() {
 #[tokio::test(start_paused = true)]
 async fn reporters_that_deny_every_dealing_do_not_stall_a_round() {
     let mut world = World::new(20, 9, 3);
-    let everyone = qpost_protocol::codec::encode(&world.servers);
     world.network.set_interceptor(move |envelope| {
         if envelope.step == Step::Report && create_servers(1..5).contains(envelope.sender) {
-            // An honest report is the empty set, which is one byte.
-            assert_eq!(envelope.payload.pop(), Some(0));
-            envelope.payload.extend(&everyone);
+            // A report is a header of 15 bytes, a set of dealers and a nonce. The empty set is one byte.
+            envelope.payload.splice(15..envelope.payload.len() - 32, [0]);
         }
         Action::Deliver
     });

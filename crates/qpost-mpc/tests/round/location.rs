@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::{Fp, get_party_point};
+use qpost_mpc::layer::{Request, Shared, open, run_layer};
 use qpost_mpc::memory::{Action, MemoryNetwork, share_tensor};
-use qpost_mpc::{Evidence, Layout, MpcError, Request, Step, reshare, reshare_and_verify};
+use qpost_mpc::{Layout, MpcError, Step};
 use qpost_protocol::{ServerId, ServerSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -22,10 +23,11 @@ const DEALING_STEPS: [(Step, Option<Step>); 7] = [
     (Step::Mailboxes, None),
 ];
 
-/// Runs a round in which `cheaters` corrupt their dealings of `step` for `victims`. Returns the world, and
+/// Runs a robust round in which `cheaters` corrupt their dealings of `step` for `victims`. Returns the world, and
 /// the servers that finish the round.
 async fn run_corrupted_round(step: Step, cheaters: &ServerSet, victims: &ServerSet) -> (World, ServerSet) {
     let (mut world, cheaters, victims) = (World::new(20, 4, 1), cheaters.clone(), victims.clone());
+    world.network.set_configuration(|config| config.is_robust = true);
     world.network.set_interceptor(move |envelope| {
         if envelope.step == step && cheaters.contains(envelope.sender) && victims.contains(envelope.receiver) {
             corrupt_payload(envelope);
@@ -65,32 +67,37 @@ async fn single_victim_accuses_its_dealers_and_is_never_accused() {
     }
 }
 
-/// Squares a tensor twice among 20 servers with threshold 4. Each server adds `get_error` to one of its first
-/// products. Returns the evidence of an honest server.
-async fn square_with_errors(mut network: MemoryNetwork, lanes: usize, get_error: impl Fn(ServerId) -> Fp) -> Evidence {
+/// Squares a tensor among 20 servers with threshold 4. Each server adds `get_error` to one of its products. Returns the
+/// servers that an honest one accuses, and asserts that the result is right if there are any.
+async fn square_with_errors(mut network: MemoryNetwork, lanes: usize, get_error: impl Fn(ServerId) -> Fp) -> ServerSet {
     let (servers, layout) = (create_servers(0..20), Layout::new([2, 3, 5], lanes, lanes + 3));
     let shares = share_tensor(layout, &servers, &mut ChaCha20Rng::seed_from_u64(1), |_, row, _| Fp::new(row as u32));
+    network.set_configuration(|config| config.is_robust = true);
     let results = network
         .run_attempt(&servers, get_server(19), 4, async |session| {
             let own_id = session.get_config().own_id;
             let mut squares = shares[&own_id].multiply_elements(&shares[&own_id]);
             squares.get_plane_mut(1, 1)[2] += get_error(own_id);
-            let [squares] = reshare(session, Step::Powers, [Request::transpose(squares, lanes)]).await?;
-            let request = Request::transpose(squares.multiply_elements(&squares), lanes);
-            reshare_and_verify(session, Step::Powers, [request]).await.map(|_| ())
+            let request = Request::transpose(Shared::new(squares.get_layout(), servers.clone(), Some(squares)), lanes);
+            let [squares] = run_layer(session, Step::Powers, [request]).await?;
+            Ok(open(session, Step::PowerSums, [&squares]).await?[0].get_value(1, lanes, 2))
         })
         .await;
-    assert!(results.values().all(|result| *result == Err(MpcError::NonzeroSyndrome)), "{results:?}");
-    network.take_evidence().into_iter().find(|(id, _)| *id == get_server(19)).map(|(_, own)| own).unwrap_or_default()
+    let evidence = network.take_evidence().into_iter().find(|(id, _)| *id == get_server(19));
+    let expected = if evidence.is_some() { Ok(Fp::new(4)) } else { Err(MpcError::NonzeroSyndrome) };
+    assert!(results.values().all(|result| *result == expected), "{results:?}");
+    evidence.map(|(_, own)| own.accused).unwrap_or_default()
 }
 
 #[tokio::test(start_paused = true)]
-async fn dealers_of_wrong_values_are_accused_within_the_safe_radius() {
+async fn dealers_of_wrong_values_are_removed_within_the_safe_radius() {
     // 3 lanes leave 7 syndromes, and 2 lanes leave 9.
     for (lanes, cheater_count, expected_count) in [(3, 1, 1), (3, 3, 3), (3, 4, 0), (2, 4, 4)] {
         let get_error = |id| Fp::new(create_servers(0..cheater_count).contains(id).into());
-        let evidence = square_with_errors(MemoryNetwork::new(1), lanes, get_error).await;
-        assert_eq!(evidence, Evidence { accused: create_servers(0..expected_count), ..Evidence::default() });
+        assert_eq!(
+            square_with_errors(MemoryNetwork::new(1), lanes, get_error).await,
+            create_servers(0..expected_count)
+        );
     }
 }
 
@@ -102,15 +109,14 @@ async fn errors_that_decode_to_honest_servers_accuse_nobody() {
         let value = roots.iter().fold(Fp::ONE, |product, &root| product * (get_party_point(id.0) - root));
         if create_servers(0..4).contains(id) { value } else { Fp::ZERO }
     };
-    assert_eq!(square_with_errors(MemoryNetwork::new(1), 4, get_error).await, Evidence::default());
+    assert_eq!(square_with_errors(MemoryNetwork::new(1), 4, get_error).await, ServerSet::default());
 }
 
 #[tokio::test(start_paused = true)]
-async fn cheater_that_leaves_before_the_location_is_suspected() {
+async fn cheater_that_leaves_before_the_location_is_accused() {
     let (cheater, mut network) = (get_server(3), MemoryNetwork::new(1));
     network.set_interceptor(move |envelope| {
         if (envelope.sender, envelope.step) == (cheater, Step::DegreeCheck) { Action::Crash } else { Action::Deliver }
     });
-    let evidence = square_with_errors(network, 3, |id| Fp::new((id == cheater).into())).await;
-    assert_eq!(evidence, Evidence { suspected: ServerSet::from_iter([cheater]), ..Evidence::default() });
+    assert_eq!(square_with_errors(network, 3, |id| Fp::new((id == cheater).into())).await, create_servers([3]));
 }

@@ -7,6 +7,5 @@ mod location;
 mod preparation;
 mod privacy;
 mod scale;
-mod slices;
 mod validation;
 mod world;
