@@ -20,6 +20,7 @@ pub mod poll;
 pub mod position;
 pub mod reply;
 pub mod restart;
+pub mod schedule;
 pub mod submission;
 pub mod window;
 pub mod wire;

@@ -7,11 +7,11 @@ use parking_lot::Mutex;
 use qpost_net::{Mesh, Traffic};
 use qpost_protocol::codec::encode;
 use qpost_protocol::parameters::Parameters;
+use qpost_protocol::schedule::Timeouts;
 use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId};
 use qpost_runtime::Environment;
 
-use crate::attempt::Timeouts;
 use crate::identity::Identity;
 use crate::ledger::{Action, Ledger, LedgerView, Transaction};
 use crate::topic::Topic;

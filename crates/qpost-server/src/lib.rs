@@ -21,6 +21,7 @@ mod server;
 mod storage;
 mod topic;
 
+pub use attempt::{AttemptTrace, Pipeline, StepWait};
 pub use error::ServerError;
 pub use guest::GUEST_STEPS;
 pub use identity::{GENESIS_FILE, IDENTITY_FILE, init_server, install_genesis, prefill_dropbox, read_admission};

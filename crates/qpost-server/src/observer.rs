@@ -9,7 +9,7 @@ use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
-use crate::ContactSummary;
+use crate::{AttemptTrace, ContactSummary};
 
 /// A part of a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ pub enum ServerEvent {
         /// The cause.
         reason: String,
     },
+    /// This server's part in an attempt ended, with or without a result.
+    AttemptEnded(AttemptTrace),
     /// The ledger committed a round. A server that catches up may skip or repeat this event.
     RoundCommitted {
         /// The round.
@@ -142,6 +144,9 @@ pub struct ServerStatus {
     pub socket_bytes: ByteCounts,
     /// Payload bytes sent, by protocol step.
     pub sent_bytes_by_step: BTreeMap<String, u64>,
+    /// The attempts of the latest round of each pipeline.
+    #[serde(default)]
+    pub attempts: Vec<AttemptTrace>,
 }
 
 /// Receives a server's reports. Its methods run on the server's event loop, and must not block.

@@ -8,7 +8,6 @@ use qpost_net::Interceptor;
 use qpost_protocol::ServerId;
 
 use crate::Observer;
-use crate::attempt::UnresponsiveServers;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::entry::{Entry, answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
@@ -19,7 +18,6 @@ use crate::topic::Topic;
 /// The modules that receive messages from other servers.
 pub struct Router {
     pub context: Arc<Context>,
-    pub unresponsive: Arc<UnresponsiveServers>,
     pub chain: Arc<Chain>,
     pub entry: Arc<Entry>,
     pub rounds: Arc<Rounds>,
@@ -30,7 +28,6 @@ pub struct Router {
 impl Router {
     /// Handles one message without blocking. Malformed messages are dropped.
     pub fn route_message(&self, from: ServerId, topic: u8, message: Bytes) {
-        self.unresponsive.remove_server(from);
         let Some(topic) = Topic::ALL.into_iter().find(|&known| known as u8 == topic) else { return };
         let ledger = &self.context.ledger;
         match topic {

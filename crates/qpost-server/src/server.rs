@@ -9,11 +9,12 @@ use parking_lot::{Mutex, RwLock};
 use qpost_dropbox::{Dropbox, RepairConfig, create_repair_channel, run_repair};
 use qpost_net::{Mesh, Pacing, Traffic};
 use qpost_protocol::admission::Endpoint;
+use qpost_protocol::schedule::Timeouts;
 use qpost_runtime::Environment;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;
 
-use crate::attempt::{AttemptDriver, EvidenceStore, Timeouts, UnresponsiveServers, run_accusations};
+use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations};
 use crate::chain::{Chain, LinkStore, run_certification, run_signer};
 use crate::context::Context;
 use crate::entry::Entry;
@@ -263,13 +264,13 @@ async fn start_tasks(
     let (epoch_keys, presence) = (Arc::new(EpochKeys::open(&environment, id)?), process.presence.clone());
     let dropbox = Dropbox::open(&environment, context.parameters.founding_column_count)?;
     let results = Arc::new(ResultStore::new(&environment));
-    let (evidence, unresponsive): (Arc<EvidenceStore>, Arc<UnresponsiveServers>) = Default::default();
-    let create_driver = |topic| AttemptDriver::new(context.clone(), topic, evidence.clone(), unresponsive.clone());
+    let (evidence, history): (Arc<EvidenceStore>, Arc<AttemptHistory>) = Default::default();
+    let create_driver = |topic| AttemptDriver::new(context.clone(), topic, evidence.clone(), history.clone());
     let chain = Arc::new(Chain::new(context.clone(), links.clone()));
     let entry = Arc::new(Entry::open(context.clone(), epoch_keys.clone(), presence.clone())?);
     let rounds = Arc::new(Rounds::new(context.clone(), entry.clone(), dropbox.clone(), results.clone(), create_driver));
     let polls = Arc::new(Polls::new(context.clone(), epoch_keys.clone(), dropbox.clone(), create_driver(Topic::Poll)));
-    let monitoring = Arc::new(Monitoring::new(context.clone(), epoch_keys.clone(), dropbox.clone()));
+    let monitoring = Arc::new(Monitoring::new(context.clone(), epoch_keys.clone(), dropbox.clone(), history));
     let membership = Arc::new(Membership { context: context.clone(), epoch_keys, presence: presence.clone(), links });
     let inbound = Arc::new(Inbound {
         context: context.clone(),
@@ -349,7 +350,7 @@ async fn start_tasks(
     tasks.spawn(serve_guests(inbound, guests));
     spawn_task!(|monitoring| run_status_reports(&monitoring));
 
-    let router = Router { context, unresponsive, chain, entry, rounds, polls, repair: repair_handle };
+    let router = Router { context, chain, entry, rounds, polls, repair: repair_handle };
     let instance = Arc::new(Instance { router, membership, monitoring });
     *process.instance.write() = Arc::downgrade(&instance);
     Ok(instance)

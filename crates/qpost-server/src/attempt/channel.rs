@@ -26,7 +26,7 @@ impl<'a> AttemptChannel<'a> {
 
     /// Returns the next queued message. A departure follows all the messages of that server.
     fn poll_event(&mut self) -> Option<Event> {
-        let mut state = self.attempt.inbox.state.lock();
+        let mut state = self.attempt.driver.inbox.state.lock();
         if let Some((from, payload)) = state.pop_computation_message() {
             return Some(Event::Message(from, payload));
         }
@@ -45,10 +45,12 @@ impl Channel for AttemptChannel<'_> {
         self.attempt.send_message(to, step.get_name(), MessageKind::Computation, &payload);
     }
 
-    fn pull(&self, _from: ServerId) {}
+    fn pull(&self, from: ServerId) {
+        self.attempt.context.mesh.pull_frames(from);
+    }
 
     async fn receive(&mut self) -> Event {
-        let inbox = self.attempt.inbox;
+        let inbox = &self.attempt.driver.inbox;
         loop {
             let (message_queued, peers_changed) = (inbox.message_queued.notified(), inbox.peers_changed.notified());
             if let Some(event) = self.poll_event() {

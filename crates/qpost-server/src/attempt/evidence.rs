@@ -1,71 +1,28 @@
 //! Carries what a session has learned about cheaters to later attempts and to the ledger.
 
 use std::convert::Infallible;
-use std::ops::{Deref, DerefMut};
 
-use parking_lot::Mutex;
-use qpost_mpc::Session;
 use qpost_protocol::{Round, ServerSet};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::AttemptDriver;
-use super::channel::AttemptChannel;
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{Accusation, Transaction};
-
-/// The rounds for which a leader leaves out the servers that it suspects.
-const SUSPICION_ROUNDS: Round = 2;
 
 /// This server's knowledge of cheaters that the ledger lacks.
 #[derive(Default)]
 pub struct EvidenceStore {
     /// The cheaters whose accusation the ledger has not recorded yet.
     accused: watch::Sender<ServerSet>,
-    /// The servers that left a failed attempt before its cheater could be located, and the round of that.
-    suspected: Mutex<(ServerSet, Round)>,
 }
 
 impl EvidenceStore {
-    /// Returns the servers that this server should leave out if it leads an attempt in `round`.
-    pub fn get_suspected(&self, round: Round) -> ServerSet {
-        let (suspected, suspicion_round) = &*self.suspected.lock();
-        if round <= suspicion_round + SUSPICION_ROUNDS { suspected.clone() } else { ServerSet::default() }
-    }
-}
-
-/// A session whose evidence is recorded however it ends, also when the attempt is cancelled.
-pub struct AttemptSession<'a> {
-    pub(super) driver: &'a AttemptDriver,
-    pub(super) session: Session<AttemptChannel<'a>>,
-}
-
-impl<'a> Deref for AttemptSession<'a> {
-    type Target = Session<AttemptChannel<'a>>;
-
-    fn deref(&self) -> &Self::Target {
-        &self.session
-    }
-}
-
-impl DerefMut for AttemptSession<'_> {
-    fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.session
-    }
-}
-
-impl Drop for AttemptSession<'_> {
-    fn drop(&mut self) {
-        let (evidence, store) = (self.session.get_evidence(), &self.driver.evidence);
-        if !evidence.accused.is_empty() {
-            tracing::warn!(accused = ?evidence.accused, "servers sent wrong shares");
-            store.accused.send_modify(|accused| *accused = accused.union(&evidence.accused));
-        }
-        if !evidence.suspected.is_empty() {
-            let round = self.driver.context.get_round();
-            let suspected = store.get_suspected(round).union(&evidence.suspected);
-            *store.suspected.lock() = (suspected, round);
+    pub(super) fn add_accused(&self, accused: &ServerSet) {
+        if !accused.is_empty() {
+            tracing::warn!(?accused, "servers sent wrong shares");
+            self.accused.send_modify(|all| *all = all.union(accused));
         }
     }
 }

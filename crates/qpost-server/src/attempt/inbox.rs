@@ -7,7 +7,9 @@ use parking_lot::Mutex;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
+
+use super::links::{LinkStatus, Links};
 
 /// The unread bytes that all senders together may have queued. Each sender gets an equal part.
 const QUEUE_BUDGET_BYTES: usize = 1 << 30;
@@ -29,7 +31,7 @@ pub struct AttemptId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MessageKind {
-    /// To all: the sender has entered the attempt. The payload is the rate of its link.
+    /// To all: the sender has entered the attempt. The payload is its [`LinkStatus`].
     Ready,
     /// To the leader: what the sender holds.
     Report,
@@ -39,8 +41,6 @@ pub enum MessageKind {
     Computation,
     /// To all, from a server that doubts the manifest: asks for the receiver's report.
     Query,
-    /// To all, from a server that has finished a shuffle: the attempt that it will enter if the ledger records a seal.
-    NextReady,
 }
 
 pub fn encode_message(attempt: AttemptId, kind: MessageKind, payload: &[u8]) -> Vec<u8> {
@@ -52,31 +52,17 @@ pub fn encode_message(attempt: AttemptId, kind: MessageKind, payload: &[u8]) -> 
 /// The messages of a sender's latest attempt.
 pub struct PeerMessages {
     pub attempt: AttemptId,
-    pub link_bytes_per_second: Option<u64>,
+    link: Option<LinkStatus>,
     pub report: Option<Bytes>,
     pub manifest: Option<Bytes>,
     pub has_queried: bool,
-    /// The attempt that the sender has announced in advance.
-    next_attempt: Option<AttemptId>,
-}
-
-impl PeerMessages {
-    fn new(attempt: AttemptId, link_bytes_per_second: Option<u64>) -> Self {
-        Self { attempt, link_bytes_per_second, report: None, manifest: None, has_queried: false, next_attempt: None }
-    }
-
-    /// Counts an announcement of `active_attempt` as a `Ready`. Returns whether the sender's attempt has changed.
-    fn apply_announcement(&mut self, active_attempt: Option<AttemptId>) -> bool {
-        let next_attempt = self.next_attempt.filter(|&next| Some(next) == active_attempt && next > self.attempt);
-        next_attempt.inspect(|&next| *self = Self::new(next, self.link_bytes_per_second)).is_some()
-    }
 }
 
 #[derive(Default)]
 pub struct InboxState {
     pub peers: BTreeMap<ServerId, PeerMessages>,
     /// The attempt that this server is in. Computation messages start only after a participant has
-    /// reported, so those of any other attempt are useless.
+    /// entered, so those of any other attempt are useless.
     active_attempt: Option<AttemptId>,
     computation_messages: VecDeque<(ServerId, Bytes)>,
     queued_bytes: BTreeMap<ServerId, usize>,
@@ -88,6 +74,16 @@ impl InboxState {
     /// Returns the senders whose latest messages satisfy `predicate`.
     pub fn find_peers(&self, predicate: impl Fn(&PeerMessages) -> bool) -> ServerSet {
         self.peers.iter().filter(|(_, messages)| predicate(messages)).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the announced status of each of `servers`.
+    pub fn collect_links(&self, servers: &ServerSet) -> Links {
+        Links(servers.iter().filter_map(|id| Some((id, self.peers.get(&id)?.link?))).collect())
+    }
+
+    /// Returns the number of servers that have sent a computation message in the active attempt.
+    pub fn count_computing_peers(&self) -> usize {
+        self.queued_bytes.len()
     }
 
     pub fn pop_computation_message(&mut self) -> Option<(ServerId, Bytes)> {
@@ -113,8 +109,6 @@ pub struct AttemptInbox {
     pub peers_changed: Notify,
     /// Signals a new computation message.
     pub message_queued: Notify,
-    /// The attempt that this server has announced in advance, and the connections as of that time.
-    pub own_announcement: Mutex<Option<(AttemptId, watch::Receiver<ServerSet>)>>,
 }
 
 impl AttemptInbox {
@@ -124,24 +118,19 @@ impl AttemptInbox {
         };
         let payload = message.slice_ref(payload);
         let state = &mut *self.state.lock();
-        let previous = state.peers.get(&from).map(|peer| (peer.attempt, peer.next_attempt, peer.link_bytes_per_second));
-        let is_new_attempt = previous.is_none_or(|(previous_attempt, ..)| previous_attempt != attempt);
+        let is_new_attempt = state.peers.get(&from).is_none_or(|peer| peer.attempt != attempt);
         if is_new_attempt {
-            // No `Ready` with the rate follows an announcement.
-            let rate = previous.filter(|&(_, next, _)| next == Some(attempt)).and_then(|(.., rate)| rate);
-            state.peers.insert(from, PeerMessages::new(attempt, rate));
+            state
+                .peers
+                .insert(from, PeerMessages { attempt, link: None, report: None, manifest: None, has_queried: false });
             state.attempt_change_count += 1;
         }
         match (kind, state.peers.get_mut(&from)) {
             (MessageKind::Report | MessageKind::Manifest, _) if payload.len() > MAX_REPORT_BYTES => {}
-            (MessageKind::Ready, Some(peer)) => peer.link_bytes_per_second = decode(&payload).ok(),
+            (MessageKind::Ready, Some(peer)) => peer.link = decode(&payload).ok(),
             (MessageKind::Report, Some(peer)) => peer.report = Some(payload),
             (MessageKind::Manifest, Some(peer)) => peer.manifest = Some(payload),
             (MessageKind::Query, Some(peer)) => peer.has_queried = true,
-            (MessageKind::NextReady, Some(peer)) => {
-                peer.next_attempt = decode(&payload).ok();
-                state.attempt_change_count += u64::from(peer.apply_announcement(state.active_attempt));
-            }
             (MessageKind::Computation, _) if state.active_attempt == Some(attempt) => {
                 state.push_computation_message(from, payload);
                 self.message_queued.notify_waiters();
@@ -157,9 +146,6 @@ impl AttemptInbox {
     pub fn set_active_attempt(&self, attempt: Option<AttemptId>) {
         let state = &mut *self.state.lock();
         state.active_attempt = attempt;
-        for peer in state.peers.values_mut() {
-            state.attempt_change_count += u64::from(peer.apply_announcement(attempt));
-        }
         state.computation_messages.clear();
         state.queued_bytes.clear();
     }
@@ -189,27 +175,6 @@ impl AttemptInbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn announcement_counts_only_in_its_attempt_and_until_a_retry() {
-        let (shuffle, publication) = (AttemptId::from_round(0, 5), AttemptId::from_round(1, 5));
-        let inbox = AttemptInbox::default();
-        let deliver = |from, attempt, kind, payload: &[u8]| {
-            inbox.deliver_message(ServerId(from), &encode_message(attempt, kind, payload).into());
-        };
-        let list_peers =
-            || Vec::from_iter(inbox.state.lock().peers.values().map(|peer| (peer.attempt, peer.link_bytes_per_second)));
-        inbox.set_active_attempt(Some(shuffle));
-        (0..4).for_each(|from| deliver(from, shuffle, MessageKind::Ready, &encode(&7u64)));
-        (0..3).for_each(|from| deliver(from, shuffle, MessageKind::NextReady, &encode(&publication)));
-        assert_eq!(list_peers(), [(shuffle, Some(7)); 4]);
-        deliver(1, publication, MessageKind::Report, &[]);
-        deliver(2, shuffle.get_successor(), MessageKind::Ready, &encode(&7u64));
-        inbox.set_active_attempt(Some(publication));
-        deliver(3, shuffle, MessageKind::NextReady, &encode(&publication));
-        let expected = [publication, publication, shuffle.get_successor(), publication];
-        assert_eq!(list_peers(), expected.map(|attempt| (attempt, Some(7))));
-    }
 
     #[test]
     fn oversized_report_and_manifest_are_not_stored() {

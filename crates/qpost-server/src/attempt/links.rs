@@ -1,55 +1,60 @@
-//! What a server knows about the links of the others, and how long it therefore waits for them.
+//! What servers announce about their speed, and the roles that follow from it.
 
 use std::collections::BTreeMap;
 
-use parking_lot::Mutex;
 use qpost_protocol::{ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
 
 /// Exchanges wait for servers whose rate is at least the median divided by this.
 const MAX_AWAITED_SLOWDOWN: u64 = 4;
-/// A server leads first attempts if its rate is at least the median divided by this.
-const MAX_LEADER_SLOWDOWN: u64 = 2;
+/// A server is slow if its rate is below the median divided by this.
+const MAX_FAST_SLOWDOWN: u64 = 2;
 
-/// The bytes per second that each server has announced for its link. They are unverified, so only timing depends on
-/// them, and only relative to the median, which t servers cannot move outside the honest rates.
-pub struct LinkRates(pub BTreeMap<ServerId, u64>);
+/// What a server says about itself when it enters an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub bytes_per_second: u64,
+    /// Whether it was late for most layers of a recent attempt.
+    pub is_lagging: bool,
+}
 
-impl LinkRates {
-    fn get_median(&self) -> u64 {
-        let mut rates = Vec::from_iter(self.0.values().copied());
+/// The status of each server. They are unverified, so only timing and the division of work depend on them. Rates count
+/// only relative to the median, which t servers cannot move outside the honest rates.
+pub struct Links(pub BTreeMap<ServerId, LinkStatus>);
+
+impl Links {
+    pub fn get_rates(&self) -> BTreeMap<ServerId, u64> {
+        self.0.iter().map(|(&id, status)| (id, status.bytes_per_second)).collect()
+    }
+
+    fn get_median_rate(&self) -> u64 {
+        let mut rates = Vec::from_iter(self.0.values().map(|status| status.bytes_per_second));
         rates.sort_unstable();
         rates.get(rates.len() / 2).copied().unwrap_or(u64::MAX)
     }
 
-    /// Returns the rate of the slowest server that an exchange waits for.
-    pub fn get_min_awaited_rate(&self) -> u64 {
-        let min_rate = self.0.values().copied().min().unwrap_or(u64::MAX);
-        min_rate.max(self.get_median() / MAX_AWAITED_SLOWDOWN).max(1)
+    /// Returns the rate of the slowest server whose transfer of shares an exchange waits for.
+    pub fn get_min_awaited_rate(&self, light_servers: &ServerSet) -> u64 {
+        let rates =
+            self.0.iter().filter(|&(&id, _)| !light_servers.contains(id)).map(|(_, status)| status.bytes_per_second);
+        rates.min().unwrap_or(u64::MAX).max(self.get_median_rate() / MAX_AWAITED_SLOWDOWN).max(1)
     }
 
-    /// Returns the servers that would be slow leaders. They are fewer than half of all.
+    /// Returns the servers that would be slow leaders and dealers.
     pub fn find_slow_servers(&self) -> ServerSet {
-        let min_rate = self.get_median() / MAX_LEADER_SLOWDOWN;
-        self.0.iter().filter(|&(_, &rate)| rate < min_rate).map(|(&id, _)| id).collect()
-    }
-}
-
-/// The connected servers that missed the start of an attempt, and have sent no message since. A machine
-/// that loses power closes no connection, and would otherwise delay every attempt until the idle timeout.
-#[derive(Default)]
-pub struct UnresponsiveServers(Mutex<ServerSet>);
-
-impl UnresponsiveServers {
-    pub fn get_servers(&self) -> ServerSet {
-        self.0.lock().clone()
+        let min_rate = self.get_median_rate() / MAX_FAST_SLOWDOWN;
+        self.0
+            .iter()
+            .filter(|(_, status)| status.is_lagging || status.bytes_per_second < min_rate)
+            .map(|(&id, _)| id)
+            .collect()
     }
 
-    pub fn set_servers(&self, servers: ServerSet) {
-        *self.0.lock() = servers;
-    }
-
-    pub fn remove_server(&self, server: ServerId) {
-        self.0.lock().remove(server);
+    /// Returns up to `max_count` slow servers, those with the lowest rates first.
+    pub fn select_light_servers(&self, max_count: usize) -> ServerSet {
+        let mut servers = Vec::from_iter(self.find_slow_servers().iter());
+        servers.sort_by_key(|id| self.0[id].bytes_per_second);
+        servers.into_iter().take(max_count).collect()
     }
 }
 
@@ -57,20 +62,23 @@ impl UnresponsiveServers {
 mod tests {
     use super::*;
 
-    fn build_rates(rates: &[u64]) -> LinkRates {
-        LinkRates((0..).map(ServerId).zip(rates.iter().copied()).collect())
+    fn build_links(rates: &[u64]) -> Links {
+        let statuses = rates.iter().map(|&bytes_per_second| LinkStatus { bytes_per_second, is_lagging: false });
+        Links((0..).map(ServerId).zip(statuses).collect())
     }
 
     #[test]
-    fn exchanges_wait_for_slow_servers_but_fast_ones_lead() {
-        let rates = build_rates(&[20, 5, 20, 20, 12]);
-        assert_eq!(rates.get_min_awaited_rate(), 5);
-        assert_eq!(rates.find_slow_servers(), ServerSet::from_iter([ServerId(1)]));
+    fn slowest_servers_are_light_and_their_rate_delays_no_timeout() {
+        let mut links = build_links(&[20, 5, 20, 20, 12]);
+        links.0.insert(ServerId(0), LinkStatus { bytes_per_second: 20, is_lagging: true });
+        assert_eq!(links.find_slow_servers(), ServerSet::from_iter([ServerId(0), ServerId(1)]));
+        assert_eq!(links.select_light_servers(1), ServerSet::from_iter([ServerId(1)]));
+        assert_eq!([0, 1].map(|count| links.get_min_awaited_rate(&links.select_light_servers(count))), [5, 12]);
     }
 
     #[test]
     fn extreme_rates_of_a_minority_have_a_bounded_effect() {
-        assert_eq!(build_rates(&[20, 20, 20, 20, 0]).get_min_awaited_rate(), 5);
-        assert!(build_rates(&[20, 20, 20, 20, u64::MAX]).find_slow_servers().is_empty());
+        assert_eq!(build_links(&[20, 20, 20, 20, 0]).get_min_awaited_rate(&ServerSet::default()), 5);
+        assert!(build_links(&[20, 20, 20, 20, u64::MAX]).find_slow_servers().is_empty());
     }
 }

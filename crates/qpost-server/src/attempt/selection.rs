@@ -10,8 +10,33 @@ use qpost_protocol::poll::Nonce;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
+use super::Attempt;
+
 /// The inputs that an attempt may leave out in any case, since holdings differ slightly.
 pub const MIN_TOLERATED_OMISSIONS: usize = 2;
+
+/// The servers that inputs of one kind need.
+#[derive(Clone, Copy)]
+pub struct InputQuorum {
+    /// The fewest dealers.
+    pub quorum: usize,
+    pub threshold: usize,
+    /// The dealers beyond `quorum` without which the attempt starts with a correction.
+    pub spare_count: usize,
+}
+
+impl Attempt<'_> {
+    /// Returns the requirement of inputs that need `quorum` dealers. A first attempt avoids the cost of a correction as
+    /// long as a few dealers can be late, and a retry outlasts `threshold` dealers that go silent.
+    pub fn get_input_quorum(&self, quorum: usize) -> InputQuorum {
+        let threshold = self.state.threshold;
+        InputQuorum {
+            quorum,
+            threshold,
+            spare_count: if self.id.index == 0 { threshold.div_ceil(4) } else { threshold },
+        }
+    }
+}
 
 /// The inputs of one kind that a server holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,10 +120,13 @@ pub(super) fn count_lacking<'a>(
     counts
 }
 
-/// Returns the `complete` holders if they are `min_count` or all `holders`, and no dealer otherwise. They need no
-/// correction, but must survive the loss of as many servers as all holders do.
-pub fn select_dealers(complete: ServerSet, holders: &ServerSet, min_count: usize) -> ServerSet {
-    if complete.len() >= min_count.min(holders.len()) { complete } else { ServerSet::default() }
+/// Returns the `complete` holders, which need no correction, if they are enough or all `holders`. Returns no dealer otherwise.
+pub fn select_dealers(complete: ServerSet, holders: &ServerSet, required: InputQuorum) -> ServerSet {
+    if complete.len() >= holders.len().min(required.quorum + required.spare_count) {
+        complete
+    } else {
+        ServerSet::default()
+    }
 }
 
 /// Selects inputs and at least `quorum` holders. Returns `None` if there are too few of either.
@@ -108,8 +136,7 @@ pub fn select_dealers(complete: ServerSet, holders: &ServerSet, min_count: usize
 /// add erasures to a correction. That exception does not apply to an input for which `is_overdue` holds.
 pub fn select_inputs(
     holdings: &[(ServerId, &Holdings)],
-    quorum: usize,
-    threshold: usize,
+    required @ InputQuorum { quorum, threshold, .. }: InputQuorum,
     is_overdue: impl Fn(SubmissionId) -> bool,
 ) -> Option<Selection> {
     let mut holdings = Vec::from_iter(holdings.iter().copied().filter(|(_, held)| !held.inputs.is_empty()));
@@ -134,7 +161,7 @@ pub fn select_inputs(
     let mut complete_by_digest: BTreeMap<Digest, ServerSet> = BTreeMap::new();
     complete.for_each(|&(id, held)| _ = complete_by_digest.entry(held.nonce_digest).or_default().insert(id));
     let (nonce_digest, complete) = complete_by_digest.into_iter().max_by_key(|(_, ids)| ids.len()).unwrap_or_default();
-    let dealers = select_dealers(complete, &holders, quorum + threshold);
+    let dealers = select_dealers(complete, &holders, required);
     (!inputs.is_empty()).then_some(Selection { inputs, holders, dealers, nonce_digest })
 }
 
@@ -162,7 +189,11 @@ pub(super) mod tests {
 
     /// Selects with the quorum and threshold of 20 servers.
     pub fn select_from(holdings: &[Holdings], is_overdue: bool) -> Option<Selection> {
-        select_inputs(&Vec::from_iter((0..).map(ServerId).zip(holdings)), 14, 4, |_| is_overdue)
+        select_inputs(
+            &Vec::from_iter((0..).map(ServerId).zip(holdings)),
+            InputQuorum { quorum: 14, threshold: 4, spare_count: 4 },
+            |_| is_overdue,
+        )
     }
 
     #[test]

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fetches::{OpenedFetch, OpenedFetches};
 use crate::attempt::{
-    Attempt, AttemptId, Holdings, HoldingsReport, InputComparison, Manifest, select_dealers, select_inputs,
+    Attempt, AttemptId, Holdings, HoldingsReport, InputComparison, InputQuorum, select_dealers, select_inputs,
 };
 use crate::ledger::LedgerState;
 
@@ -74,7 +74,6 @@ pub struct Quorums {
     pub holder_count: usize,
     /// The servers that must take part, with or without fetches.
     pub participant_count: usize,
-    threshold: usize,
 }
 
 impl Quorums {
@@ -82,32 +81,29 @@ impl Quorums {
         let holder_count =
             state.epoch.get_input_quorum().max(FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true));
         let endorser_count = (state.members.len() + state.threshold) / 2 + 1;
-        Self { holder_count, participant_count: holder_count.max(endorser_count), threshold: state.threshold }
+        Self { holder_count, participant_count: holder_count.max(endorser_count) }
     }
 }
 
 /// `rows` is the leader's latest view of the dropbox.
-pub fn build_manifest(
+pub fn select_poll_inputs(
     attempt: AttemptId,
     reports: &BTreeMap<ServerId, PollReport>,
-    Quorums { holder_count: quorum, participant_count, threshold }: Quorums,
+    quorum: InputQuorum,
     rows: Range<u64>,
     code_lanes: usize,
-) -> Manifest<PollInputs> {
+) -> PollInputs {
     let holdings: Vec<_> = reports.iter().map(|(&id, report)| (id, &report.fetches)).collect();
-    let selection = select_inputs(&holdings, quorum, threshold, |_| false).unwrap_or_default();
+    let selection = select_inputs(&holdings, quorum, |_| false).unwrap_or_default();
     let holders = selection.holders;
-    let participants =
-        if holders.len() < participant_count { reports.keys().copied().collect() } else { holders.clone() };
-    let reports = Vec::from_iter(participants.iter().map(|id| (id, &reports[&id])));
+    let reports = Vec::from_iter(reports.iter().map(|(&id, report)| (id, report)));
     let source = select_source(attempt, &reports, &selection.inputs);
     // A server whose headers differ from the source's treats those shares as missing.
     let digest = reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.digest);
     let matching: ServerSet = reports.iter().filter(|(_, own)| Some(own.digest) == digest).map(|&(id, _)| id).collect();
-    let dealers = select_dealers(selection.dealers.intersection(&matching), &holders, quorum + threshold);
+    let dealers = select_dealers(selection.dealers.intersection(&matching), &holders, quorum);
     let nonce_digest = selection.nonce_digest;
-    let inputs = PollInputs { fetches: selection.inputs, holders, dealers, nonce_digest, source, rows, code_lanes };
-    Manifest { participants, inputs }
+    PollInputs { fetches: selection.inputs, holders, dealers, nonce_digest, source, rows, code_lanes }
 }
 
 /// Returns whether `rows` leaves out stored rows, which clients would then count as covered. `earliest` and `latest`
@@ -158,7 +154,7 @@ mod tests {
     use super::*;
 
     /// Returns the manifest of 10 servers, given each one's clients and digest.
-    fn create_manifest(describe_report: impl Fn(u16) -> (Range<u32>, u8)) -> Manifest<PollInputs> {
+    fn create_manifest(describe_report: impl Fn(u16) -> (Range<u32>, u8)) -> PollInputs {
         let create_report = |(clients, digest): (Range<u32>, u8)| PollReport {
             fetches: Holdings {
                 inputs: clients.map(|client| SubmissionId { round: 3, client: ClientId(client) }).collect(),
@@ -168,10 +164,10 @@ mod tests {
             digest: [digest; 32],
         };
         let reports = (0..10).map(|server| (ServerId(server), create_report(describe_report(server)))).collect();
-        build_manifest(
+        select_poll_inputs(
             AttemptId::from_round(0, 3),
             &reports,
-            Quorums { holder_count: 5, participant_count: 7, threshold: 2 },
+            InputQuorum { quorum: 5, threshold: 2, spare_count: 2 },
             0..5,
             1,
         )
@@ -179,19 +175,19 @@ mod tests {
 
     #[test]
     fn headers_have_a_source_only_if_the_reports_differ() {
-        assert_eq!(create_manifest(|_| (0..4, 0)).inputs.source, None);
+        assert_eq!(create_manifest(|_| (0..4, 0)).source, None);
         let manifest = create_manifest(|server| (0..4, server as u8 % 2));
-        assert!(manifest.inputs.source.is_some());
-        assert_eq!((manifest.participants.len(), manifest.inputs.fetches.len()), (10, 4));
-        assert_eq!(manifest.inputs.dealers, ServerSet::default());
+        assert!(manifest.source.is_some());
+        assert_eq!((manifest.holders.len(), manifest.fetches.len()), (10, 4));
+        assert_eq!(manifest.dealers, ServerSet::default());
     }
 
     #[test]
     fn servers_that_lack_a_fetch_take_part_but_are_no_source() {
         let manifest = create_manifest(|server| if server < 2 { (1..4, 1) } else { (0..4, 0) });
-        assert_eq!((manifest.participants.len(), manifest.inputs.fetches.len()), (10, 4));
-        assert_eq!(manifest.inputs.dealers, (2..10).map(ServerId).collect());
-        assert!(manifest.inputs.source.is_some_and(|source| source.0 >= 2));
+        assert_eq!((manifest.holders.len(), manifest.fetches.len()), (10, 4));
+        assert_eq!(manifest.dealers, (2..10).map(ServerId).collect());
+        assert!(manifest.source.is_some_and(|source| source.0 >= 2));
     }
 
     #[test]

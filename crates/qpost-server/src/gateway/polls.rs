@@ -10,9 +10,9 @@ use qpost_mpc::poll::{
     share_selectors,
 };
 use qpost_mpc::{Channel, Session};
+use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::{FetchScheme, get_long_budget};
-use qpost_protocol::{Digest, Round, ServerId};
 use tokio::sync::watch;
 
 use super::Polls;
@@ -20,13 +20,11 @@ use super::endorsement::record_endorsement;
 use super::fetches::{OpenedFetch, OpenedFetches, forward_fetches, open_fetches};
 use super::headers::{EPOCH_PERIOD, broadcast_headers};
 use super::poll_manifest::{
-    PollInputs, PollReport, Quorums, build_manifest, build_report, check_manifest, compare_fetches,
+    PollInputs, PollReport, Quorums, build_report, check_manifest, compare_fetches, select_poll_inputs,
 };
 use super::replies::{ReplyKind, send_reply_shares};
 use super::row_reader::open_row_reader;
-use crate::attempt::{
-    Attempt, AttemptError, AttemptId, Manifest, wait_for_accusations, wait_for_due_attempt, wait_if_excluded,
-};
+use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded};
 use crate::ledger::LedgerState;
 use crate::{Phase, ServerError};
 
@@ -88,23 +86,29 @@ async fn send_poll_replies(polls: &Polls, opened: &OpenedFetches, plan: PollPlan
     tracing::debug!(round = opened.round, millis_after_deadline, "polls answered");
 }
 
-async fn answer_polls(
-    polls: &Polls,
-    attempt: &Attempt<'_>,
-    opened: &OpenedFetches,
-    leader: ServerId,
-) -> Result<(), AttemptError> {
+async fn answer_polls(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetches) -> Result<(), AttemptError> {
     let (quorums, round) = (Quorums::from_state(attempt.state), opened.round);
     let report = build_report(opened, quorums.holder_count);
-    let build_manifest = |reports: &_| {
+    let select_inputs = |reports: &_| {
         let rows = polls.context.get_view().state.rows.clone();
-        Ok(build_manifest(attempt.id, reports, quorums, rows, opened.select_code(attempt.state).get_lanes()))
+        Ok(select_poll_inputs(
+            attempt.id,
+            reports,
+            attempt.get_input_quorum(quorums.holder_count),
+            rows,
+            opened.select_code(attempt.state).get_lanes(),
+        ))
     };
-    let manifest = attempt.agree_on_manifest(leader, &report, build_manifest).await?;
+    let manifest = attempt.agree_on_manifest(leader, &report, select_inputs).await?;
     let inputs = &manifest.inputs;
-    let fetches = check_manifest(attempt, inputs, opened, &report)
-        .map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
-    let mut session = attempt.start_session(leader, &manifest, Digest::default());
+    let fetches = check_manifest(attempt, inputs, opened, &report).map_err(|reason| {
+        if inputs.holders.contains(polls.context.id) {
+            manifest.describe_refusal(reason)
+        } else {
+            AttemptError::LeftOut(manifest.leader)
+        }
+    })?;
+    let mut session = attempt.start_session(&manifest, attempt.state.get_round_quorum());
     let selectors = async {
         if fetches.is_empty() {
             return Ok(None);
@@ -113,7 +117,7 @@ async fn answer_polls(
         compute_selectors(polls, &mut session, inputs, opened, &fetches).await.map(Some)
     };
     let comparisons = vec![compare_fetches(inputs, &report, quorums.holder_count)];
-    let Some((plan, selectors)) = attempt.run_with_comparison::<PollReport, _>(leader, comparisons, selectors).await?
+    let Some((plan, selectors)) = attempt.run_with_comparison::<PollReport, _>(manifest.leader, comparisons, selectors).await?
     else {
         return Ok(());
     };
@@ -158,7 +162,7 @@ pub async fn run_polls(
             continue;
         }
         let attempt = Attempt::new(&polls.driver, &view.state, id, Quorums::from_state(&view.state).participant_count);
-        let result = attempt.run_work(async |leader| answer_polls(polls, &attempt, &update_fetches(), leader).await);
+        let result = attempt.run_work(async { answer_polls(polls, &attempt, &update_fetches()).await });
         earliest = match result.await {
             // A server that holds other fetches than the quorum has no part in this round.
             Ok(()) | Err(AttemptError::LeftOut(_)) => AttemptId::from_round(0, id.round + 1),

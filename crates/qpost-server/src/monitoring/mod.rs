@@ -15,9 +15,10 @@ use self::history::{CommitHistory, record_commits};
 pub use self::probe::{ContactSummary, probe_bootstrap};
 use self::probe::{Contacts, run_probes};
 pub use self::status::{build_status, report_status, run_status_reports};
-use crate::migration::count_missing_rows;
+use crate::attempt::AttemptHistory;
 use crate::context::Context;
 use crate::membership::EpochKeys;
+use crate::migration::count_missing_rows;
 
 /// The measurements of one run of the server's tasks.
 pub struct Monitoring {
@@ -26,11 +27,17 @@ pub struct Monitoring {
     dropbox: Dropbox,
     pub contacts: Mutex<Contacts>,
     history: Mutex<CommitHistory>,
+    attempts: Arc<AttemptHistory>,
 }
 
 impl Monitoring {
-    pub fn new(context: Arc<Context>, epoch_keys: Arc<EpochKeys>, dropbox: Dropbox) -> Self {
-        Self { context, epoch_keys, dropbox, contacts: Mutex::default(), history: Mutex::default() }
+    pub fn new(
+        context: Arc<Context>,
+        epoch_keys: Arc<EpochKeys>,
+        dropbox: Dropbox,
+        attempts: Arc<AttemptHistory>,
+    ) -> Self {
+        Self { context, epoch_keys, dropbox, contacts: Mutex::default(), history: Mutex::default(), attempts }
     }
 }
 

@@ -75,6 +75,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         contacts,
         socket_bytes: ByteCounts { sent: totals.bytes_sent, received: totals.bytes_received },
         sent_bytes_by_step,
+        attempts: monitoring.attempts.list_traces(),
     }
 }
 

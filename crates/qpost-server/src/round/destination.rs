@@ -1,19 +1,27 @@
 //! The mailboxes and the rows to which an attempt delivers, and the action that records its result.
 
-use qpost_mpc::{Destination, Lanes, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
+use qpost_mpc::{Destination, Lanes, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares, get_commit_quorum};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::index::encode_stamp;
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{Round, ServerSet, SubmissionSet};
+use serde::Serialize;
 
-use crate::attempt::{Attempt, AttemptError};
+use crate::attempt::{Attempt, AttemptError, AttemptSession, Manifest};
 use crate::ledger::{Action, ActionKind, LedgerState, RoundResult};
 
 /// The action of a finished attempt, and this server's shares unless it was too late to receive them.
 pub type AttemptResult = (Action, Option<RoundShares>);
 
-pub fn choose_lanes(state: &LedgerState, participants: &ServerSet) -> Lanes {
-    Lanes::choose(state.members.len(), participants.len(), state.threshold)
+/// Returns a session whose layers keep the holders that a commit needs, and its lanes.
+pub fn start_session<'a, Inputs: Serialize>(
+    attempt: &'a Attempt<'_>,
+    manifest: &Manifest<Inputs>,
+) -> (AttemptSession<'a>, Lanes) {
+    let (member_count, threshold) = (attempt.state.members.len(), attempt.state.threshold);
+    let lanes = Lanes::choose(member_count, manifest.participants.len(), threshold);
+    let holder_count = get_commit_quorum(member_count, threshold, lanes.product, lanes.mailbox);
+    (attempt.start_session(manifest, holder_count), lanes)
 }
 
 /// Fails unless `holders` can reshare `shares`, which have `degree`.

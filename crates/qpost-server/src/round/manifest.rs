@@ -30,12 +30,13 @@ pub fn describe_holdings(attempt: &Attempt<'_>, entry: &Entry, joined: &JoinedSh
     joined.held.iter().map(describe_shares).collect()
 }
 
-pub fn select_submissions(state: &LedgerState, reports: &BTreeMap<ServerId, &EpochHoldings>) -> Submissions {
+pub fn select_submissions(attempt: &Attempt<'_>, reports: &BTreeMap<ServerId, &EpochHoldings>) -> Submissions {
+    let state = attempt.state;
     let inputs = state.iter_open_epochs().filter_map(|epoch| {
         let holders = reports.iter().filter(|(id, _)| epoch.find_holder_index(**id).is_some());
         let holdings: Vec<_> = holders.filter_map(|(&id, report)| Some((id, report.get(&epoch.number)?))).collect();
-        let quorum = state.get_input_quorum(epoch);
-        Some((epoch.number, select_inputs(&holdings, quorum, state.threshold, |id| is_overdue(state, id))?))
+        let quorum = attempt.get_input_quorum(state.get_input_quorum(epoch));
+        Some((epoch.number, select_inputs(&holdings, quorum, |id| is_overdue(state, id))?))
     });
     inputs.collect()
 }

@@ -108,10 +108,10 @@ async fn announce_result(
 async fn run_attempt(rounds: &Rounds, view: &LedgerView, id: AttemptId) -> Result<(), AttemptError> {
     let state = &view.state;
     let attempt = &Attempt::new(&rounds.driver, state, id, state.get_round_quorum());
-    let work = attempt.run_work(|leader| async move {
+    let work = attempt.run_work(async move {
         let result = match &state.sealed {
-            Some(sealed) => released::run_completion(rounds, attempt, sealed, leader).await?,
-            None => shuffle::run_shuffle(rounds, attempt, view, leader).await?,
+            Some(sealed) => released::run_completion(rounds, attempt, sealed).await?,
+            None => shuffle::run_shuffle(rounds, attempt, view).await?,
         };
         announce_result(rounds, attempt, result).await?;
         let wait_for_ledger = async {

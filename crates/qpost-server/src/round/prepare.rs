@@ -5,13 +5,13 @@ use std::convert::Infallible;
 
 use qpost_mpc::{Preparation, PreparationId, add_slot_margin, prepare_shuffle};
 use qpost_protocol::parameters::get_dealer_quorum;
-use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet};
+use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
 
 use super::Rounds;
-use super::destination::choose_lanes;
+use super::destination::start_session;
 use super::get_first_attempt;
 use crate::ServerError;
-use crate::attempt::{Attempt, AttemptError, AttemptId, Manifest, wait_for_due_attempt};
+use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_due_attempt};
 use crate::ledger::LedgerState;
 
 /// The fraction of a round at which its shuffle is prepared. Its many small exchanges overlap with the polls.
@@ -31,13 +31,9 @@ fn predict_submission_count(state: &LedgerState) -> usize {
     add_slot_margin(last_count).min(client_count)
 }
 
-async fn compute_preparation(attempt: &Attempt<'_>, leader: ServerId) -> Result<Option<Preparation>, AttemptError> {
-    let list_participants =
-        |reports: &BTreeMap<ServerId, ()>| Ok(Manifest { participants: reports.keys().copied().collect(), inputs: () });
-    let manifest = attempt.agree_on_manifest(leader, &(), list_participants).await?;
-    let (state, lanes) = (attempt.state, choose_lanes(attempt.state, &manifest.participants));
-    let mut session = attempt.start_session(leader, &manifest, Digest::default());
-    Ok(prepare_shuffle(&mut session, lanes, predict_submission_count(state)).await?)
+async fn compute_preparation(attempt: &Attempt<'_>) -> Result<Option<Preparation>, AttemptError> {
+    let (mut session, lanes) = start_session(attempt, &attempt.agree_on_manifest(&(), |_| Ok(())).await?);
+    Ok(prepare_shuffle(&mut session, lanes, predict_submission_count(attempt.state)).await?)
 }
 
 /// Waits until the preparation of `round` is due. It follows the previous round's commit unless that is late, since an
@@ -62,7 +58,7 @@ async fn run_preparation(rounds: &Rounds, id: AttemptId) -> Option<Preparation> 
     let result = tokio::select! {
         biased;
         () = rounds.preparation.wait_for_shuffle(round) => Err(AttemptError::Superseded),
-        result = attempt.run_work(|leader| compute_preparation(&attempt, leader)) => result,
+        result = attempt.run_work(compute_preparation(&attempt)) => result,
         () = rounds.context.sleep_until_round_time(round + 1, START_FRACTION) => Err(AttemptError::Timeout("the preparation")),
     };
     let preparation = result.inspect_err(|error| tracing::warn!(round, %error, "preparation aborted")).ok()?;

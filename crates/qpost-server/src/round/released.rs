@@ -6,35 +6,33 @@ use qpost_mpc::complete_sealed_round;
 use qpost_protocol::{ServerId, ServerSet, SubmissionSet};
 
 use super::Rounds;
-use super::destination::{AttemptResult, build_destination, build_result, check_holders, choose_lanes};
+use super::destination::{AttemptResult, build_destination, build_result, check_holders, start_session};
 use crate::Phase;
-use crate::attempt::{Attempt, AttemptError, Manifest};
+use crate::attempt::{Attempt, AttemptError};
 use crate::ledger::SealedRound;
 
 /// Lists the holders of the sealed shares and those of the mailboxes.
-fn build_manifest(reports: &BTreeMap<ServerId, [bool; 2]>) -> Result<Manifest<[ServerSet; 2]>, AttemptError> {
+fn list_holders(reports: &BTreeMap<ServerId, [bool; 2]>) -> Result<[ServerSet; 2], AttemptError> {
     let find_holders = |index: usize| reports.iter().filter(|(_, held)| held[index]).map(|(&id, _)| id).collect();
-    Ok(Manifest { participants: reports.keys().copied().collect(), inputs: [0, 1].map(find_holders) })
+    Ok([0, 1].map(find_holders))
 }
 
 pub async fn run_completion(
     rounds: &Rounds,
     attempt: &Attempt<'_>,
-    SealedRound { seal, digest, .. }: &SealedRound,
-    leader: ServerId,
+    SealedRound { seal, .. }: &SealedRound,
 ) -> Result<AttemptResult, AttemptError> {
     let state = attempt.state;
     let (shares, mailboxes) =
         (rounds.results.load_shuffled_shares(state).await, rounds.results.load_mailboxes(state).await);
-    let manifest = attempt.agree_on_manifest(leader, &[shares.is_some(), mailboxes.is_some()], build_manifest).await?;
+    let manifest = attempt.agree_on_manifest(leader, &[shares.is_some(), mailboxes.is_some()], list_holders).await?;
     let [holders, mailbox_holders] =
         manifest.inputs.each_ref().map(|holders| holders.intersection(&manifest.participants));
     check_holders(state, "sealed shares", &holders, seal.layout.get_degree())?;
     let destination = build_destination(state, (seal.round, &seal.accepted), mailbox_holders, mailboxes)?;
 
     rounds.context.report_phase(seal.round, Phase::Shuffle);
-    let (mut session, lanes) =
-        (attempt.start_session(leader, &manifest, *digest), choose_lanes(state, &manifest.participants));
+    let (mut session, lanes) = start_session(attempt, &manifest);
     let output = complete_sealed_round(&mut session, lanes, (seal.layout, holders, shares), destination).await?;
     Ok(build_result(
         attempt,

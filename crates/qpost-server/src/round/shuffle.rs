@@ -3,20 +3,20 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::{Preparation, PreparationId, PreparedShuffle, shuffle_cells};
-use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionSet};
+use qpost_protocol::{ServerId, ServerSet, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::Rounds;
-use super::destination::{AttemptResult, build_destination, build_result, choose_lanes};
+use super::destination::{AttemptResult, build_destination, build_result, start_session};
 use super::manifest::{
     EpochHoldings, Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions,
     describe_holdings, select_submissions,
 };
 use super::prepare::select_preparation;
 use crate::Phase;
-use crate::attempt::{Attempt, AttemptError, Holdings, HoldingsReport, Manifest};
+use crate::attempt::{Attempt, AttemptError, Holdings, HoldingsReport};
 use crate::entry::join_forwarded_pieces;
-use crate::ledger::{LedgerState, LedgerView};
+use crate::ledger::LedgerView;
 
 /// What a server holds.
 #[derive(Serialize, Deserialize)]
@@ -45,24 +45,20 @@ fn list_submissions(submissions: &Submissions) -> SubmissionSet {
     submissions.values().fold(SubmissionSet::default(), |all, selection| all.union(&selection.inputs))
 }
 
-fn build_manifest(state: &LedgerState, reports: &BTreeMap<ServerId, Report>) -> Manifest<Inputs> {
+fn select_inputs(attempt: &Attempt<'_>, reports: &BTreeMap<ServerId, Report>) -> Inputs {
     let submissions =
-        select_submissions(state, &reports.iter().map(|(&id, report)| (id, &report.submissions)).collect());
+        select_submissions(attempt, &reports.iter().map(|(&id, report)| (id, &report.submissions)).collect());
     let submission_count = submissions.values().map(|selection| selection.inputs.len()).sum();
     let preparations = reports.iter().filter_map(|(&id, report)| Some((id, report.preparation?)));
-    let preparation = select_preparation(state, preparations, submission_count);
+    let preparation = select_preparation(attempt.state, preparations, submission_count);
     let mailbox_holders = reports.iter().filter(|(_, report)| report.has_mailboxes).map(|(&id, _)| id).collect();
-    Manifest {
-        participants: reports.keys().copied().collect(),
-        inputs: Inputs { submissions, preparation, mailbox_holders },
-    }
+    Inputs { submissions, preparation, mailbox_holders }
 }
 
 pub async fn run_shuffle(
     rounds: &Rounds,
     attempt: &Attempt<'_>,
     view: &LedgerView,
-    leader: ServerId,
 ) -> Result<AttemptResult, AttemptError> {
     let (state, round, observer) = (attempt.state, attempt.id.round, &rounds.context.observer);
     let mut joined = join_forwarded_pieces(&rounds.entry, view, round).await;
@@ -77,11 +73,11 @@ pub async fn run_shuffle(
         preparation: own_preparation.as_ref().map(Preparation::get_id),
         has_mailboxes: mailboxes.is_some(),
     };
-    let manifest = attempt.agree_on_manifest(leader, &report, |reports| Ok(build_manifest(state, reports))).await?;
+    let manifest = attempt.agree_on_manifest(leader, &report, |reports| Ok(select_inputs(attempt, reports))).await?;
     let (participants, Inputs { submissions, preparation, mailbox_holders }) =
         (&manifest.participants, &manifest.inputs);
     check_submissions(attempt, participants, submissions, &report.submissions)
-        .map_err(|reason| AttemptError::ManifestRefused { leader, reason })?;
+        .map_err(|reason| manifest.describe_refusal(reason))?;
     let mailbox_holders = mailbox_holders.intersection(participants);
     let destination = build_destination(state, (round, &list_submissions(submissions)), mailbox_holders, mailboxes)?;
     let groups = build_input_groups(attempt, submissions, &report.submissions, joined.held);
@@ -89,11 +85,10 @@ pub async fn run_shuffle(
 
     tracing::debug!(round, is_prepared = preparation.is_some(), "manifest accepted");
     rounds.context.report_phase(round, Phase::Shuffle);
-    let (mut session, lanes) =
-        (attempt.start_session(leader, &manifest, Digest::default()), choose_lanes(state, participants));
+    let (mut session, lanes) = start_session(attempt, &manifest);
     let shuffle = async { Ok(shuffle_cells(&mut session, lanes, groups, preparation, destination).await?) };
     let comparisons = compare_submissions(attempt, submissions, &report.submissions);
-    let (output, rejections) = attempt.run_with_comparison::<Report, _>(leader, comparisons, shuffle).await?;
+    let (output, rejections) = attempt.run_with_comparison::<Report, _>(manifest.leader, comparisons, shuffle).await?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
     Ok(build_result(attempt, manifest.participants, (round, accepted, rejected), output))
 }

@@ -1,0 +1,80 @@
+//! How long the steps of recent attempts waited, and for which servers.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use qpost_protocol::{Round, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// The rounds for which a server calls itself lagging after it was late for most layers of an attempt. It is then
+/// given less work, so it cannot tell earlier whether it has recovered.
+const LAGGING_ROUNDS: Round = 8;
+
+/// The work of an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pipeline {
+    /// The randomness of a shuffle.
+    Preparation,
+    /// The shuffle and the delivery.
+    Round,
+    /// The answers to polls.
+    Poll,
+}
+
+/// One wait of an attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepWait {
+    /// The name of the step.
+    pub step: String,
+    /// The time from this server's entry into the step until it continued or failed.
+    pub millis: u64,
+    /// The servers without which the step ended.
+    pub late_servers: Vec<ServerId>,
+}
+
+/// The waits of one server in one attempt. Like all timing, they do not depend on any client's mail.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptTrace {
+    /// The pipeline.
+    pub pipeline: Pipeline,
+    /// The round whose deadline started the attempt.
+    pub round: Round,
+    /// The number of earlier attempts of that round.
+    pub index: u8,
+    /// The leader, if a manifest was accepted.
+    pub leader: Option<ServerId>,
+    /// The waits, in order.
+    pub waits: Vec<StepWait>,
+}
+
+/// What all pipelines remember of their attempts.
+#[derive(Default)]
+pub struct AttemptHistory {
+    /// The attempts of each pipeline's latest round.
+    traces: Mutex<BTreeMap<Pipeline, Vec<AttemptTrace>>>,
+    /// The latest round in which this server was late for most layers of an attempt.
+    lagging_round: Mutex<Option<Round>>,
+}
+
+impl AttemptHistory {
+    /// Returns the attempts of each pipeline's latest round.
+    pub fn list_traces(&self) -> Vec<AttemptTrace> {
+        self.traces.lock().values().flatten().cloned().collect()
+    }
+
+    pub(super) fn add_trace(&self, trace: AttemptTrace) {
+        let mut traces = self.traces.lock();
+        let traces = traces.entry(trace.pipeline).or_default();
+        traces.retain(|earlier| earlier.round == trace.round && earlier.index < trace.index);
+        traces.push(trace);
+    }
+
+    pub(super) fn record_lag(&self, round: Round) {
+        *self.lagging_round.lock() = Some(round);
+    }
+
+    pub(super) fn is_lagging(&self, round: Round) -> bool {
+        self.lagging_round.lock().is_some_and(|lagging_round| round <= lagging_round + LAGGING_ROUNDS)
+    }
+}

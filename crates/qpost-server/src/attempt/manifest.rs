@@ -1,0 +1,192 @@
+//! The choice of a leader, the reports to it, and its manifest.
+//!
+//! Each server reports to the best-ranked server that it knows to be ready, and again whenever that one changes. So the
+//! servers need not agree on who is ready, and a leader that fails before its manifest costs no attempt.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use qpost_protocol::codec::{decode, encode, hash_value};
+use qpost_protocol::{Digest, ServerId, ServerSet};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use super::inbox::{InboxState, MessageKind};
+use super::{Attempt, AttemptError};
+
+/// The leaders that may leave or time out before a server gives up the attempt.
+const MAX_FAILED_LEADERS: usize = 4;
+
+/// A leader's decision.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest<Inputs> {
+    pub leader: ServerId,
+    /// The servers that have entered the attempt. One whose report was late holds no input, but receives shares.
+    pub participants: ServerSet,
+    /// The participants that receive seeds instead of shares, and deal last.
+    pub light_servers: ServerSet,
+    pub inputs: Inputs,
+}
+
+impl<Inputs> Manifest<Inputs> {
+    /// Returns the error of a server that refuses the manifest.
+    pub fn describe_refusal(&self, reason: &'static str) -> AttemptError {
+        AttemptError::ManifestRefused { leader: self.leader, reason }
+    }
+}
+
+impl Attempt<'_> {
+    /// Returns the members in the order in which they lead.
+    ///
+    /// Retries use the ledger's coin, so that no coalition can choose servers that lead all attempts of a round. First
+    /// attempts do not: a leader can search for a coin, and would otherwise appoint its successor for good.
+    fn rank_leaders(&self) -> Vec<ServerId> {
+        let coin = if self.id.index == 0 { Digest::default() } else { self.state.coin };
+        let mut members = Vec::from_iter(self.state.members.keys().copied());
+        members.sort_by_cached_key(|id| hash_value("leader", &(coin, self.driver.topic as u8, self.id, id)));
+        members
+    }
+
+    /// Sends `report` to the leader, which derives the inputs from all reports with `select_inputs`. Returns the
+    /// manifest, which names a quorum of members including this server.
+    pub async fn agree_on_manifest<Report, Inputs>(
+        &self,
+        report: &Report,
+        select_inputs: impl FnOnce(&BTreeMap<ServerId, Report>) -> Result<Inputs, AttemptError>,
+    ) -> Result<Manifest<Inputs>, AttemptError>
+    where
+        Report: Serialize + DeserializeOwned,
+        Inputs: Serialize + DeserializeOwned,
+    {
+        let (start, report) = (Instant::now(), self.own_report.get_or_init(|| encode(report)));
+        let (leader, manifest) = tokio::select! {
+            biased;
+            received = self.wait_for_manifest(report) => received?,
+            Err(error) = self.send_manifest(select_inputs) => return Err(error),
+        };
+        let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
+        let manifest = decode::<Manifest<Inputs>>(&manifest).ok().filter(|manifest| manifest.leader == leader);
+        let manifest = manifest.ok_or(refuse("it is malformed"))?;
+        let (members, participants) = (self.state.get_member_set(), &manifest.participants);
+        self.record_wait("manifest", start.elapsed(), &self.get_candidates().difference(participants));
+        if !participants.contains(self.context.id) {
+            return Err(AttemptError::LeftOut(leader));
+        }
+        if !participants.contains(leader) || participants.intersection(&members).len() < self.quorum {
+            return Err(refuse("it names too few members"));
+        }
+        // A server that has just joined may be missing from `state`, but not from the latest state.
+        if !participants.is_subset(&members.union(&self.context.get_view().state.get_member_set())) {
+            return Err(refuse("it names servers outside the membership"));
+        }
+        Ok(manifest)
+    }
+
+    /// Sends `report` to each server that becomes the best-ranked one, until one of those has sent a manifest.
+    async fn wait_for_manifest(&self, report: &[u8]) -> Result<(ServerId, Bytes), AttemptError> {
+        let (ranking, timeouts) = (self.rank_leaders(), self.context.timeouts);
+        let (mut leader, mut reported, mut failed) = (None, ServerSet::default(), ServerSet::default());
+        let mut tick_count = 0;
+        while failed.len() < MAX_FAILED_LEADERS {
+            let (ready, slow_servers, is_behind) = {
+                let state = self.driver.inbox.state.lock();
+                let ready = self.find_ready_servers(&state);
+                let slow_servers = state.collect_links(&ready).find_slow_servers();
+                (ready, slow_servers, state.count_computing_peers() > self.state.threshold)
+            };
+            let has_timed_out = tick_count * timeouts.tick >= timeouts.overdue + timeouts.pieces;
+            if let Some(id) = leader.filter(|&id| !ready.contains(id) || (has_timed_out && id != self.context.id)) {
+                failed.insert(id);
+            }
+            let candidates = ranking.iter().copied().filter(|&id| ready.contains(id) && !failed.contains(id));
+            let best = candidates.min_by_key(|&id| slow_servers.contains(id));
+            tick_count = if std::mem::replace(&mut leader, best) == best { tick_count + 1 } else { 0 };
+            if let Some(leader) = leader.filter(|&id| reported.insert(id)) {
+                self.send_message(leader, "manifest", MessageKind::Report, report);
+            }
+            if is_behind {
+                reported.iter().for_each(|id| self.context.mesh.pull_frames(id));
+            }
+            // A server that was late for the others' choice accepts it once an honest server has begun to compute.
+            let find_manifest = |state: &InboxState| {
+                let is_behind = state.count_computing_peers() > self.state.threshold;
+                let mut senders = ranking.iter().filter(|&&id| is_behind || reported.contains(id));
+                senders.find_map(|&id| {
+                    Some((id, state.peers.get(&id).filter(|peer| peer.attempt == self.id)?.manifest.clone()?))
+                })
+            };
+            if let Ok(received) = timeout(timeouts.tick, self.driver.inbox.wait_for_value(find_manifest)).await {
+                return Ok(received);
+            }
+        }
+        Err(AttemptError::LeadersFailed(failed))
+    }
+
+    /// Sends the manifest once this server has reported to itself, and a quorum has too.
+    async fn send_manifest<Report: DeserializeOwned, Inputs: Serialize>(
+        &self,
+        select_inputs: impl FnOnce(&BTreeMap<ServerId, Report>) -> Result<Inputs, AttemptError>,
+    ) -> Result<(), AttemptError> {
+        let leader = self.context.id;
+        let has_own_report = |state: &InboxState| {
+            state.peers.get(&leader).is_some_and(|own| own.attempt == self.id && own.report.is_some())
+        };
+        self.driver.inbox.wait_for_value(|state| has_own_report(state).then_some(())).await;
+        let reports = self.collect_reports().await?;
+        let (participants, light_servers) = {
+            let state = self.driver.inbox.state.lock();
+            let ready = self.find_ready_servers(&state).intersection(&self.state.get_member_set());
+            let participants = ready.union(&reports.keys().copied().collect());
+            let light_servers = state.collect_links(&participants).select_light_servers(self.state.threshold);
+            (participants, light_servers)
+        };
+        let manifest = encode(&Manifest { leader, participants, light_servers, inputs: select_inputs(&reports)? });
+        self.context.mesh.exempt_next_records();
+        for to in self.context.mesh.get_connected().iter() {
+            self.send_message(to, "manifest", MessageKind::Manifest, &manifest);
+        }
+        Ok(())
+    }
+
+    async fn collect_reports<Report: DeserializeOwned>(&self) -> Result<BTreeMap<ServerId, Report>, AttemptError> {
+        let members = self.state.get_member_set();
+        let find_reporters = |state: &InboxState| {
+            let reporters = state.find_peers(|peer| peer.attempt == self.id && peer.report.is_some());
+            reporters.intersection(&members).intersection(&self.get_candidates())
+        };
+        let has_quorum = self.wait_for_value(|state| (find_reporters(state).len() >= self.quorum).then_some(()));
+        timeout(self.context.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
+        self.wait_for_stragglers(|state| self.find_ready_servers(state).difference(&find_reporters(state))).await;
+        let reports = {
+            let state = self.driver.inbox.state.lock();
+            Vec::from_iter(
+                find_reporters(&state).iter().filter_map(|id| Some((id, state.peers.get(&id)?.report.clone()?))),
+            )
+        };
+        Ok(reports.into_iter().filter_map(|(id, report)| Some((id, decode(&report).ok()?))).collect())
+    }
+
+    /// Asks all servers for the reports that they sent to the leader. Returns none without a quorum of them.
+    pub(super) async fn query_reports<Report: DeserializeOwned>(&self) -> BTreeMap<ServerId, Report> {
+        self.get_candidates().iter().for_each(|to| self.send_message(to, "manifest", MessageKind::Query, &[]));
+        self.collect_reports().await.unwrap_or_default()
+    }
+
+    /// Sends this server's report, once, to each server that asks for it.
+    pub(super) async fn answer_queries(&self) -> Infallible {
+        let mut answered = ServerSet::default();
+        loop {
+            let find_queries = |state: &InboxState| {
+                let report = self.own_report.get()?;
+                let senders =
+                    state.find_peers(|peer| peer.has_queried && peer.attempt == self.id).difference(&answered);
+                (!senders.is_empty()).then_some((report, senders))
+            };
+            let (report, senders) = self.driver.inbox.wait_for_value(find_queries).await;
+            senders.iter().for_each(|to| self.send_message(to, "manifest", MessageKind::Report, report));
+            answered = answered.union(&senders);
+        }
+    }
+}

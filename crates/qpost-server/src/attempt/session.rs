@@ -1,0 +1,88 @@
+//! The computation of an attempt.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use qpost_mpc::layer::SessionKeys;
+use qpost_mpc::{Session, SessionConfig, Step};
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::schedule::Timeouts;
+use serde::Serialize;
+
+use super::channel::AttemptChannel;
+use super::{Attempt, Manifest};
+
+/// A session whose evidence and trace are recorded however it ends, also when the attempt is cancelled.
+pub struct AttemptSession<'a> {
+    attempt: &'a Attempt<'a>,
+    session: Session<AttemptChannel<'a>>,
+}
+
+impl Attempt<'_> {
+    /// Starts the computation. Only servers with equal manifests can take part in the same one. Its layers try to give
+    /// their results to at least `holder_count` servers.
+    pub fn start_session<Inputs: Serialize>(
+        &self,
+        manifest: &Manifest<Inputs>,
+        holder_count: usize,
+    ) -> AttemptSession<'_> {
+        let (state, Timeouts { tick, overdue, step, .. }) = (self.state, self.context.timeouts);
+        let links = self.driver.inbox.state.lock().collect_links(&manifest.participants);
+        self.context.mesh.set_peer_rates(links.get_rates());
+        self.trace.lock().leader = Some(manifest.leader);
+        let latest = self.context.get_view();
+        let verifying_keys =
+            latest.state.members.iter().map(|(&id, member)| (id, member.admission.keys.value.verifying_key)).collect();
+        let config = SessionConfig {
+            own_id: self.context.id,
+            participants: manifest.participants.clone(),
+            leader: manifest.leader,
+            threshold: state.threshold,
+            member_count: state.members.len(),
+            quorum: self.quorum.max(holder_count),
+            light_servers: manifest.light_servers.clone(),
+            is_robust: self.id.index > 0,
+            keys: Arc::new(SessionKeys { signing_key: self.context.identity.seed.get_signing_key(), verifying_keys }),
+            label: hash_value("attempt", &(state.network, self.driver.topic as u8, self.id, manifest)),
+            timeouts: qpost_mpc::Timeouts {
+                tick,
+                straggler: self.get_straggler_timeout(),
+                overdue,
+                step: step + 3 * overdue,
+            },
+            min_bytes_per_second: links.get_min_awaited_rate(&manifest.light_servers),
+        };
+        let channel = AttemptChannel::new(self, manifest.participants.clone());
+        AttemptSession {
+            attempt: self,
+            session: Session::new(channel, config, self.context.environment.entropy.create_rng()),
+        }
+    }
+}
+
+impl<'a> Deref for AttemptSession<'a> {
+    type Target = Session<AttemptChannel<'a>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.session
+    }
+}
+
+impl DerefMut for AttemptSession<'_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.session
+    }
+}
+
+impl Drop for AttemptSession<'_> {
+    fn drop(&mut self) {
+        let (attempt, trace) = (self.attempt, self.session.get_trace());
+        attempt.driver.evidence.add_accused(&self.session.get_evidence().accused);
+        trace.iter().for_each(|wait| attempt.record_wait(wait.step.get_name(), wait.duration, &wait.late_servers));
+        let layer_count = trace.iter().filter(|wait| wait.step == Step::DegreeCheck).count();
+        let late_count = trace.iter().filter(|wait| wait.late_servers.contains(attempt.context.id)).count();
+        if late_count > 1 && 2 * late_count >= layer_count {
+            attempt.driver.history.record_lag(attempt.id.round);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The entry into an attempt, and the waits that end shortly after a quorum.
+
+use std::convert::Infallible;
+
+use qpost_protocol::codec::encode;
+use qpost_protocol::{ServerId, ServerSet};
+use tokio::time::{Instant, timeout};
+
+use super::inbox::{InboxState, MessageKind};
+use super::links::LinkStatus;
+use super::{Attempt, AttemptError};
+
+/// The most straggler timeouts for which a wait continues while further servers keep arriving.
+const MAX_STRAGGLER_TIMEOUTS: u32 = 4;
+
+impl Attempt<'_> {
+    /// Returns the connected servers that the ledger's latest state does not exclude.
+    pub(super) fn get_candidates(&self) -> ServerSet {
+        self.context.mesh.get_connected().difference(&self.context.get_view().state.exclusions.get_excluded())
+    }
+
+    pub(super) fn find_ready_servers(&self, state: &InboxState) -> ServerSet {
+        state.find_peers(|peer| peer.attempt == self.id).intersection(&self.get_candidates())
+    }
+
+    /// Waits until `find` returns a value. It is evaluated after each change of a peer, a connection or the ledger.
+    pub(super) async fn wait_for_value<T>(&self, mut find: impl FnMut(&InboxState) -> Option<T>) -> T {
+        let mut connected = self.context.mesh.watch_connected();
+        loop {
+            let height = self.context.get_view().state.height;
+            tokio::select! {
+                biased;
+                value = self.driver.inbox.wait_for_value(&mut find) => return value,
+                Ok(()) = connected.changed() => {}
+                _ = self.context.ledger.wait_for_block(height) => {}
+            }
+        }
+    }
+
+    /// Waits until `find_missing` returns no server, or none of them has arrived for the straggler timeout. It pulls
+    /// their messages meanwhile. Returns the servers that are still missing.
+    pub(super) async fn wait_for_stragglers(&self, find_missing: impl Fn(&InboxState) -> ServerSet) -> ServerSet {
+        let (tick, straggler_timeout) = (self.context.timeouts.tick, self.get_straggler_timeout());
+        let (mut missing, mut idle_tick_count) = (find_missing(&self.driver.inbox.state.lock()), 0);
+        for tick_count in 1u32.. {
+            _ = timeout(tick, self.wait_for_value(|state| find_missing(state).is_empty().then_some(()))).await;
+            let previous = std::mem::replace(&mut missing, find_missing(&self.driver.inbox.state.lock()));
+            idle_tick_count = if missing.len() < previous.len() { 0 } else { idle_tick_count + 1 };
+            let has_timed_out = idle_tick_count * tick >= straggler_timeout
+                || tick_count * tick >= MAX_STRAGGLER_TIMEOUTS * straggler_timeout;
+            if missing.is_empty() || has_timed_out {
+                break;
+            }
+            if tick_count.is_power_of_two() {
+                missing.iter().for_each(|id: ServerId| self.context.mesh.pull_frames(id));
+            }
+        }
+        missing
+    }
+
+    /// Tells each server that is or becomes connected that this one has entered the attempt.
+    pub(super) async fn announce_attempt(&self) -> Infallible {
+        let (mut connected, mut informed) = (self.context.mesh.watch_connected(), ServerSet::default());
+        let is_lagging = self.driver.history.is_lagging(self.id.round);
+        let status = encode(&LinkStatus { bytes_per_second: self.context.link_bytes_per_second, is_lagging });
+        loop {
+            let current = connected.borrow_and_update().clone();
+            current
+                .difference(&informed)
+                .iter()
+                .for_each(|to| self.send_message(to, "ready", MessageKind::Ready, &status));
+            informed = current;
+            if connected.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// Waits until a quorum has entered the attempt, and briefly for the others, whose forwarded inputs precede their entry.
+    pub(super) async fn synchronize_servers(&self) -> Result<(), AttemptError> {
+        let (start, count_ready) = (Instant::now(), |state: &InboxState| self.find_ready_servers(state).len());
+        let find_missing = |state: &InboxState| self.get_candidates().difference(&self.find_ready_servers(state));
+        tokio::select! {
+            biased;
+            () = self.wait_for_value(|state| (count_ready(state) >= self.quorum).then_some(())) => {}
+            () = self.context.sleep_until_round_time(self.id.round + 1, 1.0) => {
+                let live_count = count_ready(&self.driver.inbox.state.lock());
+                return Err(AttemptError::BelowQuorum { live_count, quorum: self.quorum });
+            }
+        }
+        let late_servers = self.wait_for_stragglers(find_missing).await;
+        self.record_wait("ready", start.elapsed(), &late_servers);
+        Ok(())
+    }
+}
