@@ -84,12 +84,20 @@ pub(crate) struct Inbox {
     slots: BTreeMap<(u16, Kind), Slot>,
     buffered_bytes: BTreeMap<ServerId, usize>,
     departed: ServerSet,
+    /// The participants that have sent any message, even a stale one, since the owner last cleared this set.
+    pub recent_senders: ServerSet,
 }
 
 impl Inbox {
     pub fn new(participants: &ServerSet) -> Self {
         let buffered_bytes = participants.iter().map(|id| (id, 0)).collect();
-        Self { sequence: 0, slots: BTreeMap::new(), buffered_bytes, departed: ServerSet::default() }
+        Self {
+            sequence: 0,
+            slots: BTreeMap::new(),
+            buffered_bytes,
+            departed: ServerSet::default(),
+            recent_senders: participants.clone(),
+        }
     }
 
     /// Returns the sequence number of the current exchange.
@@ -115,6 +123,7 @@ impl Inbox {
         }
         let budget = MAX_BUFFERED_BYTES / self.buffered_bytes.len().max(1);
         let Some(buffered_bytes) = self.buffered_bytes.get_mut(&sender) else { return false };
+        self.recent_senders.insert(sender);
         let lookahead = sequence.wrapping_sub(self.sequence);
         let is_repeated = self.slots.get(&(sequence, kind)).is_some_and(|slot| slot.senders.contains(sender));
         // The transport limits the length of shares.

@@ -75,7 +75,7 @@ impl Leader {
         let receivers = find_receivers(&self.reports, &dealers).difference(session.inbox.get_departed());
         let available = plan.holders.difference(session.inbox.get_departed());
         // A server that was late once would otherwise lose the race against the others in every later layer.
-        let is_complete = receivers.len() + session.inbox.get_departed().len() >= session.config.participants.len();
+        let is_complete = session.inbox.recent_senders.difference(&receivers).is_subset(session.inbox.get_departed());
         (is_complete
             && plan.get_preferred_quorum(&available).is_met_by(&dealers)
             && has_quorum(session, plan, &receivers))
@@ -151,6 +151,7 @@ impl Leader {
     }
 
     fn send_decision<C: Channel>(&self, session: &mut Session<C>, Selection { dealers, receivers }: Selection) {
+        session.inbox.recent_senders = ServerSet::default();
         let participants = session.config.participants.clone();
         let nonces = Vec::from_iter(receivers.iter().map(|id| self.reports[&id].nonce));
         let (root, paths) = build_tree(&nonces, get_tree_depth(participants.len()));

@@ -99,7 +99,7 @@ async fn answer_polls(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetch
             opened.select_code(attempt.state).get_lanes(),
         ))
     };
-    let manifest = attempt.agree_on_manifest(leader, &report, select_inputs).await?;
+    let manifest = attempt.agree_on_manifest(&report, select_inputs).await?;
     let inputs = &manifest.inputs;
     let fetches = check_manifest(attempt, inputs, opened, &report).map_err(|reason| {
         if inputs.holders.contains(polls.context.id) {
@@ -117,7 +117,8 @@ async fn answer_polls(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetch
         compute_selectors(polls, &mut session, inputs, opened, &fetches).await.map(Some)
     };
     let comparisons = vec![compare_fetches(inputs, &report, quorums.holder_count)];
-    let Some((plan, selectors)) = attempt.run_with_comparison::<PollReport, _>(manifest.leader, comparisons, selectors).await?
+    let Some((plan, selectors)) =
+        attempt.run_with_comparison::<PollReport, _>(manifest.leader, comparisons, selectors).await?
     else {
         return Ok(());
     };

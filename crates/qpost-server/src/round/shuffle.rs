@@ -73,7 +73,7 @@ pub async fn run_shuffle(
         preparation: own_preparation.as_ref().map(Preparation::get_id),
         has_mailboxes: mailboxes.is_some(),
     };
-    let manifest = attempt.agree_on_manifest(leader, &report, |reports| Ok(select_inputs(attempt, reports))).await?;
+    let manifest = attempt.agree_on_manifest(&report, |reports| Ok(select_inputs(attempt, reports))).await?;
     let (participants, Inputs { submissions, preparation, mailbox_holders }) =
         (&manifest.participants, &manifest.inputs);
     check_submissions(attempt, participants, submissions, &report.submissions)
