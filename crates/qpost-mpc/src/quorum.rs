@@ -16,7 +16,6 @@ struct Deficit {
 
 impl Quorum {
     /// Returns the quorum of `count` servers from `members`.
-    #[cfg(test)]
     pub fn from_count(members: &ServerSet, count: usize) -> Self {
         Self(vec![(members.clone(), count)])
     }

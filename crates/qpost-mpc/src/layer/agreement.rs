@@ -16,6 +16,7 @@ use super::request::Dealings;
 use super::signatures::Purpose;
 use super::{Plan, Shared};
 use crate::inbox::Kind;
+use crate::quorum::Quorum;
 use crate::wait::{Wait, Wakeup};
 use crate::{Channel, MpcError, Session, Step};
 
@@ -98,6 +99,9 @@ impl Agreement<'_, '_> {
             // Byzantine dealers can refuse one server alone, which must still follow the decision.
             plan.quorum
                 .require_available(plan.step, &plan.holders.difference(&departed.difference(&self.received.dealers)))?;
+            let participants = &session.config.participants;
+            Quorum::from_count(participants, plan.min_receiver_count)
+                .require_available(plan.step, &participants.difference(departed))?;
             let has_quorum = plan.quorum.is_met_by(&self.received.dealers);
             if wakeup == Wakeup::Timeout {
                 return Err(plan

@@ -105,7 +105,7 @@ async fn fails_without_a_timeout_when_the_leader_or_the_quorum_is_lost() {
     let (results, duration) = time_shuffle(create_servers([0]), Action::Crash).await;
     assert!(results.values().any(|result| matches!(result, Err(MpcError::LeaderUnavailable(_)))));
     assert!(get_successes(results).is_empty() && duration < GRACE);
-    let (results, duration) = time_shuffle(create_servers(1..8), Action::Crash).await;
+    let (results, duration) = time_shuffle(create_servers(1..9), Action::Crash).await;
     assert!(results.values().any(|result| matches!(result, Err(MpcError::QuorumLost { .. }))));
     assert!(get_successes(results).is_empty() && duration < GRACE);
 }
