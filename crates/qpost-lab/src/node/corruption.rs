@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::{Digest, Round, ServerSet, SubmissionId, SubmissionSet};
+use qpost_protocol::codec::encode;
+use qpost_protocol::{Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
 use crate::workload::CorruptionMode;
 
@@ -11,8 +11,8 @@ const ELEMENT_BYTES: usize = 4;
 /// The message kind of a manifest.
 const MANIFEST_KIND: u8 = 2;
 
-/// The attempt, the message kind, the participants, each epoch's selection, and the preparation.
-type ShuffleManifest = ((u64, Round, u8), u8, ServerSet, BTreeMap<u64, Selection>, Option<Digest>);
+/// The attempt, the message kind, the leader, the participants, the light servers, and each epoch's selection.
+type ManifestPrefix = ((u64, Round, u8), u8, ServerId, ServerSet, ServerSet, BTreeMap<u64, Selection>);
 /// The submissions, the holders, the dealers and their nonce digest.
 type Selection = (SubmissionSet, ServerSet, ServerSet, Digest);
 
@@ -37,8 +37,8 @@ fn flip_bits(bytes: &mut [u8]) {
 
 /// Replaces each epoch's submissions if `payload` is a shuffle's manifest.
 fn replace_submissions(payload: &mut Vec<u8>, replace: impl Fn(&SubmissionSet) -> SubmissionSet) {
-    if let Ok(mut manifest @ (_, MANIFEST_KIND, ..)) = decode::<ShuffleManifest>(payload) {
-        manifest.3.values_mut().for_each(|(submissions, ..)| *submissions = replace(submissions));
-        *payload = encode(&manifest);
+    if let Ok((mut prefix @ (_, MANIFEST_KIND, ..), rest)) = postcard::take_from_bytes::<ManifestPrefix>(payload) {
+        prefix.5.values_mut().for_each(|(submissions, ..)| *submissions = replace(submissions));
+        *payload = [&encode(&prefix), rest].concat();
     }
 }

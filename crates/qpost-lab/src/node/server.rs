@@ -73,6 +73,10 @@ impl Observer for LabObserver {
             ServerEvent::AttemptAborted { round, phase, reason } => {
                 Observation::Aborted { server, round, phase, reason }
             }
+            ServerEvent::AttemptEnded(trace) if trace.leader.is_some_and(|id| usize::from(id.0) == server) => {
+                Observation::AttemptLed(trace)
+            }
+            ServerEvent::AttemptEnded(_) => return,
             ServerEvent::RoundCommitted { round, attempt_count, live_count, threshold, delivered, .. } => {
                 let digest = Commit::compute_digest(&delivered);
                 Observation::Committed(Commit {

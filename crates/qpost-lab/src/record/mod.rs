@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::{Round, SubmissionId, SubmissionSet};
-use qpost_server::{ByteCounts, Phase};
+use qpost_server::{AttemptTrace, ByteCounts, Phase};
 use serde::{Deserialize, Serialize};
 
 pub use self::external::ExternalFault;
@@ -109,6 +109,8 @@ pub(crate) enum Observation {
         phase: Phase,
         reason: String,
     },
+    /// The waits of the leader of one attempt.
+    AttemptLed(AttemptTrace),
     Usage(Usage),
     Queued {
         id: u64,

@@ -66,6 +66,7 @@ impl Observer for LogObserver {
                 log.live_counts.insert(live_count);
                 log.delivered = log.delivered.union(delivered);
             }
+            ServerEvent::AttemptEnded(_) => {}
             ServerEvent::AttemptAborted { ref reason, .. } => self.0.lock().abort_reasons.push(reason.clone()),
             _ => {}
         }
