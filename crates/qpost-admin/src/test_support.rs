@@ -40,6 +40,7 @@ pub fn create_healthy_status() -> ServerStatus {
         disk_failure: None,
         contacts: ContactSummary { dialed_count: 9, answered_count: 9, ..Default::default() },
         socket_bytes: ByteCounts { sent: 1000, received: 900 },
+        attempts: Vec::new(),
         sent_bytes_by_step: [("shuffle".to_owned(), 600)].into(),
     }
 }

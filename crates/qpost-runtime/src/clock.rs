@@ -52,7 +52,8 @@ impl Clock {
         }
     }
 
-    pub(crate) fn is_virtual(&self) -> bool {
+    /// Returns whether this is the clock of a simulation, in which code must start no threads.
+    pub fn is_virtual(&self) -> bool {
         self.virtual_origin.is_some()
     }
 }

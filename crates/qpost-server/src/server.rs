@@ -14,7 +14,7 @@ use qpost_runtime::Environment;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;
 
-use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations};
+use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations, run_on_thread};
 use crate::chain::{Chain, LinkStore, run_certification, run_signer};
 use crate::context::Context;
 use crate::entry::Entry;
@@ -325,6 +325,11 @@ async fn start_tasks(
             })
         };
     }
+    macro_rules! spawn_pipeline {
+        (|$handle:ident| $task:expr) => {
+            spawn_after_upgrade!(|context, $handle| run_on_thread(&context.environment, async move { $task.await }))
+        };
+    }
     spawn_task!(|context, upgrade, repair_view_sender| async {
         complete_upgrade(&context, &results, dropbox).await?;
         repair_view_sender.send_replace(context.get_view().state.build_repair_view());
@@ -339,13 +344,13 @@ async fn start_tasks(
     spawn_task!(|membership| run_link_downloads(&membership));
     spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
     spawn_after_upgrade!(|rounds, monitoring| run_settlement(&rounds, mailbox_sender, || report_status(&monitoring)));
-    spawn_after_upgrade!(|rounds| run_preparations(&rounds));
-    spawn_after_upgrade!(|rounds| run_rounds(&rounds));
+    spawn_pipeline!(|rounds| run_preparations(&rounds));
+    spawn_pipeline!(|rounds| run_rounds(&rounds));
     spawn_after_upgrade!(|rounds| run_row_sender(&rounds));
     spawn_after_upgrade!(|rounds| run_row_receiver(&rounds));
     spawn_after_upgrade!(|rounds| run_repair_updates(&rounds, repair_view_sender));
     spawn_task!(|context| run_accusations(&context, &evidence));
-    spawn_after_upgrade!(|polls| run_polls(&polls, fetch_sender, repair_view));
+    spawn_pipeline!(|polls| run_polls(&polls, fetch_sender, repair_view));
     spawn_after_upgrade!(|polls| run_mailbox_reads(&polls, mailboxes, fetches));
     tasks.spawn(serve_guests(inbound, guests));
     spawn_task!(|monitoring| run_status_reports(&monitoring));

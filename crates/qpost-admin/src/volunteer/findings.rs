@@ -122,6 +122,18 @@ pub(super) fn list_status_findings(status: &ServerStatus, unix_millis: u64, addr
     if status.is_member && !status.is_key_holder {
         findings.push(create_note("the server serves clients only from the next epoch", "wait"));
     }
+    let waits = status.attempts.iter().flat_map(|attempt| &attempt.waits);
+    let late_steps =
+        Vec::from_iter(waits.filter(|wait| wait.late_servers.contains(&status.id)).map(|wait| &wait.step[..]));
+    if late_steps.len() > 1 {
+        findings.push(create_note(
+            format!(
+                "the last round continued without this server in the steps {}",
+                late_steps.join(", ").escape_debug()
+            ),
+            "check this machine's bandwidth and CPU load, and set upload_mbit_per_second to its true upload speed",
+        ));
+    }
     if status.missing_row_count > 0 {
         findings.push(create_note(
             format!("the server lacks {} of {} dropbox rows", status.missing_row_count, status.retained_row_count),

@@ -6,6 +6,7 @@ mod trend;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qpost_server::AttemptTrace;
 use serde::{Deserialize, Serialize};
 
 pub use self::plot::{Axis, Measurement, draw_cost_plot};
@@ -108,10 +109,22 @@ pub struct Report {
     pub bytes_per_step: BTreeMap<String, StepBytes>,
     /// The number of servers' reports of an aborted attempt, by phase and cause.
     pub abort_reasons: BTreeMap<String, usize>,
+    /// How long each step of each attempt waited at its leader, and for which servers. Rounds are the workload's.
+    pub attempts: Vec<AttemptTrace>,
     /// The resources and the round time over the course of the workload.
     pub trend: Vec<TrendInterval>,
     /// The checker's result.
     pub verdict: Verdict,
+}
+
+fn list_attempts(record: &Record) -> Vec<AttemptTrace> {
+    let traces = record.observations.iter().filter_map(|(_, observation)| match observation {
+        Observation::AttemptLed(trace) => {
+            Some(AttemptTrace { round: record.timeline.to_workload_round(trace.round)?, ..trace.clone() })
+        }
+        _ => None,
+    });
+    traces.collect()
 }
 
 /// What one server used, over all its processes.
@@ -254,6 +267,7 @@ impl Report {
             ),
             bytes_per_step: compute_step_bytes(&costs),
             abort_reasons,
+            attempts: list_attempts(record),
             trend: trend::compute_trend(record, &round_seconds),
             verdict,
         }

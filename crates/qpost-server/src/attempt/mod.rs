@@ -13,6 +13,7 @@ mod schedule;
 mod selection;
 mod session;
 mod synchronization;
+mod thread;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub use self::manifest::Manifest;
 pub use self::schedule::wait_for_due_attempt;
 pub use self::selection::{Holdings, InputQuorum, Selection, select_dealers, select_inputs};
 pub use self::session::AttemptSession;
+pub use self::thread::run_on_thread;
 use crate::context::Context;
 use crate::ledger::LedgerState;
 use crate::topic::Topic;

@@ -140,11 +140,7 @@ async fn handle_request(
         }
         (Request::Fetch { epoch, round, upload }, _) => {
             let id = SubmissionId { round, client };
-            return inbound
-                .polls
-                .accept_fetch(id, epoch, upload, responses.clone())
-                .err()
-                .map(Response::Refused);
+            return inbound.polls.accept_fetch(id, epoch, upload, responses.clone()).err().map(Response::Refused);
         }
         (Request::GetEpoch { next_position }, _) => {
             build_epoch_response(inbound, quotas, (Resource::Epoch(client), MAX_EPOCH_REQUESTS), next_position).await

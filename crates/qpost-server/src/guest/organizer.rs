@@ -12,8 +12,8 @@ use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, SEND_TIMEOUT, send_response};
 use crate::chain::ensure_chain_key;
-use crate::migration::find_absent_rows;
 use crate::ledger::{LedgerView, Transaction};
+use crate::migration::find_absent_rows;
 
 /// The limit per permit and round.
 const MAX_SURVEYS: usize = 8;
