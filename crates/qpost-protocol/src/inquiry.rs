@@ -79,8 +79,12 @@ pub struct HealthReport {
     pub last_committed_round: Option<Round>,
     /// The size of one server's share of the rows within retention.
     pub dropbox_bytes: u64,
-    /// The value of `dropbox_bytes` at which the network refuses submissions.
+    /// The value of `dropbox_bytes` at which retention is shortened.
     pub storage_budget_bytes: u64,
+    /// The rounds for which a new row is kept at the current rate.
+    pub retention_rounds: u64,
+    /// The percentage of the budget that the minimum retention needs. It is 100 while submissions are refused.
+    pub required_budget_percent: u64,
     /// The rows within retention that the server lacks.
     pub missing_row_count: u64,
     /// The round from which `commits` is complete, or `None` if the server has not caught up yet.

@@ -174,6 +174,8 @@ fn create_report() -> HealthReport {
         last_committed_round: Some(CURRENT_ROUND - 2),
         dropbox_bytes: 10,
         storage_budget_bytes: 100,
+        retention_rounds: 43_200,
+        required_budget_percent: 10,
         first_observed_round: Some(40),
         commits: (40..CURRENT_ROUND - 1).filter(|&round| round != 44).map(create_commit).collect(),
         ..Default::default()

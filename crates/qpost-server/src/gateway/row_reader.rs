@@ -41,7 +41,7 @@ mod tests {
 
     #[test]
     fn reads_fail_once_the_guard_is_dropped() {
-        let dropbox = Dropbox::open(&Environment::from_disk(Arc::new(MemoryDisk::new()))).unwrap();
+        let dropbox = Dropbox::open(&Environment::from_disk(Arc::new(MemoryDisk::new())), 12).unwrap();
         let (reader, guard) = open_row_reader(dropbox.open_code(Code::from_lanes(2)));
         assert!(reader.read_rows(0..0).is_some());
         drop(guard);

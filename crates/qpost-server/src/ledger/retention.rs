@@ -48,7 +48,7 @@ impl LedgerState {
     }
 
     /// Returns the rounds of rows that the storage budget holds, at the mean rate of the stored ones.
-    pub fn estimate_budget_rounds(&self) -> u64 {
+    fn estimate_budget_rounds(&self) -> u64 {
         let (first_round, first_row) = self.row_checkpoints.front().copied().unwrap_or((self.round, self.rows.end));
         let row_bytes = Code::from_lanes(self.codes.target_lanes).get_row_bytes();
         let added_bytes = u128::from(self.rows.end - first_row) * u128::from(row_bytes);
@@ -61,6 +61,12 @@ impl LedgerState {
     pub fn estimate_retention_rounds(&self) -> u64 {
         let parameters = self.get_parameters();
         self.estimate_budget_rounds().clamp(parameters.get_min_retention_rounds(), parameters.retention_rounds)
+    }
+
+    /// Returns the percentage of the budget that the minimum retention needs. It is 100 while submissions are refused.
+    pub fn estimate_required_budget_percent(&self) -> u64 {
+        let percent = 100 * self.get_parameters().get_min_retention_rounds() / self.estimate_budget_rounds().max(1);
+        if self.is_storage_full() { 100 } else { percent.min(99) }
     }
 
     pub(super) fn expire_rows(&mut self) {

@@ -62,6 +62,8 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         last_committed_round: state.committed.as_ref().map(|committed| committed.round),
         dropbox_bytes: state.get_dropbox_bytes(),
         storage_budget_bytes: parameters.storage_budget_bytes,
+        retention_rounds: state.estimate_retention_rounds(),
+        required_budget_percent: state.estimate_required_budget_percent(),
         missing_row_count: count_missing_rows(&monitoring.dropbox, state, state.codes.polled_lanes),
         first_observed_round,
         commits,

@@ -70,7 +70,7 @@ fn server_recovers_from_damage_to_each_kind_of_file() {
 
 #[test]
 fn storage_budget_refuses_submissions_until_retention_frees_rows() {
-    // A row takes 72 KB, and the genesis declares 30.
+    // A row takes 54 KB, and the genesis declares 30.
     let changes =
         ParameterChanges { storage_budget_bytes: Some(1_000_000), retention_rounds: Some(12), ..Default::default() };
     let mut fleet =

@@ -20,8 +20,8 @@ fn wait_for_code(fleet: &mut Fleet, servers: Range<usize>, code_lanes: usize, ro
     for server in servers {
         let disk = fleet.simulation.get_disk(fleet.servers[server].host);
         assert_eq!(
-            disk.list_files("dropbox/lanes-").unwrap(),
-            disk.list_files(&format!("dropbox/lanes-{code_lanes}/")).unwrap()
+            disk.list_files("dropbox/code-").unwrap(),
+            disk.list_files(&format!("dropbox/code-{code_lanes}/")).unwrap()
         );
     }
 }

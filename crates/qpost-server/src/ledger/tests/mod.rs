@@ -4,6 +4,7 @@ mod chain;
 mod closing;
 mod properties;
 mod reencoding;
+mod retention;
 mod rules;
 mod snapshots;
 mod upgrade;
@@ -64,18 +65,23 @@ fn create_admission(id: u16, operator: &str) -> ServerAdmission {
     ServerAdmission { grant: sign_value(ORGANIZER, grant), keys: sign_value(id, keys) }
 }
 
+fn create_parameters(server_count: u16) -> Parameters {
+    let defaults = Parameters::derive_defaults(server_count.into(), 8, Duration::from_millis(ROUND_MILLIS), 0);
+    Parameters { retention_rounds: 50, ..defaults }
+}
+
 fn create_genesis_state(server_count: u16) -> LedgerState {
-    let mut state = create_released_state(server_count);
-    state.apply_upgrade();
-    state
+    create_state_with_parameters(server_count, create_parameters(server_count))
 }
 
 /// Returns a genesis state with the rules of 0.1.0.
 fn create_released_state(server_count: u16) -> LedgerState {
-    let parameters = Parameters {
-        retention_rounds: 50,
-        ..Parameters::derive_defaults(server_count.into(), 8, Duration::from_millis(ROUND_MILLIS), 0)
-    };
+    let parameters =
+        Parameters { founding_column_count: 32, founding_code_lanes: 1, ..create_parameters(server_count) };
+    create_state_with_parameters(server_count, parameters)
+}
+
+fn create_state_with_parameters(server_count: u16, parameters: Parameters) -> LedgerState {
     let servers = (0..server_count).map(|id| create_admission(id, &format!("operator{id}"))).collect();
     let signers = sign_root(ChainPosition::default(), parameters.min_threshold, &create_set(0..server_count));
     let genesis =

@@ -11,7 +11,7 @@ impl LedgerState {
         )
     }
 
-    fn report_encoding(&mut self, ids: Range<u16>) {
+    pub(super) fn report_encoding(&mut self, ids: Range<u16>) {
         ids.for_each(|id| self.try_transaction(Transaction::ReportEncoding(self.create_report(id))).unwrap());
     }
 
@@ -74,14 +74,14 @@ fn forged_repeated_and_outdated_reports_are_invalid() {
 #[test]
 fn lanes_fall_with_hysteresis_and_return_with_the_servers() {
     let mut state = create_genesis_state(60);
-    state.run_rounds(8, &create_set(0..50));
-    assert_eq!((state.members.len(), state.list_lanes()), (50, (4, 2, vec![2, 4])));
-    (50..57).for_each(|id| state.try_join(id).unwrap());
-    state.run_rounds(1, &create_set(0..57));
-    assert_eq!(state.list_lanes(), (4, 4, vec![2, 4]));
-    state.report_encoding(0..57);
-    state.run_rounds(10, &create_set(0..51));
-    assert_eq!((state.members.len(), state.list_lanes()), (51, (4, 4, vec![4])));
+    state.run_rounds(8, &create_set(0..52));
+    assert_eq!((state.members.len(), state.list_lanes()), (52, (6, 3, vec![3, 6])));
+    (52..58).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(1, &create_set(0..58));
+    assert_eq!(state.list_lanes(), (6, 6, vec![3, 6]));
+    state.report_encoding(0..58);
+    state.run_rounds(10, &create_set(0..53));
+    assert_eq!((state.members.len(), state.list_lanes()), (53, (6, 6, vec![6])));
 }
 
 #[test]
@@ -90,7 +90,7 @@ fn restart_leaves_an_unusable_code_at_once_but_keeps_it_as_a_source() {
     state.run_rounds(3, &create_set(0..60));
     let mut state = state.force_restart(&state.create_restart(create_set(0..10), 2)).unwrap();
     state.run_rounds(10, &create_set(0..10));
-    assert_eq!((state.list_lanes(), state.codes.first_target_row), ((1, 1, vec![1, 4]), 3));
+    assert_eq!((state.list_lanes(), state.codes.first_target_row), ((1, 1, vec![1, 6]), 3));
     state.report_encoding(0..7);
     state.run_rounds(5, &create_set(0..10));
     assert_eq!(state.list_lanes(), (1, 1, vec![1]));
@@ -99,12 +99,12 @@ fn restart_leaves_an_unusable_code_at_once_but_keeps_it_as_a_source() {
 #[test]
 fn dropbox_that_outgrows_its_budget_with_fewer_lanes_still_accepts_submissions() {
     let (mut state, survivors) = (create_genesis_state(60), create_set(0..10));
-    // One row per retained round takes 0.9 MB with 4 lanes, and 3.6 MB with one.
+    // One row per retained round takes 0.45 MB with 6 lanes, and 2.7 MB with one.
     let parameters = Parameters { storage_budget_bytes: 1_500_000, ..state.sign_next_parameters(None).value };
     state.try_transaction(create_order(Order::SetParameters(sign_value(ORGANIZER, parameters)))).unwrap();
     let mut state = state.force_restart(&state.create_restart(survivors.clone(), 2)).unwrap();
     state.rows.end = 100;
     assert!(state.is_storage_full());
     state.run_rounds(60, &survivors);
-    assert!(state.get_dropbox_bytes() > 3_000_000 && !state.is_storage_full());
+    assert!(state.get_dropbox_bytes() > 2_500_000 && !state.is_storage_full());
 }

@@ -3,7 +3,7 @@
 use qpost_protocol::wire::{Outcome, Refusal};
 
 use super::*;
-use crate::ledger::transition::EXPIRY_GRACE_ROUNDS;
+use crate::ledger::retention::EXPIRY_GRACE_ROUNDS;
 
 const REJECTED: Result<(), InvalidBlock> = Err(InvalidBlock::Transaction(Refusal::Rejected));
 

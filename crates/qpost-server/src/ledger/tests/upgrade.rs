@@ -31,3 +31,42 @@ fn snapshots_of_both_versions_restore_the_same_hash() {
         assert_eq!(view.state.compute_digest(), state.compute_digest());
     }
 }
+
+#[test]
+fn released_blocks_select_the_lanes_and_the_quorum_of_0_1_0() {
+    for (server_count, lanes, quorum) in [(13, 1, 9), (14, 2, 10), (60, 4, 45), (140, 8, 105), (500, 32, 374)] {
+        let mut state = create_released_state(server_count);
+        state.run_rounds(1, &create_set(0..server_count));
+        assert_eq!((state.codes.target_lanes, state.get_round_quorum()), (lanes, quorum));
+    }
+}
+
+#[test]
+fn converted_cells_expire_when_they_would_have_without_the_upgrade() {
+    let (mut released, all) = (create_released_state(10), create_set(0..10));
+    released.run_rounds(70, &all);
+    let mut upgraded = released.clone();
+    upgraded.try_transaction(Transaction::Upgrade).unwrap();
+    assert_eq!(upgraded.rows, released.rows.start * 32 / 12..187);
+    for _ in 0..50 {
+        let [released_row, row] = [&mut released, &mut upgraded].map(|state| {
+            state.run_rounds(1, &all);
+            state.find_first_pollable_row(state.round)
+        });
+        assert_eq!(row, released_row * 32 / 12);
+    }
+}
+
+#[test]
+fn both_codes_of_an_interrupted_reencoding_stay_until_a_quorum_has_converted_them() {
+    let (mut state, all) = (create_released_state(30), create_set(0..30));
+    state.run_rounds(3, &all);
+    state.report_encoding(0..25);
+    state.try_transaction(Transaction::Upgrade).unwrap();
+    state.report_encoding(0..20);
+    state.run_rounds(10, &all);
+    assert_eq!(Vec::from_iter(state.extension.released_codes.iter().map(|code| code.lanes)), [1, 2]);
+    state.report_encoding(20..21);
+    state.run_rounds(5, &all);
+    assert_eq!((state.is_reencoding(), state.epoch.code_lanes), (false, 3));
+}

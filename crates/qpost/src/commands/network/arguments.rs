@@ -218,7 +218,7 @@ pub struct ChangeArgs {
     /// How long the dropbox keeps a message
     #[arg(long, value_name = "ROUNDS")]
     retention_rounds: Option<u64>,
-    /// The dropbox size per server at which the network refuses submissions
+    /// The dropbox size per server at which retention is shortened; below 7 days, submissions are refused instead
     #[arg(long, value_name = "BYTES")]
     storage_budget_bytes: Option<u64>,
     /// The number of mailboxes, which can only rise

@@ -1,0 +1,44 @@
+//! How the storage budget shortens retention.
+
+use super::*;
+use crate::ledger::retention::EXPIRY_GRACE_ROUNDS;
+
+const DAY_ROUNDS: u64 = 24;
+const ROUND_ROWS: u64 = 10;
+const ROW_BYTES: u64 = 53_856;
+
+/// Returns the states after each round of 40 days, with a budget for `budget_days`.
+fn list_states(budget_days: u64) -> Vec<LedgerState> {
+    let defaults = Parameters::derive_defaults(10, 8, Duration::from_secs(3600), 0);
+    let storage_budget_bytes = budget_days * DAY_ROUNDS * ROUND_ROWS * ROW_BYTES;
+    let mut state = create_state_with_parameters(10, Parameters { storage_budget_bytes, ..defaults });
+    let run_round = |_| {
+        state.rows.end += if state.is_storage_full() { 0 } else { ROUND_ROWS - 1 };
+        state.run_rounds(1, &create_set(0..10));
+        state.clone()
+    };
+    (0..40 * DAY_ROUNDS).map(run_round).collect()
+}
+
+#[test]
+fn rows_are_kept_for_30_days_or_as_long_as_the_budget_holds_them() {
+    for (budget_days, expected_days) in [(100, 30), (15, 15), (8, 8)] {
+        let states = list_states(budget_days);
+        assert!(states.iter().all(|state| state.get_dropbox_bytes() < state.get_parameters().storage_budget_bytes));
+        for (earlier, state) in states.iter().zip(&states[EXPIRY_GRACE_ROUNDS as usize..]) {
+            assert!(state.rows.start <= earlier.find_first_pollable_row(earlier.round));
+            assert_eq!(state.estimate_retention_rounds(), expected_days * DAY_ROUNDS);
+        }
+        let rows = states.last().unwrap().rows.clone();
+        assert!(((rows.end - rows.start) / ROUND_ROWS).abs_diff(expected_days * DAY_ROUNDS) <= 12, "{rows:?}");
+    }
+}
+
+#[test]
+fn a_budget_below_7_days_refuses_submissions_and_expires_no_younger_row() {
+    let states = list_states(4);
+    assert!(states.iter().any(LedgerState::is_storage_full));
+    for (earlier, state) in states.iter().zip(&states[7 * DAY_ROUNDS as usize..]) {
+        assert!(state.find_first_pollable_row(state.round) < earlier.rows.end);
+    }
+}
