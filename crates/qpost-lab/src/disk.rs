@@ -1,9 +1,13 @@
-//! The disk faults of a stopped server.
+//! The size of a server's files, and the disk faults of a stopped server.
 
 use std::io;
 
 use qpost_runtime::Disk;
 use qpost_server::{GENESIS_FILE, IDENTITY_FILE};
+
+pub(crate) fn count_stored_bytes(disk: &dyn Disk) -> io::Result<u64> {
+    disk.list_files("")?.iter().map(|name| disk.open_file(name)?.get_length()).sum()
+}
 
 /// Removes every file but the identity key and the genesis.
 pub(crate) fn wipe_disk(disk: &dyn Disk) -> io::Result<()> {

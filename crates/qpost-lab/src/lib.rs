@@ -12,6 +12,7 @@ pub mod record;
 pub mod report;
 pub mod simulate;
 mod text;
+pub mod view;
 pub mod workload;
 
 /// The fraction of cells that are real at typical load.

@@ -16,6 +16,7 @@ use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::record::{ExternalFault, Record};
 use qpost_lab::report::{Axis, Report, draw_cost_plot};
 use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
+use qpost_lab::view::{ViewOptions, run_view_test};
 use qpost_lab::workload::{GeneratorOptions, Scenario, Workload, generate_scenario, generate_workload};
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
@@ -114,6 +115,8 @@ enum Command {
     },
     /// Test whether a coalition of 20% of the servers can link senders to recipients
     LinkTest(LinkOptions),
+    /// Test that different mail gives such a coalition the same view
+    ViewTest(ViewOptions),
     #[command(hide = true)]
     Child { config: String },
 }
@@ -240,6 +243,11 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
         }
         Command::LinkTest(options) => {
             let report = run_link_test(&options)?;
+            if is_json { write_json(&mut io::stdout(), &report) } else { write!(io::stdout(), "{report}") }?;
+            report.require_success()
+        }
+        Command::ViewTest(options) => {
+            let report = run_view_test(&options)?;
             if is_json { write_json(&mut io::stdout(), &report) } else { write!(io::stdout(), "{report}") }?;
             report.require_success()
         }

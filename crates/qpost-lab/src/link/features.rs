@@ -1,15 +1,19 @@
 //! The evidence in a view that one client writes to another.
 
+use qpost_protocol::parameters::COLUMN_COUNT;
+use qpost_protocol::poll::FetchHeader;
+
+use super::published::ArrivalEvidence;
 use super::scenario::{Grid, REPLY_PROBABILITY, Trial, find_reply_round, iter_online_rounds};
 use super::view::{Prior, View};
 
 /// Indices into the recipient's online rounds, from the round of a message on. It reads its mailbox in
-/// the first, polls in the second, and would send the receipt in the third if it did not wait for a cover round.
+/// the first, polls in the second, and would send the receipt in the third if it did not wait for its secret time.
 const POLL_INDEX: usize = 1;
 const RECEIPT_INDEX: usize = 2;
 const REACTION_ROUNDS: usize = 4;
 
-/// Scores of a link. In the first five fields a larger score supports the link.
+/// Scores of a link. In each single number, a larger score supports the link.
 #[derive(Default)]
 pub(super) struct Features {
     /// Rows of the sender's cells that are consistent with the recipient's address.
@@ -18,19 +22,25 @@ pub(super) struct Features {
     pub intersection: f64,
     /// Polls of the recipient on the column that the sender's cell has if the shuffle keeps the order.
     pub columns: f64,
+    /// Plain encodings of the pair in the published bodies.
+    pub bodies: f64,
+    /// Arrivals at the recipient that markers date, after the sender was likely to send.
+    pub markers: f64,
+    /// The same for arrivals that remain when the colluders' cells are excluded.
+    pub exclusion: f64,
     /// Surplus rows in the rounds in which the recipient would have sent a receipt.
     pub row_count: f64,
     /// Surplus rows in the rounds in which the recipient would have replied.
     pub reply_row_count: f64,
     /// Correlations of the two clients' frames.
     pub timing: Vec<f64>,
-    /// Correlations with the patterns of polled columns, and with each volume at each lag.
+    /// Correlations with the windows and columns of fetches, and with each volume at each lag.
     pub others: Vec<f64>,
 }
 
 impl Features {
     pub fn list_values(&self) -> Vec<f64> {
-        let scores = [self.reconstruction, self.intersection, self.columns, self.row_count, self.reply_row_count];
+        let scores = [self.reconstruction, self.intersection, self.columns, self.bodies, self.markers, self.exclusion, self.row_count, self.reply_row_count];
         [&scores, &self.timing[..], &self.others].concat()
     }
 
@@ -38,6 +48,9 @@ impl Features {
         self.reconstruction += factor * other.reconstruction;
         self.intersection += factor * other.intersection;
         self.columns += factor * other.columns;
+        self.bodies += factor * other.bodies;
+        self.markers += factor * other.markers;
+        self.exclusion += factor * other.exclusion;
         self.row_count += factor * other.row_count;
         self.reply_row_count += factor * other.reply_row_count;
         for (sums, values) in [(&mut self.timing, &other.timing), (&mut self.others, &other.others)] {
@@ -108,8 +121,9 @@ pub(super) struct FeatureExtractor<'a> {
     view: &'a View,
     frame_signals: Vec<Grid<f64>>,
     poll_counts: Grid<f64>,
-    /// The columns that repeat the previous fetch, and the sum of the columns.
-    poll_patterns: [Grid<f64>; 2],
+    /// The fields of the fetch's header, and their changes since the previous fetch.
+    poll_patterns: [Grid<f64>; 5],
+    arrivals: ArrivalEvidence,
     /// The column of the client's cell if real cells are published in the order of their senders.
     ordered_columns: Grid<usize>,
     /// Each volume by round, without the part that the expected number of real cells explains.
@@ -121,20 +135,18 @@ pub(super) struct FeatureExtractor<'a> {
 impl<'a> FeatureExtractor<'a> {
     pub fn new(view: &'a View, trials: &[Trial]) -> Self {
         let (presence, probabilities) = (&view.prior.presence, &view.prior.send_probabilities);
-        let center_polls = |measure: &dyn Fn(usize, usize, &[usize]) -> usize| {
+        let center_headers = |measure: fn(FetchHeader, FetchHeader) -> u64| {
             center_grid(view, |round, client| {
-                presence[round][client].then(|| measure(round, client, &view.polled_columns[round][client]) as f64)
+                let previous = (0..round).rev().find_map(|round| view.fetches[round][client])?;
+                Some(measure(view.fetches[round][client]?, previous) as f64)
             })
         };
-        let count_repeats = |round: usize, client: usize, columns: &[usize]| {
-            let previous = (0..round).rfind(|&round| presence[round][client]);
-            let previous = previous.map_or(&[][..], |round| &view.polled_columns[round][client]);
-            columns.iter().filter(|column| previous.contains(column)).count()
-        };
+        let center_evidence = |grid: Grid<f64>| center_grid(view, |round, client| Some(grid[round][client]));
+        let ArrivalEvidence { markers, exclusion } = ArrivalEvidence::from_view(view);
         let list_columns = |probabilities: &Vec<f64>| {
             let ranks =
                 probabilities.iter().scan(0.0, |sum, probability| Some(std::mem::replace(sum, *sum + probability)));
-            Vec::from_iter(ranks.map(|rank: f64| rank.round() as usize % view.column_count))
+            Vec::from_iter(ranks.map(|rank: f64| rank.round() as usize % COLUMN_COUNT))
         };
         let expected_counts = estimate_real_cells(view, trials, 1.0, find_receipt_round);
         let list_residuals = |expected_counts: &[f64], index: usize| {
@@ -146,8 +158,14 @@ impl<'a> FeatureExtractor<'a> {
             frame_signals: (0..view.signals[0][0].len())
                 .map(|index| center_grid(view, |round, client| view.signals[round][client][index]))
                 .collect(),
-            poll_counts: center_polls(&|_, _, columns| columns.len()),
-            poll_patterns: [center_polls(&count_repeats), center_polls(&|_, _, columns| columns.iter().sum())],
+            poll_counts: center_grid(view, |round, client| presence[round][client].then(|| view.fetches[round][client].is_some().into())),
+            poll_patterns: [
+center_headers(|header, _| header.is_upper_half.into()),
+center_headers(|header, previous| (header.is_upper_half == previous.is_upper_half).into()),
+center_headers(|header, _| header.is_narrow.into()),
+center_headers(|header, _| header.window.end.abs_diff(header.window.start)),
+center_headers(|header, previous| header.window.start.abs_diff(previous.window.start)),
+], arrivals: ArrivalEvidence { markers, exclusion: center_evidence(exclusion) },
             ordered_columns: probabilities.iter().map(list_columns).collect(),
             volume_residuals: (0..view.volumes[0].len()).map(|index| list_residuals(&expected_counts, index)).collect(),
             reply_residuals: list_residuals(&estimate_real_cells(view, trials, REPLY_PROBABILITY, find_reply_round), 0),
@@ -179,9 +197,12 @@ impl<'a> FeatureExtractor<'a> {
         let has_arrival = view.arrivals[round][recipient].contains(&view.batches[sender]);
         features.intersection = probability * (get_reactions(&self.poll_counts)[POLL_INDEX] + f64::from(has_arrival));
         if let Some(poll_round) = reaction_rounds[POLL_INDEX] {
-            let is_polled = view.polled_columns[poll_round][recipient].contains(&self.ordered_columns[round][sender]);
-            features.columns = probability * f64::from(is_polled);
+            let columns = view.fetches[poll_round][recipient].map_or(0..0, |header| header.get_columns());
+            features.columns = probability * f64::from(columns.contains(&self.ordered_columns[round][sender]));
         }
+        features.bodies = view.published.count_pair_encodings(round, sender, recipient) as f64;
+        features.markers = probability * self.arrivals.markers[round][recipient];
+        features.exclusion = probability * self.arrivals.exclusion[round][recipient];
         for grid in &self.frame_signals {
             for weight in [probability, grid[round][sender]] {
                 features.timing.extend(get_reactions(grid).map(|reaction| weight * reaction));

@@ -3,10 +3,10 @@
 mod attacks;
 mod coalition;
 mod committee_shuffle;
-mod controls;
 mod features;
 mod logs;
 mod mailboxes;
+mod published;
 mod reconstruction;
 mod recorder;
 mod report;
@@ -24,6 +24,9 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use qpost_client::lab::Weakness as ClientWeakness;
+use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
+use rayon::prelude::*;
 use qpost_protocol::codec::{decode_record, encode_record};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -32,7 +35,6 @@ use self::coalition::Coalition;
 pub use self::coalition::Strategy;
 use self::committee_shuffle::CommitteeNetwork;
 pub use self::committee_shuffle::ShuffleCosts;
-use self::controls::{remove_dummy_polls, remove_shuffle};
 use self::logs::LogSummary;
 use self::reconstruction::CellSharing;
 use self::report::evaluate_view;
@@ -43,9 +45,14 @@ use self::statistics::SIGNIFICANCE_LEVEL;
 use self::transcript::Transcript;
 use self::view::{Prior, View};
 use crate::json_lines::{read_file, write_file};
+use crate::node::instrumentation::Weakness;
 use crate::workload::Header;
 
-const TRANSCRIPT_VERSION: u8 = 1;
+const TRANSCRIPT_VERSION: u8 = 2;
+const WEAKNESSES: [Weakness; 2] = [Weakness::PairTag, Weakness::Client(ClientWeakness::WindowsByMail)];
+/// The size of a run of weakened code, on the fewest servers.
+const CONTROL_CLIENTS: usize = 120;
+const CONTROL_ROUNDS: usize = 16;
 /// The clients of one trial.
 const MIN_CLIENTS: usize = 4;
 
@@ -100,7 +107,7 @@ fn record_run(options: &LinkOptions) -> Result<(Scenario, Transcript)> {
     ensure!(clients >= MIN_CLIENTS, "--clients is {clients}, expected at least {MIN_CLIENTS}");
     let scenario = Scenario::generate_traffic(clients, WARMUP_ROUNDS..WARMUP_ROUNDS + rounds as usize, &mut rng);
     let thread_count = options.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
-    let run = simulate_scenario(&scenario, servers, seed, thread_count)?;
+    let run = simulate_scenario(&scenario, servers, seed, thread_count, None)?;
     ensure!(run.read_count > 0, "the test is inconclusive, since no message was read; add clients or rounds");
     let run = (scenario, run.transcript);
     if let Some(path) = &options.save_transcript {
@@ -120,6 +127,17 @@ fn build_prior(scenario: &Scenario, knows_send_times: bool) -> Prior {
     Prior { presence: scenario.presence.clone(), send_probabilities }
 }
 
+/// Simulates code with `weakness`, and attacks that run with a coalition that knows the send times.
+fn attack_weakened_run(weakness: Weakness, options: &LinkOptions) -> Result<ControlResult> {
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let scenario = Scenario::generate_traffic(CONTROL_CLIENTS, WARMUP_ROUNDS..WARMUP_ROUNDS + CONTROL_ROUNDS, &mut rng);
+    let transcript = simulate_scenario(&scenario, MIN_SERVERS, options.seed, 1, Some(weakness))?.transcript;
+    let coalition = Coalition::choose_servers(&transcript, options.coalition, get_threshold(MIN_SERVERS), &mut rng);
+    let view = View::from_transcript(&transcript, &coalition.servers, &build_prior(&scenario, true));
+    let attacks = evaluate_view(&view, &scenario, &coalition.victims);
+    Ok(ControlResult::from_attacks(weakness.get_name(), attacks, view.decoded_mailbox_count))
+}
+
 fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptions) -> Result<LinkReport> {
     ensure!(!scenario.trials.is_empty(), "the run has no two conversations among four distinct clients");
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
@@ -130,7 +148,6 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
     let prior = build_prior(scenario, knows_send_times);
     let sharing = CellSharing::from_holder_count(transcript.servers.len(), &transcript.parameters);
     let coalition = Coalition::choose_servers(transcript, options.coalition, sharing.threshold, &mut rng);
-    let create_view = || View::from_transcript(transcript, &coalition.servers, &prior);
     let evaluate = |view: &View| evaluate_view(view, scenario, &coalition.victims);
     let run_control = |name, view: View| ControlResult::from_attacks(name, evaluate(&view), view.decoded_mailbox_count);
 
@@ -139,25 +156,22 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
     let large_coalition = Coalition::choose_servers(transcript, options.coalition, large_size, &mut rng);
     let mut controls =
         vec![run_control("large_coalition", View::from_transcript(transcript, &large_coalition.servers, &prior))];
-    let mut shuffle_costs = None;
+    let (mut committee_shuffle, mut shuffle_costs) = (None, None);
     if is_simulated {
-        let cells = scenario.schedule_cells();
-        let network = CommitteeNetwork::new(transcript, &cells, &mut rng);
+        let network = CommitteeNetwork::new(transcript, &scenario.schedule_cells(), &mut rng);
         let servers = network.choose_coalition(options.coalition, &coalition.servers);
-        controls.extend([
-            run_control("no_shuffle", remove_shuffle(create_view(), &cells)),
-            run_control("no_dummy_polls", remove_dummy_polls(create_view(), &cells)),
-            run_control("committee_shuffle", network.build_view(&prior, &servers, &mut rng)),
-        ]);
+        committee_shuffle = Some(run_control("committee_shuffle", network.build_view(&prior, &servers, &mut rng)));
         // Every client is online in the last round of the warm-up.
         shuffle_costs = Some(network.measure_costs(transcript, &prior, WARMUP_ROUNDS - 1, &mut rng)?);
+        controls.extend(WEAKNESSES.into_par_iter().map(|weakness| attack_weakened_run(weakness, options)).collect::<Result<Vec<_>>>()?);
     }
-    let view = create_view();
+    let view = View::from_transcript(transcript, &coalition.servers, &prior);
     let mut logs = LogSummary::default();
     transcript.servers.iter().for_each(|server| logs.add_log(&server.log));
     Ok(LinkReport {
         servers: transcript.servers.len(),
-        clients: scenario.client_count,
+        clients: scenario.client_count - scenario.colluder_recipients.len(),
+ colluding_clients: scenario.colluder_recipients.len(),
         message_count: scenario.messages.len(),
         coalition: options.coalition,
         victim_count: coalition.victims.len(),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_field::Fp;
+use qpost_protocol::code::Code;
 use qpost_protocol::codec::encode;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::poll::FetchShare;
@@ -13,14 +14,18 @@ use qpost_runtime::Environment;
 use qpost_server::{Observer, ServerStatus};
 
 use super::reconstruction::CellSharing;
-use super::transcript::{Frame, FrameKind, PolledColumns, RoundRecord, ServerRecord};
+use super::transcript::{Frame, FrameKind, PublicRecord, RoundRecord, ServerRecord};
+use crate::disk::count_stored_bytes;
+use crate::node::published::RowDecoder;
 
 pub(super) struct Recorder {
+    pub server: usize,
     pub environment: Environment,
     pub parameters: Parameters,
     pub sharing: CellSharing,
     pub record: Mutex<ServerRecord>,
-    pub polled_columns: Arc<Mutex<PolledColumns>>,
+    pub public: Arc<Mutex<PublicRecord>>,
+    pub row_decoder: Arc<Mutex<RowDecoder>>,
     /// The received and the stored bytes at the previous status.
     pub previous_totals: Mutex<(u64, i64)>,
 }
@@ -40,16 +45,11 @@ impl Recorder {
         let frame = Frame { client: client.0 as usize, kind, byte_count: byte_count as u32, offset_millis };
         self.update_round(round, |record| record.frames.push(frame));
     }
-
-    fn count_stored_bytes(&self) -> std::io::Result<u64> {
-        let disk = &self.environment.disk;
-        disk.list_files("")?.iter().map(|name| disk.open_file(name)?.get_length()).sum()
-    }
 }
 
 impl Observer for Recorder {
     fn observe_status(&self, status: &ServerStatus) {
-        let stored_bytes = self.count_stored_bytes().expect("a simulated disk without faults is readable");
+        let stored_bytes = count_stored_bytes(&*self.environment.disk).expect("a simulated disk without faults is readable");
         let totals = (status.socket_bytes.received, stored_bytes as i64);
         let previous = std::mem::replace(&mut *self.previous_totals.lock(), totals);
         self.update_round(status.round.saturating_sub(1), |record| {
@@ -89,8 +89,12 @@ impl Observer for Recorder {
     }
 
     fn observe_fetch_share(&self, id: SubmissionId, share: &FetchShare) {
-        let list_columns = || share.targets.iter().map(|target| target.column).collect();
-        self.polled_columns.lock().entry((id.round as usize, id.client.0 as usize)).or_insert_with(list_columns);
+        self.public.lock().fetches.insert((id.round as usize, id.client.0 as usize), share.header);
+    }
+
+    fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
+        let cells = self.row_decoder.lock().add_shares(self.server, code, first_row, shares);
+        cells.inspect(|cells| self.public.lock().add_cells(first_row, cells));
     }
 
     fn intercept_payload(&self, _to: ServerId, step: &str, payload: &mut Vec<u8>) {

@@ -111,8 +111,10 @@ impl ControlResult {
 pub struct LinkReport {
     /// The number of servers.
     pub servers: usize,
-    /// The number of clients.
+    /// The number of honest clients.
     pub clients: usize,
+    /// The further clients that the coalition runs.
+    pub colluding_clients: usize,
     /// The messages that clients queued.
     pub message_count: usize,
     /// How the coalition was chosen.
@@ -133,7 +135,9 @@ pub struct LinkReport {
     pub decoded_mailbox_count: usize,
     /// The lines of any server's log that name a client.
     pub client_log_lines: Vec<String>,
-    /// The comparison with committees that shuffle their own batches, for a simulated run.
+    /// For a simulated run: the attacks on a model of committees that shuffle their own batches.
+    pub committee_shuffle: Option<ControlResult>,
+    /// The bytes of both designs.
     pub shuffle_costs: Option<ShuffleCosts>,
 }
 
@@ -172,7 +176,7 @@ impl fmt::Display for LinkReport {
             writeln!(formatter, " {trial_count:7} {guess_count:8} {advantage:>11}")?;
         }
         writeln!(formatter, "\n{:30} accuracy  chance   p_value  best attack", "controls")?;
-        for ControlResult { name, best_attack, accuracy, chance, p_value, .. } in &self.controls {
+        for ControlResult { name, best_attack, accuracy, chance, p_value, .. } in self.controls.iter().chain(&self.committee_shuffle) {
             writeln!(formatter, "{name:30} {accuracy:8.3} {chance:7.3} {p_value:9.1e}  {best_attack}")?;
         }
         writeln!(

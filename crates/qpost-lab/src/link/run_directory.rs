@@ -54,7 +54,7 @@ fn build_scenario(history: &History, first_round: usize, rng: &mut ChaCha8Rng) -
     messages.sort();
     let (trials, is_crossed) = draw_trials(&messages, round_count, rng);
     let send_times = vec![vec![false; client_count]; round_count];
-    let mut scenario = Scenario { client_count, presence, trials, is_crossed, messages, send_times };
+    let mut scenario = Scenario { client_count, colluder_recipients: Default::default(), presence, trials, is_crossed, messages, send_times };
     let mut senders = BTreeSet::new();
     let mut links = BTreeSet::new();
     for Message { round, from, to } in scenario.schedule_cells() {
@@ -85,7 +85,8 @@ pub(super) fn read_run(directory: &Path, history_path: &Path, rng: &mut ChaCha8R
     let transcript = Transcript {
         parameters: Parameters::derive_defaults(server_count, client_count, ROUND_DURATION, 0),
         servers: (0..server_count).map(read_server).collect::<Result<_>>()?,
-        polled_columns: Default::default(),
+        public: read_published_cells(directory, server_count)?,
+ colluder_tags: Default::default(),
     };
     Ok((build_scenario(&history, record.timeline.first_round as usize, rng)?, transcript))
 }

@@ -3,6 +3,7 @@
 //! Presence, senders, candidate recipients and send times are all drawn before the coins that decide
 //! who writes to whom. A guess from presence and popularity is therefore right in half of the trials.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rand::RngExt;
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// One client in this many is an editor.
 const CLIENTS_PER_EDITOR: usize = 20;
+/// The coalition has one further client for this many honest ones.
+const CLIENTS_PER_COLLUDER: usize = 10;
 /// The probability that a conversation is with an editor.
 const EDITOR_PROBABILITY: f64 = 0.3;
 /// The mean lengths, in rounds, of a session and of an absence.
@@ -49,7 +52,10 @@ pub(super) struct Message {
 /// The ground truth of a run. Rounds count from the genesis.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Scenario {
+    /// Includes the colluding clients, which come last and are always online.
     pub client_count: usize,
+    /// The client to which each colluder writes in every round: half send markers to a victim, and half write to each other.
+    pub colluder_recipients: BTreeMap<usize, usize>,
     pub presence: Grid<bool>,
     pub trials: Vec<Trial>,
     /// For each trial, whether the first sender writes to the second recipient.
@@ -124,10 +130,10 @@ fn draw_trials(client_count: usize, rounds: Range<usize>, rng: &mut ChaCha8Rng) 
 }
 
 impl Scenario {
-    /// Draws traffic in `rounds` for at least 4 clients, and their presence in one more round. Everyone is
+    /// Draws traffic in `rounds` for at least 4 honest clients, and their presence in one more round. Everyone is
     /// online before `rounds`.
     pub fn generate_traffic(client_count: usize, rounds: Range<usize>, rng: &mut ChaCha8Rng) -> Self {
-        let presence = draw_presence(client_count, rounds.start, rounds.end + 1, rng);
+        let mut presence = draw_presence(client_count, rounds.start, rounds.end + 1, rng);
         let trials = draw_trials(client_count, rounds.clone(), rng);
         let mut send_times = vec![vec![false; client_count]; presence.len()];
         for round in rounds.clone() {
@@ -149,8 +155,14 @@ impl Scenario {
                 }
             }
         }
+        let colluders = client_count..client_count + client_count / CLIENTS_PER_COLLUDER;
+        let select_recipient = |(index, from): (usize, usize)| (from, if index.is_multiple_of(2) { index + 1 } else { from - 1 });
+        let colluder_recipients = BTreeMap::from_iter(colluders.clone().enumerate().map(select_recipient));
+        messages.extend(rounds.flat_map(|round| colluder_recipients.iter().map(move |(&from, &to)| Message { round, from, to })));
+        presence.iter_mut().for_each(|clients| clients.resize(colluders.end, true));
+        send_times.iter_mut().for_each(|clients| clients.resize(colluders.end, false));
         messages.sort();
-        Self { client_count, presence, trials, is_crossed, messages, send_times }
+        Self { client_count: colluders.end, colluder_recipients, presence, trials, is_crossed, messages, send_times }
     }
 
     /// Returns the messages with the rounds of their submission: one for each round that the sender is online.

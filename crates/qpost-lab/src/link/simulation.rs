@@ -1,7 +1,6 @@
 //! Runs a scenario on the real server and client code, and records every server.
 
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -12,16 +11,18 @@ use qpost_admin::{ProvisionOptions, ServerHost, StartTime, format_client_name, p
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_server::{ServerOptions, run_server};
 use qpost_simulation::{Options, Simulation};
-use tracing::{Dispatch, Level};
 
 use super::mailboxes::StoredMailboxes;
 use super::reconstruction::CellSharing;
 use super::recorder::Recorder;
 use super::scenario::Scenario;
-use super::transcript::{PolledColumns, Transcript};
+use super::transcript::{PublicRecord, Transcript};
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
+use crate::node::instrumentation::{Instrumentation, Weakness};
+use crate::node::published::RowDecoder;
 use crate::record::Observation;
+use crate::simulate::create_server_log_dispatch;
 
 /// The rounds in which clients download the epoch and the directory.
 pub(super) const WARMUP_ROUNDS: usize = 2;
@@ -39,48 +40,27 @@ pub(super) struct SimulatedRun {
     pub read_count: usize,
 }
 
-#[derive(Clone, Default)]
-struct LogBuffer(Arc<Mutex<Vec<u8>>>);
-
-impl io::Write for LogBuffer {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.lock().write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-/// Splits a log line into its server's index and its text without the host's span.
-fn parse_server_line(line: &str) -> Option<(usize, &str)> {
-    let (server, text) = line.split_once("host{name=\"server")?.1.split_once("\"}")?;
-    Some((server.parse().ok()?, text))
-}
-
 /// Simulates `scenario` on `thread_count` threads. With one thread, `seed` repeats the run exactly.
 pub(super) fn simulate_scenario(
     scenario: &Scenario,
     server_count: usize,
     seed: u64,
     thread_count: usize,
+    weakness: Option<Weakness>,
 ) -> Result<SimulatedRun> {
-    let buffer = LogBuffer::default();
-    let writer = buffer.clone();
-    let subscriber = tracing_subscriber::fmt().with_max_level(Level::DEBUG).with_ansi(false).without_time();
-    let dispatch = Dispatch::new(subscriber.with_writer(move || writer.clone()).finish());
+    let logs = Arc::new(Mutex::new(vec![String::new(); server_count]));
+    let written_logs = logs.clone();
+    let dispatch = create_server_log_dispatch(move |server, text| written_logs.lock()[server].extend([text, "\n"]));
     let mut run =
         rayon::ThreadPoolBuilder::new().num_threads(thread_count).stack_size(THREAD_STACK_BYTES).build_scoped(
             |thread| tracing::dispatcher::with_default(&dispatch, || thread.run()),
-            |pool| pool.install(|| run_network(scenario, server_count, seed, thread_count)),
+            |pool| pool.install(|| run_network(scenario, server_count, seed, thread_count, weakness)),
         )??;
-    for (server, text) in String::from_utf8_lossy(&buffer.0.lock()).lines().filter_map(parse_server_line) {
-        run.transcript.servers[server].log.extend([text, "\n"]);
-    }
+    run.transcript.servers.iter_mut().zip(logs.lock().drain(..)).for_each(|(server, log)| server.log = log);
     Ok(run)
 }
 
-fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count: usize) -> Result<SimulatedRun> {
+fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count: usize, weakness: Option<Weakness>) -> Result<SimulatedRun> {
     let options = Options {
         min_latency: MIN_LATENCY,
         max_latency: MAX_LATENCY,
@@ -109,15 +89,16 @@ fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count
     simulation.crash_host(organizer);
     let parameters = network.genesis.value.parameters.value.clone();
 
-    let polled_columns = Arc::<Mutex<PolledColumns>>::default();
+    let (public, row_decoder): (Arc<Mutex<PublicRecord>>, Arc<Mutex<RowDecoder>>) = Default::default();
     let mut recorders = Vec::new();
     for (host, ServerHost { environment, .. }) in server_hosts.into_iter().zip(servers) {
         let recorder = Arc::new(Recorder {
+ server: recorders.len(),
             environment,
             parameters: parameters.clone(),
             sharing: CellSharing::from_holder_count(server_count, &parameters),
             record: Mutex::default(),
-            polled_columns: polled_columns.clone(),
+            public: public.clone(), row_decoder: row_decoder.clone(),
             previous_totals: Mutex::default(),
         });
         recorders.push(recorder.clone());
@@ -139,7 +120,8 @@ fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count
         Observation::Failure { cause } => *sink_failure.lock() = Some(cause),
         _ => {}
     });
-    let nodes = Vec::from_iter((0..scenario.client_count).map(|client| ClientNode::new(client, seed, sink.clone())));
+    let instrumentation = Arc::new(Instrumentation { weakness, ..Instrumentation::default() });
+    let nodes = Vec::from_iter((0..scenario.client_count).map(|client| ClientNode::new(client, seed, sink.clone(), instrumentation.clone())));
     for (host, node) in client_hosts.into_iter().zip(nodes.clone()) {
         simulation.start_program(host, move |environment| {
             let run = node.clone().run_client(environment);
@@ -167,7 +149,9 @@ fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count
         Ok(record)
     };
     let servers = recorders.iter().map(take_record).collect::<Result<_>>()?;
-    let transcript = Transcript { parameters, servers, polled_columns: std::mem::take(&mut polled_columns.lock()) };
+    let tags = std::mem::take(&mut *instrumentation.tags.lock()).into_iter().map(|(id, tag)| (tag, id.client.0 as usize));
+    let colluder_tags = tags.filter_map(|(tag, client)| Some((tag, *scenario.colluder_recipients.get(&client)?))).collect();
+    let transcript = Transcript { parameters, servers, public: std::mem::take(&mut public.lock()), colluder_tags };
     Ok(SimulatedRun { transcript, read_count: read_count.load(Ordering::Relaxed) })
 }
 

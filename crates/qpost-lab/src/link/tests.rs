@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use qpost_protocol::parameters::{CellLayout, FETCH_CELLS};
+use qpost_protocol::parameters::CellLayout;
+use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::position::Position;
+use qpost_protocol::window::Window;
 use rand::RngExt;
 
-use super::scenario::Message;
+use super::scenario::{Grid, Message};
 use super::transcript::FrameKind;
 use super::*;
 
@@ -14,14 +17,10 @@ fn generate_scenario(client_count: usize, round_count: usize, seed: u64) -> Scen
     Scenario::generate_traffic(client_count, rounds, &mut ChaCha8Rng::seed_from_u64(seed))
 }
 
-/// Returns a view in which every online client polls the same columns.
+/// Returns the view of a coalition that knows only presence and send times.
 fn create_blind_view(scenario: &Scenario) -> View {
     let sharing = CellSharing { layout: CellLayout::from_capacity(scenario.client_count), threshold: 2, lanes: 3 };
-    let mut view = View::from_prior(&build_prior(scenario, true), sharing, 16);
-    for (columns, _) in view.polled_columns.iter_mut().flatten().zip(scenario.presence.concat()).filter(|pair| pair.1) {
-        *columns = (0..FETCH_CELLS).collect();
-    }
-    view
+    View::from_prior(&build_prior(scenario, true), sharing)
 }
 
 fn find_attack(view: &View, scenario: &Scenario, name: &str) -> AttackResult {
@@ -43,43 +42,22 @@ fn presence_popularity_and_send_times_give_no_advantage() {
 fn timing_attack_finds_a_size_that_depends_on_waiting_mail() {
     let scenario = generate_scenario(300, 24, 1);
     let mut view = create_blind_view(&scenario);
-    let leaky = remove_dummy_polls(create_blind_view(&scenario), &scenario.schedule_cells());
-    for (signals, columns) in view.signals.iter_mut().flatten().zip(leaky.polled_columns.concat()) {
-        signals[3 * FrameKind::Fetch as usize + 1] = Some(12_000.0 + columns.len() as f64);
+    view.signals.iter_mut().flatten().for_each(|signals| signals[3 * FrameKind::Fetch as usize + 1] = Some(12_000.0));
+    for Message { round, to, .. } in scenario.schedule_cells() {
+        if let Some(poll_round) = scenario::iter_online_rounds(&scenario.presence, to, round).nth(1) {
+            view.signals[poll_round][to][3 * FrameKind::Fetch as usize + 1] = Some(12_001.0);
+        }
     }
     let result = find_attack(&view, &scenario, "timing_and_size");
     assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
 }
 
-/// How the clients of a model send stand-alone receipts.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum ReceiptPolicy {
-    /// Each message has one receipt at a fixed delay, and there are no cover cells.
-    FixedDelay,
-    /// Receipts replace cover cells, so the model needs only the cover cells.
-    ReplaceCover,
-}
-
-/// Returns a view of only the row counts.
-fn create_row_count_view(scenario: &Scenario, column_count: usize, policy: ReceiptPolicy) -> View {
-    let mut cell_counts = vec![0; scenario.presence.len()];
-    let mut is_idle = scenario.presence.clone();
-    for Message { round, from, to } in scenario.schedule_cells() {
-        is_idle[round][from] = false;
-        let receipt_round = features::find_receipt_round(&scenario.presence, to, round);
-        let receipt_round = receipt_round.filter(|_| policy == ReceiptPolicy::FixedDelay);
-        receipt_round.into_iter().chain([round]).for_each(|round| cell_counts[round] += 1);
-    }
-    if policy == ReceiptPolicy::ReplaceCover {
-        let probability = (column_count as f64 / (2.0 * scenario.client_count as f64)).min(1.0);
-        let mut rng = ChaCha8Rng::seed_from_u64(0);
-        for (cell_count, clients) in cell_counts.iter_mut().zip(is_idle) {
-            *cell_count += clients.into_iter().filter(|&is_idle| is_idle && rng.random_bool(probability)).count();
-        }
-    }
+/// Returns a view of only the row counts, in a model that publishes just the messages and their responses.
+fn create_row_count_view(scenario: &Scenario, find_response_round: fn(&Grid<bool>, usize, usize) -> Option<usize>) -> View {
     let mut view = create_blind_view(scenario);
-    for (volumes, cell_count) in view.volumes.iter_mut().zip(cell_counts) {
-        volumes[0] = Some((cell_count / column_count + 1) as f64);
+    for Message { round, to, .. } in scenario.schedule_cells() {
+        let rounds = find_response_round(&scenario.presence, to, round).into_iter().chain([round]);
+        rounds.for_each(|round| *view.volumes[round][0].get_or_insert(0.0) += 1.0);
     }
     view
 }
@@ -100,61 +78,36 @@ fn remove_replies(mut scenario: Scenario) -> Scenario {
 }
 
 #[test]
-fn row_count_attack_finds_receipts_at_a_fixed_delay_but_not_receipts_that_replace_cover() {
+fn row_count_attacks_find_receipts_and_replies_in_a_count_of_real_cells() {
     let scenario = remove_replies(generate_scenario(40, 1000, 1));
-    let run_attack = |policy| find_attack(&create_row_count_view(&scenario, 1, policy), &scenario, "row_count");
-    let result = run_attack(ReceiptPolicy::FixedDelay);
-    assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
-    let result = run_attack(ReceiptPolicy::ReplaceCover);
-    assert!(result.p_value > 0.05, "{result:?}");
-}
-
-#[test]
-fn reply_row_count_attack_finds_a_reply_to_every_message_in_an_unpadded_count() {
-    let scenario = remove_replies(generate_scenario(300, 1200, 1));
-    let mut view = create_row_count_view(&scenario, 1, ReceiptPolicy::ReplaceCover);
-    for message in &scenario.messages {
-        if let Some(round) = scenario::find_reply_round(&scenario.presence, message.to, message.round) {
-            view.volumes[round][0] = view.volumes[round][0].map(|row_count| row_count + 1.0);
-        }
-    }
-    let result = find_attack(&view, &scenario, "reply_row_count/steady");
-    assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
-}
-
-#[test]
-#[ignore = "prints the measurements of docs/linking-test.md"]
-fn measure_row_count_leak() {
-    let models = [
-        (ReceiptPolicy::FixedDelay, false, "row_count"),
-        (ReceiptPolicy::ReplaceCover, false, "row_count"),
-        (ReceiptPolicy::ReplaceCover, true, "reply_row_count"),
-    ];
-    for (client_count, round_count) in [(100, 1440), (400, 1440), (100, 10_080), (400, 10_080)] {
-        for (policy, has_replies, attack) in models {
-            let scenario = generate_scenario(client_count, round_count, 1);
-            let scenario = if has_replies { scenario } else { remove_replies(scenario) };
-            let mut view = create_row_count_view(&scenario, 16, policy);
-            for knows_send_times in [false, true] {
-                view.prior = build_prior(&scenario, knows_send_times);
-                let AttackResult { accuracy, p_value, .. } = find_attack(&view, &scenario, &format!("{attack}/steady"));
-                println!(
-                    "{client_count} clients, {round_count} rounds, {policy:?}, {attack}, \
-                     knows_send_times {knows_send_times}: {accuracy:.2}, p {p_value:.1e}"
-                );
-            }
-        }
+    for result in [
+        find_attack(&create_row_count_view(&scenario, features::find_receipt_round), &scenario, "row_count"),
+        find_attack(&create_row_count_view(&scenario, scenario::find_reply_round), &scenario, "reply_row_count"),
+    ] {
+        assert!(result.accuracy > result.chance && result.p_value < SIGNIFICANCE_LEVEL, "{result:?}");
     }
 }
 
-/// The messages and their receipts fit into the one row that a round publishes anyway.
+/// Round r has the rows 10r to 10r + 9, and the victim's fetches lead to a marker of round 3 and then to another cell.
+#[test]
+fn marker_dates_the_next_fetch_and_own_cells_weaken_its_evidence() {
+    let mut view = create_blind_view(&generate_scenario(4, 8, 1));
+    view.published.rounds_by_end_row.extend((0..8).map(|round| (10 * round as u64 + 10, round)));
+    view.published.own_cells.extend([(31, 2, 1), (45, 0, 3), (45, 1, 3), (45, 2, 3)].map(|(row, column, to)| (Position { row, column }, to)));
+    for (round, start) in [(6, 31), (7, 45)] {
+        view.fetches[round][1] = Some(FetchHeader { window: Window { start, end: 60 }, is_upper_half: false, is_narrow: false });
+    }
+    let published::ArrivalEvidence { markers, exclusion } = published::ArrivalEvidence::from_view(&view);
+    assert_eq!([2, 3, 4, 5].map(|round| (markers[round][1], exclusion[round][1])), [(0.0, 0.0), (0.5, 0.0), (0.5, 0.5), (0.0, 0.0)]);
+}
+
 #[test]
 fn logs_statuses_and_frames_do_not_depend_on_recipients_or_on_which_cells_are_real() {
     let mut scenario = generate_scenario(6, 4, 1);
     scenario.presence.iter_mut().for_each(|clients| clients.fill(true));
     let mut record_servers = |links: &[(usize, usize)]| {
         scenario.messages = links.iter().map(|&(from, to)| Message { round: WARMUP_ROUNDS, from, to }).collect();
-        let run = simulate_scenario(&scenario, 10, 1, 1).unwrap();
+        let run = simulate_scenario(&scenario, 10, 1, 1, None).unwrap();
         assert_eq!(run.read_count, links.len());
         run.transcript.servers
     };

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use qpost_field::Elements;
 use qpost_protocol::ClientSet;
-use qpost_protocol::parameters::Parameters;
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, Parameters};
+use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::position::Position;
 use serde::{Deserialize, Serialize};
 
 use super::mailboxes::StoredMailboxes;
@@ -40,7 +42,7 @@ pub(super) struct RoundRecord {
     pub frames: Vec<Frame>,
     /// The clients whose cell this server has a share of.
     pub share_clients: ClientSet,
-    /// For every client, the shares of the rows of its cell that hold the keep bit and the address.
+    /// For every client, the shares of the rows of its cell that hold the address.
     pub header_shares: Elements,
     pub sent_bytes_by_step: BTreeMap<String, u64>,
     pub received_bytes: u64,
@@ -59,13 +61,33 @@ pub(super) struct ServerRecord {
     pub mailboxes: Option<StoredMailboxes>,
 }
 
-/// The polled columns by round and client. Every key holder sees the same, so they are stored once.
-pub(super) type PolledColumns = BTreeMap<(usize, usize), Vec<usize>>;
+/// The leading elements of a body that are recorded: the tag, the ephemeral key and the start of the ciphertext.
+const BODY_PREFIX_ELEMENTS: usize = 16;
+
+/// What every server sees, and is therefore stored once.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct PublicRecord {
+    /// By round and client.
+    pub fetches: BTreeMap<(usize, usize), FetchHeader>,
+    /// The start of each published body.
+    pub bodies: BTreeMap<Position, [u32; BODY_PREFIX_ELEMENTS]>,
+}
+
+impl PublicRecord {
+    /// Adds the concatenated bodies of the rows from `first_row`.
+    pub fn add_cells(&mut self, first_row: u64, cells: &[Fp]) {
+        let positions = (first_row * COLUMN_COUNT as u64..).map(Position::from_linear_index);
+        let prefixes = cells.chunks(BODY_ELEMENTS).map(|body| std::array::from_fn(|index| body[index].value()));
+        self.bodies.extend(positions.zip(prefixes));
+    }
+}
 
 /// The observations of all servers.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Transcript {
     pub parameters: Parameters,
     pub servers: Vec<ServerRecord>,
-    pub polled_columns: PolledColumns,
+    pub public: PublicRecord,
+    /// The recipient of each cell of the coalition's clients, by its tag.
+    pub colluder_tags: BTreeMap<u32, usize>,
 }

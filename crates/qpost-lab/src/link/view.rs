@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_protocol::ClientId;
+use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::position::Position;
 
 use super::logs::LogSummary;
 use super::mailboxes::decode_mailboxes;
+use super::published::PublishedCells;
 use super::reconstruction::{CellSharing, Syndromes};
 use super::scenario::Grid;
 use super::transcript::{FrameKind, Transcript};
@@ -34,10 +36,10 @@ impl Prior {
 
 pub(super) struct View {
     pub prior: Prior,
-    pub column_count: usize,
     pub syndromes: Syndromes,
     pub signals: Grid<Signals>,
-    pub polled_columns: Grid<Vec<usize>>,
+    pub fetches: Grid<Option<FetchHeader>>,
+    pub published: PublishedCells,
     pub volumes: Vec<Volumes>,
     /// For each client, the batch in which its cells are shuffled. The joint shuffle has one.
     pub batches: Vec<usize>,
@@ -49,14 +51,13 @@ pub(super) struct View {
 
 impl View {
     /// Returns the view of a coalition that has observed nothing.
-    pub fn from_prior(prior: &Prior, sharing: CellSharing, column_count: usize) -> Self {
+    pub fn from_prior(prior: &Prior, sharing: CellSharing) -> Self {
         let client_count = prior.presence.first().map_or(0, Vec::len);
         Self {
             prior: prior.clone(),
-            column_count,
             syndromes: Syndromes::new(sharing, client_count),
             signals: prior.create_grid(Signals::default()),
-            polled_columns: prior.create_grid(Vec::new()),
+            fetches: prior.create_grid(None), published: PublishedCells::default(),
             volumes: vec![Volumes::default(); prior.presence.len()],
             batches: vec![0; client_count],
             arrivals: prior.create_grid(Vec::new()),
@@ -68,15 +69,16 @@ impl View {
     /// Combines the records of `servers`.
     pub fn from_transcript(transcript: &Transcript, servers: &BTreeSet<usize>, prior: &Prior) -> Self {
         let sharing = CellSharing::from_holder_count(transcript.servers.len(), &transcript.parameters);
-        let mut view = Self::from_prior(prior, sharing, transcript.parameters.column_count);
+        let mut view = Self::from_prior(prior, sharing);
         for round in 0..prior.presence.len() {
             view.add_round(transcript, servers, round, sharing.get_header_rows().len());
         }
-        for (&(round, client), columns) in transcript.polled_columns.range(..(prior.presence.len(), 0)) {
-            view.polled_columns[round][client].clone_from(columns);
+        for (&(round, client), &header) in transcript.public.fetches.range(..(prior.presence.len(), 0)) {
+            view.fetches[round][client] = Some(header);
         }
         servers.iter().for_each(|&server| view.logs.add_log(&transcript.servers[server].log));
         view.add_log_signals();
+        view.add_published_cells(transcript);
         view.add_mailboxes(transcript, servers);
         view
     }
@@ -123,18 +125,26 @@ impl View {
         }
     }
 
+    fn add_published_cells(&mut self, transcript: &Transcript) {
+        let published = &mut self.published;
+        published.rounds_by_end_row.extend(self.logs.row_counts.iter().rev().map(|(&round, &end)| (end, round)));
+        for (&position, body) in &transcript.public.bodies {
+            published.own_cells.extend(transcript.colluder_tags.get(&body[0]).map(|&recipient| (position, recipient)));
+            let Some(round) = published.find_round(position.row) else { continue };
+            published.elements.extend(body.windows(2).map(|pair| (round, pair[0], pair[1])));
+        }
+    }
+
     fn add_mailboxes(&mut self, transcript: &Transcript, servers: &BTreeSet<usize>) {
         let holders =
             servers.iter().filter_map(|&server| Some((server, transcript.servers[server].mailboxes.as_ref()?)));
-        let rounds_by_end_row =
-            BTreeMap::from_iter(self.logs.row_counts.iter().rev().map(|(&round, &end)| (end, round)));
-        let row_count = rounds_by_end_row.keys().next_back().copied().unwrap_or(0);
+        let row_count = self.published.rounds_by_end_row.keys().next_back().copied().unwrap_or(0);
         for (client, elements) in decode_mailboxes(&Vec::from_iter(holders)) {
             self.decoded_mailbox_count += 1;
             for position in
-                elements.into_iter().filter_map(|id| Position::from_element(id, self.column_count, row_count))
+                elements.into_iter().filter_map(|id| Position::from_element(id, row_count))
             {
-                let round = rounds_by_end_row.range(position.row + 1..).next().map(|(_, &round)| round);
+                let round = self.published.find_round(position.row);
                 let arrivals = round.and_then(|round| self.arrivals.get_mut(round)?.get_mut(client));
                 arrivals.into_iter().for_each(|arrivals| arrivals.push(0));
             }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::Sink;
+use super::instrumentation::Instrumentation;
 use crate::record::Observation;
 use crate::text::{generate_text, hash_text};
 
@@ -52,12 +53,13 @@ pub(crate) struct ClientNode {
     index: usize,
     text_seed: u64,
     sink: Sink,
+    instrumentation: Arc<Instrumentation>,
     state: watch::Sender<State>,
 }
 
 impl ClientNode {
-    pub fn new(index: usize, text_seed: u64, sink: Sink) -> Arc<Self> {
-        Arc::new(Self { index, text_seed, sink, state: watch::Sender::default() })
+    pub fn new(index: usize, text_seed: u64, sink: Sink, instrumentation: Arc<Instrumentation>) -> Arc<Self> {
+        Arc::new(Self { index, text_seed, sink, instrumentation, state: watch::Sender::default() })
     }
 
     pub fn apply_command(&self, command: ClientCommand) {
@@ -71,7 +73,11 @@ impl ClientNode {
     }
 
     /// Opens the client and executes commands. It returns only after it has reported a failure.
-    pub async fn run_client(self: Arc<Self>, environment: Environment) {
+    pub async fn run_client(self: Arc<Self>, mut environment: Environment) {
+        if self.instrumentation.create_recorder.is_some() {
+            // Runs with different mail must draw the same nonces.
+            environment.entropy = environment.entropy.split_by_caller();
+        }
         let Err(error) = self.execute_commands(environment).await;
         (self.sink)(Observation::Failure { cause: format!("client {} failed: {error:#}", self.index) });
     }
@@ -80,6 +86,7 @@ impl ClientNode {
         let (node, client_environment) = (self.clone(), environment.clone());
         let observer = Arc::new(move |event: Event| node.report_event(event));
         let client = environment.run_blocking(move || Client::open(client_environment, observer)).await?;
+        client.set_interceptor(self.instrumentation.clone());
         // A resumed run repeats the commands of an earlier process, and a restored directory lacks later messages.
         let outbox_count = client.get_status().await?.outbox_count as usize;
         self.state.send_modify(|state| {

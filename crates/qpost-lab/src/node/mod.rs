@@ -2,7 +2,9 @@
 
 pub(crate) mod client;
 mod corruption;
+pub(crate) mod instrumentation;
 pub(crate) mod organizer;
+pub(crate) mod published;
 pub(crate) mod server;
 
 use std::sync::Arc;

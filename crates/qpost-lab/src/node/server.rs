@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qpost_protocol::wire::Response;
+use qpost_field::Fp;
+use qpost_protocol::code::Code;
+use qpost_protocol::poll::FetchShare;
+use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use qpost_runtime::Clock;
 use qpost_server::{Observer, Phase, ServerEvent, ServerStatus};
@@ -12,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Sink;
 use super::corruption::corrupt_payload;
+use super::instrumentation::{Instrumentation, Weakness};
 use crate::record::{Commit, Observation, Timeline, Usage};
 use crate::workload::{Corruption, CorruptionMode};
 
@@ -35,6 +39,9 @@ pub(crate) struct LabObserver {
     plan: Arc<Mutex<FaultPlan>>,
     /// The first round without a mid-round sample, or `None` before the first status.
     next_sample_round: Mutex<Option<Round>>,
+    /// Also sees everything, and each payload after its corruption.
+    recorder: Arc<dyn Observer>,
+    is_shuffle_disabled: bool,
 }
 
 impl LabObserver {
@@ -46,7 +53,14 @@ impl LabObserver {
         sink: Sink,
         plan: Arc<Mutex<FaultPlan>>,
     ) -> Self {
-        Self { server, genesis_timeline, clock, sink, plan, next_sample_round: Mutex::default() }
+        Self { server, genesis_timeline, clock, sink, plan, next_sample_round: Mutex::default(), recorder: Arc::new(()), is_shuffle_disabled: false }
+    }
+
+    pub fn with_instrumentation(mut self, instrumentation: &Instrumentation, environment: &Environment) -> Self {
+        if let Some(create_recorder) = &instrumentation.create_recorder {
+            self.recorder = create_recorder(self.server, environment.clone());
+        }
+        Self { is_shuffle_disabled: instrumentation.weakness == Some(Weakness::NoShuffle), ..self }
     }
 
     /// Returns the planned change to a payload of `step` for the server `to`, or for a guest if that is `None`.
@@ -61,6 +75,7 @@ impl LabObserver {
 
 impl Observer for LabObserver {
     fn observe_event(&self, event: &ServerEvent) {
+        self.recorder.observe_event(event);
         let server = self.server;
         (self.sink)(match event.clone() {
             ServerEvent::PhaseStarted { phase, .. } => {
@@ -93,6 +108,7 @@ impl Observer for LabObserver {
     }
 
     fn observe_status(&self, status: &ServerStatus) {
+        self.recorder.observe_status(status);
         let is_past_middle = status.unix_millis >= self.genesis_timeline.to_unix_millis(status.round as f64 + 0.49);
         let mut next_sample_round = self.next_sample_round.lock();
         let is_process_start = next_sample_round.is_none();
@@ -115,6 +131,7 @@ impl Observer for LabObserver {
     }
 
     fn observe_response(&self, client: ClientId, response: &Response) {
+        self.recorder.observe_response(client, response);
         if let Response::Acknowledgement { round, result: Ok(()), .. } = *response
             && self.plan.lock().watched_clients.contains(&(client.0 as usize))
         {
@@ -122,17 +139,47 @@ impl Observer for LabObserver {
         }
     }
 
+    fn observe_request(&self, client: ClientId, request: &Request) {
+        self.recorder.observe_request(client, request);
+    }
+
+    fn observe_cell_share(&self, id: SubmissionId, share: &[Fp]) {
+        self.recorder.observe_cell_share(id, share);
+    }
+
+    fn observe_fetch_share(&self, id: SubmissionId, share: &FetchShare) {
+        self.recorder.observe_fetch_share(id, share);
+    }
+
+    fn observe_opening(&self, step: &str, values: &[Fp]) {
+        self.recorder.observe_opening(step, values);
+    }
+
+    fn observe_slots(&self, slots: &[(SubmissionId, (usize, usize))]) {
+        self.recorder.observe_slots(slots);
+    }
+
+    fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
+        self.recorder.observe_rows(code, first_row, shares);
+    }
+
+    fn is_shuffle_disabled(&self) -> bool {
+        self.is_shuffle_disabled
+    }
+
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
         if let Some(mode) = self.find_corruption_mode(Some(to), step) {
             corrupt_payload(payload, mode);
         }
+ self.recorder.intercept_payload(to, step, payload);
     }
 
-    fn intercept_frame(&self, to: ServerId, step: &str, frame: Bytes) -> Bytes {
-        let Some(mode) = self.find_corruption_mode(Some(to), step) else { return frame };
+    fn intercept_frame(&self, to: ServerId, step: &str, mut frame: Bytes) -> Bytes {
+        if let Some(mode) = self.find_corruption_mode(Some(to), step) {
         let mut payload = frame.into();
         corrupt_payload(&mut payload, mode);
-        payload.into()
+        frame = payload.into(); }
+        self.recorder.intercept_frame(to, step, frame)
     }
 
     fn intercept_response(&self, step: &str, payload: &mut Vec<u8>) {

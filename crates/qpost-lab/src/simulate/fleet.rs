@@ -24,6 +24,7 @@ use crate::disk;
 use crate::driver::{BOOTSTRAP_SERVER_COUNT, Fleet};
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
+use crate::node::instrumentation::Instrumentation;
 use crate::node::organizer::submit_with_retries;
 use crate::node::server::{FaultPlan, LabObserver};
 use crate::record::{Observation, TimedObservation, Timeline};
@@ -51,6 +52,7 @@ pub(super) struct SimulatedFleet {
     rng: Rng,
     has_clock_skew: bool,
     links: LinkOptions,
+    instrumentation: Arc<Instrumentation>,
     network: Network,
     /// All admitted servers, newest first.
     endpoints: Arc<Mutex<Vec<Endpoint>>>,
@@ -78,7 +80,7 @@ fn add_server_host(simulation: &mut Simulation, server: usize) -> (HostId, Serve
 
 impl SimulatedFleet {
     /// Provisions the network, and starts the founding servers and the clients.
-    pub fn start_nodes(header: &Header, options: &SimulationOptions, has_clock_skew: bool, seed: u64) -> Result<Self> {
+    pub fn start_nodes(header: &Header, options: &SimulationOptions, has_clock_skew: bool, seed: u64, instrumentation: Arc<Instrumentation>) -> Result<Self> {
         let (round_millis, links) = (options.round_seconds * 1000, options.links);
         let mut simulation = Simulation::with_options(seed, links.build_simulation_options());
         let organizer = simulation.add_host("organizer");
@@ -106,6 +108,7 @@ impl SimulatedFleet {
             simulation,
             has_clock_skew,
             links,
+            instrumentation,
             endpoints: Arc::new(Mutex::new(endpoints.collect())),
             network,
             servers: Vec::new(),
@@ -160,9 +163,11 @@ impl SimulatedFleet {
             shutdown: shutdown.clone(),
             next_disk: None,
         });
+        let instrumentation = self.instrumentation.clone();
         self.simulation.start_program(host, move |environment| {
             let clock = environment.clock.with_offset(-offset_millis);
-            let observer = Arc::new(LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone()));
+            let observer = LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone());
+ let observer = Arc::new(observer.with_instrumentation(&instrumentation, &environment));
             let options = ServerOptions {
                 listen_address: None,
                 upload_mbit_per_second,
@@ -177,7 +182,7 @@ impl SimulatedFleet {
         if self.rng.random_bool(SKEWED_CLIENT_PROBABILITY) {
             self.skew_clock(host, MAX_CLIENT_SKEW_MILLIS);
         }
-        let node = ClientNode::new(self.clients.len(), text_seed, self.create_sink());
+        let node = ClientNode::new(self.clients.len(), text_seed, self.create_sink(), self.instrumentation.clone());
         self.clients.push((host, node.clone()));
         self.simulation.start_program(host, move |environment| {
             let run = node.clone().run_client(environment);

@@ -1,7 +1,9 @@
 //! Logs of a simulation, stamped with virtual time.
 
 use std::cell::Cell;
+use std::io;
 
+use tracing::{Dispatch, Level};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -26,4 +28,30 @@ pub fn init_logging(filter: EnvFilter) {
         .with_ansi(false)
         .with_writer(std::io::stderr)
         .init();
+}
+
+/// Passes each line of a server to a function. The subscriber writes whole lines.
+struct ServerLineWriter<F>(F);
+
+impl<F: Fn(usize, &str)> io::Write for ServerLineWriter<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        String::from_utf8_lossy(bytes).lines().filter_map(parse_server_line).for_each(|(server, text)| self.0(server, text));
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Splits a log line into its server's index and its text without the host's span.
+fn parse_server_line(line: &str) -> Option<(usize, &str)> {
+    let (server, text) = line.split_once("host{name=\"server")?.1.split_once("\"}")?;
+    Some((server.parse().ok()?, text))
+}
+
+/// Returns a subscriber that passes each server's index and debug log lines to `record_line`.
+pub(crate) fn create_server_log_dispatch(record_line: impl Fn(usize, &str) + Clone + Send + Sync + 'static) -> Dispatch {
+    let subscriber = tracing_subscriber::fmt().with_max_level(Level::DEBUG).with_ansi(false).without_time();
+    Dispatch::new(subscriber.with_writer(move || ServerLineWriter(record_line.clone())).finish())
 }

@@ -8,6 +8,8 @@ mod resize;
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::sync::Arc;
+use std::thread::{Scope, ScopedJoinHandle};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
@@ -18,8 +20,10 @@ use rand_chacha::ChaCha8Rng;
 pub use self::faults::Fault;
 use self::fleet::SimulatedFleet;
 pub use self::links::LinkOptions;
+pub(crate) use self::logging::create_server_log_dispatch;
 pub use self::logging::init_logging;
 use crate::driver::{DriverOptions, replay_workload};
+use crate::node::instrumentation::Instrumentation;
 use crate::record::{Record, Shard};
 use crate::workload::{GeneratorOptions, Load, Workload, generate_workload};
 
@@ -101,8 +105,9 @@ fn simulate_workload(
     options: &SimulationOptions,
     has_clock_skew: bool,
     seed: u64,
+    instrumentation: Arc<Instrumentation>,
 ) -> Result<Record> {
-    let mut fleet = SimulatedFleet::start_nodes(&workload.header, options, has_clock_skew, seed)?;
+    let mut fleet = SimulatedFleet::start_nodes(&workload.header, options, has_clock_skew, seed, instrumentation)?;
     let driver_options = DriverOptions {
         genesis_timeline: fleet.genesis_timeline,
         shard: Shard::WHOLE,
@@ -113,6 +118,17 @@ fn simulate_workload(
         show_progress: |line| tracing::info!("{line}"),
     };
     replay_workload(&mut fleet, workload, &driver_options)
+}
+
+/// Simulates `workload` on this thread, for a time that does not depend on its mail.
+pub(crate) fn simulate_instrumented_workload(workload: &Workload, options: &SimulationOptions, seed: u64, instrumentation: Arc<Instrumentation>) -> Result<Record> {
+    simulate_workload(workload, &SimulationOptions { max_drain_rounds: MIN_DRAIN_ROUNDS, ..options.clone() }, true, seed, instrumentation)
+}
+
+/// Starts a thread whose stack suffices for a simulation.
+pub(crate) fn spawn_simulation_thread<'scope, T: Send + 'scope>(scope: &'scope Scope<'scope, '_>, run: impl FnOnce() -> T + Send + 'scope) -> ScopedJoinHandle<'scope, T> {
+    let builder = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
+    builder.spawn_scoped(scope, run).expect("the system starts a simulation thread")
 }
 
 /// Simulates each seed on a pool of threads, and passes its workload and record to `evaluate`. A
@@ -129,15 +145,14 @@ pub fn simulate_seeds<T: Send>(
     let simulate_remaining_seeds = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
             let result = build_workload(base, options, seed).and_then(|workload| {
-                evaluate(seed, &workload, simulate_workload(&workload, options, has_clock_skew, seed))
+                evaluate(seed, &workload, simulate_workload(&workload, options, has_clock_skew, seed, Arc::default()))
             });
             results.lock().push((seed, result));
         }
     };
     std::thread::scope(|scope| {
         for _ in 0..thread_count {
-            let builder = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
-            builder.spawn_scoped(scope, simulate_remaining_seeds).expect("the system starts a simulation thread");
+spawn_simulation_thread(scope, simulate_remaining_seeds);
         }
     });
     let mut results = results.into_inner();

@@ -1,0 +1,145 @@
+//! The view test: runs with the same presence and faults, but different mail, must look the same to a coalition of
+//! servers and clients. See `docs/view-test.md`.
+
+mod comparison;
+mod recorder;
+mod scenario;
+mod shuffle;
+
+use std::fmt;
+use std::sync::mpsc::sync_channel;
+
+use anyhow::{Context, Result, ensure};
+use qpost_client::lab::Weakness as ClientWeakness;
+use serde::Serialize;
+
+use self::comparison::Comparison;
+use self::recorder::record_view;
+use self::scenario::{Mail, Scenario};
+use crate::node::instrumentation::Weakness;
+use crate::simulate::spawn_simulation_thread;
+
+const CONTROLS: [Weakness; 5] = [
+    Weakness::Client(ClientWeakness::ColumnsByMail),
+    Weakness::Client(ClientWeakness::DroppedDummies),
+    Weakness::Client(ClientWeakness::ContentRetries),
+    Weakness::NoShuffle,
+    Weakness::PairTag,
+];
+/// The servers, clients and rounds of a control. A weakness is no harder to detect in a larger run.
+const CONTROL_SIZES: (usize, usize, u64) = (10, 16, 12);
+/// The entries by which one run may be ahead of the comparison.
+const ENTRY_QUEUE_LENGTH: usize = 4096;
+
+/// The settings of [`run_view_test`].
+#[derive(Clone, Debug, clap::Args)]
+pub struct ViewOptions {
+    /// The number of servers
+    #[arg(long, default_value_t = 20)]
+    pub servers: usize,
+    /// The number of clients, including the coalition's
+    #[arg(long, default_value_t = 40)]
+    pub clients: usize,
+    /// The rounds in which clients send messages
+    #[arg(long, default_value_t = 20)]
+    pub rounds: u64,
+    /// Derives the presence, the faults, the mail, the keys and the coalition
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+/// The comparison of runs that lack one protection.
+#[derive(Debug, Serialize)]
+pub struct ControlResult {
+    /// The weakness.
+    pub name: &'static str,
+    /// Whether the views differ.
+    pub is_detected: bool,
+    /// The first difference.
+    pub difference: Option<String>,
+}
+
+/// The outcome of [`run_view_test`].
+#[derive(Debug, Serialize)]
+pub struct ViewReport {
+    /// The honest clients' messages that were read in each run. The first run has none.
+    pub read_counts: Vec<usize>,
+    /// The messages, opened values, log lines and other entries that were compared.
+    pub entry_count: usize,
+    /// The bytes that differ, and are uniformly distributed.
+    pub random_byte_count: u64,
+    /// All other differences.
+    pub difference_count: usize,
+    /// The first of them.
+    pub differences: Vec<String>,
+    /// The weakened runs.
+    pub controls: Vec<ControlResult>,
+}
+
+/// Runs `scenario` with each of `mails` side by side, and compares the first view with the others.
+fn compare_runs(scenario: &Scenario, mails: &[Mail], weakness: Option<Weakness>) -> Result<(Comparison, Vec<usize>)> {
+    std::thread::scope(|scope| {
+        let start_run = |&mail| {
+            let (sender, receiver) = sync_channel(ENTRY_QUEUE_LENGTH);
+            (spawn_simulation_thread(scope, move || record_view(scenario, mail, weakness, sender)), receiver)
+        };
+        let (threads, receivers): (Vec<_>, Vec<_>) = mails.iter().map(start_run).unzip();
+        let mut comparison = Comparison::from_views(receivers.into_iter().map(IntoIterator::into_iter).collect());
+        let mut read_counts = Vec::new();
+        for (thread, mail) in threads.into_iter().zip(mails) {
+            let result = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            let summary = result.with_context(|| format!("the run with mail {mail:?} failed"))?;
+            read_counts.push(summary.read_count);
+            summary.shuffle_fault.into_iter().for_each(|fault| comparison.add_difference(fault));
+        }
+        Ok((comparison, read_counts))
+    })
+}
+
+/// Compares the coalition's views of runs with different mail, and does the same for each weakened build.
+pub fn run_view_test(&ViewOptions { servers, clients, rounds, seed }: &ViewOptions) -> Result<ViewReport> {
+    let scenario = Scenario::generate_events((servers, clients, rounds), seed, true)?;
+    let control_scenario = &Scenario::generate_events(CONTROL_SIZES, seed, false)?;
+    std::thread::scope(|scope| {
+        let run_control = move |weakness: Weakness| {
+            let (comparison, _) = compare_runs(control_scenario, &[Mail::None, Mail::Heavy], Some(weakness))?;
+            let difference = comparison.differences.into_iter().next();
+            Ok(ControlResult { name: weakness.get_name(), is_detected: difference.is_some(), difference })
+        };
+        let threads = CONTROLS.map(|weakness| scope.spawn(move || run_control(weakness)));
+        let (comparison, read_counts) = compare_runs(&scenario, &[Mail::None, Mail::Light, Mail::Heavy], None)?;
+        let controls = threads.map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        Ok(ViewReport {
+            read_counts,
+            entry_count: comparison.entry_count,
+            random_byte_count: comparison.random_byte_count,
+            difference_count: comparison.difference_count,
+            differences: comparison.differences,
+            controls: controls.into_iter().collect::<Result<_>>()?,
+        })
+    })
+}
+
+impl ViewReport {
+    /// Fails if the views differ, no mail was read, or a control is not detected.
+    pub fn require_success(&self) -> Result<()> {
+        let Self { difference_count, differences, read_counts, controls, .. } = self;
+        ensure!(*difference_count == 0, "the views have {difference_count} differences, first {}", differences[0]);
+        ensure!(read_counts.iter().any(|&count| count > 0), "the test is inconclusive, since no message was read; add rounds");
+        let missed = Vec::from_iter(controls.iter().filter(|control| !control.is_detected).map(|control| control.name));
+        ensure!(missed.is_empty(), "the test is inconclusive, since it does not detect {missed:?}");
+        Ok(())
+    }
+}
+
+impl fmt::Display for ViewReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { read_counts, entry_count, random_byte_count, difference_count, differences, controls } = self;
+        writeln!(formatter, "Honest messages read in each run: {read_counts:?}")?;
+        writeln!(formatter, "{entry_count} entries: {difference_count} differences, apart from {random_byte_count} random bytes")?;
+        differences.iter().try_for_each(|difference| writeln!(formatter, "  {difference}"))?;
+        controls.iter().try_for_each(|ControlResult { name, difference, .. }| {
+            writeln!(formatter, "control {name}: {}", difference.as_deref().unwrap_or("not detected"))
+        })
+    }
+}

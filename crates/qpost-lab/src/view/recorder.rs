@@ -1,0 +1,182 @@
+//! Runs a scenario, and passes on everything that its coalition sees.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+
+use anyhow::Result;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qpost_field::{Fp, encode_elements};
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::BODY_ELEMENTS;
+use qpost_protocol::poll::FetchShare;
+use qpost_protocol::wire::{Request, Response};
+use qpost_protocol::{ClientId, ServerId, SubmissionId};
+use qpost_runtime::Environment;
+use qpost_server::{Observer, ServerEvent, ServerStatus};
+use serde_json::{Value, json};
+
+use super::comparison::Entry;
+use super::scenario::{Mail, Scenario};
+use super::shuffle::ShuffleRecord;
+use crate::disk::count_stored_bytes;
+use crate::node::instrumentation::{Instrumentation, Weakness};
+use crate::node::published::RowDecoder;
+use crate::record::Observation;
+use crate::simulate::{create_server_log_dispatch, simulate_instrumented_workload};
+
+/// The state that the recorders of one run share.
+struct Run {
+    coalition_servers: BTreeSet<usize>,
+    /// `None` once the run has ended.
+    entries: Mutex<Option<SyncSender<Entry>>>,
+    rows: Mutex<RowDecoder>,
+    shuffles: Mutex<ShuffleRecord>,
+}
+
+impl Run {
+    fn add_entry(&self, field: &str, value: Value, bytes: Vec<u8>) {
+        if let Some(entries) = &*self.entries.lock() {
+            entries.send(Entry { field: field.to_owned(), value, bytes }).expect("the comparison reads every view to its end");
+        }
+    }
+}
+
+/// Observes one server. Of an honest one, it records only what it sends to the coalition, and what is public.
+struct Recorder {
+    run: Arc<Run>,
+    server: usize,
+    environment: Environment,
+}
+
+fn encode_values(elements: &[Fp]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode_elements(elements, &mut bytes);
+    bytes
+}
+
+impl Recorder {
+    fn add_entry(&self, receiver: usize, field: &str, get_content: impl FnOnce() -> (Value, Vec<u8>)) {
+        if self.run.coalition_servers.contains(&receiver) {
+            let ((value, bytes), unix_millis) = (get_content(), self.environment.clock.get_unix_millis());
+            let value = json!({"server": self.server, "receiver": receiver, "unix_millis": unix_millis, "value": value});
+            self.run.add_entry(field, value, bytes);
+        }
+    }
+
+    fn add_value(&self, field: &str, get_value: impl FnOnce() -> Value) {
+        self.add_entry(self.server, field, || (get_value(), Vec::new()));
+    }
+
+    /// Records `elements`. A random element is not zero, so the indices of zeros must be equal in all runs.
+    fn add_elements(&self, field: &str, label: Value, elements: &[Fp]) {
+        let list_zeros = || Vec::from_iter((0..elements.len()).filter(|&index| elements[index] == Fp::ZERO).map(|index| index.to_string()));
+        self.add_entry(self.server, field, || (json!({"label": label, "zeros": list_zeros().join(" ")}), encode_values(elements)));
+    }
+}
+
+impl Observer for Recorder {
+    fn observe_event(&self, event: &ServerEvent) {
+        self.add_value("event", || json!(event));
+    }
+
+    fn observe_status(&self, status: &ServerStatus) {
+        self.add_value("status", || json!(status));
+        let count_bytes = || count_stored_bytes(&*self.environment.disk).map_err(|error: io::Error| error.to_string());
+        self.add_value("stored bytes", || json!(count_bytes()));
+    }
+
+    fn observe_request(&self, client: ClientId, request: &Request) {
+        self.add_value("request", || json!([client, request]));
+    }
+
+    fn observe_response(&self, client: ClientId, response: &Response) {
+        self.add_value("response", || json!([client, response]));
+    }
+
+    fn observe_cell_share(&self, id: SubmissionId, share: &[Fp]) {
+        self.add_elements("cell share", json!(id), share);
+    }
+
+    fn observe_fetch_share(&self, id: SubmissionId, share: &FetchShare) {
+        self.add_elements("fetch share", json!([id, share.header, share.nonce]), &share.shares);
+    }
+
+    fn observe_opening(&self, step: &str, values: &[Fp]) {
+        self.add_elements(&format!("opened {step}"), Value::Null, values);
+    }
+
+    fn observe_slots(&self, slots: &[(SubmissionId, (usize, usize))]) {
+        self.add_value("slots", || json!(slots));
+        self.run.shuffles.lock().slots.extend(slots.iter().copied());
+    }
+
+    fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
+        let Some(cells) = self.run.rows.lock().add_shares(self.server, code, first_row, shares) else { return };
+        let (mut tags, mut stamps, mut ciphertexts) = (Vec::new(), Vec::new(), Vec::new());
+        for [tag, ciphertext @ .., stamp] in cells.as_chunks::<BODY_ELEMENTS>().0 {
+            tags.push(*tag);
+            stamps.push(stamp.value());
+            ciphertexts.extend(ciphertext);
+        }
+        self.run.add_entry("published tags", json!([first_row, stamps]), encode_values(&tags));
+        self.run.add_entry("published bodies", Value::Null, encode_values(&ciphertexts));
+        self.run.shuffles.lock().published_tags.push(tags.iter().map(|tag| tag.value()).collect());
+    }
+
+    fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        self.add_entry(to.0.into(), step, || (Value::Null, payload.clone()));
+    }
+
+    fn intercept_frame(&self, to: ServerId, step: &str, frame: Bytes) -> Bytes {
+        self.add_entry(to.0.into(), step, || (Value::Null, frame.to_vec()));
+        frame
+    }
+}
+
+/// The results of one run that need no comparison.
+pub(super) struct RunSummary {
+    /// The honest clients' messages that were read.
+    pub read_count: usize,
+    /// The evidence that the published order is not random.
+    pub shuffle_fault: Option<String>,
+}
+
+/// Simulates `scenario` on this thread, and sends the coalition's view to `entries`.
+pub(super) fn record_view(scenario: &Scenario, mail: Mail, weakness: Option<Weakness>, entries: SyncSender<Entry>) -> Result<RunSummary> {
+    let run = Arc::new(Run {
+        coalition_servers: scenario.coalition_servers.clone(),
+        entries: Mutex::new(Some(entries)),
+        rows: Mutex::default(),
+        shuffles: Mutex::default(),
+    });
+    let (recorder_run, log_run) = (run.clone(), Arc::downgrade(&run));
+    let instrumentation = Arc::new(Instrumentation {
+        weakness,
+        crafting_clients: scenario.list_crafting_clients(),
+        create_recorder: Some(Box::new(move |server, environment| Arc::new(Recorder { run: recorder_run.clone(), server, environment }))),
+        tags: Arc::default(),
+    });
+    let dispatch = create_server_log_dispatch(move |server, line| {
+        if let Some(run) = log_run.upgrade().filter(|run| run.coalition_servers.contains(&server)) {
+            run.add_entry("log", json!([server, line]), Vec::new());
+        }
+    });
+    let simulate = || simulate_instrumented_workload(&scenario.build_workload(mail), &scenario.options, scenario.seed, instrumentation.clone());
+    let (record, mut read_count) = (tracing::dispatcher::with_default(&dispatch, simulate)?, 0);
+    for (unix_millis, observation) in &record.observations {
+        match *observation {
+            Observation::Read { to: client, .. } | Observation::Traffic { client, .. } if client >= scenario.honest_count => {
+                run.add_entry("colluding client", json!([unix_millis, observation]), Vec::new());
+            }
+            Observation::Read { from, .. } => read_count += usize::from(from < scenario.honest_count),
+            Observation::Failure { ref cause } => anyhow::bail!("{cause}"),
+            _ => {}
+        }
+    }
+    run.entries.lock().take();
+    let shuffle_fault = run.shuffles.lock().find_predictable_positions(&instrumentation.tags.lock());
+    Ok(RunSummary { read_count, shuffle_fault })
+}
