@@ -26,6 +26,8 @@ pub(crate) struct Context {
     /// `None` before the first job and after a failed one. It outlives a cancelled round loop.
     pub worker: Mutex<Option<Worker>>,
     pub usage_meter: UsageMeter,
+    #[cfg(feature = "lab")]
+    pub interceptor: std::sync::OnceLock<Arc<dyn crate::lab::Interceptor>>,
 }
 
 impl Context {
@@ -108,7 +110,17 @@ impl Client {
         let store = Store::open(&environment, &identity.storage_key, observer.clone())?;
         let (network_status, worker, usage_meter) = Default::default();
         Ok(Self {
-            context: Arc::new(Context { environment, identity, store, observer, network_status, worker, usage_meter }),
+            context: Arc::new(Context {
+                #[cfg(feature = "lab")]
+                interceptor: Default::default(),
+                environment,
+                identity,
+                store,
+                observer,
+                network_status,
+                worker,
+                usage_meter,
+            }),
         })
     }
 

@@ -10,6 +10,8 @@ mod directory;
 mod envelope;
 mod error;
 mod identity;
+#[cfg(feature = "lab")]
+pub mod lab;
 pub mod local;
 mod mail;
 mod passphrase;

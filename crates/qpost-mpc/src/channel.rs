@@ -14,6 +14,12 @@ pub trait Channel: Send {
 
     /// Waits for the next event. The future must be cancel-safe.
     fn receive(&mut self) -> impl Future<Output = Event> + Send;
+
+    /// Returns the hooks of the privacy tests.
+    #[cfg(feature = "lab")]
+    fn get_interceptor(&self) -> &dyn crate::lab::Interceptor {
+        &()
+    }
 }
 
 /// An input from a [`Channel`].

@@ -6,6 +6,8 @@ mod correction;
 pub mod cost;
 mod error;
 mod inbox;
+#[cfg(feature = "lab")]
+pub mod lab;
 mod lanes;
 pub mod layer;
 pub mod memory;

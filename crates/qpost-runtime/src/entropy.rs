@@ -43,13 +43,16 @@ impl Entropy {
 
     /// Returns a predictable source for simulations. Clones draw from one sequence.
     pub fn from_seed(seed: u64) -> Self {
-        Self { seeded_source: Some(Arc::new(Mutex::new(SeededSource { rng: Rng::seed_from_u64(seed), streams: None }))) }
+        Self {
+            seeded_source: Some(Arc::new(Mutex::new(SeededSource { rng: Rng::seed_from_u64(seed), streams: None }))),
+        }
     }
 
     /// Returns a source in which further draws at one call site do not change those at another. The operating
     /// system's entropy stays as it is.
     pub fn split_by_caller(&self) -> Self {
-        let create_source = |_| Arc::new(Mutex::new(SeededSource { rng: self.create_rng(), streams: Some(BTreeMap::new()) }));
+        let create_source =
+            |_| Arc::new(Mutex::new(SeededSource { rng: self.create_rng(), streams: Some(BTreeMap::new()) }));
         Self { seeded_source: self.seeded_source.as_ref().map(create_source) }
     }
 

@@ -74,8 +74,15 @@ impl Context {
     }
 
     /// Sends `payload`, and counts its bytes under `step`.
-    pub fn send_payload(&self, to: ServerId, topic: Topic, step: &'static str, mut payload: Vec<u8>) {
+    pub fn send_payload(
+        &self,
+        to: ServerId,
+        topic: Topic,
+        step: &'static str,
+        #[cfg_attr(not(feature = "lab"), expect(unused_mut))] mut payload: Vec<u8>,
+    ) {
         if to != self.id {
+            #[cfg(feature = "lab")]
             self.observer.intercept_payload(to, step, &mut payload);
             *self.progress.lock().sent_bytes_by_step.entry(step).or_default() += payload.len() as u64;
         }

@@ -2,12 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use qpost_field::Fp;
-use qpost_protocol::poll::FetchShare;
-use qpost_protocol::wire::{Request, Response};
-use qpost_protocol::{ClientId, Round, ServerId, SubmissionId, SubmissionSet};
+use qpost_protocol::{Round, ServerId, SubmissionSet};
 use serde::{Deserialize, Serialize};
+#[cfg(feature = "lab")]
+use {
+    bytes::Bytes,
+    qpost_field::Fp,
+    qpost_protocol::{
+        ClientId, SubmissionId,
+        code::Code,
+        poll::FetchShare,
+        wire::{Request, Response},
+    },
+};
 
 use crate::{AttemptTrace, ContactSummary};
 
@@ -150,6 +157,8 @@ pub struct ServerStatus {
 }
 
 /// Receives a server's reports. Its methods run on the server's event loop, and must not block.
+///
+/// The hooks that see or alter shares and messages exist only in the lab's build of this crate, and in its tests.
 pub trait Observer: Send + Sync {
     /// Receives each event.
     fn observe_event(&self, _event: &ServerEvent) {}
@@ -157,32 +166,54 @@ pub trait Observer: Send + Sync {
     /// Receives the status at start-up, after each commit, and at the middle of each round.
     fn observe_status(&self, _status: &ServerStatus) {}
 
-    /// Sees each request of a client. This and the next three methods are for the linking test.
+    /// Sees each request of a client.
+    #[cfg(feature = "lab")]
     fn observe_request(&self, _client: ClientId, _request: &Request) {}
 
     /// Sees each response to a client.
+    #[cfg(feature = "lab")]
     fn observe_response(&self, _client: ClientId, _response: &Response) {}
 
     /// Sees this server's secret share of each cell, before the shuffle.
+    #[cfg(feature = "lab")]
     fn observe_cell_share(&self, _id: SubmissionId, _share: &[Fp]) {}
 
     /// Sees this server's secret share of each fetch.
+    #[cfg(feature = "lab")]
     fn observe_fetch_share(&self, _id: SubmissionId, _share: &FetchShare) {}
 
     /// Sees this server's secret share of each cell and fetch that it is about to deal. Fault injection overwrites it.
+    #[cfg(feature = "lab")]
     fn intercept_input_share(&self, _share: &mut [Fp]) {}
 
     /// Sees each payload for another server before it is sent, with the name of its protocol step.
     /// Fault injection overwrites it.
+    #[cfg(feature = "lab")]
     fn intercept_payload(&self, _to: ServerId, _step: &str, _payload: &mut Vec<u8>) {}
 
     /// Like [`Self::intercept_payload`], for the steps `consensus` and `repair`, whose frames several receivers share.
+    #[cfg(feature = "lab")]
     fn intercept_frame(&self, _to: ServerId, _step: &str, frame: Bytes) -> Bytes {
         frame
     }
 
     /// Like [`Self::intercept_payload`], for each encoded response to a guest. `step` is one of [`GUEST_STEPS`](crate::GUEST_STEPS).
+    #[cfg(feature = "lab")]
     fn intercept_response(&self, _step: &str, _payload: &mut Vec<u8>) {}
+
+    /// Sees the submissions of a shuffle, in the order of their slots.
+    #[cfg(feature = "lab")]
+    fn observe_inputs(&self, _submissions: &[SubmissionId]) {}
+
+    /// Sees this server's shares of the rows of a commit.
+    #[cfg(feature = "lab")]
+    fn observe_rows(&self, _code: Code, _first_row: u64, _shares: &[Fp]) {}
+
+    /// Returns the hooks of the joint computation.
+    #[cfg(feature = "lab")]
+    fn get_session_interceptor(&self) -> &dyn qpost_mpc::lab::Interceptor {
+        &()
+    }
 }
 
 /// Ignores all reports.

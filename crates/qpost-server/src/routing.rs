@@ -4,10 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use qpost_dropbox::RepairHandle;
-use qpost_net::Interceptor;
 use qpost_protocol::ServerId;
 
-use crate::Observer;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::entry::{Entry, answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
@@ -51,8 +49,9 @@ impl Router {
     }
 }
 
-/// Shows `observer` the frames that do not pass through [`Context::send_payload`].
-pub fn create_interceptor(observer: Arc<dyn Observer>) -> Interceptor {
+/// Shows `observer` the frames that do not pass through `Context::send_payload`.
+#[cfg(feature = "lab")]
+pub fn create_mesh_interceptor(observer: Arc<dyn crate::Observer>) -> qpost_net::Interceptor {
     Arc::new(move |to, topic, frame| match topic {
         _ if topic == Topic::Consensus as u8 => observer.intercept_frame(to, "consensus", frame),
         _ if topic == Topic::Repair as u8 => observer.intercept_frame(to, "repair", frame),

@@ -33,7 +33,7 @@ use crate::round::{
     ResultStore, Rounds, run_preparations, run_repair_updates, run_rounds, run_row_receiver, run_row_sender,
     run_settlement,
 };
-use crate::routing::{Router, create_interceptor};
+use crate::routing::Router;
 use crate::topic::Topic;
 use crate::{Observer, ServerError};
 
@@ -149,7 +149,8 @@ impl Process {
         let credentials = identity.get_credentials();
         let (mesh, guests) =
             Mesh::start(&environment, credentials, id, &listen_address, handler, traffic.clone()).await?;
-        mesh.set_interceptor(create_interceptor(options.observer.clone()));
+        #[cfg(feature = "lab")]
+        mesh.set_interceptor(crate::routing::create_mesh_interceptor(options.observer.clone()));
         let (guests, observer, presence) = (Arc::new(GuestQueue::new(guests)), options.observer, Arc::default());
         Ok(Self {
             environment,

@@ -100,6 +100,11 @@ impl Backlog {
         self.snapshots.entry(mailbox).or_default();
     }
 
+    #[cfg(feature = "lab")]
+    pub fn find_oldest_cell(&self, rows: Range<u64>) -> Option<Position> {
+        self.iter_cells(rows).next().map(|(&position, _)| position)
+    }
+
     pub fn get_health(&self) -> MailboxHealth {
         let overflow = self.find_lowest_gap_row().map(|_| MailboxHealth::Overflow);
         let mut results = self.snapshots.values().map(|snapshot| snapshot.health);

@@ -105,6 +105,8 @@ impl Reader {
             max_short_rows: FetchScheme::from_epoch(&view.epoch).get_max_short_rows(),
         };
         let header = self.schedules.entry(mailbox).or_default().choose_header(&inputs);
+        #[cfg(feature = "lab")]
+        let header = context.weaken_header(header, &self.backlog);
 
         if let Some(backlog) = records.migrate_rows(self.secret.get_id(), parameters.founding_column_count)? {
             self.backlog = backlog;
@@ -201,6 +203,14 @@ impl Reader {
             schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&view.epoch));
         }
         let Some(results) = secrets.open_polls(&view.epoch, &view.keys, reply) else { return Ok(()) };
+        #[cfg(feature = "lab")]
+        if context.has_weakness(crate::lab::Weakness::ContentRetries)
+            && results
+                .iter()
+                .any(|result| matches!(result, Some(Polled::Cell(body)) if self.secret.decrypt_body(body).is_none()))
+        {
+            return Ok(());
+        }
         schedule.record_answer(inputs);
 
         if polls.iter().all(Option::is_none) {

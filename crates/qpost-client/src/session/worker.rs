@@ -184,6 +184,8 @@ impl Worker {
             None => (dummy_recipient, Frame::Dummy, None),
         };
         let body = self.secret.seal_body(&recipient, round, &frame, &mut rng);
+        #[cfg(feature = "lab")]
+        let body = context.intercept_body(id, cargo.is_some().then_some(recipient.id), body);
         let cell = build_cell(parameters.get_cell_layout(), &body, cargo.is_some().then_some(recipient.id));
         let committee = view.committees.get_committee(client, choice);
         let upload = split_submission(&view.epoch, id, &view.keys, &cell, &mut rng);
@@ -196,6 +198,11 @@ impl Worker {
         let submits =
             committee.iter().zip(upload.encode_shares(&view.epoch, id, &committee)).map(encode_frames).collect();
         let relay = encode(&Request::Relay { epoch, round, choice, upload });
+        #[cfg(feature = "lab")]
+        let (submits, relay) = match cargo.is_none() && context.has_weakness(crate::lab::Weakness::DroppedDummies) {
+            true if self.state.is_admitted => (Vec::new(), encode(&Request::GetStatus { round })),
+            _ => (submits, relay),
+        };
         self.state.unresolved.insert(round, cargo);
 
         let fetch = self.reader.build_fetch(context, records, view, id, 1)?;

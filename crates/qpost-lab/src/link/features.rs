@@ -40,7 +40,16 @@ pub(super) struct Features {
 
 impl Features {
     pub fn list_values(&self) -> Vec<f64> {
-        let scores = [self.reconstruction, self.intersection, self.columns, self.bodies, self.markers, self.exclusion, self.row_count, self.reply_row_count];
+        let scores = [
+            self.reconstruction,
+            self.intersection,
+            self.columns,
+            self.bodies,
+            self.markers,
+            self.exclusion,
+            self.row_count,
+            self.reply_row_count,
+        ];
         [&scores, &self.timing[..], &self.others].concat()
     }
 
@@ -158,14 +167,17 @@ impl<'a> FeatureExtractor<'a> {
             frame_signals: (0..view.signals[0][0].len())
                 .map(|index| center_grid(view, |round, client| view.signals[round][client][index]))
                 .collect(),
-            poll_counts: center_grid(view, |round, client| presence[round][client].then(|| view.fetches[round][client].is_some().into())),
+            poll_counts: center_grid(view, |round, client| {
+                presence[round][client].then(|| view.fetches[round][client].is_some().into())
+            }),
             poll_patterns: [
-center_headers(|header, _| header.is_upper_half.into()),
-center_headers(|header, previous| (header.is_upper_half == previous.is_upper_half).into()),
-center_headers(|header, _| header.is_narrow.into()),
-center_headers(|header, _| header.window.end.abs_diff(header.window.start)),
-center_headers(|header, previous| header.window.start.abs_diff(previous.window.start)),
-], arrivals: ArrivalEvidence { markers, exclusion: center_evidence(exclusion) },
+                center_headers(|header, _| header.is_upper_half.into()),
+                center_headers(|header, previous| (header.is_upper_half == previous.is_upper_half).into()),
+                center_headers(|header, _| header.is_narrow.into()),
+                center_headers(|header, _| header.window.end.abs_diff(header.window.start)),
+                center_headers(|header, previous| header.window.start.abs_diff(previous.window.start)),
+            ],
+            arrivals: ArrivalEvidence { markers, exclusion: center_evidence(exclusion) },
             ordered_columns: probabilities.iter().map(list_columns).collect(),
             volume_residuals: (0..view.volumes[0].len()).map(|index| list_residuals(&expected_counts, index)).collect(),
             reply_residuals: list_residuals(&estimate_real_cells(view, trials, REPLY_PROBABILITY, find_reply_round), 0),

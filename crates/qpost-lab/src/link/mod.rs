@@ -25,11 +25,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use qpost_client::lab::Weakness as ClientWeakness;
-use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
-use rayon::prelude::*;
 use qpost_protocol::codec::{decode_record, encode_record};
+use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 use self::coalition::Coalition;
 pub use self::coalition::Strategy;
@@ -163,7 +163,12 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
         committee_shuffle = Some(run_control("committee_shuffle", network.build_view(&prior, &servers, &mut rng)));
         // Every client is online in the last round of the warm-up.
         shuffle_costs = Some(network.measure_costs(transcript, &prior, WARMUP_ROUNDS - 1, &mut rng)?);
-        controls.extend(WEAKNESSES.into_par_iter().map(|weakness| attack_weakened_run(weakness, options)).collect::<Result<Vec<_>>>()?);
+        controls.extend(
+            WEAKNESSES
+                .into_par_iter()
+                .map(|weakness| attack_weakened_run(weakness, options))
+                .collect::<Result<Vec<_>>>()?,
+        );
     }
     let view = View::from_transcript(transcript, &coalition.servers, &prior);
     let mut logs = LogSummary::default();
@@ -171,7 +176,7 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
     Ok(LinkReport {
         servers: transcript.servers.len(),
         clients: scenario.client_count - scenario.colluder_recipients.len(),
- colluding_clients: scenario.colluder_recipients.len(),
+        colluding_clients: scenario.colluder_recipients.len(),
         message_count: scenario.messages.len(),
         coalition: options.coalition,
         victim_count: coalition.victims.len(),

@@ -26,8 +26,10 @@ impl PublishedCells {
     /// Returns how many plain encodings of the pair occur in the bodies of `round`: in one element, or in two.
     pub fn count_pair_encodings(&self, round: usize, sender: usize, recipient: usize) -> usize {
         let count_encodings = |[high, low]: [u32; 2]| {
-            let contains_element = |&element: &u32| self.elements.range((round, element, 0)..=(round, element, u32::MAX)).next().is_some();
-            (8..=16).map(|shift| high << shift | low).filter(contains_element).count() + usize::from(self.elements.contains(&(round, high, low)))
+            let contains_element =
+                |&element: &u32| self.elements.range((round, element, 0)..=(round, element, u32::MAX)).next().is_some();
+            (8..=16).map(|shift| high << shift | low).filter(contains_element).count()
+                + usize::from(self.elements.contains(&(round, high, low)))
         };
         count_encodings([sender as u32, recipient as u32]) + count_encodings([recipient as u32, sender as u32])
     }
@@ -47,7 +49,11 @@ impl ArrivalEvidence {
         let mut evidence = Self { markers: view.prior.create_grid(0.0), exclusion: view.prior.create_grid(0.0) };
         let mut marker_rounds = BTreeMap::new();
         for (client, header) in view.fetches.iter().flat_map(|clients| clients.iter().enumerate()) {
-            let Some((header, round)) = header.and_then(|header| Some((header, view.published.find_round(header.window.start)?))) else { continue };
+            let Some((header, round)) =
+                header.and_then(|header| Some((header, view.published.find_round(header.window.start)?)))
+            else {
+                continue;
+            };
             let find_recipient = |column| view.published.own_cells.get(&Position { row: header.window.start, column });
             let recipients = Vec::from_iter(header.get_columns().filter_map(find_recipient).copied());
             if recipients.contains(&client) {

@@ -49,7 +49,8 @@ impl Recorder {
 
 impl Observer for Recorder {
     fn observe_status(&self, status: &ServerStatus) {
-        let stored_bytes = count_stored_bytes(&*self.environment.disk).expect("a simulated disk without faults is readable");
+        let stored_bytes =
+            count_stored_bytes(&*self.environment.disk).expect("a simulated disk without faults is readable");
         let totals = (status.socket_bytes.received, stored_bytes as i64);
         let previous = std::mem::replace(&mut *self.previous_totals.lock(), totals);
         self.update_round(status.round.saturating_sub(1), |record| {
@@ -89,7 +90,7 @@ impl Observer for Recorder {
     }
 
     fn observe_fetch_share(&self, id: SubmissionId, share: &FetchShare) {
-        self.public.lock().fetches.insert((id.round as usize, id.client.0 as usize), share.header);
+        self.public.lock().fetches.insert((id.round as usize, id.client.0 as usize), share.context.header);
     }
 
     fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {

@@ -176,7 +176,9 @@ impl fmt::Display for LinkReport {
             writeln!(formatter, " {trial_count:7} {guess_count:8} {advantage:>11}")?;
         }
         writeln!(formatter, "\n{:30} accuracy  chance   p_value  best attack", "controls")?;
-        for ControlResult { name, best_attack, accuracy, chance, p_value, .. } in self.controls.iter().chain(&self.committee_shuffle) {
+        for ControlResult { name, best_attack, accuracy, chance, p_value, .. } in
+            self.controls.iter().chain(&self.committee_shuffle)
+        {
             writeln!(formatter, "{name:30} {accuracy:8.3} {chance:7.3} {p_value:9.1e}  {best_attack}")?;
         }
         writeln!(

@@ -5,18 +5,22 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use qpost_admin::NetworkLayout;
-use qpost_protocol::parameters::Parameters;
-use qpost_runtime::DirectoryDisk;
+use qpost_dropbox::Dropbox;
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::{COLUMN_COUNT, Parameters, get_threshold};
+use qpost_runtime::{DirectoryDisk, Environment};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::logs::LogSummary;
 use super::mailboxes::StoredMailboxes;
 use super::scenario::{Message, Scenario, Trial};
 use super::simulation::ROUND_DURATION;
-use super::transcript::{ServerRecord, Transcript};
+use super::transcript::{PublicRecord, ServerRecord, Transcript};
 use crate::history::{Entry, History};
 use crate::json_lines::read_file;
+use crate::node::published::RowDecoder;
 use crate::record::Record;
 
 /// Pairs each sender's first conversation with another sender's. A conversation that the recipient
@@ -54,7 +58,15 @@ fn build_scenario(history: &History, first_round: usize, rng: &mut ChaCha8Rng) -
     messages.sort();
     let (trials, is_crossed) = draw_trials(&messages, round_count, rng);
     let send_times = vec![vec![false; client_count]; round_count];
-    let mut scenario = Scenario { client_count, colluder_recipients: Default::default(), presence, trials, is_crossed, messages, send_times };
+    let mut scenario = Scenario {
+        client_count,
+        colluder_recipients: Default::default(),
+        presence,
+        trials,
+        is_crossed,
+        messages,
+        send_times,
+    };
     let mut senders = BTreeSet::new();
     let mut links = BTreeSet::new();
     for Message { round, from, to } in scenario.schedule_cells() {
@@ -65,6 +77,24 @@ fn build_scenario(history: &History, first_round: usize, rng: &mut ChaCha8Rng) -
         scenario.send_times[round][from] = senders.contains(&(from, to));
     }
     Ok(scenario)
+}
+
+/// Decodes the rows that the logs of `servers` report as committed, from the disks in `directory`.
+fn read_published_cells(directory: &Path, servers: &[ServerRecord]) -> Result<PublicRecord> {
+    let (mut logs, mut decoder, mut public) = (LogSummary::default(), RowDecoder::default(), PublicRecord::default());
+    servers.iter().for_each(|server| logs.add_log(&server.log));
+    let bounds = Vec::from_iter(logs.row_counts.into_values());
+    let code = Code::from_membership(servers.len(), get_threshold(servers.len()));
+    for server in 0..servers.len() {
+        let environment = Environment::from_directory(&NetworkLayout::new(directory).get_server_directory(server))?;
+        let store = Dropbox::open(&environment, COLUMN_COUNT)?.open_code(code);
+        for rows in bounds.windows(2).map(|pair| pair[0]..pair[1]).filter(|rows| store.has_rows(rows.clone())) {
+            let cells = decoder.add_shares(server, code, rows.start, &store.read_rows(rows.clone())?);
+            cells.inspect(|cells| public.add_cells(rows.start, cells));
+        }
+    }
+    ensure!(!public.bodies.is_empty(), "the disks in --dir determine no published cell");
+    Ok(public)
 }
 
 /// Returns the ground truth and the founding servers' records of the run in `directory`.
@@ -82,11 +112,12 @@ pub(super) fn read_run(directory: &Path, history_path: &Path, rng: &mut ChaCha8R
         let disk = DirectoryDisk::open(&NetworkLayout::new(directory).get_server_directory(server))?;
         Ok(ServerRecord { log, mailboxes: StoredMailboxes::read_latest(&disk)?, ..ServerRecord::default() })
     };
+    let servers = (0..server_count).map(read_server).collect::<Result<Vec<_>>>()?;
     let transcript = Transcript {
         parameters: Parameters::derive_defaults(server_count, client_count, ROUND_DURATION, 0),
-        servers: (0..server_count).map(read_server).collect::<Result<_>>()?,
-        public: read_published_cells(directory, server_count)?,
- colluder_tags: Default::default(),
+        public: read_published_cells(directory, &servers)?,
+        servers,
+        colluder_tags: Default::default(),
     };
     Ok((build_scenario(&history, record.timeline.first_round as usize, rng)?, transcript))
 }

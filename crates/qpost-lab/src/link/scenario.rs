@@ -156,9 +156,12 @@ impl Scenario {
             }
         }
         let colluders = client_count..client_count + client_count / CLIENTS_PER_COLLUDER;
-        let select_recipient = |(index, from): (usize, usize)| (from, if index.is_multiple_of(2) { index + 1 } else { from - 1 });
+        let select_recipient =
+            |(index, from): (usize, usize)| (from, if index.is_multiple_of(2) { index + 1 } else { from - 1 });
         let colluder_recipients = BTreeMap::from_iter(colluders.clone().enumerate().map(select_recipient));
-        messages.extend(rounds.flat_map(|round| colluder_recipients.iter().map(move |(&from, &to)| Message { round, from, to })));
+        messages.extend(
+            rounds.flat_map(|round| colluder_recipients.iter().map(move |(&from, &to)| Message { round, from, to })),
+        );
         presence.iter_mut().for_each(|clients| clients.resize(colluders.end, true));
         send_times.iter_mut().for_each(|clients| clients.resize(colluders.end, false));
         messages.sort();

@@ -60,7 +60,13 @@ pub(super) fn simulate_scenario(
     Ok(run)
 }
 
-fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count: usize, weakness: Option<Weakness>) -> Result<SimulatedRun> {
+fn run_network(
+    scenario: &Scenario,
+    server_count: usize,
+    seed: u64,
+    thread_count: usize,
+    weakness: Option<Weakness>,
+) -> Result<SimulatedRun> {
     let options = Options {
         min_latency: MIN_LATENCY,
         max_latency: MAX_LATENCY,
@@ -93,12 +99,13 @@ fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count
     let mut recorders = Vec::new();
     for (host, ServerHost { environment, .. }) in server_hosts.into_iter().zip(servers) {
         let recorder = Arc::new(Recorder {
- server: recorders.len(),
+            server: recorders.len(),
             environment,
             parameters: parameters.clone(),
             sharing: CellSharing::from_holder_count(server_count, &parameters),
             record: Mutex::default(),
-            public: public.clone(), row_decoder: row_decoder.clone(),
+            public: public.clone(),
+            row_decoder: row_decoder.clone(),
             previous_totals: Mutex::default(),
         });
         recorders.push(recorder.clone());
@@ -121,7 +128,9 @@ fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count
         _ => {}
     });
     let instrumentation = Arc::new(Instrumentation { weakness, ..Instrumentation::default() });
-    let nodes = Vec::from_iter((0..scenario.client_count).map(|client| ClientNode::new(client, seed, sink.clone(), instrumentation.clone())));
+    let nodes = Vec::from_iter(
+        (0..scenario.client_count).map(|client| ClientNode::new(client, seed, sink.clone(), instrumentation.clone())),
+    );
     for (host, node) in client_hosts.into_iter().zip(nodes.clone()) {
         simulation.start_program(host, move |environment| {
             let run = node.clone().run_client(environment);
@@ -149,8 +158,10 @@ fn run_network(scenario: &Scenario, server_count: usize, seed: u64, thread_count
         Ok(record)
     };
     let servers = recorders.iter().map(take_record).collect::<Result<_>>()?;
-    let tags = std::mem::take(&mut *instrumentation.tags.lock()).into_iter().map(|(id, tag)| (tag, id.client.0 as usize));
-    let colluder_tags = tags.filter_map(|(tag, client)| Some((tag, *scenario.colluder_recipients.get(&client)?))).collect();
+    let tags =
+        std::mem::take(&mut *instrumentation.tags.lock()).into_iter().map(|(id, tag)| (tag, id.client.0 as usize));
+    let colluder_tags =
+        tags.filter_map(|(tag, client)| Some((tag, *scenario.colluder_recipients.get(&client)?))).collect();
     let transcript = Transcript { parameters, servers, public: std::mem::take(&mut public.lock()), colluder_tags };
     Ok(SimulatedRun { transcript, read_count: read_count.load(Ordering::Relaxed) })
 }

@@ -53,7 +53,10 @@ fn timing_attack_finds_a_size_that_depends_on_waiting_mail() {
 }
 
 /// Returns a view of only the row counts, in a model that publishes just the messages and their responses.
-fn create_row_count_view(scenario: &Scenario, find_response_round: fn(&Grid<bool>, usize, usize) -> Option<usize>) -> View {
+fn create_row_count_view(
+    scenario: &Scenario,
+    find_response_round: fn(&Grid<bool>, usize, usize) -> Option<usize>,
+) -> View {
     let mut view = create_blind_view(scenario);
     for Message { round, to, .. } in scenario.schedule_cells() {
         let rounds = find_response_round(&scenario.presence, to, round).into_iter().chain([round]);
@@ -93,12 +96,18 @@ fn row_count_attacks_find_receipts_and_replies_in_a_count_of_real_cells() {
 fn marker_dates_the_next_fetch_and_own_cells_weaken_its_evidence() {
     let mut view = create_blind_view(&generate_scenario(4, 8, 1));
     view.published.rounds_by_end_row.extend((0..8).map(|round| (10 * round as u64 + 10, round)));
-    view.published.own_cells.extend([(31, 2, 1), (45, 0, 3), (45, 1, 3), (45, 2, 3)].map(|(row, column, to)| (Position { row, column }, to)));
+    view.published.own_cells.extend(
+        [(31, 2, 1), (45, 0, 3), (45, 1, 3), (45, 2, 3)].map(|(row, column, to)| (Position { row, column }, to)),
+    );
     for (round, start) in [(6, 31), (7, 45)] {
-        view.fetches[round][1] = Some(FetchHeader { window: Window { start, end: 60 }, is_upper_half: false, is_narrow: false });
+        view.fetches[round][1] =
+            Some(FetchHeader { window: Window { start, end: 60 }, is_upper_half: false, is_narrow: false });
     }
     let published::ArrivalEvidence { markers, exclusion } = published::ArrivalEvidence::from_view(&view);
-    assert_eq!([2, 3, 4, 5].map(|round| (markers[round][1], exclusion[round][1])), [(0.0, 0.0), (0.5, 0.0), (0.5, 0.5), (0.0, 0.0)]);
+    assert_eq!(
+        [2, 3, 4, 5].map(|round| (markers[round][1], exclusion[round][1])),
+        [(0.0, 0.0), (0.5, 0.0), (0.5, 0.5), (0.0, 0.0)]
+    );
 }
 
 #[test]

@@ -57,7 +57,8 @@ impl View {
             prior: prior.clone(),
             syndromes: Syndromes::new(sharing, client_count),
             signals: prior.create_grid(Signals::default()),
-            fetches: prior.create_grid(None), published: PublishedCells::default(),
+            fetches: prior.create_grid(None),
+            published: PublishedCells::default(),
             volumes: vec![Volumes::default(); prior.presence.len()],
             batches: vec![0; client_count],
             arrivals: prior.create_grid(Vec::new()),
@@ -141,9 +142,7 @@ impl View {
         let row_count = self.published.rounds_by_end_row.keys().next_back().copied().unwrap_or(0);
         for (client, elements) in decode_mailboxes(&Vec::from_iter(holders)) {
             self.decoded_mailbox_count += 1;
-            for position in
-                elements.into_iter().filter_map(|id| Position::from_element(id, row_count))
-            {
+            for position in elements.into_iter().filter_map(|id| Position::from_element(id, row_count)) {
                 let round = self.published.find_round(position.row);
                 let arrivals = round.and_then(|round| self.arrivals.get_mut(round)?.get_mut(client));
                 arrivals.into_iter().for_each(|arrivals| arrivals.push(0));

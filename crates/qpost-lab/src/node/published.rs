@@ -17,6 +17,10 @@ impl RowDecoder {
         let all_shares = entry.take_if(|all_shares| all_shares.len() == code.get_lanes())?;
         let points = Vec::from_iter(all_shares.keys().map(|&server| get_party_point(server as u16)));
         let shares = Matrix::from_vec(points.len(), shares.len(), all_shares.into_values().flatten().collect());
-        Some(code.extract_cells(&compute_interpolation_matrix(&points, &get_lane_points(points.len())).multiply(&shares)))
+        Some(
+            code.extract_cells(
+                &compute_interpolation_matrix(&points, &get_lane_points(points.len())).multiply(&shares),
+            ),
+        )
     }
 }

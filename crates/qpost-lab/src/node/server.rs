@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_field::Fp;
+use qpost_mpc::lab::Interceptor;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::FetchShare;
 use qpost_protocol::wire::{Request, Response};
@@ -53,7 +54,16 @@ impl LabObserver {
         sink: Sink,
         plan: Arc<Mutex<FaultPlan>>,
     ) -> Self {
-        Self { server, genesis_timeline, clock, sink, plan, next_sample_round: Mutex::default(), recorder: Arc::new(()), is_shuffle_disabled: false }
+        Self {
+            server,
+            genesis_timeline,
+            clock,
+            sink,
+            plan,
+            next_sample_round: Mutex::default(),
+            recorder: Arc::new(()),
+            is_shuffle_disabled: false,
+        }
     }
 
     pub fn with_instrumentation(mut self, instrumentation: &Instrumentation, environment: &Environment) -> Self {
@@ -70,6 +80,20 @@ impl LabObserver {
         let is_selected = (steps.is_empty() || steps.iter().any(|name| name == step))
             && (receivers.is_empty() || to.is_some_and(|to| receivers.contains(&usize::from(to.0))));
         (is_selected && *start <= self.clock.get_unix_millis()).then_some(*mode)
+    }
+}
+
+impl Interceptor for LabObserver {
+    fn observe_opening(&self, step: &str, values: &[Fp]) {
+        self.recorder.get_session_interceptor().observe_opening(step, values);
+    }
+
+    fn observe_slots(&self, slots: &[(usize, usize)]) {
+        self.recorder.get_session_interceptor().observe_slots(slots);
+    }
+
+    fn is_shuffle_disabled(&self) -> bool {
+        self.is_shuffle_disabled
     }
 }
 
@@ -130,6 +154,10 @@ impl Observer for LabObserver {
         }));
     }
 
+    fn get_session_interceptor(&self) -> &dyn Interceptor {
+        self
+    }
+
     fn observe_response(&self, client: ClientId, response: &Response) {
         self.recorder.observe_response(client, response);
         if let Response::Acknowledgement { round, result: Ok(()), .. } = *response
@@ -151,34 +179,27 @@ impl Observer for LabObserver {
         self.recorder.observe_fetch_share(id, share);
     }
 
-    fn observe_opening(&self, step: &str, values: &[Fp]) {
-        self.recorder.observe_opening(step, values);
-    }
-
-    fn observe_slots(&self, slots: &[(SubmissionId, (usize, usize))]) {
-        self.recorder.observe_slots(slots);
+    fn observe_inputs(&self, submissions: &[SubmissionId]) {
+        self.recorder.observe_inputs(submissions);
     }
 
     fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
         self.recorder.observe_rows(code, first_row, shares);
     }
 
-    fn is_shuffle_disabled(&self) -> bool {
-        self.is_shuffle_disabled
-    }
-
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
         if let Some(mode) = self.find_corruption_mode(Some(to), step) {
             corrupt_payload(payload, mode);
         }
- self.recorder.intercept_payload(to, step, payload);
+        self.recorder.intercept_payload(to, step, payload);
     }
 
     fn intercept_frame(&self, to: ServerId, step: &str, mut frame: Bytes) -> Bytes {
         if let Some(mode) = self.find_corruption_mode(Some(to), step) {
-        let mut payload = frame.into();
-        corrupt_payload(&mut payload, mode);
-        frame = payload.into(); }
+            let mut payload = frame.into();
+            corrupt_payload(&mut payload, mode);
+            frame = payload.into();
+        }
         self.recorder.intercept_frame(to, step, frame)
     }
 

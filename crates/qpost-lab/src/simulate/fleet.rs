@@ -80,7 +80,13 @@ fn add_server_host(simulation: &mut Simulation, server: usize) -> (HostId, Serve
 
 impl SimulatedFleet {
     /// Provisions the network, and starts the founding servers and the clients.
-    pub fn start_nodes(header: &Header, options: &SimulationOptions, has_clock_skew: bool, seed: u64, instrumentation: Arc<Instrumentation>) -> Result<Self> {
+    pub fn start_nodes(
+        header: &Header,
+        options: &SimulationOptions,
+        has_clock_skew: bool,
+        seed: u64,
+        instrumentation: Arc<Instrumentation>,
+    ) -> Result<Self> {
         let (round_millis, links) = (options.round_seconds * 1000, options.links);
         let mut simulation = Simulation::with_options(seed, links.build_simulation_options());
         let organizer = simulation.add_host("organizer");
@@ -167,7 +173,7 @@ impl SimulatedFleet {
         self.simulation.start_program(host, move |environment| {
             let clock = environment.clock.with_offset(-offset_millis);
             let observer = LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone());
- let observer = Arc::new(observer.with_instrumentation(&instrumentation, &environment));
+            let observer = Arc::new(observer.with_instrumentation(&instrumentation, &environment));
             let options = ServerOptions {
                 listen_address: None,
                 upload_mbit_per_second,

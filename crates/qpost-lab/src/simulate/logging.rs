@@ -35,7 +35,10 @@ struct ServerLineWriter<F>(F);
 
 impl<F: Fn(usize, &str)> io::Write for ServerLineWriter<F> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        String::from_utf8_lossy(bytes).lines().filter_map(parse_server_line).for_each(|(server, text)| self.0(server, text));
+        String::from_utf8_lossy(bytes)
+            .lines()
+            .filter_map(parse_server_line)
+            .for_each(|(server, text)| self.0(server, text));
         Ok(bytes.len())
     }
 
@@ -51,7 +54,9 @@ fn parse_server_line(line: &str) -> Option<(usize, &str)> {
 }
 
 /// Returns a subscriber that passes each server's index and debug log lines to `record_line`.
-pub(crate) fn create_server_log_dispatch(record_line: impl Fn(usize, &str) + Clone + Send + Sync + 'static) -> Dispatch {
+pub(crate) fn create_server_log_dispatch(
+    record_line: impl Fn(usize, &str) + Clone + Send + Sync + 'static,
+) -> Dispatch {
     let subscriber = tracing_subscriber::fmt().with_max_level(Level::DEBUG).with_ansi(false).without_time();
     Dispatch::new(subscriber.with_writer(move || ServerLineWriter(record_line.clone())).finish())
 }

@@ -121,12 +121,26 @@ fn simulate_workload(
 }
 
 /// Simulates `workload` on this thread, for a time that does not depend on its mail.
-pub(crate) fn simulate_instrumented_workload(workload: &Workload, options: &SimulationOptions, seed: u64, instrumentation: Arc<Instrumentation>) -> Result<Record> {
-    simulate_workload(workload, &SimulationOptions { max_drain_rounds: MIN_DRAIN_ROUNDS, ..options.clone() }, true, seed, instrumentation)
+pub(crate) fn simulate_instrumented_workload(
+    workload: &Workload,
+    options: &SimulationOptions,
+    seed: u64,
+    instrumentation: Arc<Instrumentation>,
+) -> Result<Record> {
+    simulate_workload(
+        workload,
+        &SimulationOptions { max_drain_rounds: MIN_DRAIN_ROUNDS, ..options.clone() },
+        true,
+        seed,
+        instrumentation,
+    )
 }
 
 /// Starts a thread whose stack suffices for a simulation.
-pub(crate) fn spawn_simulation_thread<'scope, T: Send + 'scope>(scope: &'scope Scope<'scope, '_>, run: impl FnOnce() -> T + Send + 'scope) -> ScopedJoinHandle<'scope, T> {
+pub(crate) fn spawn_simulation_thread<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    run: impl FnOnce() -> T + Send + 'scope,
+) -> ScopedJoinHandle<'scope, T> {
     let builder = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
     builder.spawn_scoped(scope, run).expect("the system starts a simulation thread")
 }
@@ -152,7 +166,7 @@ pub fn simulate_seeds<T: Send>(
     };
     std::thread::scope(|scope| {
         for _ in 0..thread_count {
-spawn_simulation_thread(scope, simulate_remaining_seeds);
+            spawn_simulation_thread(scope, simulate_remaining_seeds);
         }
     });
     let mut results = results.into_inner();

@@ -63,7 +63,9 @@ impl Comparison {
         }
         for (field, histograms) in std::mem::take(&mut comparison.histograms) {
             match histograms.iter().find_map(find_bias) {
-                Some(distance) => comparison.add_difference(format!("{field}: the differing bytes are {distance:.2} from uniform")),
+                Some(distance) => {
+                    comparison.add_difference(format!("{field}: the differing bytes are {distance:.2} from uniform"))
+                }
                 None => comparison.random_byte_count += histograms[0].iter().sum::<u64>(),
             }
         }
@@ -151,12 +153,18 @@ mod tests {
         assert_eq!(count_differences(|index, rng| (json!({"round": index, "pad": draw_bytes(rng)}), Vec::new())), 100);
         assert_eq!(count_differences(|index, rng| (Value::Null, draw_bytes(rng).split_off(index.into()))), 100);
         assert_eq!(count_differences(|index, _| (Value::Null, vec![7, index, 7])), 100);
-        assert_eq!(count_differences(|_, rng| (Value::Null, draw_bytes(rng).iter().map(|byte| byte % 64).collect())), 1);
+        assert_eq!(
+            count_differences(|_, rng| (Value::Null, draw_bytes(rng).iter().map(|byte| byte % 64).collect())),
+            1
+        );
     }
 
     #[test]
     fn view_that_ends_early_differs() {
         let entry = Entry { field: "test".into(), value: Value::Null, bytes: Vec::new() };
-        assert_eq!(Comparison::from_views([1, 2].map(|count| vec![entry.clone(); count].into_iter()).into()).difference_count, 1);
+        assert_eq!(
+            Comparison::from_views([1, 2].map(|count| vec![entry.clone(); count].into_iter()).into()).difference_count,
+            1
+        );
     }
 }

@@ -125,7 +125,10 @@ impl ViewReport {
     pub fn require_success(&self) -> Result<()> {
         let Self { difference_count, differences, read_counts, controls, .. } = self;
         ensure!(*difference_count == 0, "the views have {difference_count} differences, first {}", differences[0]);
-        ensure!(read_counts.iter().any(|&count| count > 0), "the test is inconclusive, since no message was read; add rounds");
+        ensure!(
+            read_counts.iter().any(|&count| count > 0),
+            "the test is inconclusive, since no message was read; add rounds"
+        );
         let missed = Vec::from_iter(controls.iter().filter(|control| !control.is_detected).map(|control| control.name));
         ensure!(missed.is_empty(), "the test is inconclusive, since it does not detect {missed:?}");
         Ok(())
@@ -136,7 +139,10 @@ impl fmt::Display for ViewReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { read_counts, entry_count, random_byte_count, difference_count, differences, controls } = self;
         writeln!(formatter, "Honest messages read in each run: {read_counts:?}")?;
-        writeln!(formatter, "{entry_count} entries: {difference_count} differences, apart from {random_byte_count} random bytes")?;
+        writeln!(
+            formatter,
+            "{entry_count} entries: {difference_count} differences, apart from {random_byte_count} random bytes"
+        )?;
         differences.iter().try_for_each(|difference| writeln!(formatter, "  {difference}"))?;
         controls.iter().try_for_each(|ControlResult { name, difference, .. }| {
             writeln!(formatter, "control {name}: {}", difference.as_deref().unwrap_or("not detected"))

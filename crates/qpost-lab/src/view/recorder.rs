@@ -9,6 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_field::{Fp, encode_elements};
+use qpost_mpc::lab::Interceptor;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::BODY_ELEMENTS;
 use qpost_protocol::poll::FetchShare;
@@ -39,7 +40,9 @@ struct Run {
 impl Run {
     fn add_entry(&self, field: &str, value: Value, bytes: Vec<u8>) {
         if let Some(entries) = &*self.entries.lock() {
-            entries.send(Entry { field: field.to_owned(), value, bytes }).expect("the comparison reads every view to its end");
+            entries
+                .send(Entry { field: field.to_owned(), value, bytes })
+                .expect("the comparison reads every view to its end");
         }
     }
 }
@@ -49,6 +52,8 @@ struct Recorder {
     run: Arc<Run>,
     server: usize,
     environment: Environment,
+    /// The submissions of the latest shuffle.
+    inputs: Mutex<Vec<SubmissionId>>,
 }
 
 fn encode_values(elements: &[Fp]) -> Vec<u8> {
@@ -61,7 +66,8 @@ impl Recorder {
     fn add_entry(&self, receiver: usize, field: &str, get_content: impl FnOnce() -> (Value, Vec<u8>)) {
         if self.run.coalition_servers.contains(&receiver) {
             let ((value, bytes), unix_millis) = (get_content(), self.environment.clock.get_unix_millis());
-            let value = json!({"server": self.server, "receiver": receiver, "unix_millis": unix_millis, "value": value});
+            let value =
+                json!({"server": self.server, "receiver": receiver, "unix_millis": unix_millis, "value": value});
             self.run.add_entry(field, value, bytes);
         }
     }
@@ -72,8 +78,25 @@ impl Recorder {
 
     /// Records `elements`. A random element is not zero, so the indices of zeros must be equal in all runs.
     fn add_elements(&self, field: &str, label: Value, elements: &[Fp]) {
-        let list_zeros = || Vec::from_iter((0..elements.len()).filter(|&index| elements[index] == Fp::ZERO).map(|index| index.to_string()));
-        self.add_entry(self.server, field, || (json!({"label": label, "zeros": list_zeros().join(" ")}), encode_values(elements)));
+        let list_zeros = || {
+            Vec::from_iter(
+                (0..elements.len()).filter(|&index| elements[index] == Fp::ZERO).map(|index| index.to_string()),
+            )
+        };
+        self.add_entry(self.server, field, || {
+            (json!({"label": label, "zeros": list_zeros().join(" ")}), encode_values(elements))
+        });
+    }
+}
+
+impl Interceptor for Recorder {
+    fn observe_opening(&self, step: &str, values: &[Fp]) {
+        self.add_elements(&format!("opened {step}"), Value::Null, values);
+    }
+
+    fn observe_slots(&self, slots: &[(usize, usize)]) {
+        self.add_value("slots", || json!(slots));
+        self.run.shuffles.lock().slots.extend(self.inputs.lock().iter().copied().zip(slots.iter().copied()));
     }
 }
 
@@ -86,6 +109,10 @@ impl Observer for Recorder {
         self.add_value("status", || json!(status));
         let count_bytes = || count_stored_bytes(&*self.environment.disk).map_err(|error: io::Error| error.to_string());
         self.add_value("stored bytes", || json!(count_bytes()));
+    }
+
+    fn get_session_interceptor(&self) -> &dyn Interceptor {
+        self
     }
 
     fn observe_request(&self, client: ClientId, request: &Request) {
@@ -101,16 +128,11 @@ impl Observer for Recorder {
     }
 
     fn observe_fetch_share(&self, id: SubmissionId, share: &FetchShare) {
-        self.add_elements("fetch share", json!([id, share.header, share.nonce]), &share.shares);
+        self.add_elements("fetch share", json!([id, share.context]), &share.shares);
     }
 
-    fn observe_opening(&self, step: &str, values: &[Fp]) {
-        self.add_elements(&format!("opened {step}"), Value::Null, values);
-    }
-
-    fn observe_slots(&self, slots: &[(SubmissionId, (usize, usize))]) {
-        self.add_value("slots", || json!(slots));
-        self.run.shuffles.lock().slots.extend(slots.iter().copied());
+    fn observe_inputs(&self, submissions: &[SubmissionId]) {
+        *self.inputs.lock() = submissions.to_vec();
     }
 
     fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
@@ -145,7 +167,12 @@ pub(super) struct RunSummary {
 }
 
 /// Simulates `scenario` on this thread, and sends the coalition's view to `entries`.
-pub(super) fn record_view(scenario: &Scenario, mail: Mail, weakness: Option<Weakness>, entries: SyncSender<Entry>) -> Result<RunSummary> {
+pub(super) fn record_view(
+    scenario: &Scenario,
+    mail: Mail,
+    weakness: Option<Weakness>,
+    entries: SyncSender<Entry>,
+) -> Result<RunSummary> {
     let run = Arc::new(Run {
         coalition_servers: scenario.coalition_servers.clone(),
         entries: Mutex::new(Some(entries)),
@@ -156,7 +183,9 @@ pub(super) fn record_view(scenario: &Scenario, mail: Mail, weakness: Option<Weak
     let instrumentation = Arc::new(Instrumentation {
         weakness,
         crafting_clients: scenario.list_crafting_clients(),
-        create_recorder: Some(Box::new(move |server, environment| Arc::new(Recorder { run: recorder_run.clone(), server, environment }))),
+        create_recorder: Some(Box::new(move |server, environment| {
+            Arc::new(Recorder { run: recorder_run.clone(), server, environment, inputs: Mutex::default() })
+        })),
         tags: Arc::default(),
     });
     let dispatch = create_server_log_dispatch(move |server, line| {
@@ -164,11 +193,20 @@ pub(super) fn record_view(scenario: &Scenario, mail: Mail, weakness: Option<Weak
             run.add_entry("log", json!([server, line]), Vec::new());
         }
     });
-    let simulate = || simulate_instrumented_workload(&scenario.build_workload(mail), &scenario.options, scenario.seed, instrumentation.clone());
+    let simulate = || {
+        simulate_instrumented_workload(
+            &scenario.build_workload(mail),
+            &scenario.options,
+            scenario.seed,
+            instrumentation.clone(),
+        )
+    };
     let (record, mut read_count) = (tracing::dispatcher::with_default(&dispatch, simulate)?, 0);
     for (unix_millis, observation) in &record.observations {
         match *observation {
-            Observation::Read { to: client, .. } | Observation::Traffic { client, .. } if client >= scenario.honest_count => {
+            Observation::Read { to: client, .. } | Observation::Traffic { client, .. }
+                if client >= scenario.honest_count =>
+            {
                 run.add_entry("colluding client", json!([unix_millis, observation]), Vec::new());
             }
             Observation::Read { from, .. } => read_count += usize::from(from < scenario.honest_count),

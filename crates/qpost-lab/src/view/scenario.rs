@@ -27,7 +27,15 @@ const DEVIATIONS: [(&[&str], CorruptionMode); 5] = [
     (&[], CorruptionMode::SecondHalf),
 ];
 const FAULTS: [Fault; 9] = [
-    Fault::Kill, Fault::PhaseKill, Fault::DiskLoss, Fault::Pause, Fault::Partition, Fault::ClientPartition, Fault::Join, Fault::ClientCrash, Fault::ClientRestore,
+    Fault::Kill,
+    Fault::PhaseKill,
+    Fault::DiskLoss,
+    Fault::Pause,
+    Fault::Partition,
+    Fault::ClientPartition,
+    Fault::Join,
+    Fault::ClientCrash,
+    Fault::ClientRestore,
 ];
 
 /// What the honest clients write to each other.
@@ -77,8 +85,13 @@ fn list_colluders_mail(colluders: Range<usize>, rounds: u64) -> Vec<Event> {
 
 impl Scenario {
     /// Draws the coalition and the events. Honest nodes fail only if `has_faults`.
-    pub fn generate_events((servers, clients, rounds): (usize, usize, u64), seed: u64, has_faults: bool) -> Result<Self> {
-        let header = Header { epoch_rounds: Some(EPOCH_ROUNDS), ..Header::from_sizes("view", servers, clients, rounds) };
+    pub fn generate_events(
+        (servers, clients, rounds): (usize, usize, u64),
+        seed: u64,
+        has_faults: bool,
+    ) -> Result<Self> {
+        let header =
+            Header { epoch_rounds: Some(EPOCH_ROUNDS), ..Header::from_sizes("view", servers, clients, rounds) };
         header.validate_sizes()?;
         ensure!(clients >= MIN_CLIENTS, "--clients is {clients}, expected at least {MIN_CLIENTS}");
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -89,7 +102,10 @@ impl Scenario {
         base.insert_events(list_colluders_mail(honest_count..clients, rounds));
         for (index, (&server, (steps, mode))) in coalition_servers.iter().zip(DEVIATIONS.iter().cycle()).enumerate() {
             let steps = steps.iter().map(|&step| step.to_owned()).collect();
-            let action = Action::ServerCorrupt { server, corruption: Corruption { steps, mode: *mode, ..Corruption::default() } };
+            let action = Action::ServerCorrupt {
+                server,
+                corruption: Corruption { steps, mode: *mode, ..Corruption::default() },
+            };
             let round = if index == 0 { 0 } else { rng.random_range(0..rounds) };
             base.insert_events([Event { action, round, offset: 0.0 }]);
         }
@@ -114,7 +130,9 @@ impl Scenario {
             Mail::Heavy => (1.0, 0.5, 2 * CELL_TEXT_BYTES),
         };
         let mut events = Vec::new();
-        for (round, from) in (0..workload.header.rounds).flat_map(|round| (0..self.honest_count).map(move |from| (round, from))) {
+        for (round, from) in
+            (0..workload.header.rounds).flat_map(|round| (0..self.honest_count).map(move |from| (round, from)))
+        {
             let to = if rng.random_bool(editor_probability) { 0 } else { rng.random_range(0..self.honest_count) };
             if rng.random_bool(send_probability) && to != from {
                 events.push(create_send(round, from, to, rng.random_range(1..=max_bytes)));

@@ -35,6 +35,7 @@ impl ShuffleRecord {
             }
         }
         let p_value = Poisson::new(expected_count).ok()?.sf(hit_count.checked_sub(1)?);
-        (p_value < SIGNIFICANCE_LEVEL).then(|| format!("{hit_count} positions follow from their slots, expected {expected_count:.1}"))
+        (p_value < SIGNIFICANCE_LEVEL)
+            .then(|| format!("{hit_count} positions follow from their slots, expected {expected_count:.1}"))
     }
 }

@@ -84,6 +84,10 @@ impl Opening {
             if count >= required && count > failed_count && (failed_count == 0 || is_final || wakeup == Wakeup::Tick) {
                 if let Some(decoded) = self.decode_tensors(&mut session.rng) {
                     session.finish_wait(wait, ServerSet::default());
+                    #[cfg(feature = "lab")]
+                    for tensor in &decoded.tensors {
+                        session.channel.get_interceptor().observe_opening(step.get_name(), tensor.values.as_slice());
+                    }
                     return Ok(decoded);
                 }
                 failed_count = count;

@@ -76,9 +76,14 @@ async fn run_shuffle<C: Channel>(
             (grid, generate_permutations(session, grid, lanes).await?)
         }
     };
+    #[cfg(feature = "lab")]
+    let [first_permutations, second_permutations] = [first_permutations, second_permutations]
+        .map(|permutations| crate::lab::weaken_permutations(session, permutations));
     let cell_layout = CellLayout::from_capacity(client_capacity);
     let Inputs { cells, permutations, slots, mut invalid, unproven, coin } =
         reshare_inputs(session, (grid, cell_layout, lanes), groups, &first_permutations).await?;
+    #[cfg(feature = "lab")]
+    session.channel.get_interceptor().observe_slots(&Vec::from_iter(slots.iter().map(|slot| (slot.plane, slot.block))));
 
     // The constraints share the first stage's layer, which is repeated if one fails.
     let requests = request_constraints(&cells, cell_layout, coin, lanes.check, threshold).into();

@@ -49,6 +49,11 @@ impl Channel for AttemptChannel<'_> {
         self.attempt.context.mesh.pull_frames(from);
     }
 
+    #[cfg(feature = "lab")]
+    fn get_interceptor(&self) -> &dyn qpost_mpc::lab::Interceptor {
+        self.attempt.context.observer.get_session_interceptor()
+    }
+
     async fn receive(&mut self) -> Event {
         let inbox = &self.attempt.driver.inbox;
         loop {

@@ -90,8 +90,11 @@ pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedF
                 let (epoch, (holder_index, epoch_key)) = epochs.get(&number)?;
                 list_gateways(epoch, SubmissionId { round, client }).contains(&gateway).then_some(())?;
                 let link_key = epoch_key.get_link_key(state, client)?;
+                #[cfg_attr(not(feature = "lab"), expect(unused_mut))]
                 let mut share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
+                #[cfg(feature = "lab")]
                 polls.context.observer.observe_fetch_share(SubmissionId { round, client }, &share);
+                #[cfg(feature = "lab")]
                 polls.context.observer.intercept_input_share(&mut share.shares);
                 Some((client, OpenedFetch { epoch: number, gateway, link_key, share }))
             };

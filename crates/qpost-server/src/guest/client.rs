@@ -213,6 +213,7 @@ pub async fn serve_client(
     let read_requests = async {
         loop {
             let request = receive_request(inbound, &mut receiver).await?;
+            #[cfg(feature = "lab")]
             inbound.context.observer.observe_request(admission.get_id(), &request);
             use_quota(Resource::ClientRequest(admission.get_id()), MAX_REQUESTS)?;
             if let Some(response) =
@@ -224,6 +225,7 @@ pub async fn serve_client(
     };
     let write_responses = async {
         while let Some(response) = queued_responses.recv().await {
+            #[cfg(feature = "lab")]
             inbound.context.observer.observe_response(admission.get_id(), &response);
             send_response(&*inbound.context.observer, &mut sender, &response).await?;
         }

@@ -69,7 +69,7 @@ enum GuestError {
     NotUpgraded,
 }
 
-/// The names under which [`Observer::intercept_response`] sees the responses to guests.
+/// The names under which fault injection sees the responses to guests.
 pub const GUEST_STEPS: [&str; 7] =
     ["acknowledgement", "mailbox reply", "poll reply", "epoch", "directory", "snapshot", "answer"];
 
@@ -91,12 +91,14 @@ async fn send_response(
     send_payload(observer, sender, step, encode(response)).await
 }
 
+#[cfg_attr(not(feature = "lab"), expect(unused_variables))]
 async fn send_payload(
     observer: &dyn Observer,
     sender: &mut FrameSender,
     step: &str,
-    mut payload: Vec<u8>,
+    #[cfg_attr(not(feature = "lab"), expect(unused_mut))] mut payload: Vec<u8>,
 ) -> Result<(), GuestError> {
+    #[cfg(feature = "lab")]
     observer.intercept_response(step, &mut payload);
     Ok(timeout(SEND_TIMEOUT, sender.send_frame(&payload)).await??)
 }

@@ -190,6 +190,10 @@ async fn receive_rows(rounds: &Rounds, state: &LedgerState, code: Code) -> Resul
             }
         }
     }
+    #[cfg(feature = "lab")]
+    if let Ok(shares) = store.read_rows(first_row..state.rows.end) {
+        context.observer.observe_rows(code, first_row, &shares);
+    }
     Ok(())
 }
 

@@ -60,11 +60,13 @@ pub async fn run_shuffle(
     attempt: &Attempt<'_>,
     view: &LedgerView,
 ) -> Result<AttemptResult, AttemptError> {
-    let (state, round, observer) = (attempt.state, attempt.id.round, &rounds.context.observer);
+    let (state, round) = (attempt.state, attempt.id.round);
+    #[cfg_attr(not(feature = "lab"), expect(unused_mut))]
     let mut joined = join_forwarded_pieces(&rounds.entry, view, round).await;
+    #[cfg(feature = "lab")]
     for (&id, share) in joined.held.values_mut().flatten() {
-        observer.observe_cell_share(id, &share.elements);
-        observer.intercept_input_share(&mut share.elements);
+        rounds.context.observer.observe_cell_share(id, &share.elements);
+        rounds.context.observer.intercept_input_share(&mut share.elements);
     }
     let mailboxes = rounds.results.load_mailboxes(state).await;
     let own_preparation = rounds.preparation.start_shuffle(round, state.get_last_sealed_round());
@@ -80,6 +82,11 @@ pub async fn run_shuffle(
         .map_err(|reason| manifest.describe_refusal(reason))?;
     let mailbox_holders = mailbox_holders.intersection(participants);
     let destination = build_destination(state, (round, &list_submissions(submissions)), mailbox_holders, mailboxes)?;
+    #[cfg(feature = "lab")]
+    rounds
+        .context
+        .observer
+        .observe_inputs(&Vec::from_iter(submissions.values().flat_map(|selection| selection.inputs.iter())));
     let groups = build_input_groups(attempt, submissions, &report.submissions, joined.held);
     let preparation = preparation.clone().map(|(id, holders)| PreparedShuffle { id, holders, shares: own_preparation });
 
