@@ -34,7 +34,6 @@ use rayon::prelude::*;
 use self::coalition::Coalition;
 pub use self::coalition::Strategy;
 use self::committee_shuffle::CommitteeNetwork;
-pub use self::committee_shuffle::ShuffleCosts;
 use self::logs::LogSummary;
 use self::reconstruction::CellSharing;
 use self::report::evaluate_view;
@@ -156,13 +155,11 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
     let large_coalition = Coalition::choose_servers(transcript, options.coalition, large_size, &mut rng);
     let mut controls =
         vec![run_control("large_coalition", View::from_transcript(transcript, &large_coalition.servers, &prior))];
-    let (mut committee_shuffle, mut shuffle_costs) = (None, None);
+    let mut committee_shuffle = None;
     if is_simulated {
         let network = CommitteeNetwork::new(transcript, &scenario.schedule_cells(), &mut rng);
         let servers = network.choose_coalition(options.coalition, &coalition.servers);
         committee_shuffle = Some(run_control("committee_shuffle", network.build_view(&prior, &servers, &mut rng)));
-        // Every client is online in the last round of the warm-up.
-        shuffle_costs = Some(network.measure_costs(transcript, &prior, WARMUP_ROUNDS - 1, &mut rng)?);
         controls.extend(
             WEAKNESSES
                 .into_par_iter()
@@ -186,7 +183,7 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
         decoded_mailbox_count: view.decoded_mailbox_count,
         controls,
         client_log_lines: logs.client_lines.into_iter().map(|(_, _, line)| line).collect(),
-        shuffle_costs,
+        committee_shuffle,
         coalition_servers: coalition.servers,
     })
 }

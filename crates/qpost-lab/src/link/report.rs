@@ -8,7 +8,6 @@ use serde::Serialize;
 
 use super::attacks::run_attacks;
 use super::coalition::Strategy;
-use super::committee_shuffle::ShuffleCosts;
 use super::scenario::{Scenario, Trial};
 use super::statistics::{POWER, SIGNIFICANCE_LEVEL, compute_p_value, find_detectable_advantage};
 use super::view::View;
@@ -137,8 +136,6 @@ pub struct LinkReport {
     pub client_log_lines: Vec<String>,
     /// For a simulated run: the attacks on a model of committees that shuffle their own batches.
     pub committee_shuffle: Option<ControlResult>,
-    /// The bytes of both designs.
-    pub shuffle_costs: Option<ShuffleCosts>,
 }
 
 impl LinkReport {
@@ -186,15 +183,6 @@ impl fmt::Display for LinkReport {
             "\nA p_value below {SIGNIFICANCE_LEVEL} beats chance. Each is corrected for multiple tests."
         )?;
         writeln!(formatter, "\"detectable\" is the smallest advantage that is found with probability {POWER}.")?;
-        if let Some(ShuffleCosts { cell_count, joint_bytes_per_server, committee_bytes_per_server }) =
-            &self.shuffle_costs
-        {
-            write!(
-                formatter,
-                "To shuffle {cell_count} cells, a server sends {joint_bytes_per_server} bytes jointly, "
-            )?;
-            writeln!(formatter, "and {committee_bytes_per_server} in committees of 15.")?;
-        }
         Ok(())
     }
 }

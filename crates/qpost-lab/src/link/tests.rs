@@ -6,7 +6,6 @@ use qpost_protocol::parameters::CellLayout;
 use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::position::Position;
 use qpost_protocol::window::Window;
-use rand::RngExt;
 
 use super::scenario::{Grid, Message};
 use super::transcript::FrameKind;

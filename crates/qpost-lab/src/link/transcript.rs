@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qpost_field::Elements;
+use qpost_field::{Elements, Fp};
 use qpost_protocol::ClientSet;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, Parameters};
 use qpost_protocol::poll::FetchHeader;

@@ -10,7 +10,7 @@ use qpost_protocol::code::Code;
 use qpost_protocol::poll::FetchShare;
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
-use qpost_runtime::Clock;
+use qpost_runtime::{Clock, Environment};
 use qpost_server::{Observer, Phase, ServerEvent, ServerStatus};
 use serde::{Deserialize, Serialize};
 

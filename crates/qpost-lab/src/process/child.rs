@@ -115,7 +115,7 @@ pub fn run_child(config: &str) -> Result<()> {
             for client in clients {
                 let directory = NetworkLayout::new(&root).get_client_directory(client);
                 let environment = open_environment(&directory, Dialer::Client(client), endpoints.clone())?;
-                let node = ClientNode::new(client, text_seed, sink.clone());
+                let node = ClientNode::new(client, text_seed, sink.clone(), Default::default());
                 runtime.spawn(node.clone().run_client(environment).instrument(tracing::info_span!("client", client)));
                 nodes.insert(client, node);
             }
