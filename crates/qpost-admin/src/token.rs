@@ -2,6 +2,7 @@
 //!
 //! A token is `qpost-KIND:` and the base64url encoding of a versioned record with a checksum.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use data_encoding::BASE64URL_NOPAD;
@@ -18,6 +19,7 @@ use crate::error::AdminError;
 use crate::files::read_text;
 use crate::monitor::MonitorCredential;
 use crate::order::OrderFile;
+use crate::token_search::{Candidate, find_candidates};
 
 const PREFIX: &str = "qpost-";
 const FORMAT_VERSION: u8 = 2;
@@ -66,7 +68,8 @@ pub fn encode_token<T: Token>(value: &T) -> String {
     format!("{PREFIX}{}:{}", T::KIND, BASE64URL_NOPAD.encode(&encode_record(FORMAT_VERSION, value)))
 }
 
-/// Parses a token. Whitespace and byte order marks are ignored at every position.
+/// Parses the token of `T` in `text`, which may be an email or a spreadsheet row. Whitespace, byte order marks and the
+/// `>` of quoted lines are ignored at every position.
 pub fn decode_token<T: Token>(text: &str) -> Result<T, AdminError> {
     parse_token(text).map_err(AdminError::InvalidInput)
 }
@@ -94,7 +97,21 @@ fn remove_whitespace(text: &str) -> String {
     text.chars().filter(|&character| !character.is_whitespace() && character != '\u{feff}').collect()
 }
 
+/// Returns the only token of `T` in `text`. Its checksum shows where it ends.
 fn parse_token<T: Token>(text: &str) -> Result<T, String> {
+    let candidates = find_candidates(text, &format!("{PREFIX}{}:", T::KIND));
+    let find_token = |candidate: &Candidate| {
+        candidate.iter_tokens().find_map(|token| Some((token.to_owned(), parse_exact_token::<T>(token).ok()?)))
+    };
+    let mut values: BTreeMap<_, _> = candidates.iter().filter_map(find_token).collect();
+    match values.pop_first() {
+        Some((_, value)) if values.is_empty() => Ok(value),
+        Some(_) => Err(format!("the text has several {} tokens; pass only the one that is meant for you", T::KIND)),
+        None => parse_exact_token(candidates.iter().flat_map(Candidate::iter_tokens).next().unwrap_or(text)),
+    }
+}
+
+fn parse_exact_token<T: Token>(text: &str) -> Result<T, String> {
     let (text, expected_kind) = (remove_whitespace(text), T::KIND);
     let (kind, payload) = text
         .strip_prefix(PREFIX)
@@ -130,6 +147,22 @@ mod tests {
         let bytes: Vec<u8> = format!("\u{feff}{token}\r\n").encode_utf16().flat_map(u16::to_le_bytes).collect();
         std::fs::write(file.path(), bytes).unwrap();
         assert_eq!(load_token::<Endpoint>(file.path().to_str().unwrap()).unwrap(), create_endpoint());
+    }
+
+    #[test]
+    fn token_is_found_in_an_email_or_a_row_unless_there_are_several() {
+        let token = encode_token(&create_endpoint());
+        let quoted = format!("> {}\r\n> {}=\r\n> {}", &token[..9], &token[9..40], &token[40..]);
+        for text in [
+            format!("Dear Łukasz,\nit starts with qpost-endpoint: and so on.\n\n{quoted}\nBest wishes\nKiona"),
+            format!("Ana\t{token}\tana\t2027"),
+            format!("\"Silva, Ana\",\"{token}\",{token}."),
+        ] {
+            assert_eq!(load_token::<Endpoint>(&text).unwrap(), create_endpoint());
+        }
+        let other = encode_token(&Endpoint { address: "127.0.0.1:7401".into(), ..create_endpoint() });
+        let error = decode_token::<Endpoint>(&format!("{token}\n{other}")).unwrap_err().to_string();
+        assert!(error.contains("several endpoint tokens"), "{error}");
     }
 
     #[test]
