@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
-use super::guard::{Guard, create_page_link, log_in, require_own_origin, require_token};
+use super::guard::{Guard, create_page_link, log_in, require_own_origin, require_token, resume_session};
 use super::{ApiEndpoint, conversations, page};
 use crate::error::{ClientError, Result};
 use crate::{Client, ClientStatus, InboxMessage, OutboxMessage};
@@ -61,7 +61,7 @@ struct InboxQuery {
 }
 
 pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
-    let guard = Guard::new(endpoint, client.context.environment.entropy.clone());
+    let guard = Guard::new(endpoint, &client.context.environment, &client.context.identity.storage_key);
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/backup", get(create_backup))
@@ -75,6 +75,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route_layer(from_fn_with_state(guard.clone(), require_token))
         // The routes from here on need no token.
         .route("/v1/login", post(log_in).with_state(guard.clone()))
+        .route("/v1/resume", post(resume_session).with_state(guard.clone()))
         .merge(page::create_router())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(map_response(convert_rejection))

@@ -25,7 +25,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The settings of [`run_daemon`].
 #[derive(Default)]
 pub struct DaemonOptions {
-    /// The loopback port of the local API, or 0 for any.
+    /// The loopback port of the local API, or 0 for that of the previous run, or else any.
     pub port: u16,
     /// The `host:port` of a SOCKS5 proxy that carries every connection, and resolves every name.
     pub socks5_address: Option<String>,
@@ -59,7 +59,7 @@ pub async fn run_daemon(
     let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
     let client = Client::open_unlocked(environment, Arc::new(identity), Arc::new(()))?;
 
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+    let listener = bind_listener(directory, port)
         .await
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on 127.0.0.1:{port}: {error}")))?;
     let endpoint = ApiEndpoint { address: listener.local_addr()?, token };
@@ -76,6 +76,18 @@ pub async fn run_daemon(
         server.abort();
     }
     result
+}
+
+/// A `port` of 0 prefers that of the previous run, on which an open page waits.
+async fn bind_listener(directory: &Path, port: u16) -> io::Result<TcpListener> {
+    if port == 0
+        && let Ok(bytes) = std::fs::read(directory.join(API_FILE))
+        && let Ok(ApiEndpoint { address, .. }) = serde_json::from_slice(&bytes)
+        && let Ok(listener) = TcpListener::bind((Ipv4Addr::LOCALHOST, address.port())).await
+    {
+        return Ok(listener);
+    }
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await
 }
 
 /// Writes [`API_FILE`] atomically, and returns it locked. The lock ends with the process, so that no

@@ -11,13 +11,14 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use qpost_protocol::keys::Secret;
-use qpost_runtime::Entropy;
+use qpost_runtime::{Entropy, Environment};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::time::Instant;
 
 use super::ApiEndpoint;
 use super::api::create_error_response;
+use super::page_session::{PageSession, PageSessions, ResumeRequest};
 
 const CODE_LIFETIME: Duration = Duration::from_secs(300);
 const MAX_CODE_COUNT: usize = 16;
@@ -50,12 +51,14 @@ pub struct LoginRequest {
 #[derive(Serialize)]
 struct LoginResponse {
     token: String,
+    session: PageSession,
 }
 
 /// The credentials of one daemon.
 pub struct Guard {
     endpoint: ApiEndpoint,
     entropy: Entropy,
+    sessions: PageSessions,
     /// The unused login codes and their expiry times, the oldest first.
     codes: Mutex<VecDeque<(String, Instant)>>,
 }
@@ -65,8 +68,9 @@ fn is_equal_secret(actual: &[u8], expected: &str) -> bool {
 }
 
 impl Guard {
-    pub fn new(endpoint: ApiEndpoint, entropy: Entropy) -> Arc<Self> {
-        Arc::new(Self { endpoint, entropy, codes: Mutex::default() })
+    pub fn new(endpoint: ApiEndpoint, environment: &Environment, storage_key: &Secret) -> Arc<Self> {
+        let sessions = PageSessions::new(storage_key, environment.clone());
+        Arc::new(Self { endpoint, entropy: environment.entropy.clone(), sessions, codes: Mutex::default() })
     }
 
     fn create_code(&self) -> String {
@@ -133,8 +137,17 @@ pub async fn create_page_link(State(guard): State<Arc<Guard>>) -> Json<PageLink>
 /// Exchanges a login code for the token.
 pub async fn log_in(State(guard): State<Arc<Guard>>, Json(request): Json<LoginRequest>) -> Response {
     match guard.redeem_code(&request.code) {
-        true => Json(LoginResponse { token: guard.endpoint.token.clone() }).into_response(),
+        true => Json(LoginResponse { token: guard.endpoint.token.clone(), session: guard.sessions.create_session() })
+            .into_response(),
         false => create_error_response(StatusCode::UNAUTHORIZED, "the login code is used, expired or unknown"),
+    }
+}
+
+/// Returns the token, encrypted under the key of a page's session.
+pub async fn resume_session(State(guard): State<Arc<Guard>>, Json(request): Json<ResumeRequest>) -> Response {
+    match guard.sessions.encrypt_token(&request, guard.endpoint.address.port(), &guard.endpoint.token) {
+        Some(response) => Json(response).into_response(),
+        None => create_error_response(StatusCode::UNAUTHORIZED, "the session has expired; run `qpost web`"),
     }
 }
 
@@ -145,7 +158,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_login_code_works_once_and_expires() {
         let endpoint = ApiEndpoint { address: ([127, 0, 0, 1], 0).into(), token: "token".to_owned() };
-        let guard = Guard::new(endpoint, Entropy::from_system());
+        let environment = Environment::from_disk(Arc::new(qpost_runtime::MemoryDisk::new()));
+        let guard = Guard::new(endpoint, &environment, &Secret::from_bytes([0; 32]));
         let [evicted, used, expired] = [(); 3].map(|()| guard.create_code());
         (2..MAX_CODE_COUNT).for_each(|_| drop(guard.create_code()));
         assert_eq!(

@@ -15,6 +15,7 @@ mod conversations;
 mod daemon;
 mod guard;
 mod page;
+mod page_session;
 #[cfg(test)]
 mod tests;
 

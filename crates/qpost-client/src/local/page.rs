@@ -21,8 +21,12 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("composer.js", JAVASCRIPT),
     include_asset!("contact.js", JAVASCRIPT),
     include_asset!("dom.js", JAVASCRIPT),
+    include_asset!("drafts.js", JAVASCRIPT),
     include_asset!("list.js", JAVASCRIPT),
     include_asset!("main.js", JAVASCRIPT),
+    include_asset!("message.js", JAVASCRIPT),
+    include_asset!("recipients.js", JAVASCRIPT),
+    include_asset!("session.js", JAVASCRIPT),
     include_asset!("status.js", JAVASCRIPT),
     include_asset!("thread.js", JAVASCRIPT),
 ];

@@ -1,5 +1,7 @@
 // The local API. docs/local-api.md describes its routes and types.
 
+import { sendRequest } from "./session.js";
+
 /**
  * @typedef {object} Contact
  * @property {number} id
@@ -8,12 +10,27 @@
  * @property {"unverified" | "changed" | "accepted" | "verified"} trust
  * @property {boolean} is_revoked
  * @property {number | null} replacement_id
+ * @property {boolean} is_accepted
+ * @property {boolean} is_blocked
+ * @property {boolean} has_answered
+ * @property {boolean} has_unreadable_mail
  *
- * @typedef {{contact: Contact, unread_count: number, last_unix_millis: number, preview: string}} Conversation
+ * @typedef {object} Conversation
+ * @property {Contact} contact
+ * @property {number} message_count
+ * @property {number} end_position
+ * @property {number} unread_count
+ * @property {number} first_unread_position
+ * @property {number} last_unix_millis
+ * @property {boolean} has_draft
+ * @property {string} preview
+ *
  * @typedef {"queued" | "resending" | "saved" | "delivered" | "read" | "expired"} MessageState
  * @typedef {{direction: "incoming", missing_count: number, is_sender_revoked: boolean, sent_unix_millis: number}} Incoming
- * @typedef {{direction: "outgoing", state: MessageState}} Outgoing
+ * @typedef {{part_count: number, saved_part_count: number, is_held: boolean, is_unconfirmed: boolean}} Delivery
+ * @typedef {{direction: "outgoing", id: number, state: MessageState} & Delivery} Outgoing
  * @typedef {{position: number, unix_millis: number, text: string} & (Incoming | Outgoing)} Message
+ * @typedef {{peer_id: number, name: string} & Message} SearchResult
  *
  * @typedef {object} Status
  * @property {number} id
@@ -21,6 +38,12 @@
  * @property {number} inbox_count
  * @property {number} outbox_count
  * @property {number} unsent_message_count
+ * @property {number} held_message_count
+ * @property {number} queued_cell_count
+ * @property {number} cells_per_round
+ * @property {number | null} round_millis
+ * @property {boolean} is_revoked
+ * @property {{last_day_bytes: number, total_bytes: number}} data_usage
  * @property {number} pending_poll_count
  * @property {number} expired_cell_count
  * @property {number} undecryptable_cell_count
@@ -29,67 +52,46 @@
  * @property {{next_send_unix_millis: number | null, problem: string | null} | null} network
  */
 
-/** Session storage belongs to one tab and one port. The token is valid until the daemon stops. */
-const TOKEN_KEY = "token";
-
-/** An error response. A connection failure is a `TypeError` instead. */
-export class ApiError extends Error {
-  /**
-   * @param {number} status
-   * @param {string} message
-   */
-  constructor(status, message) {
-    super(message);
-    this.status = status;
-  }
-}
-
-/**
- * @template T
- * @param {"GET" | "POST" | "DELETE"} method
- * @param {string} route
- * @param {object} [body]
- * @returns {Promise<T>}
- */
-async function sendRequest(method, route, body) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, "Content-Type": "application/json" };
-  // Under the page's no-referrer policy, a browser may send `Origin: null`, which the daemon refuses.
-  const options = { method, headers, body: JSON.stringify(body) };
-  const response = await fetch(`/v1/${route}`, { ...options, referrerPolicy: "same-origin" });
-  const value = response.status === 204 ? undefined : await response.json();
-  if (!response.ok) throw new ApiError(response.status, value.error);
-  return value;
-}
-
-/** @param {string} code The one-time code of a page link. */
-export async function logIn(code) {
-  /** @type {{token: string}} */
-  const { token } = await sendRequest("POST", "login", { code });
-  sessionStorage.setItem(TOKEN_KEY, token);
-}
-
-export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
-
-export const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
-
 /** @type {() => Promise<Status>} */
 export const getStatus = () => sendRequest("GET", "status");
 
 /** @type {() => Promise<Conversation[]>} */
 export const listConversations = () => sendRequest("GET", "conversations");
 
-/** @type {(id: number, limit: number) => Promise<Message[]>} */
-export const listMessages = (id, limit) => sendRequest("GET", `conversations/${id}/messages?limit=${limit}`);
+/** @type {(id: number, endPosition: number, limit: number) => Promise<Message[]>} */
+export const listMessages = (id, endPosition, limit) =>
+  sendRequest("GET", `conversations/${id}/messages?end_position=${endPosition}&limit=${limit}`);
 
-/** @type {(id: number, text: string) => Promise<unknown>} */
-export const queueMessage = (id, text) => sendRequest("POST", `conversations/${id}/messages`, { text });
+/** @type {(query: string, limit: number) => Promise<SearchResult[]>} */
+export const searchMessages = (query, limit) =>
+  sendRequest("GET", `messages?${new URLSearchParams({ query })}&limit=${limit}`);
+
+/** @type {(id: number, furtherIds: number[], text: string) => Promise<unknown>} */
+export const queueMessage = (id, furtherIds, text) =>
+  sendRequest("POST", `conversations/${id}/messages`, { text, also_to: furtherIds });
+
+/** @type {(messageId: number) => Promise<{may_arrive: boolean}>} */
+export const cancelMessage = (messageId) => sendRequest("POST", `outbox/${messageId}/cancel`);
+
+/** @type {(id: number) => Promise<{text: string}>} */
+export const getDraft = (id) => sendRequest("GET", `conversations/${id}/draft`);
+
+/** @type {(id: number, text: string) => Promise<void>} */
+export const storeDraft = (id, text) => sendRequest("PUT", `conversations/${id}/draft`, { text });
 
 /** @type {(id: number, endPosition: number) => Promise<void>} */
 export const markRead = (id, endPosition) =>
   sendRequest("POST", `conversations/${id}/read`, { end_position: endPosition });
 
-/** @type {(id: number) => Promise<void>} */
-export const deleteConversation = (id) => sendRequest("DELETE", `conversations/${id}`);
+/** @type {(id: number, endPosition: number) => Promise<void>} */
+export const deleteConversation = (id, endPosition) =>
+  sendRequest("DELETE", `conversations/${id}?end_position=${endPosition}`);
+
+/** @type {() => Promise<Contact[]>} */
+export const listNotices = () => sendRequest("GET", "notices");
+
+/** @type {(id: number, isBlocked: boolean) => Promise<Contact>} */
+export const setBlocked = (id, isBlocked) => sendRequest("POST", `contacts/${id}/block`, { is_blocked: isBlocked });
 
 /** @type {(query: string, limit: number) => Promise<Contact[]>} */
 export const searchContacts = (query, limit) =>

@@ -1,33 +1,33 @@
-// The message editor. Drafts stay in memory, and never reach the browser's storage.
+// The message editor.
 
-import { ApiError, queueMessage } from "./api.js";
-import { getElement, getTypedElement, setText } from "./dom.js";
+import { queueMessage } from "./api.js";
+import { formatCount, getTypedElement, setText } from "./dom.js";
+import { changeDraft, saveDrafts } from "./drafts.js";
+import { clearFurtherRecipients, listenToRecipients, listFurtherRecipients } from "./recipients.js";
+import { ApiError } from "./session.js";
+import { describeSendDuration } from "./status.js";
+
+const PART_BYTES = 4096;
+const MAX_TEXT_BYTES = 65536;
 
 const form = getTypedElement("composer", HTMLFormElement);
 const editor = getTypedElement("text", HTMLTextAreaElement);
 const sendButton = getTypedElement("send", HTMLButtonElement);
 
-/** @type {Map<number, string>} */
-const drafts = new Map();
 /** @type {number | undefined} */
 let recipientId;
 let isSending = false;
 
-/** @param {number} id */
-export function showDraft(id) {
+/**
+ * @param {number} id
+ * @param {string} text
+ */
+export function showDraft(id, text) {
   recipientId = id;
-  editor.value = drafts.get(id) ?? "";
+  editor.value = text;
   setText("send-error", "");
+  clearFurtherRecipients();
   updateEditor();
-}
-
-/** @param {number} id */
-export function deleteDraft(id) {
-  drafts.delete(id);
-}
-
-export function listDrafts() {
-  return [...drafts.values()].filter((text) => text.trim());
 }
 
 function updateEditor() {
@@ -35,19 +35,31 @@ function updateEditor() {
   editor.readOnly = isSending;
   editor.style.height = "";
   if (editor.value) editor.style.height = `${editor.scrollHeight + editor.offsetHeight - editor.clientHeight}px`;
+  renderEstimate();
+}
+
+/** Shows how long the user must stay online, if the text takes more than one part. */
+export function renderEstimate() {
+  const byteCount = new TextEncoder().encode(editor.value).length;
+  const partCount = Math.ceil(byteCount / PART_BYTES) * new Set([recipientId, ...listFurtherRecipients()]).size;
+  const estimate =
+    partCount > 1 ? `${partCount} parts. After sending, stay online${describeSendDuration(partCount)}.` : "";
+  const excess = `Too long by ${formatCount(byteCount - MAX_TEXT_BYTES, "byte")}. Split it into several messages.`;
+  setText("send-estimate", byteCount > MAX_TEXT_BYTES ? excess : estimate);
 }
 
 /** Returns whether the draft was queued. A refused draft stays in the editor. */
 async function sendDraft() {
-  const id = recipientId;
+  const [id, text, furtherIds] = [recipientId, editor.value, listFurtherRecipients()];
   if (id === undefined || sendButton.disabled) return false;
   isSending = true;
   editor.focus();
   updateEditor();
   try {
-    await queueMessage(id, editor.value);
-    deleteDraft(id);
-    if (id === recipientId) showDraft(id);
+    // The daemon removes the stored draft in the transaction that queues the same text.
+    await saveDrafts();
+    await queueMessage(id, furtherIds, text);
+    if (id === recipientId) showDraft(id, "");
     return true;
   } catch (error) {
     const connectionFailure = "The client did not answer. Check the conversation before you send this again.";
@@ -61,8 +73,9 @@ async function sendDraft() {
 
 /** @param {() => void} onQueued */
 export function listenToComposer(onQueued) {
+  listenToRecipients(updateEditor);
   editor.addEventListener("input", () => {
-    if (recipientId !== undefined) drafts.set(recipientId, editor.value);
+    if (recipientId !== undefined) changeDraft(recipientId, editor.value);
     setText("send-error", "");
     updateEditor();
   });
@@ -72,8 +85,5 @@ export function listenToComposer(onQueued) {
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     if (await sendDraft()) onQueued();
-  });
-  window.addEventListener("beforeunload", (event) => {
-    if (listDrafts().length > 0 && !getElement("app").hidden) event.preventDefault();
   });
 }

@@ -11,13 +11,17 @@ import { getElement, setText, showDialog } from "./dom.js";
  * @returns {{title: string, text: string, action?: string} | undefined}
  */
 export function findNotice(contact) {
+  if (contact.is_blocked) {
+    const text = "This contact's messages are hidden, and nothing is sent to it. It is not told.";
+    return { title: "Blocked", text, action: "Unblock" };
+  }
   if (contact.replacement_id !== null) {
     const text = "The organizer has given this name to a new device. Someone else may have the earlier one.";
     return { title: "Earlier key", text, action: "Go to the new key" };
   }
   if (contact.is_revoked) {
     const text =
-      "The organizer has revoked this contact. Someone else may have the device, so distrust its last messages.";
+      "The organizer has revoked this contact. Someone else may have the device, so distrust its last messages. Your waiting messages are not sent.";
     return { title: "Revoked", text };
   }
   if (contact.trust === "changed") {

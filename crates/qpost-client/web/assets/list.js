@@ -1,37 +1,102 @@
-// The list of conversations, which shows the matching contacts during a search.
+// The list of conversations, which shows the matching contacts and messages during a search.
 
-import { searchContacts } from "./api.js";
+import { searchContacts, searchMessages } from "./api.js";
 import { describeTrust, findNotice } from "./contact.js";
 import { createElement, createTime, formatCount, getElement, getTypedElement, setText, updateChildren } from "./dom.js";
 
 /** @typedef {import("./api.js").Conversation} Conversation */
 
 const SEARCH_LIMIT = 30;
+/** The conversations that are listed although they have nothing unread. */
+const LIST_LIMIT = 200;
+const EXCERPT_LENGTH = 100;
+/** The characters of an excerpt before the first word of the query. */
+const EXCERPT_OFFSET = 12;
 
 const search = getTypedElement("search", HTMLInputElement);
 
 /**
  * @param {Conversation[]} conversations
+ * @param {import("./api.js").Contact[]} unreadableSenders
  * @param {number | undefined} openId
  */
-export async function renderList(conversations, openId) {
+export async function renderList(conversations, unreadableSenders, openId) {
   const query = search.value.trim();
-  const contacts = query ? await searchContacts(query, SEARCH_LIMIT) : conversations.map(({ contact }) => contact);
+  const [contacts, results] = query
+    ? await Promise.all([searchContacts(query, SEARCH_LIMIT), searchMessages(query, SEARCH_LIMIT)])
+    : [selectContacts(conversations, unreadableSenders), []];
   if (query !== search.value.trim()) return;
   const conversationsById = new Map(conversations.map((conversation) => [conversation.contact.id, conversation]));
   const entries = contacts.map((contact) => createEntry(contact, conversationsById.get(contact.id), openId));
-  updateChildren(getElement("entries"), entries);
-  setText("list-hint", describeList(query, contacts.length));
+  const heading = results.length > 0 ? [createElement("li", { id: "results-heading" }, "Messages")] : [];
+  updateChildren(getElement("entries"), [
+    ...entries,
+    ...heading,
+    ...results.map((result) => createResult(result, query)),
+  ]);
+  const hint = query
+    ? describeSearch(contacts.length, results.length)
+    : describeList(contacts.length, conversations.length);
+  setText("list-hint", hint);
 }
 
 /**
- * @param {string} query
- * @param {number} entryCount
+ * Returns the contacts of the unread and the latest conversations. Blocked ones are last.
+ * @param {Conversation[]} conversations
+ * @param {import("./api.js").Contact[]} unreadableSenders
  */
-function describeList(query, entryCount) {
-  if (!query) return entryCount === 0 ? "No conversations yet. Find a contact to start one." : "";
-  if (entryCount === SEARCH_LIMIT) return "Type more of the name to see other contacts.";
-  return entryCount === 0 ? "No contact has this name." : `${formatCount(entryCount, "contact")} found`;
+function selectContacts(conversations, unreadableSenders) {
+  const contacts = conversations
+    .toSorted((left, right) => Number(left.contact.is_blocked) - Number(right.contact.is_blocked))
+    .filter((conversation, index) => index < LIST_LIMIT || conversation.unread_count > 0)
+    .map(({ contact }) => contact);
+  return [...new Map([...unreadableSenders, ...contacts].map((contact) => [contact.id, contact])).values()];
+}
+
+/**
+ * @param {number} listedCount
+ * @param {number} totalCount
+ */
+function describeList(listedCount, totalCount) {
+  if (listedCount < totalCount) return `Search to find ${formatCount(totalCount - listedCount, "older conversation")}.`;
+  return listedCount === 0 ? "No conversations yet. Find a contact to start one." : "";
+}
+
+/**
+ * @param {number} contactCount
+ * @param {number} messageCount
+ */
+function describeSearch(contactCount, messageCount) {
+  if (Math.max(contactCount, messageCount) === SEARCH_LIMIT) return "Type more to see other matches.";
+  return `${formatCount(contactCount, "contact")} and ${formatCount(messageCount, "message")} found`;
+}
+
+/**
+ * @param {import("./api.js").SearchResult} result
+ * @param {string} query
+ */
+function createResult(result, query) {
+  const { peer_id: id, position, text } = result;
+  const start = Math.max(text.toLowerCase().indexOf(query.toLowerCase().split(" ")[0] ?? "") - EXCERPT_OFFSET, 0);
+  const isSent = result.direction === "outgoing";
+  const button = createElement(
+    "button",
+    {
+      id: `open-${id}-${position}`,
+      type: "button",
+      class: "entry result",
+      value: String(id),
+      "data-position": String(position),
+    },
+    createElement("span", { class: "name" }, isSent ? "To " : "From ", createElement("bdi", {}, result.name)),
+    createElement(
+      "span",
+      { class: "preview", dir: "auto" },
+      (start > 0 ? "…" : "") + text.slice(start, start + EXCERPT_LENGTH),
+    ),
+    createTime(isSent ? result.unix_millis : result.sent_unix_millis, "short"),
+  );
+  return createElement("li", { id: `result-${id}-${position}` }, button);
 }
 
 /**
@@ -41,7 +106,9 @@ function describeList(query, entryCount) {
  */
 function createEntry(contact, conversation, openId) {
   const notice = findNotice(contact);
-  const preview = notice?.title ?? conversation?.preview ?? describeTrust(contact);
+  const warning = notice?.title ?? (contact.has_unreadable_mail ? "Accept to read new mail" : undefined);
+  const draftPrefix = conversation?.has_draft ? "Draft: " : "";
+  const preview = warning ?? draftPrefix + (conversation?.preview ?? describeTrust(contact));
   const button = createElement(
     "button",
     {
@@ -54,18 +121,18 @@ function createEntry(contact, conversation, openId) {
     createElement("span", { class: "avatar", "aria-hidden": "true" }, [...contact.name][0]?.toUpperCase() ?? ""),
     createElement("span", { class: "name", dir: "auto" }, contact.name),
   );
-  if (conversation?.unread_count) {
+  if (conversation?.unread_count && !contact.is_blocked) {
     const label = createElement("span", { class: "visually-hidden" }, " unread");
     button.append(createElement("span", { class: "badge" }, String(conversation.unread_count), label));
   }
-  button.append(createElement("span", { class: notice ? "preview warning" : "preview", dir: "auto" }, preview));
+  button.append(createElement("span", { class: warning ? "preview warning" : "preview", dir: "auto" }, preview));
   if (conversation) button.append(createTime(conversation.last_unix_millis, "short"));
   return createElement("li", { id: `entry-${contact.id}` }, button);
 }
 
 /**
  * @param {() => void} onSearch
- * @param {(id: number) => void} onSelect
+ * @param {(id: number, position?: number) => void} onSelect
  */
 export function listenToList(onSearch, onSelect) {
   const entries = getElement("entries");
@@ -78,7 +145,7 @@ export function listenToList(onSearch, onSelect) {
     const button = target instanceof Element ? target.closest("button") : null;
     if (!button) return;
     search.value = "";
-    onSelect(Number(button.value));
+    onSelect(Number(button.value), button.dataset.position ? Number(button.dataset.position) : undefined);
   });
 }
 

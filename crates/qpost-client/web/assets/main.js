@@ -1,16 +1,18 @@
 // The session, the refresh loop and the user's actions.
 
 import * as api from "./api.js";
-import { deleteDraft, listDrafts, listenToComposer, showDraft } from "./composer.js";
+import { listenToComposer, renderEstimate, showDraft } from "./composer.js";
 import { compareFingerprints } from "./contact.js";
 import { formatCount, getElement, getTypedElement, setText, showDialog } from "./dom.js";
+import { changeDraft, listUnsavedDrafts, loadDraft, saveDrafts } from "./drafts.js";
 import { focusEntry, listenToList, renderList } from "./list.js";
+import * as session from "./session.js";
 import { renderFailure, renderStatus } from "./status.js";
-import { isAtEnd, scrollToEnd, Thread } from "./thread.js";
+import { Thread } from "./thread.js";
 
 const REFRESH_MILLIS = 1000;
-/** The failed connections after which the session ends, because another program could take the port. */
-const MAX_FAILURE_COUNT = 3;
+/** The duration of a task from which the status counts as unknown, as when the daemon is suspended. */
+const RESPONSE_TIMEOUT_MILLIS = 3000;
 
 const app = getElement("app");
 
@@ -21,7 +23,9 @@ let conversations = [];
 let listVersion = "";
 /** @type {Thread | undefined} */
 let thread;
-let failureCount = 0;
+/** @type {api.Contact[]} */
+let unreadableSenders = [];
+let isSearchQueued = false;
 let lastTask = Promise.resolve();
 
 /**
@@ -29,13 +33,24 @@ let lastTask = Promise.resolve();
  * @param {() => Promise<void> | void} task
  */
 function queueTask(task) {
-  lastTask = lastTask.then(() => (api.hasToken() ? task() : undefined)).catch(reportError);
+  const runTask = async () => {
+    if (!session.hasSession()) return;
+    const problem = "The client does not answer. If you suspended it with Ctrl+Z, type fg in its terminal.";
+    const timer = setTimeout(() => renderFailure(problem), RESPONSE_TIMEOUT_MILLIS);
+    try {
+      if (!session.hasToken()) await session.resumeSession();
+      await task();
+    } finally {
+      clearTimeout(timer);
+    }
+  };
+  lastTask = lastTask.then(runTask).catch(reportError);
   return lastTask;
 }
 
 /**
  * Queues `action`, and then a reload of everything that it may have changed.
- * @param {() => Promise<void> | void} action
+ * @param {() => unknown} action
  */
 function queueAction(action) {
   return queueTask(async () => {
@@ -47,32 +62,36 @@ function queueAction(action) {
 
 /** @param {unknown} error */
 function reportError(error) {
-  if (error instanceof api.ApiError && error.status !== 401) renderFailure(error.message);
-  else if (error instanceof api.ApiError || ++failureCount >= MAX_FAILURE_COUNT) {
-    endSession("The client has stopped. Queued messages are sent when it runs again.");
-  } else renderFailure("The client does not answer.");
+  if (session.hasToken()) renderFailure(error instanceof Error ? error.message : String(error));
+  else if (error instanceof session.ApiError) showSignedOut("This tab's session has ended.");
+  else showSignedOut("The client has stopped. Start it with qpost client run, and this page reconnects.");
 }
 
-/** @param {string} reason */
-function endSession(reason) {
-  api.removeToken();
+/**
+ * Removes every message from the page, because a stopped client is locked.
+ * @param {string} reason
+ */
+function showSignedOut(reason) {
+  listVersion = "";
+  document.title = "qpost";
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   for (const id of ["entries", "messages"]) getElement(id).replaceChildren();
   app.hidden = true;
   getElement("signed-out").hidden = false;
   setText("signed-out-reason", reason);
-  getElement("unsent-drafts").hidden = listDrafts().length === 0;
-  getTypedElement("unsent-text", HTMLTextAreaElement).value = listDrafts().join("\n\n");
+  getElement("unsent-drafts").hidden = listUnsavedDrafts().length === 0;
+  getTypedElement("unsent-text", HTMLTextAreaElement).value = listUnsavedDrafts().join("\n\n");
 }
 
 async function refreshPage() {
   const status = await api.getStatus();
-  failureCount = 0;
   ownId = status.id;
   app.hidden = false;
   getElement("signed-out").hidden = true;
   setText("own-contact", status.name);
   renderStatus(status);
+  renderEstimate();
+  await saveDrafts().catch((error) => setText("send-error", `The draft is not saved: ${error.message}.`));
 
   // The list can be long, so it is loaded only after a change and once in each round.
   const version = [
@@ -84,6 +103,10 @@ async function refreshPage() {
   const isOutdated = version !== listVersion;
   if (isOutdated) {
     conversations = await api.listConversations();
+    unreadableSenders =
+      status.undecryptable_cell_count > 0
+        ? (await api.listNotices()).filter((contact) => contact.has_unreadable_mail)
+        : [];
     listVersion = version;
   }
   const wasMarked = thread !== undefined && (await refreshThread(thread));
@@ -97,18 +120,42 @@ async function refreshPage() {
 async function refreshThread(openThread) {
   const { id } = openThread.contact;
   [openThread.contact] = await Promise.all([api.getContact(id), openThread.loadMessages()]);
+  const conversation = findConversation(id);
+  openThread.conversation = conversation;
   openThread.renderView();
-  const conversation = conversations.find(({ contact }) => contact.id === id);
-  if (!conversation?.unread_count || document.hidden || !isAtEnd()) return false;
-  await api.markRead(id, openThread.getEndPosition());
-  conversation.unread_count = 0;
-  return true;
+  openThread.recordSeenMessages();
+  const position = openThread.findFirstUnseenPosition();
+  const isMarked = conversation !== undefined && position > conversation.first_unread_position;
+  if (isMarked) {
+    await api.markRead(id, position);
+    conversations = await api.listConversations();
+    openThread.conversation = findConversation(id);
+  }
+  openThread.renderUnreadCount();
+  return isMarked;
+}
+
+/** @param {number} id */
+function findConversation(id) {
+  return conversations.find(({ contact }) => contact.id === id);
 }
 
 async function refreshList() {
-  const unreadCount = conversations.reduce((sum, conversation) => sum + conversation.unread_count, 0);
+  const unblocked = conversations.filter(({ contact }) => !contact.is_blocked);
+  const unreadCount = unblocked.reduce((sum, conversation) => sum + conversation.unread_count, 0);
   setText("announcement", unreadCount > 0 ? formatCount(unreadCount, "unread message") : "");
-  await renderList(conversations, thread?.contact.id);
+  document.title = unreadCount > 0 ? `(${unreadCount}) qpost` : "qpost";
+  await renderList(conversations, unreadableSenders, thread?.contact.id);
+}
+
+/** Queues at most one search, which uses the query of the time at which it runs. */
+function queueSearch() {
+  if (isSearchQueued) return;
+  isSearchQueued = true;
+  lastTask = lastTask.then(() => {
+    isSearchQueued = false;
+  });
+  queueTask(refreshList);
 }
 
 /** @param {Thread | undefined} nextThread */
@@ -119,16 +166,22 @@ function showThread(nextThread) {
   getElement("no-conversation").hidden = Boolean(thread);
   getElement("messages").replaceChildren();
   setText("action-error", "");
-  thread?.renderView();
+  getElement("unread").hidden = true;
 }
 
-/** @param {number} id */
-async function openThread(id) {
-  const nextThread = new Thread(await api.getContact(id));
+/**
+ * @param {number} id
+ * @param {number} [matchPosition]
+ */
+async function openThread(id, matchPosition) {
+  const nextThread = new Thread(await api.getContact(id), findConversation(id), matchPosition);
   await nextThread.loadMessages();
+  const draft = await loadDraft(id);
   showThread(nextThread);
-  showDraft(id);
-  scrollToEnd();
+  // The editor takes its height before the messages are positioned.
+  getElement("composer").hidden = false;
+  showDraft(id, draft);
+  nextThread.renderView();
   // On a touch screen, the keyboard would cover the messages.
   const canType = !getElement("composer").hidden && matchMedia("(pointer: fine)").matches;
   getElement(canType ? "text" : "contact-name").focus();
@@ -140,37 +193,53 @@ async function closeThread({ id }) {
   focusEntry(id);
 }
 
-/** @param {api.Contact} [peer] */
-async function showFingerprints(peer) {
-  await compareFingerprints(ownId, peer);
-  await queueAction(() => {});
+/** @param {api.Contact} contact */
+async function deleteThread(contact) {
+  // Mail that arrives while the dialog is open has a later position, and is kept.
+  const {
+    end_position: endPosition = 0,
+    message_count: count = 0,
+    unread_count: unreadCount = 0,
+  } = findConversation(contact.id) ?? {};
+  setText("deletion-name", contact.name);
+  setText("deletion-count", formatCount(count, "message") + (unreadCount > 0 ? ` (${unreadCount} unread)` : ""));
+  if (!(await showDialog("deletion"))) return;
+  changeDraft(contact.id, "");
+  await saveDrafts();
+  await api.deleteConversation(contact.id, endPosition);
+  await closeThread(contact);
 }
 
 /** @param {api.Contact} contact */
-async function deleteThread(contact) {
-  setText("deletion-name", contact.name);
-  if (!(await showDialog("deletion"))) return;
-  await api.deleteConversation(contact.id);
-  deleteDraft(contact.id);
-  await closeThread(contact);
+async function blockContact({ id }) {
+  if (await showDialog("blocking")) await api.setBlocked(id, true);
+}
+
+/** @param {number} messageId */
+async function cancelMessage(messageId) {
+  if (!(await showDialog("cancellation"))) return;
+  const { may_arrive: mayArrive } = await api.cancelMessage(messageId);
+  if (mayArrive)
+    setText("action-error", "Cancelled, but an attempt to send it had already begun. It may still arrive.");
+}
+
+/** @param {(contact: api.Contact) => unknown} action An action on the open conversation. */
+async function runThreadAction(action) {
+  setText("action-error", "");
+  try {
+    if (thread) await action(thread.contact);
+  } catch (error) {
+    setText("action-error", `Failed: ${error instanceof Error ? error.message : error}.`);
+  }
+  await queueAction(() => {});
 }
 
 /**
  * @param {string} id A button of the open conversation.
- * @param {(contact: api.Contact) => Promise<void>} action
+ * @param {(contact: api.Contact) => unknown} action
  */
 function listenToButton(id, action) {
-  getElement(id).addEventListener("click", async () => {
-    setText("action-error", "");
-    try {
-      if (thread) await action(thread.contact);
-    } catch (error) {
-      setText(
-        "action-error",
-        `Failed: ${error instanceof api.ApiError ? error.message : "the client did not answer"}.`,
-      );
-    }
-  });
+  getElement(id).addEventListener("click", () => runThreadAction(action));
 }
 
 /** Exchanges the code in the URL for the token. */
@@ -179,12 +248,12 @@ async function startSession() {
   history.replaceState(null, "", "/");
   let reason = "This page needs a link from the client on this device.";
   if (code) {
-    await api.logIn(code).catch(() => {
+    await session.logIn(code).catch(() => {
       reason = "This link has been used or has expired. A link works once, within five minutes.";
     });
   }
-  if (api.hasToken()) await queueAction(() => {});
-  else endSession(reason);
+  if (session.hasSession()) await queueAction(() => {});
+  else showSignedOut(reason);
 }
 
 async function runRefreshLoop() {
@@ -192,20 +261,26 @@ async function runRefreshLoop() {
   setTimeout(runRefreshLoop, REFRESH_MILLIS);
 }
 
-listenToList(
-  () => queueTask(refreshList),
-  (id) => queueAction(() => openThread(id)),
-);
-listenToComposer(() => queueAction(scrollToEnd));
+listenToList(queueSearch, (id, position) => queueAction(() => openThread(id, position)));
+listenToComposer(() => queueAction(() => thread?.showLatestMessage()));
 listenToButton("back", closeThread);
-listenToButton("show-fingerprints", showFingerprints);
+listenToButton("show-fingerprints", (contact) => compareFingerprints(ownId, contact));
 listenToButton("ask-delete", deleteThread);
-listenToButton("load-earlier", () => queueAction(() => thread?.addPage()));
+listenToButton("ask-block", blockContact);
+listenToButton("accept-contact", (contact) => api.approveKey(contact, false));
+listenToButton("load-earlier", () => thread?.addEarlierPage());
+listenToButton("load-later", () => thread?.addLaterPage());
+listenToButton("mark-read", ({ id }) => api.markRead(id, findConversation(id)?.end_position ?? 0));
 listenToButton("notice-action", (contact) => {
+  if (contact.is_blocked) return api.setBlocked(contact.id, false);
   const id = contact.replacement_id;
-  return id === null ? showFingerprints(contact) : queueAction(() => openThread(id));
+  return id === null ? compareFingerprints(ownId, contact) : queueTask(() => openThread(id));
 });
-getElement("own-contact").addEventListener("click", () => showFingerprints().catch(reportError));
+getElement("messages").addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLButtonElement) runThreadAction(() => cancelMessage(Number(target.value)));
+});
+getElement("history").addEventListener("scroll", () => thread?.recordSeenMessages());
+getElement("own-contact").addEventListener("click", () => compareFingerprints(ownId).catch(reportError));
 window.addEventListener("hashchange", startSession);
 
 await startSession();

@@ -1,4 +1,4 @@
-// The connection: whether it is safe to go offline, the countdown, and the catch-up progress.
+// The connection: whether it is safe to go offline, the countdown, the catch-up progress and the data used.
 
 import { formatCount, getElement, getTypedElement, setText } from "./dom.js";
 
@@ -13,29 +13,51 @@ const MAILBOX_PROBLEMS = {
 
 /** The largest backlog since it was last empty. */
 let peakPendingCount = 0;
+/** @type {import("./api.js").Status | undefined} */
+let latestStatus;
 
 /** @param {import("./api.js").Status} status */
-export function renderStatus({
-  unsent_message_count: unsentCount,
-  pending_poll_count: pendingCount,
-  expired_cell_count: expiredCount,
-  undecryptable_cell_count: undecryptableCount,
-  mailbox,
-  network,
-}) {
-  getElement("status").dataset.isSafe = String(unsentCount === 0);
-  const advice = `Stay online: ${formatCount(unsentCount, "message")} not saved yet`;
-  setText("offline-advice", unsentCount === 0 ? "Safe to go offline" : advice);
-  const mailProblem = MAILBOX_PROBLEMS[mailbox] ?? describeMissedCells(expiredCount + undecryptableCount);
-  setText("status-problem", network?.problem ? `Network problem: ${network.problem}` : mailProblem);
-  setText("countdown", describeCountdown(network?.next_send_unix_millis ?? null));
+export function renderStatus(status) {
+  latestStatus = status;
+  const { pending_poll_count: pendingCount, held_message_count: heldCount, mailbox, network } = status;
+  getElement("status").dataset.isSafe = String(status.unsent_message_count === 0 && !status.is_revoked);
+  setText("offline-advice", describeQueue(status));
+  const heldText = `${formatCount(heldCount, "message")} held for a revoked or blocked contact`;
+  setText("held-messages", heldCount > 0 ? heldText : "");
+  setText("data-usage", `${(status.data_usage.last_day_bytes / 1e6).toFixed(1)} MB used in the last 24 hours`);
+  const mailProblem =
+    MAILBOX_PROBLEMS[mailbox] ?? describeMissedCells(status.expired_cell_count + status.undecryptable_cell_count);
+  const problem = network?.problem ? `Problem: ${network.problem}.` : mailProblem;
+  const revocation = "It can no longer send or receive. Ask the organizer for a new invitation.";
+  setText("status-problem", status.is_revoked ? revocation : problem);
+  setText("countdown", status.is_revoked ? "" : describeCountdown(network?.next_send_unix_millis ?? null));
 
+  // What one round fetches is no backlog, and may be only receipts.
+  const roundCapacity = FETCH_CELLS * status.cells_per_round;
   peakPendingCount = pendingCount === 0 ? 0 : Math.max(peakPendingCount, pendingCount);
-  getElement("catch-up").hidden = pendingCount === 0;
-  const duration = formatCount(Math.ceil(pendingCount / FETCH_CELLS), "round");
+  getElement("catch-up").hidden = peakPendingCount <= roundCapacity || status.is_revoked;
+  const duration = formatCount(Math.ceil(pendingCount / roundCapacity), "round");
   setText("catch-up-text", `Fetching mail: ${formatCount(pendingCount, "part")} left, about ${duration}`);
   const progress = getTypedElement("catch-up-progress", HTMLProgressElement);
   progress.value = peakPendingCount === 0 ? 0 : 1 - pendingCount / peakPendingCount;
+}
+
+/** @param {import("./api.js").Status} status */
+function describeQueue({ is_revoked: isRevoked, unsent_message_count: count, network }) {
+  if (isRevoked) return "The organizer has revoked this device";
+  if (count === 0) return "Safe to go offline";
+  return `Stay online${network?.problem ? "" : describeSendDuration(0)}: ${formatCount(count, "message")} not saved yet`;
+}
+
+/**
+ * Returns " for about" and the time until everything is saved, or "" before the first round.
+ * @param {number} addedCellCount The cells of a text that is not queued yet.
+ */
+export function describeSendDuration(addedCellCount) {
+  if (!latestStatus?.round_millis) return "";
+  const roundCount = Math.ceil((latestStatus.queued_cell_count + addedCellCount) / latestStatus.cells_per_round);
+  const seconds = Math.ceil((Math.max(roundCount, 1) * latestStatus.round_millis) / 1000);
+  return ` for about ${seconds < 60 ? formatCount(seconds, "second") : formatCount(Math.ceil(seconds / 60), "minute")}`;
 }
 
 /** @param {string} problem Why the status is unknown. */
@@ -49,7 +71,7 @@ export function renderFailure(problem) {
 /** @param {number} count The cells that expired or were undecryptable. */
 function describeMissedCells(count) {
   if (count === 0) return "";
-  return `${formatCount(count, "part")} of mail could not be read. Senders resend, unless they restored a backup.`;
+  return `${formatCount(count, "part")} of mail expired or could not be read. Senders usually resend; ask them if you miss something.`;
 }
 
 /** @param {number | null} unixMillis The time of the next submission. */

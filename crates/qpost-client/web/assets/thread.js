@@ -1,118 +1,181 @@
-// The open conversation.
+// The open conversation: the messages that are loaded, and those that the user has seen.
 
 import { listMessages } from "./api.js";
 import { describeTrust, findNotice } from "./contact.js";
-import { createElement, createTime, formatCount, getElement, setText, updateChildren } from "./dom.js";
+import { formatCount, getElement, setText, updateChildren } from "./dom.js";
+import { createMessage } from "./message.js";
 
 /** @typedef {import("./api.js").Message} Message */
 
 const PAGE_LENGTH = 50;
+/** The messages that are loaded before the one at which a conversation opens. */
+const CONTEXT_LENGTH = 5;
 /** The distance from the end, in pixels, within which the view follows new messages. */
 const FOLLOW_DISTANCE = 48;
-
-/** @type {Record<import("./api.js").MessageState, [label: string, explanation: string]>} */
-const STATES = {
-  queued: ["Queued", "Only on this device. Stay online until it is saved."],
-  resending: ["Resending", "An attempt failed. Stay online until it is saved."],
-  saved: ["Saved", "The servers have it. You may go offline."],
-  delivered: ["Delivered", "It is in the recipient's mailbox."],
-  read: ["Read", "The recipient's device has fetched it."],
-  expired: ["Expired", "The recipient never confirmed it. It is not sent again."],
-};
 
 const history = getElement("history");
 
 export class Thread {
   /** @type {Message[]} */
-  messages = [];
+  #messages = [];
   #limit = PAGE_LENGTH;
+  #hasEarlierMessages = false;
+  /** The position after the last message to load. */
+  #endPosition = Number.MAX_SAFE_INTEGER;
+  /**
+   * Where the conversation opens: at a search result, or at the first incoming message from `position` on.
+   * @type {{position: number, isMatch: boolean} | undefined}
+   */
+  #target;
+  /**
+   * The positions of the messages whose end has been on the screen.
+   * @type {Set<number>}
+   */
+  #seenPositions = new Set();
 
-  /** @param {import("./api.js").Contact} contact */
-  constructor(contact) {
+  /**
+   * @param {import("./api.js").Contact} contact
+   * @param {import("./api.js").Conversation | undefined} conversation
+   * @param {number} [matchPosition] The position of a search result.
+   */
+  constructor(contact, conversation, matchPosition) {
     this.contact = contact;
+    this.conversation = conversation;
+    const position = matchPosition ?? (conversation?.unread_count ? conversation.first_unread_position : undefined);
+    if (position === undefined) return;
+    this.#target = { position, isMatch: matchPosition !== undefined };
+    this.#setEndPosition(Math.max(position - CONTEXT_LENGTH, 0) + PAGE_LENGTH);
   }
 
-  /** Returns the position after the latest message that is shown. */
-  getEndPosition() {
-    return (this.messages.at(-1)?.position ?? -1) + 1;
+  /** @param {number} position */
+  #setEndPosition(position) {
+    this.#endPosition = position < (this.conversation?.end_position ?? 0) ? position : Number.MAX_SAFE_INTEGER;
   }
 
-  addPage() {
+  addEarlierPage() {
     this.#limit += PAGE_LENGTH;
   }
 
-  /** Loads the messages that are shown, for their states, and all later ones. */
+  addLaterPage() {
+    this.#setEndPosition(this.#endPosition + PAGE_LENGTH);
+  }
+
+  async showLatestMessage() {
+    if (this.#endPosition !== Number.MAX_SAFE_INTEGER) this.#messages = [];
+    this.#endPosition = Number.MAX_SAFE_INTEGER;
+    await this.loadMessages();
+    this.renderView();
+    history.scrollTop = history.scrollHeight;
+  }
+
+  /** Loads the messages that are shown, for their states, and the later ones up to the end position. */
   async loadMessages() {
-    const messages = await listMessages(this.contact.id, this.#limit);
-    const omittedCount = (messages[0]?.position ?? 0) - (this.messages[0]?.position ?? Number.POSITIVE_INFINITY);
-    if (omittedCount > 0) {
+    const { id, is_blocked: isBlocked } = this.contact;
+    const messages = isBlocked ? [] : await listMessages(id, this.#endPosition, this.#limit + 1);
+    this.#hasEarlierMessages = messages.length > this.#limit;
+    if (this.#hasEarlierMessages) messages.shift();
+    const omittedCount = (messages[0]?.position ?? 0) - (this.#messages[0]?.position ?? Number.POSITIVE_INFINITY);
+    if (this.#hasEarlierMessages && omittedCount > 0) {
       this.#limit += omittedCount;
       await this.loadMessages();
     } else {
-      this.messages = messages;
+      this.#messages = messages;
     }
   }
 
+  #findTargetMessage() {
+    const target = this.#target;
+    if (!target || !this.#isLoadedFrom(target.position)) return undefined;
+    return this.#messages.find(
+      ({ position, direction }) => position >= target.position && (target.isMatch || direction === "incoming"),
+    );
+  }
+
+  /** @param {number} position */
+  #isLoadedFrom(position) {
+    return !this.#hasEarlierMessages || (this.#messages[0]?.position ?? 0) <= position;
+  }
+
   renderView() {
-    const wasAtEnd = isAtEnd();
-    const anchor = getElement("messages").firstElementChild;
-    const anchorTop = anchor?.getBoundingClientRect().top ?? 0;
-    renderContact(this.contact);
-    getElement("load-earlier").hidden = !this.messages[0]?.position;
-    getElement("no-messages").hidden = this.messages.length > 0;
-    updateChildren(getElement("messages"), this.messages.map(createMessage));
-    if (wasAtEnd) scrollToEnd();
-    else if (anchor?.isConnected) history.scrollTop += anchor.getBoundingClientRect().top - anchorTop;
+    const list = getElement("messages");
+    const wasAtEnd = history.scrollHeight - history.scrollTop - history.clientHeight < FOLLOW_DISTANCE;
+    const [firstId, lastId] = [list.firstElementChild?.id, list.lastElementChild?.id];
+    const firstTop = list.firstElementChild?.getBoundingClientRect().top ?? 0;
+    const target = this.#findTargetMessage();
+    const marker = this.#target?.isMatch ? "Search result" : "New messages";
+    renderContact(this.contact, this.#messages);
+    getElement("load-earlier").hidden = !this.#hasEarlierMessages;
+    getElement("load-later").hidden = this.#endPosition === Number.MAX_SAFE_INTEGER || this.contact.is_blocked;
+    updateChildren(
+      list,
+      this.#messages.map((message) => createMessage(message, message === target ? marker : "")),
+    );
+
+    const first = firstId ? document.getElementById(firstId) : null;
+    if (first?.previousElementSibling) {
+      history.scrollTop += first.getBoundingClientRect().top - firstTop;
+    } else if (!lastId) {
+      scrollToMessage(target && getElement(`message-${target.position}`));
+    } else if (wasAtEnd) {
+      scrollToMessage(document.getElementById(lastId)?.nextElementSibling);
+    }
+  }
+
+  renderUnreadCount() {
+    const count = this.contact.is_blocked ? 0 : (this.conversation?.unread_count ?? 0);
+    getElement("unread").hidden = count === 0;
+    setText("unread-text", formatCount(count, "unread message"));
+  }
+
+  recordSeenMessages() {
+    if (document.hidden || document.querySelector("dialog[open]")) return;
+    const view = history.getBoundingClientRect();
+    for (const { position } of this.#messages) {
+      const bottom = document.querySelector(`#message-${position} .text`)?.getBoundingClientRect().bottom ?? 0;
+      if (bottom > view.top && bottom <= view.bottom) this.#seenPositions.add(position);
+    }
+  }
+
+  /** Returns the position before which the user has seen every incoming message. */
+  findFirstUnseenPosition() {
+    let unseenPosition = this.conversation?.first_unread_position ?? 0;
+    if (!this.#isLoadedFrom(unseenPosition)) return unseenPosition;
+    for (const { position, direction } of this.#messages) {
+      if (position < unseenPosition) continue;
+      if (direction === "incoming" && !this.#seenPositions.has(position)) break;
+      unseenPosition = position + 1;
+    }
+    return unseenPosition;
   }
 }
 
-export function isAtEnd() {
-  return history.scrollHeight - history.scrollTop - history.clientHeight < FOLLOW_DISTANCE;
+/** @param {Element | null | undefined} message The message to show from its start. Without one, shows the end. */
+function scrollToMessage(message) {
+  if (message) history.scrollTop += message.getBoundingClientRect().top - history.getBoundingClientRect().top;
+  else history.scrollTop = history.scrollHeight;
 }
 
-export function scrollToEnd() {
-  history.scrollTop = history.scrollHeight;
-}
-
-/** @param {import("./api.js").Contact} contact */
-function renderContact(contact) {
+/**
+ * @param {import("./api.js").Contact} contact
+ * @param {Message[]} messages
+ */
+function renderContact(contact, messages) {
   const notice = findNotice(contact);
   setText("contact-name", contact.name);
   setText("contact-trust", describeTrust(contact));
   getElement("contact-trust").dataset.trust = notice ? "" : contact.trust;
+  getElement("ask-block").hidden = contact.is_blocked;
   getElement("composer").hidden = Boolean(notice);
   getElement("notice").hidden = !notice;
   setText("notice-title", notice?.title ?? "");
   setText("notice-text", notice?.text ?? "");
   setText("notice-action", notice?.action ?? "");
   getElement("notice-action").hidden = !notice?.action;
-}
 
-/** @param {Message} message */
-function createMessage(message) {
-  const isSent = message.direction === "outgoing";
-  const item = createElement("li", {
-    id: `message-${message.position}`,
-    class: `message ${isSent ? "sent" : "received"}`,
-  });
-  const details = createElement("p", { class: "details" });
-  if (isSent) {
-    const [label, title] = STATES[message.state];
-    const state = createElement("span", { class: "state", "data-state": message.state, title }, label);
-    details.append(createTime(message.unix_millis, "full"), " · ", state);
-  } else {
-    if (message.missing_count > 0) {
-      item.append(
-        createElement("p", { class: "gap" }, `${formatCount(message.missing_count, "earlier message")} unavailable`),
-      );
-    }
-    details.append(createTime(message.sent_unix_millis, "full"));
-    if (message.is_sender_revoked) details.append(" · ", createElement("span", { class: "error" }, "Sender revoked"));
-  }
-  item.append(
-    createElement("span", { class: "visually-hidden" }, isSent ? "Sent:" : "Received:"),
-    createElement("p", { class: "text", dir: "auto" }, message.text),
-    details,
-  );
-  return item;
+  const hasMail = messages.length > 0 || contact.has_unreadable_mail;
+  getElement("request").hidden = Boolean(notice) || contact.is_accepted || !hasMail;
+  getElement("request-unreadable").hidden = !contact.has_unreadable_mail;
+  getElement("no-messages").hidden = hasMail || contact.is_blocked;
+  const isOneWay = messages.length > 0 && messages.every(({ direction }) => direction === "outgoing");
+  getElement("no-answer").hidden = Boolean(notice) || contact.has_answered || !isOneWay;
 }

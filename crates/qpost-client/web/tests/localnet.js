@@ -34,7 +34,9 @@ export class Localnet {
    */
   async runQpost(command, ...lastArguments) {
     const options = { cwd: this.directory, env: ENVIRONMENT };
-    return (await promisify(execFile)(PROGRAM, [...command.split(" "), ...lastArguments], options)).stdout.trim();
+    const result = promisify(execFile)(PROGRAM, [...command.split(" "), ...lastArguments], options);
+    result.child.stdin?.end();
+    return (await result).stdout.trim();
   }
 
   /**
@@ -45,19 +47,35 @@ export class Localnet {
   async addClient(directory, name) {
     await this.runQpost(`network invite-client --dir net/organizer --output ${directory}.txt --name`, name);
     await this.runQpost(`client init --dir ${directory} ${directory}.txt`);
-    const daemon = spawn(PROGRAM, ["client", "run", "--dir", directory], {
+    return this.startProcess(`client run --dir ${directory}`);
+  }
+
+  /** @param {string} command The arguments of `qpost`, separated by spaces. */
+  startProcess(command) {
+    const daemon = spawn(PROGRAM, command.split(" "), {
       cwd: this.directory,
       env: ENVIRONMENT,
       stdio: "ignore",
     });
     this.#daemons.push(daemon);
+    return daemon;
   }
 
   async stopProcesses() {
     for (const daemon of this.#daemons) if (daemon.kill("SIGKILL")) await once(daemon, "exit");
-    await this.runQpost("localnet down --dir net");
+    if (existsSync(join(this.directory, "net"))) await this.runQpost("localnet down --dir net");
     await rm(this.directory, { recursive: true });
   }
+}
+
+/**
+ * Runs an ignored unit test that writes a fixture. It reuses the build of `cargo test --workspace`.
+ * @param {string} name
+ * @param {Record<string, string>} variables
+ */
+export function createFixture(name, variables) {
+  const options = { cwd: WORKSPACE, env: { ...process.env, ...variables } };
+  return promisify(execFile)("cargo", ["test", "--workspace", "--lib", name, "--", "--ignored"], options);
 }
 
 /** Starts the browser that CHROMIUM names, or else the `chromium` on the PATH. */

@@ -1,59 +1,29 @@
 // Uses the page in a real browser on a real network. The tests run in order, and share their state.
-// If SCREENSHOT_DIRECTORY is set, each view is saved there.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { AxeBuilder } from "@axe-core/playwright";
-import { Localnet, launchBrowser } from "./localnet.js";
+import {
+  browser,
+  checkErrorsAndRequests,
+  checkView,
+  DESKTOP,
+  openPage,
+  PHONE,
+  retryUntilSuccess,
+  sendFromPage,
+} from "./browser.js";
+import { Localnet } from "./localnet.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
-const TIMEOUT_MILLIS = 90_000;
-const DESKTOP = { width: 1040, height: 620 };
-const PHONE = { width: 360, height: 720 };
 const MARKUP = '<script>document.title="injected"</script><img src="/absent" onerror="alert(1)"> <b>&amp;</b>';
 const ARABIC = "وصلت إلى المدينة. الطريق الشمالي مفتوح!";
 
 const network = await Localnet.create();
-const browser = await launchBrowser();
-/** @type {string[]} */
-const pageErrors = [];
-/** @type {URL[]} */
-const requestedUrls = [];
 /** @type {Page} */
 let editor;
 /** @type {Page} */
 let reporter;
-
-/**
- * @param {string} url
- * @param {{width: number, height: number}} viewport
- */
-async function openPage(url, viewport) {
-  const page = await (await browser.newContext({ viewport, locale: "en-GB" })).newPage();
-  page.setDefaultTimeout(TIMEOUT_MILLIS);
-  page.on("pageerror", (error) => pageErrors.push(error.message));
-  page.on("request", (request) => requestedUrls.push(new URL(request.url())));
-  page.on("console", (message) => /Content Security Policy/.test(message.text()) && pageErrors.push(message.text()));
-  await page.goto(url);
-  return page;
-}
-
-/**
- * Returns the result of the first call of `action` that does not throw.
- * @template T
- * @param {() => Promise<T>} action
- */
-async function retryUntilSuccess(action) {
-  for (const deadline = Date.now() + TIMEOUT_MILLIS; Date.now() < deadline; await sleep(200)) {
-    try {
-      return await action();
-    } catch {}
-  }
-  return action();
-}
 
 /**
  * Queues a message once the sender has downloaded the recipient's admission.
@@ -63,37 +33,6 @@ async function retryUntilSuccess(action) {
  */
 function sendFromTerminal(directory, recipient, text) {
   return retryUntilSuccess(() => network.runQpost(`send --dir ${directory}`, recipient, text));
-}
-
-/**
- * @param {Page} page
- * @param {string} text
- */
-async function sendFromPage(page, text) {
-  await page.getByRole("textbox", { name: "Message" }).fill(text);
-  await page.getByRole("button", { name: "Send" }).click();
-  await page.locator(".sent .text", { hasText: text }).waitFor();
-}
-
-/**
- * Asserts that the view fits its width, and breaks no accessibility rule in either color scheme.
- * @param {Page} page
- * @param {string} name
- */
-async function checkView(page, name) {
-  for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
-    await page.emulateMedia({ colorScheme });
-    const directory = process.env.SCREENSHOT_DIRECTORY;
-    if (directory) await page.screenshot({ path: join(directory, `${name}-${colorScheme}.png`) });
-    const { violations } = await new AxeBuilder({ page }).withTags(["wcag2a", "wcag2aa", "wcag21aa"]).analyze();
-    assert.deepEqual(
-      violations.map(({ id, nodes }) => `${id}: ${nodes.map((node) => node.target)}`),
-      [],
-    );
-  }
-  const findOverflows = (/** @type {Element[]} */ elements) =>
-    elements.filter((element) => element.scrollWidth > element.clientWidth).length;
-  assert.equal(await page.locator("html, .scroller, dialog").evaluateAll(findOverflows), 0);
 }
 
 before(async () => {
@@ -128,7 +67,7 @@ test("a message goes from page to page by keyboard alone", async () => {
   await editor.keyboard.press("Tab");
   await editor.keyboard.press("Tab");
   await editor.keyboard.type("jose");
-  await editor.getByText("1 contact found").waitFor();
+  await editor.getByText("1 contact and 0 messages found").waitFor();
   await editor.keyboard.press("Enter");
   await editor.keyboard.press("Enter");
   await editor.locator("#text:focus").waitFor();
@@ -136,7 +75,7 @@ test("a message goes from page to page by keyboard alone", async () => {
   await editor.keyboard.press("Control+Enter");
   await editor
     .locator(".state")
-    .filter({ hasText: /Delivered|Read/ })
+    .filter({ hasText: /Delivered|On their device/ })
     .waitFor();
   await editor.getByText("Safe to go offline").waitFor();
 
@@ -146,7 +85,7 @@ test("a message goes from page to page by keyboard alone", async () => {
   await reporter.locator(".badge").waitFor({ state: "detached" });
   await sendFromPage(reporter, "It has been closed since dawn. I will take the ferry and file by six.");
   await editor.locator(".received .text", { hasText: "ferry" }).waitFor();
-  await editor.locator(".state", { hasText: "Read" }).waitFor();
+  await editor.locator(".state", { hasText: "On their device" }).waitFor();
 });
 
 test("right-to-left text has its own direction", async () => {
@@ -155,7 +94,7 @@ test("right-to-left text has its own direction", async () => {
   await editor.getByRole("button", { name: /ليلى حداد 1 unread/ }).waitFor();
   await editor
     .locator(".sent:last-child .state")
-    .filter({ hasText: /Delivered|Read/ })
+    .filter({ hasText: /Delivered|On their device/ })
     .waitFor();
   await checkView(editor, "desktop");
   await editor.setViewportSize(PHONE);
@@ -180,7 +119,7 @@ test("HTML and script are shown as text", async () => {
   for (const page of [reporter, editor]) {
     assert.equal(await page.locator(".text", { hasText: "<script>" }).textContent(), MARKUP);
     assert.equal(await page.locator(".text *, .preview *").count(), 0);
-    assert.equal(await page.title(), "qpost");
+    assert.match(await page.title(), /^(\(\d\) )?qpost$/);
   }
   await assert.rejects(
     editor.evaluate(() => document.body.insertAdjacentHTML("beforeend", "<b></b>")),
@@ -192,7 +131,7 @@ test("HTML and script are shown as text", async () => {
 test("a text over the limit is refused and kept", async () => {
   const [textbox, text] = [reporter.getByRole("textbox", { name: "Message" }), "é".repeat(32769)];
   await textbox.fill(text);
-  await reporter.getByRole("button", { name: "Send" }).click();
+  await reporter.getByRole("button", { name: "Send", exact: true }).click();
   await reporter.getByText(/Not sent: .*64 KiB/).waitFor();
   assert.equal(await textbox.inputValue(), text);
   await textbox.clear();
@@ -244,29 +183,15 @@ test("a deleted conversation leaves the page and the inbox", async () => {
   assert.ok(!(await network.runQpost("inbox --dir kiona")).includes(ARABIC));
 });
 
-test("a long conversation has pages, and a stopped client leaves the draft", async () => {
-  for (let index = 0; index < 55; index++) await sendFromTerminal("net/clients/client0", "Kiona", `Note ${index}`);
-  const page = await openPage(await network.runQpost("web --dir net/clients/client0"), PHONE);
-  await page.getByText(/Stay online: \d+ messages not saved yet/).waitFor();
-  await page.getByRole("button", { name: /Kiona/ }).click();
-  await page.getByRole("button", { name: "Show earlier messages" }).waitFor();
-  assert.equal(await page.locator(".message").count(), 50);
-  await page.getByRole("button", { name: "Show earlier messages" }).click();
-  await page.getByText("Note 0", { exact: true }).waitFor();
-
-  await page.getByRole("textbox", { name: "Message" }).fill("A draft");
-  await network.runQpost("localnet stop --dir net --client client0");
-  await page.getByText("The client has stopped").waitFor();
-  assert.equal(await page.getByLabel("Text that you have not sent").inputValue(), "A draft");
-  await assert.rejects(network.runQpost("web --dir net/clients/client0"), /not running/);
-});
-
 test("a backlog shows its progress", async () => {
-  let pendingCount = 40;
+  let pendingCount = 1;
   await editor.route("**/v1/status", async (route) => {
     const status = await (await route.fetch()).json();
-    await route.fulfill({ json: { ...status, pending_poll_count: pendingCount } });
+    await route.fulfill({ json: { ...status, pending_poll_count: pendingCount, name: "Modified" } });
   });
+  await editor.getByText("Modified").waitFor();
+  assert.ok(await editor.getByText("Fetching mail").isHidden());
+  pendingCount = 40;
   await editor.getByText("40 parts left, about 7 rounds").waitFor();
   pendingCount = 10;
   await editor.getByText("10 parts left, about 2 rounds").waitFor();
@@ -275,10 +200,4 @@ test("a backlog shows its progress", async () => {
   await editor.unrouteAll({ behavior: "wait" });
 });
 
-test("the pages raised no error, and loaded nothing from outside", () => {
-  assert.deepEqual(pageErrors, []);
-  assert.deepEqual(
-    requestedUrls.filter((url) => url.hostname !== "127.0.0.1" || url.pathname === "/absent"),
-    [],
-  );
-});
+test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);

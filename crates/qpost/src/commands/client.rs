@@ -36,7 +36,7 @@ pub enum ClientCommand {
         /// The directory to create
         #[arg(long = "dir", value_name = "DIRECTORY")]
         directory: PathBuf,
-        /// The invitation: the string itself, a file, or - for standard input
+        /// The invitation, or an email or spreadsheet row that contains it: the text itself, a file, or - for standard input
         invitation: String,
         /// Use no passphrase, so that whoever can read the directory can read everything
         #[arg(long)]
@@ -47,7 +47,7 @@ pub enum ClientCommand {
         /// The client's directory
         #[arg(long = "dir", value_name = "DIRECTORY")]
         directory: PathBuf,
-        /// The loopback port of the local API; 0 selects a free one
+        /// The loopback port of the local API; 0 selects that of the previous run, or else a free one
         #[arg(long, value_name = "PORT", default_value_t = 0)]
         api_port: u16,
         /// Connect to the servers only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050

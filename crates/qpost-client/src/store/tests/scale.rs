@@ -1,23 +1,27 @@
 use super::*;
 use crate::conversation::{MessageHeader, Payload};
-use crate::{DIRECTORY_FILE, encode_directory};
+use crate::testing::create_invitation;
+use crate::{DIRECTORY_FILE, encode_directory, init_client};
 
-/// Creates `client0` in `STORE_DIRECTORY` with `STORE_MESSAGE_COUNT` messages of 200 bytes from 50
-/// peers, on which the commands can be timed.
+/// Creates `client0` in `STORE_DIRECTORY` with `STORE_MESSAGE_COUNT` messages of 200 bytes from 500
+/// peers, and a directory of 5,000 names. The browser tests use it, and commands can be timed on it.
 #[test]
-#[ignore = "creates a fixture for measurements"]
+#[ignore = "creates a fixture for browser tests and measurements"]
 fn create_large_store() {
     let environment = Environment::from_directory(std::env::var("STORE_DIRECTORY").unwrap().as_ref()).unwrap();
     let message_count: u64 = std::env::var("STORE_MESSAGE_COUNT").unwrap().parse().unwrap();
     let mut admissions = vec![create_client(&environment, 0)];
-    let peers: Vec<Party> = (1..=50).map(Party::create).collect();
-    admissions.extend(peers.iter().map(|peer| peer.client.context.identity.admission.clone()));
+    admissions.extend((1..5000).map(|id| {
+        let name = format!("{} {id:04}", ["Łukasz", "Søren", "Amara", "Nguyễn"][id as usize % 4]);
+        init_client(&create_environment(&MemoryDisk::new(), id.into()), &create_invitation(ClientId(id), name)).unwrap()
+    }));
+    let peers: Vec<Contact> = admissions[1..=500].iter().cloned().map(Contact::from).collect();
     environment.disk.replace_file(DIRECTORY_FILE, &encode_directory(&admissions)).unwrap();
     let party = Party::from_client(Client::open(environment, Arc::new(())).unwrap(), MemoryDisk::new());
     for first_index in (0..message_count).step_by(1000) {
         party.update(|records| {
             for index in first_index..message_count.min(first_index + 1000) {
-                let (sender, sequence) = (&peers[index as usize % 50].contact, index / 50);
+                let (sender, sequence) = (&peers[index as usize % 500], index / 500);
                 let header = MessageHeader {
                     sequence,
                     id: sequence,
@@ -26,7 +30,11 @@ fn create_large_store() {
                     sent_unix_millis: 0,
                 };
                 let payload = Payload {
-                    fragments: vec![Fragment { header, index: 0, bytes: vec![b'x'; 200] }],
+                    fragments: vec![Fragment {
+                        header,
+                        index: 0,
+                        bytes: format!("Report {index:06} {}", "x".repeat(186)).into_bytes(),
+                    }],
                     ..Payload::default()
                 };
                 records.add_contact(sender)?;

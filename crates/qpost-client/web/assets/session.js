@@ -1,0 +1,89 @@
+// The tab's credentials, and the requests that use them. Session storage belongs to one tab and one port.
+
+/** The token is valid until the daemon stops. */
+const TOKEN_KEY = "token";
+/** The session gives the token of a restarted daemon. Its key is never sent. */
+const SESSION_KEY = "session";
+const PROOF_BYTES = 32;
+
+/** An error response. */
+export class ApiError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** The daemon is not listening, or the tab has no valid token. */
+export class ConnectionError extends Error {}
+
+/**
+ * @param {string} method
+ * @param {string} route
+ * @param {object | undefined} body
+ * @param {Record<string, string>} [headers]
+ */
+async function fetchJson(method, route, body, headers = {}) {
+  const options = { method, headers: { ...headers, "Content-Type": "application/json" }, body: JSON.stringify(body) };
+  try {
+    // Under the page's no-referrer policy, a browser may send `Origin: null`, which the daemon refuses.
+    const response = await fetch(`/v1/${route}`, { ...options, referrerPolicy: "same-origin" });
+    const value = response.status === 204 ? undefined : await response.json();
+    if (!response.ok) throw new ApiError(response.status, value.error);
+    return value;
+  } catch (error) {
+    throw error instanceof ApiError ? error : new ConnectionError("the client did not answer");
+  }
+}
+
+/**
+ * @template T
+ * @param {"GET" | "POST" | "PUT" | "DELETE"} method
+ * @param {string} route
+ * @param {object} [body]
+ * @returns {Promise<T>}
+ */
+export async function sendRequest(method, route, body) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  if (token === null) throw new ConnectionError("the client has stopped");
+  try {
+    return await fetchJson(method, route, body, { Authorization: `Bearer ${token}` });
+  } catch (error) {
+    if (error instanceof ApiError && error.status !== 401) throw error;
+    // Another program can take the port, so no text is sent until the daemon has proved its identity.
+    sessionStorage.removeItem(TOKEN_KEY);
+    throw new ConnectionError("the client did not answer");
+  }
+}
+
+/** @param {string} code The one-time code of a page link. */
+export async function logIn(code) {
+  const { token, session } = await fetchJson("POST", "login", { code });
+  sessionStorage.setItem(TOKEN_KEY, token);
+  sessionStorage.setItem(SESSION_KEY, JSON.stringify(session));
+}
+
+export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
+
+export const hasSession = () => sessionStorage.getItem(SESSION_KEY) !== null;
+
+/** Obtains the token from a daemon that proves that it knows the session's key, and listens on this port. */
+export async function resumeSession() {
+  const { id, key } = JSON.parse(sessionStorage.getItem(SESSION_KEY) ?? "{}");
+  const nonce = [...crypto.getRandomValues(new Uint8Array(16))];
+  /** @type {{nonce: number[], ciphertext: number[]}} */
+  const response = await fetchJson("POST", "resume", { id, nonce });
+  const secret = await crypto.subtle.importKey("raw", new Uint8Array(key), "HKDF", false, ["deriveBits"]);
+  const [salt, info] = [new Uint8Array([...nonce, ...response.nonce]), new TextEncoder().encode(location.port || "80")];
+  const algorithm = { name: "HKDF", hash: "SHA-256", salt, info };
+  const pad = new Uint8Array(await crypto.subtle.deriveBits(algorithm, secret, 8 * response.ciphertext.length));
+  const plaintext = pad.map((byte, index) => byte ^ (response.ciphertext[index] ?? 0));
+  if (plaintext.length <= PROOF_BYTES || plaintext.subarray(0, PROOF_BYTES).some((byte) => byte !== 0)) {
+    throw new ConnectionError("another program listens on the client's port");
+  }
+  sessionStorage.setItem(TOKEN_KEY, new TextDecoder().decode(plaintext.subarray(PROOF_BYTES)));
+}

@@ -1,0 +1,87 @@
+// The browser of a test file, and the steps that tests share. If SCREENSHOT_DIRECTORY is set, each view is saved there.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { AxeBuilder } from "@axe-core/playwright";
+import { launchBrowser } from "./localnet.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const TIMEOUT_MILLIS = 90_000;
+export const DESKTOP = { width: 1040, height: 620 };
+export const PHONE = { width: 360, height: 720 };
+
+export const browser = await launchBrowser();
+/** @type {string[]} */
+const pageErrors = [];
+/** @type {URL[]} */
+const requestedUrls = [];
+
+/**
+ * @param {string} url
+ * @param {{width: number, height: number}} viewport
+ */
+export async function openPage(url, viewport) {
+  const page = await (await browser.newContext({ viewport, locale: "en-GB" })).newPage();
+  page.setDefaultTimeout(TIMEOUT_MILLIS);
+  page.on("pageerror", (error) => pageErrors.push(error.message));
+  page.on("request", (request) => requestedUrls.push(new URL(request.url())));
+  page.on("console", (message) => /Content Security Policy/.test(message.text()) && pageErrors.push(message.text()));
+  await page.goto(url);
+  return page;
+}
+
+/**
+ * Returns the result of the first call of `action` that does not throw.
+ * @template T
+ * @param {() => Promise<T>} action
+ */
+export async function retryUntilSuccess(action) {
+  for (const deadline = Date.now() + TIMEOUT_MILLIS; Date.now() < deadline; await sleep(200)) {
+    try {
+      return await action();
+    } catch {}
+  }
+  return action();
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+export async function sendFromPage(page, text) {
+  await page.getByRole("textbox", { name: "Message" }).fill(text);
+  await page.getByRole("button", { name: "Send", exact: true }).click();
+  await page.locator(".sent .text", { hasText: text }).waitFor();
+}
+
+/**
+ * Asserts that the view fits its width, and breaks no accessibility rule in either color scheme.
+ * @param {Page} page
+ * @param {string} name
+ */
+export async function checkView(page, name) {
+  for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
+    await page.emulateMedia({ colorScheme });
+    const directory = process.env.SCREENSHOT_DIRECTORY;
+    if (directory) await page.screenshot({ path: join(directory, `${name}-${colorScheme}.png`) });
+    const { violations } = await new AxeBuilder({ page }).withTags(["wcag2a", "wcag2aa", "wcag21aa"]).analyze();
+    assert.deepEqual(
+      violations.map(({ id, nodes }) => `${id}: ${nodes.map((node) => node.target)}`),
+      [],
+    );
+  }
+  const findOverflows = (/** @type {Element[]} */ elements) =>
+    elements.filter((element) => element.scrollWidth > element.clientWidth).length;
+  assert.equal(await page.locator("html, .scroller, dialog").evaluateAll(findOverflows), 0);
+}
+
+/** Asserts that the pages raised no error, and loaded nothing from outside. */
+export function checkErrorsAndRequests() {
+  assert.deepEqual(pageErrors, []);
+  assert.deepEqual(
+    requestedUrls.filter((url) => url.hostname !== "127.0.0.1" || url.pathname === "/absent"),
+    [],
+  );
+}

@@ -1,0 +1,48 @@
+// The page of a client with a directory of 5,000 names, and 5,000 messages from 500 senders.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import {
+  browser,
+  checkErrorsAndRequests,
+  checkView,
+  DESKTOP,
+  openPage,
+  retryUntilSuccess,
+  sendFromPage,
+} from "./browser.js";
+import { createFixture, Localnet } from "./localnet.js";
+
+const network = await Localnet.create();
+
+after(async () => {
+  await browser.close();
+  await network.stopProcesses();
+});
+
+test("one name among 5,000 and one message among 5,000 are found", async () => {
+  await createFixture("create_large_store", {
+    STORE_DIRECTORY: join(network.directory, "client"),
+    STORE_MESSAGE_COUNT: "5000",
+  });
+  network.startProcess("client run --dir client");
+  const page = await openPage(await retryUntilSuccess(() => network.runQpost("web --dir client")), DESKTOP);
+  await page.getByRole("button", { name: /Łukasz 0500 10 unread/ }).waitFor();
+  assert.equal(await page.title(), "(5000) qpost");
+  // The fixture's messages state that they were written at time 0.
+  assert.equal(await page.locator(".entry time").first().getAttribute("datetime"), new Date(0).toISOString());
+
+  await page.getByRole("searchbox").pressSequentially("lukasz");
+  await page.getByText("Type more to see other matches").waitFor();
+  await checkView(page, "large-directory");
+  await page.getByRole("searchbox").pressSequentially(" 4996");
+  await page.getByText("1 contact and 0 messages found").waitFor();
+  await page.getByRole("button", { name: /Łukasz 4996/ }).click();
+  await sendFromPage(page, "Found you.");
+
+  await page.getByRole("searchbox").fill("report 001234");
+  await page.getByRole("button", { name: /From Nguyễn 0235/ }).click();
+  await page.locator(".message", { hasText: "Search result" }).getByText("Report 001234").waitFor();
+  checkErrorsAndRequests();
+});
