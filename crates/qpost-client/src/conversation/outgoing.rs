@@ -135,12 +135,12 @@ impl Outgoing {
         self.last_id.is_some()
     }
 
-    /// Stops sending the message with `outbox_id`. Unless it is saved, it also leaves the chain, so that the recipient
+    /// Stops sending the message with `outbox_id`. If it was never saved, it also leaves the chain, so that the recipient
     /// does not wait for it. A successor that was submitted with the old predecessor is sent again.
     pub fn remove_message(&mut self, outbox_id: u64) -> Vec<Transition> {
         let removed = self.messages.extract_if(.., |_, message| message.outbox_id == outbox_id).next();
-        let Some((sequence, Message { header, .. })) =
-            removed.filter(|(_, message)| message.get_stage() < Some(Stage::Saved))
+        let Some((sequence, Message { header, .. })) = removed
+            .filter(|(_, message)| message.get_stage() < Some(Stage::Saved) && message.retention_resend_count == 0)
         else {
             return Vec::new();
         };

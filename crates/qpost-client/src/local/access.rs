@@ -32,7 +32,9 @@ pub struct LocalClient {
 }
 
 fn parse_json<T: DeserializeOwned>(bytes: Vec<u8>) -> Result<T> {
-    Ok(serde_json::from_slice(&bytes).map_err(io::Error::from)?)
+    serde_json::from_slice(&bytes).map_err(|error| {
+        ClientError::Daemon(format!("the running client is of another release ({error}); restart `qpost client run`"))
+    })
 }
 
 fn encode_parameter(value: &str) -> String {

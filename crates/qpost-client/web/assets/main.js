@@ -64,14 +64,20 @@ function queueAction(action) {
 function reportError(error) {
   if (session.hasToken()) renderFailure(error instanceof Error ? error.message : String(error));
   else if (error instanceof session.ApiError) showSignedOut("This tab's session has ended.");
-  else showSignedOut("The client has stopped. Start it with qpost client run, and this page reconnects.");
+  else
+    showSignedOut(
+      "The client has stopped. Once it runs again, it sends queued messages, and this page reconnects.",
+      true,
+    );
 }
 
 /**
  * Removes every message from the page, because a stopped client is locked.
  * @param {string} reason
  */
-function showSignedOut(reason) {
+function showSignedOut(reason, isStopped = false) {
+  getElement("link-help").hidden = isStopped;
+  getElement("run-help").hidden = !isStopped;
   listVersion = "";
   document.title = "qpost";
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
@@ -166,7 +172,7 @@ function showThread(nextThread) {
   getElement("no-conversation").hidden = Boolean(thread);
   getElement("messages").replaceChildren();
   setText("action-error", "");
-  getElement("unread").hidden = true;
+  thread?.renderUnreadCount();
 }
 
 /**

@@ -15,6 +15,14 @@ const FOLLOW_DISTANCE = 48;
 
 const history = getElement("history");
 
+// The end stays visible when the editor grows.
+let historyHeight = 0;
+new ResizeObserver(() => {
+  const wasAtEnd = historyHeight > 0 && history.scrollHeight - history.scrollTop - historyHeight < 1;
+  if (wasAtEnd && getElement("unread").hidden) history.scrollTop = history.scrollHeight;
+  historyHeight = history.clientHeight;
+}).observe(history);
+
 export class Thread {
   /** @type {Message[]} */
   #messages = [];
