@@ -62,6 +62,6 @@ the threshold, and that attack alone reached 0.87 with known send times. The joi
 - Clients first left at the start of a round, and lost the replies to their last polls. Only 55% of the messages were
   read in 16 rounds, which left the attacks little to find. They now leave at the middle of the round.
 - Padding to whole rows was assumed to hide the count well enough. It only adds noise: a model with receipts links steady
-  pairs after a day at 100 clients (`docs/linking-test.md`). `cover-cells.md` has the remedy.
+  pairs after a day at 100 clients (`docs/linking-test.md`). `receipts.md` has the remedy.
 - Independent segments on threads would have cut the steady pairs short, and could not speed up 500 servers over 5
   rounds. The simulation runs the hosts of a step in parallel instead.
