@@ -41,6 +41,8 @@ pub enum Inquiry {
         /// The height of the statement whose epoch the monitor has.
         known_height: Option<u64>,
     },
+    /// From a server, with its admission. The answer is a `bool`: whether a dial of the admitted address reached it.
+    DialBack(Box<ServerAdmission>),
 }
 
 /// The server's Unix time in milliseconds, or the reason that the guest cannot be a member.

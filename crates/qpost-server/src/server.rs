@@ -1,6 +1,7 @@
 //! Starts a server's tasks, restarts them after a disk failure, and stops them on request.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -133,8 +134,6 @@ impl Process {
             check_first_start(&environment, &identity)?;
         }
         let (id, traffic) = (identity.admission.get_id(), Traffic::default());
-        let default_address = format!("0.0.0.0:{}", parse_port(&identity.admission.keys.value.endpoint.address)?);
-        let listen_address = options.listen_address.unwrap_or(default_address);
         let instance: Arc<RwLock<Weak<Instance>>> = Arc::default();
         let handler_node = instance.clone();
         let handler = Arc::new(move |from, topic, message| {
@@ -142,8 +141,21 @@ impl Process {
             instance.inspect(|instance| instance.router.route_message(from, topic, message));
         });
         let credentials = identity.get_credentials();
-        let (mesh, guests) =
-            Mesh::start(&environment, credentials, id, &listen_address, handler, traffic.clone()).await?;
+        let start_mesh = async |address: &str| {
+            Mesh::start(&environment, credentials.clone(), id, address, handler.clone(), traffic.clone()).await
+        };
+        let address = &identity.admission.keys.value.endpoint.address;
+        let port = parse_port(address)?;
+        let (ipv4_address, dual_stack_address) = (format!("0.0.0.0:{port}"), format!("[::]:{port}"));
+        let (mesh, guests) = match (options.listen_address, address.parse()) {
+            (Some(listen_address), _) => start_mesh(&listen_address).await,
+            (None, Ok(SocketAddr::V4(_))) => start_mesh(&ipv4_address).await,
+            (None, literal) => match start_mesh(&dual_stack_address).await {
+                // A host name may have addresses of both families, and the machine may lack IPv6.
+                Err(_) if literal.is_err() => start_mesh(&ipv4_address).await,
+                result => result,
+            },
+        }?;
         mesh.set_interceptor(create_interceptor(options.observer.clone()));
         let (guests, observer, presence) = (Arc::new(GuestQueue::new(guests)), options.observer, Arc::default());
         Ok(Self {

@@ -30,7 +30,7 @@ pub enum LogFormat {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ServerConfig {
-    /// The address to listen on, instead of 0.0.0.0 and the admitted port.
+    /// The address to listen on, instead of every interface and the admitted port.
     pub listen_address: Option<String>,
     /// The speed of the uplink.
     pub upload_mbit_per_second: Option<NonZeroU32>,

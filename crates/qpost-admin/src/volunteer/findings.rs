@@ -81,7 +81,7 @@ fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
         create_problem(format!("the server is not in the membership{reason}"), action)
     } else if connected_count < quorum {
         create_problem(
-            format!("{connected_count} of {member_count} members are connected, but a round needs {quorum}"),
+            format!("{connected_count} of {member_count} members are connected, but a round needs {quorum}{reason}"),
             "check this machine's network connection; if it works, other servers are down, so keep this one running",
         )
     } else if !status.is_caught_up {

@@ -12,6 +12,7 @@ use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, send_payload};
 use crate::chain::read_proof;
+use crate::membership::send_introduction;
 use crate::monitoring::build_health_report;
 
 /// The limit per key and round.
@@ -63,6 +64,10 @@ pub async fn serve_inquiry(
         Inquiry::Probe(server) if is_server_authentic(inbound, remote_key, &server) => {
             has_quota(Resource::Probe(server.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
             encode(&answer_probe(inbound, &server))
+        }
+        Inquiry::DialBack(server) if is_server_authentic(inbound, remote_key, &server) => {
+            has_quota(Resource::Probe(server.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
+            encode(&send_introduction(&inbound.context, &server.keys.value.endpoint).await)
         }
         Inquiry::Monitor { permit, next_position, known_height }
             if is_monitor_authentic(inbound, remote_key, &permit) =>

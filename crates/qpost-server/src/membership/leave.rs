@@ -6,6 +6,7 @@ use qpost_protocol::admission::Departure;
 use tokio::time::timeout;
 
 use super::Membership;
+use crate::context::Context;
 use crate::ledger::Transaction;
 
 /// The longest leave. Service managers commonly kill a process after 90 s.
@@ -13,19 +14,17 @@ const MAX_LEAVE_DURATION: Duration = Duration::from_secs(80);
 /// The longest wait for the ledger to record the departure.
 const MAX_NOTICE_DURATION: Duration = Duration::from_secs(10);
 
-async fn announce_departure(membership: &Membership) {
-    let departure = Departure { server: membership.context.id, round: membership.context.get_round() };
-    let departure =
-        membership.context.identity.seed.get_signing_key().sign_value(membership.context.identity.network, departure);
+/// Returns whether the ledger has recorded the notice. Otherwise it detects an absence at the next commit.
+pub async fn announce_departure(context: &Context) -> bool {
+    let round = context.get_round();
+    let departure = Departure { server: context.id, round };
+    let departure = context.identity.seed.get_signing_key().sign_value(context.identity.network, departure);
     let transaction = Transaction::LeaveServer(departure);
-    // A refused notice is harmless: the ledger detects the absence at the next commit.
-    if membership.context.propose_transaction(&transaction).is_ok() {
-        membership
-            .context
-            .ledger
-            .wait_for_state(|state| state.check_transaction(&transaction, state.round).is_err())
-            .await;
+    if context.propose_transaction(&transaction).is_err() {
+        return false;
     }
+    let view = context.ledger.wait_for_state(|state| state.check_transaction(&transaction, state.round).is_err()).await;
+    view.state.members.get(&context.id).is_none_or(|member| member.departure_round == Some(round))
 }
 
 /// Refuses further submissions, awaits the `handover` of the saved ones, and announces the departure. It returns
@@ -41,7 +40,7 @@ pub async fn leave_network(membership: &Membership, handover: impl Future<Output
     tracing::info!(?leave_timeout, "handing over the saved submissions before stopping");
     let leave = async {
         _ = timeout(leave_timeout - notice_timeout, handover).await;
-        _ = timeout(notice_timeout, announce_departure(membership)).await;
+        _ = timeout(notice_timeout, announce_departure(&membership.context)).await;
     };
     let (mut connected, quorum) = (membership.context.mesh.watch_connected(), state.get_round_quorum());
     tokio::select! {

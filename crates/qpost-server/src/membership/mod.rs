@@ -5,7 +5,9 @@ mod join;
 mod leave;
 mod link_keys;
 mod presence;
+mod reachability;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -14,14 +16,16 @@ use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::{Round, ServerId};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
 use self::join::{JoinError, Sponsor, contact_servers};
 pub use self::join::{check_first_start, download_base_view, read_base_view};
+use self::leave::announce_departure;
 pub use self::leave::leave_network;
 pub use self::link_keys::run_link_key_derivation;
-pub use self::presence::{Presence, run_introductions};
+pub use self::presence::{Presence, run_introductions, send_introduction};
+use self::reachability::{JOIN_ANSWER_COUNT, MEMBER_ANSWER_COUNT, test_reachability};
 use crate::ServerError;
 use crate::chain::LinkStore;
 use crate::context::Context;
@@ -32,6 +36,10 @@ use crate::limits::derive_limits;
 const MAX_SPONSOR_CANDIDATES: usize = 16;
 /// The rounds without a block after which a server that lacks a consensus quorum of peers asks for a sponsor.
 const MAX_STALLED_ROUNDS: Round = 3;
+/// The rounds between two tests of a member's reachability.
+const REACHABILITY_TEST_ROUNDS: u32 = 10;
+/// The consecutive failed tests after which a member withdraws.
+const MAX_FAILED_TESTS: u32 = 2;
 
 /// The handles of the tasks that join, stay in and leave the network.
 pub struct Membership {
@@ -44,6 +52,20 @@ pub struct Membership {
 fn list_peers(membership: &Membership, state: &LedgerState) -> Vec<(ServerId, Endpoint)> {
     let peers = state.members.iter().filter(|&(&id, _)| id != membership.context.id);
     peers.map(|(&id, member)| (id, member.admission.keys.value.endpoint.clone())).collect()
+}
+
+/// Returns up to [`MAX_SPONSOR_CANDIDATES`] distinct servers of `endpoints` other than this one, in random order.
+fn sample_endpoints<'a>(context: &Context, endpoints: impl Iterator<Item = &'a Endpoint>) -> Vec<Endpoint> {
+    let mut keys = BTreeSet::from([context.identity.admission.keys.value.endpoint.transport_key]);
+    let mut endpoints: Vec<_> = endpoints.filter(|endpoint| keys.insert(endpoint.transport_key)).collect();
+    endpoints.shuffle(&mut context.environment.entropy.create_rng());
+    endpoints.into_iter().take(MAX_SPONSOR_CANDIDATES).cloned().collect()
+}
+
+fn sample_connected_peers(membership: &Membership) -> Vec<Endpoint> {
+    let (context, view) = (&membership.context, membership.context.get_view());
+    let connected = context.mesh.get_connected();
+    sample_endpoints(context, connected.iter().filter_map(|id| Some(view.state.members.get(&id)?.get_endpoint())))
 }
 
 /// Returns whether this server's peers keep it up to date. Departed servers that return together connect to each other
@@ -68,6 +90,10 @@ struct MembershipTask<'a> {
     first_erasure_round: Round,
     /// When this server next asks a member to sponsor it, if it is still cut off by then.
     next_join_time: Instant,
+    next_test_time: Instant,
+    failed_test_count: u32,
+    /// Whether this server stays out of the mesh because it is unreachable.
+    is_withdrawn: bool,
 }
 
 impl MembershipTask<'_> {
@@ -78,7 +104,7 @@ impl MembershipTask<'_> {
                 state.get_parameters().with_code_lanes(state.codes.stored_lanes.first().copied().unwrap_or(1));
             self.membership.context.mesh.set_limits(derive_limits(&parameters, state.members.len(), state.threshold));
             let peers = list_peers(self.membership, state);
-            if peers != self.peers {
+            if peers != self.peers && !self.is_withdrawn {
                 self.membership.context.mesh.set_peers(peers.clone());
             }
             (self.peers, self.peers_height) = (peers, state.height);
@@ -140,54 +166,92 @@ impl MembershipTask<'_> {
             .await
     }
 
-    /// Asks the members that introduced themselves, and then random known servers, to propose this one.
-    /// It learns the current members from the first that answers.
-    async fn contact_sponsor(&mut self, view: &LedgerView) -> Result<(), ServerError> {
-        let (membership, state) = (self.membership, &view.state);
-        let mut known: Vec<_> =
-            self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap).cloned().collect();
-        known.shuffle(&mut membership.context.environment.entropy.create_rng());
-        known.truncate(MAX_SPONSOR_CANDIDATES);
-        let has_current_key = membership.epoch_keys.find_epoch_key(&state.epoch).is_some();
-        let announcement = &self.sign_announcement(!has_current_key).await?;
+    /// Leaves the mesh if no member can dial this server, and the rounds can do without it.
+    async fn withdraw_if_unreachable(&mut self) {
+        let context = &*self.membership.context;
+        self.next_test_time = Instant::now() + REACHABILITY_TEST_ROUNDS * context.parameters.get_round_duration();
+        let peers = sample_connected_peers(self.membership);
+        // One positive answer ends the test, so a reachable server usually asks only one peer.
+        let is_unreachable =
+            test_reachability(context, peers.iter().take(1).cloned().collect(), 1).await.failure_count > 0 && {
+                let result = test_reachability(context, peers, MEMBER_ANSWER_COUNT).await;
+                (result.success_count, result.failure_count) == (0, MEMBER_ANSWER_COUNT)
+            };
+        self.failed_test_count = if is_unreachable { self.failed_test_count + 1 } else { 0 };
+        let count_spare_members = || {
+            let state = &context.get_view().state;
+            state.get_active_members().len().checked_sub(state.get_round_quorum())
+        };
+        if self.failed_test_count >= MAX_FAILED_TESTS
+            && count_spare_members() > Some(1)
+            && timeout(context.timeouts.step, announce_departure(context)).await == Ok(true)
+            && count_spare_members() > Some(0)
+        {
+            tracing::warn!("withdrawing from the network, because no server can connect to this one");
+            self.is_withdrawn = true;
+            context.mesh.set_peers(Vec::new());
+        }
+    }
+
+    /// Tests that this server is reachable. It then asks the members that introduced themselves, and random known
+    /// servers, to propose this one. Returns the state of the first that answers, or the reason for the failure.
+    async fn request_join(
+        &mut self,
+        view: &LedgerView,
+        announcement: &Signed<KeyAnnouncement>,
+    ) -> Result<LedgerView, String> {
+        let Membership { context, presence, links, .. } = self.membership;
+        let mut known =
+            sample_endpoints(context, self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap));
+        let reachability = test_reachability(context, known.clone(), JOIN_ANSWER_COUNT).await;
+        let is_reachable = match reachability.is_reachable() {
+            Some(false) => {
+                return Err(reachability.describe_failure(&context.identity.admission.keys.value.endpoint.address));
+            }
+            answer => answer.is_some(),
+        };
+        if is_reachable && std::mem::take(&mut self.is_withdrawn) {
+            context.mesh.set_peers(self.peers.clone());
+        }
         let contact = |endpoint| async move {
-            let mut sponsor = Sponsor::connect_to(
-                &membership.context.environment,
-                &membership.context.identity,
-                &endpoint,
-                &membership.context.traffic,
-            )
-            .await?;
-            sponsor.request_join(announcement.clone()).await?;
+            let mut sponsor =
+                Sponsor::connect_to(&context.environment, &context.identity, &endpoint, &context.traffic).await?;
+            // Otherwise all known servers have left, and the next test asks the members of the sponsor's state.
+            if is_reachable {
+                sponsor.request_join(announcement.clone()).await?;
+            }
             sponsor
-                .fetch_view(
-                    &membership.context.environment,
-                    &membership.links,
-                    Some(view),
-                    ThresholdBound::from_epoch(&state.epoch),
-                )
+                .fetch_view(&context.environment, links, Some(view), ThresholdBound::from_epoch(&view.state.epoch))
                 .await
         };
+        let contacts = contact_servers(|| presence.take_introduction().or_else(|| known.pop()), contact);
+        let result = timeout(context.parameters.get_round_duration().max(4 * context.timeouts.step), contacts).await;
+        result.unwrap_or(Err(Vec::new())).map_err(|failures| {
+            let failure = failures.into_iter().max_by_key(|(_, error)| matches!(error, JoinError::Refused(_)));
+            failure.map_or("cannot join: no known server answers".to_owned(), |(endpoint, error)| {
+                format!("cannot join through {}: {error}", endpoint.address)
+            })
+        })
+    }
+
+    async fn contact_sponsor(&mut self, view: &LedgerView) -> Result<(), ServerError> {
+        let Membership { context, epoch_keys, .. } = self.membership;
+        let announcement = self.sign_announcement(epoch_keys.find_epoch_key(&view.state.epoch).is_none()).await?;
         let result = tokio::select! {
             biased;
             // A new block may add peers, which must not wait for a slow sponsor.
-            _ = membership.context.ledger.wait_for_block(state.height) => return Ok(()),
-            result = contact_servers(|| membership.presence.take_introduction().or_else(|| known.pop()), contact) => result,
-            () = sleep(membership.context.parameters.get_round_duration().max(4 * membership.context.timeouts.step)) => Err(Vec::new()),
+            _ = context.ledger.wait_for_block(view.state.height) => return Ok(()),
+            result = self.request_join(view, &announcement) => result,
         };
         match result {
             Ok(view) => {
                 self.update_peers(&view.state);
-                self.next_join_time = Instant::now() + 2 * membership.context.timeouts.step;
+                self.next_join_time = Instant::now() + 2 * context.timeouts.step;
             }
-            Err(failures) => {
-                self.next_join_time = Instant::now() + membership.context.timeouts.step;
-                let failure = failures.into_iter().max_by_key(|(_, error)| matches!(error, JoinError::Refused(_)));
-                let reason = failure.map_or("cannot join: no known server answers".to_owned(), |(endpoint, error)| {
-                    format!("cannot join through {}: {error}", endpoint.address)
-                });
+            Err(reason) => {
+                self.next_join_time = Instant::now() + context.timeouts.step;
                 tracing::info!("{reason}");
-                membership.context.progress.lock().waiting_reason = Some(reason);
+                context.progress.lock().waiting_reason = Some(reason);
             }
         }
         Ok(())
@@ -201,11 +265,7 @@ pub async fn run_link_downloads(membership: &Membership) -> Result<Infallible, S
         if !membership.links.take_download_request() {
             continue;
         }
-        let connected = membership.context.mesh.get_connected();
-        let mut peers = list_peers(membership, &membership.context.get_view().state);
-        peers.retain(|&(id, _)| connected.contains(id));
-        peers.shuffle(&mut membership.context.environment.entropy.create_rng());
-        peers.truncate(MAX_SPONSOR_CANDIDATES);
+        let mut peers = sample_connected_peers(membership);
         let contact = |endpoint| async move {
             let mut sponsor = Sponsor::connect_to(
                 &membership.context.environment,
@@ -217,7 +277,7 @@ pub async fn run_link_downloads(membership: &Membership) -> Result<Infallible, S
             sponsor.fetch_links(&membership.context.environment, &membership.links).await
         };
         // The request recurs for as long as links are missing.
-        _ = contact_servers(|| peers.pop().map(|(_, endpoint)| endpoint), contact).await;
+        _ = contact_servers(|| peers.pop(), contact).await;
     }
 }
 
@@ -232,6 +292,9 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         pending_key: None,
         first_erasure_round: membership.context.get_round() + ANNOUNCEMENT_ROUNDS + 2,
         next_join_time: Instant::now(),
+        next_test_time: Instant::now() + REACHABILITY_TEST_ROUNDS * membership.context.parameters.get_round_duration(),
+        failed_test_count: 0,
+        is_withdrawn: false,
     };
     let mut last_connected_time = Instant::now();
     loop {
@@ -249,6 +312,9 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         } else if membership.context.ledger.is_caught_up() {
             task.renew_epoch_key(state).await?;
             task.erase_unused_keys(state).await?;
+            if Instant::now() >= task.next_test_time {
+                task.withdraw_if_unreachable().await;
+            }
         }
         tokio::select! {
             biased;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_net::connect;
@@ -16,12 +17,14 @@ use tokio::time::timeout;
 
 use super::Membership;
 use crate::ServerError;
+use crate::context::Context;
 use crate::ledger::LedgerState;
 
 /// The introductions that are kept. A further one replaces the oldest.
 const MAX_INTRODUCTIONS: usize = 16;
 /// The fraction of a round at which members dial, away from the deadline.
 const INTRODUCTION_FRACTION: f64 = 0.6;
+pub(super) const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What a process knows of its membership apart from the ledger.
 #[derive(Default)]
@@ -93,19 +96,22 @@ fn select_absent_endpoint<'a>(membership: &Membership, state: &'a LedgerState, r
     Some(absent[select_absent_index(member_index, connected.len(), absent.len(), round)?])
 }
 
+/// Introduces this server to the one at `endpoint`, and returns whether that one completed the handshake.
+pub async fn send_introduction(context: &Context, endpoint: &Endpoint) -> bool {
+    let hello = encode(&Hello::Introduction(Box::new(context.identity.admission.clone())));
+    let credentials = context.identity.get_credentials();
+    let dial = connect(&context.environment, &credentials, endpoint, &hello, &context.traffic);
+    timeout(INTRODUCTION_TIMEOUT, dial).await.is_ok_and(|result| result.is_ok())
+}
+
 /// Introduces this server to one absent server per round at most.
 pub async fn run_introductions(membership: &Membership) -> Result<Infallible, ServerError> {
-    let hello = encode(&Hello::Introduction(Box::new(membership.context.identity.admission.clone())));
+    let context = &membership.context;
     loop {
-        let round = membership.context.get_round() + 1;
-        membership.context.sleep_until_round_time(round, INTRODUCTION_FRACTION).await;
-        let view = membership.context.get_view();
-        if let Some(endpoint) = select_absent_endpoint(membership, &view.state, round) {
-            let credentials = membership.context.identity.get_credentials();
-            let dial =
-                connect(&membership.context.environment, &credentials, endpoint, &hello, &membership.context.traffic);
-            // Most absent servers are unreachable.
-            _ = timeout(membership.context.timeouts.step, dial).await;
+        let round = context.get_round() + 1;
+        context.sleep_until_round_time(round, INTRODUCTION_FRACTION).await;
+        if let Some(endpoint) = select_absent_endpoint(membership, &context.get_view().state, round) {
+            send_introduction(context, endpoint).await;
         }
     }
 }

@@ -32,6 +32,8 @@ pub struct ServerLog {
     /// Each committed round, with its attempt count.
     pub commits: Vec<(Round, u32)>,
     pub has_exited: bool,
+    /// Where the server's next process listens, instead of its admitted address.
+    pub listen_address: Option<String>,
     /// The clients that have sent it a submission.
     pub submitters: ClientSet,
     pub abort_reasons: Vec<String>,
@@ -223,8 +225,9 @@ impl Fleet {
         self.simulation.start_program(host, move |environment| {
             let (log, mut shutdown) = (log.clone(), shutdown.subscribe());
             let observer = Arc::new(LogObserver(log.clone(), interceptor.clone()));
+            let listen_address = log.lock().listen_address.clone();
             let options =
-                ServerOptions { listen_address: None, upload_mbit_per_second: None, bootstrap: Vec::new(), observer };
+                ServerOptions { listen_address, upload_mbit_per_second: None, bootstrap: Vec::new(), observer };
             async move {
                 let shutdown = async move { _ = shutdown.wait_for(|&is_requested| is_requested).await };
                 run_server(environment, options, shutdown).await.inspect(|()| log.lock().has_exited = true)

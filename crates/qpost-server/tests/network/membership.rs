@@ -119,3 +119,40 @@ fn network_triples_at_once() {
     fleet.wait_until_serving(29, 4);
     fleet.assert_all_read(8);
 }
+
+fn restart_on_port(fleet: &mut Fleet, server: usize, port: u16) {
+    fleet.servers[server].log.lock().listen_address = Some(format!("0.0.0.0:{port}"));
+    fleet.restart_server(server);
+}
+
+#[track_caller]
+fn wait_for_reason(fleet: &mut Fleet, server: usize, round_count: u32, expected: &str) {
+    fleet.wait_for_status(server, round_count, |status| {
+        status.waiting_reason.as_ref().is_some_and(|text| text.contains(expected))
+    });
+}
+
+#[test]
+fn servers_with_a_closed_port_join_only_once_it_opens() {
+    let mut fleet = start_network(8, 10);
+    for _ in 0..8 {
+        let server = fleet.add_server();
+        restart_on_port(&mut fleet, server, 7401);
+    }
+    fleet.send_text(0, 1);
+    fleet.assert_all_read(5);
+    wait_for_reason(&mut fleet, 17, 1, "cannot connect to server17:7400");
+    assert_eq!(fleet.get_status(0).member_count, 10);
+    restart_on_port(&mut fleet, 17, 7400);
+    fleet.wait_until_serving(17, 4);
+}
+
+#[test]
+fn member_whose_port_closes_withdraws() {
+    let mut fleet = start_network(9, 10);
+    restart_on_port(&mut fleet, 9, 7401);
+    fleet.wait_for_status(0, 28, |status| status.member_count == 9);
+    wait_for_reason(&mut fleet, 9, 1, "cannot connect to server9:7400");
+    restart_on_port(&mut fleet, 9, 7400);
+    fleet.wait_until_serving(9, 4);
+}
