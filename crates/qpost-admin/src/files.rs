@@ -60,6 +60,12 @@ pub(crate) fn read_optional_file(path: &Path) -> Result<Option<String>, AdminErr
 
 /// Reads text in `encoding`, unless a byte order mark selects another. The path `-` is standard input.
 pub(crate) fn read_text(path: &Path, encoding: &'static Encoding) -> Result<String, AdminError> {
+    // Malformed sequences become U+FFFD, which the token parser refuses.
+    Ok(encoding.decode(&read_bytes(path)?).0.into_owned())
+}
+
+/// Reads a file of limited size. The path `-` is standard input.
+pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, AdminError> {
     let reader: Box<dyn Read> = if path == Path::new("-") {
         Box::new(io::stdin())
     } else {
@@ -70,8 +76,7 @@ pub(crate) fn read_text(path: &Path, encoding: &'static Encoding) -> Result<Stri
     if bytes.len() as u64 > MAX_INPUT_BYTES {
         return Err(AdminError::InvalidInput(format!("{} exceeds {MAX_INPUT_BYTES} bytes", path.display())));
     }
-    // Malformed sequences become U+FFFD, which the token and name parsers refuse.
-    Ok(encoding.decode(&bytes).0.into_owned())
+    Ok(bytes)
 }
 
 /// A new file, private to its owner, that appears under its name only when it is complete.

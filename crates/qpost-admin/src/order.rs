@@ -1,31 +1,35 @@
 //! Submission of the organizer's orders from a machine that does not hold the organizer's key.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
+use qpost_client::compute_name_key;
 use qpost_net::{Credentials, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, Order};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::keys::{ExchangeSecret, NetworkId, Secret, Signed};
-use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Response};
+use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Refusal, Response};
 use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
-use crate::monitor::{Answer, MonitorCredential, survey_servers};
+use crate::monitor::{Answer, MonitorCredential, query_admissions, survey_servers};
 
 /// The time that one server has to get the order decided.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The servers that hold the order at the same time.
 const CONCURRENT_SERVERS: usize = 4;
+/// The revocations that fit in one hello.
+const BATCH_ORDERS: usize = 48;
 
-/// A signed order, and the information needed to submit it.
+/// Signed orders, and the information needed to submit them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderFile {
     /// The organizer's public key.
     pub network: NetworkId,
-    /// The order.
-    pub order: Signed<Order>,
+    /// One order per target. Each takes effect by itself.
+    pub orders: Vec<Signed<Order>>,
     /// The servers that confirm it.
     pub confirmers: Confirmers,
 }
@@ -64,54 +68,121 @@ async fn find_confirmers(environment: &Environment, file: &OrderFile) -> Result<
     Ok((servers.into_iter().map(|(holder, _)| holder.endpoint).collect(), epoch.threshold))
 }
 
-/// Submits an order, and returns once t + 1 servers of the current epoch confirm that it is in effect, so
-/// that a coalition cannot suppress it with false confirmations. Submitting an order again has no effect.
+/// Returns what `order` does, as a noun phrase.
+pub fn describe_order(order: &Order) -> String {
+    match order {
+        Order::RevokeServerGrant(target) => format!("the revocation of server {} of {:?}", target.id, target.name),
+        Order::RevokeClientGrant(target, _) => format!("the revocation of client {:?} (id {})", target.name, target.id),
+        Order::RevokeOnlineKey(_) => "the revocation of an online key".into(),
+        _ => "the order".into(),
+    }
+}
+
+/// Submits orders, and returns once t + 1 servers of the current epoch confirm that each is in effect, so
+/// that a coalition cannot suppress one with false confirmations. Submitting an order again has no effect.
 pub async fn submit_order(environment: &Environment, file: &OrderFile) -> Result<(), AdminError> {
-    if !file.order.is_signed_by(file.network, &file.network) {
+    if !file.orders.iter().all(|order| order.is_authentic(file.network)) {
         return Err(AdminError::InvalidInput("the order does not have the organizer's signature".into()));
     }
     let (servers, threshold) = find_confirmers(environment, file).await?;
     let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
-    let credentials = &Credentials { network: file.network, secret };
-    let hello = &encode(&Hello::Order(Box::new(file.order.clone())));
-    let mut results = futures::stream::iter(servers)
+    let (credentials, mut failures) = (Credentials { network: file.network, secret }, Vec::new());
+    for orders in file.orders.chunks(BATCH_ORDERS) {
+        failures.extend(submit_batch(environment, &credentials, (&servers, threshold), orders).await);
+    }
+    let Some(failure) = failures.first() else { return Ok(()) };
+    Err(AdminError::Unavailable(match file.orders.len() {
+        1 => failure.clone(),
+        count => format!("{failure}; {} of the {count} revocations are in effect", count - failures.len()),
+    }))
+}
+
+/// Returns the cause for each of `orders` that at most `threshold` servers confirm.
+async fn submit_batch(
+    environment: &Environment,
+    credentials: &Credentials,
+    (servers, threshold): (&[Endpoint], usize),
+    orders: &[Signed<Order>],
+) -> Vec<String> {
+    let mut answers = futures::stream::iter(servers.to_vec())
         .map(|endpoint| async move {
-            tokio::time::timeout(SERVER_TIMEOUT, submit_to_server(environment, credentials, &endpoint, hello))
-                .await
-                .unwrap_or_else(|_| Err(format!("no confirmation within {SERVER_TIMEOUT:?}")))
-                .map_err(|cause| format!("{}: {cause}", endpoint.address))
+            let results =
+                tokio::time::timeout(SERVER_TIMEOUT, submit_to_server(environment, credentials, &endpoint, orders))
+                    .await
+                    .unwrap_or_else(|_| Err(format!("no confirmation within {SERVER_TIMEOUT:?}")));
+            (endpoint.address, results)
         })
         .buffer_unordered(threshold.saturating_add(CONCURRENT_SERVERS));
 
-    let mut confirmation_count = 0;
+    // For each order, its confirmations and its latest refusal. A refusal explains more than a failed connection.
+    let mut progress = vec![(0, None); orders.len()];
     let mut last_failure = "there are no further servers".to_owned();
-    while let Some(result) = results.next().await {
-        match result {
-            Ok(()) => confirmation_count += 1,
-            Err(cause) => last_failure = cause,
-        }
-        if confirmation_count > threshold {
-            return Ok(());
+    while progress.iter().any(|&(confirmation_count, _)| confirmation_count <= threshold)
+        && let Some((address, results)) = answers.next().await
+    {
+        let results = results.inspect_err(|cause| last_failure = format!("{address}: {cause}")).unwrap_or_default();
+        for ((confirmation_count, last_refusal), result) in progress.iter_mut().zip(results) {
+            match result {
+                Ok(()) => *confirmation_count += 1,
+                Err(refusal) => *last_refusal = Some(format!("{address}: {refusal}")),
+            }
         }
     }
-    Err(AdminError::Unavailable(format!(
-        "{confirmation_count} servers confirmed the order, but more than {threshold} must ({})",
-        last_failure.escape_debug()
-    )))
+    let unconfirmed =
+        orders.iter().zip(progress).filter(|&(_, (confirmation_count, _))| confirmation_count <= threshold);
+    let describe_failure = |(order, (count, refusal)): (&Signed<Order>, (usize, Option<String>))| {
+        let (order, cause) = (describe_order(&order.value), refusal.as_ref().unwrap_or(&last_failure).escape_debug());
+        format!("{count} servers confirmed {order}, but more than {threshold} must ({cause})")
+    };
+    unconfirmed.map(describe_failure).collect()
 }
 
 async fn submit_to_server(
     environment: &Environment,
     credentials: &Credentials,
     endpoint: &Endpoint,
-    hello: &[u8],
-) -> Result<(), String> {
-    let connection = connect(environment, credentials, endpoint, hello, &Traffic::default()).await;
+    orders: &[Signed<Order>],
+) -> Result<Vec<Result<(), Refusal>>, String> {
+    let hello = encode(&Hello::Orders(orders.to_vec()));
+    let connection = connect(environment, credentials, endpoint, &hello, &Traffic::default()).await;
     let (_sender, mut receiver) = connection.map_err(|error| error.to_string())?.split();
-    let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map_err(|error| error.to_string())?;
-    match decode(&frame).map_err(|error| error.to_string())? {
-        Response::OrderApplied => Ok(()),
-        Response::Refused(refusal) => Err(refusal.to_string()),
-        _ => Err("the server sent a response that does not answer an order".into()),
+    let mut results = Vec::new();
+    for _ in orders {
+        let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map_err(|error| error.to_string())?;
+        results.push(match decode(&frame).map_err(|error| error.to_string())? {
+            Response::OrderApplied => Ok(()),
+            Response::Refused(refusal) => Err(refusal),
+            _ => return Err("the server sent a response that does not answer an order".into()),
+        });
     }
+    Ok(results)
+}
+
+/// Describes the admitted clients and members that have the name of a target of `file`, and are not revoked. An order
+/// from an old copy of the organizer's directory misses them.
+pub async fn list_remaining_namesakes(environment: &Environment, file: &OrderFile) -> Result<Vec<String>, AdminError> {
+    let (mut client_keys, mut operators) = (BTreeSet::new(), BTreeSet::new());
+    for order in &file.orders {
+        match &order.value {
+            Order::RevokeClientGrant(target, _) => _ = client_keys.insert(compute_name_key(&target.name)),
+            Order::RevokeServerGrant(target) => _ = operators.insert(&target.name),
+            Order::RevokeOnlineKey(_) => {}
+            _ => return Ok(Vec::new()),
+        }
+    }
+    let Confirmers::Membership(mut credential) = file.confirmers.clone() else { return Ok(Vec::new()) };
+    let admissions = query_admissions(environment, &mut credential).await?;
+    // The list may be one block older than the orders.
+    let is_revoked =
+        |order: Order| admissions.revoked.contains_target(&order) || file.orders.iter().any(|own| own.value == order);
+    let clients = admissions.clients.iter().map(|grant| &grant.value).filter(|&grant| {
+        client_keys.contains(&compute_name_key(&grant.name))
+            && !is_revoked(Order::RevokeClientGrant(grant.into(), None))
+    });
+    let members = admissions.servers.iter().filter(|server| server.is_member).map(|server| &server.grant.value);
+    let members =
+        members.filter(|&grant| operators.contains(&grant.name) && !is_revoked(Order::RevokeServerGrant(grant.into())));
+    Ok((clients.map(|grant| format!("client {:?} (id {})", grant.name, grant.id)))
+        .chain(members.map(|grant| format!("server {} of {:?}", grant.id, grant.name)))
+        .collect())
 }

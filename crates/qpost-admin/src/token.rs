@@ -8,7 +8,7 @@ use std::path::Path;
 use data_encoding::BASE64URL_NOPAD;
 use qpost_protocol::admission::{Endpoint, Genesis, Invitation, ServerAdmission};
 use qpost_protocol::chain::EpochProof;
-use qpost_protocol::codec::{decode_record, encode_record};
+use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_protocol::keys::Signed;
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Clock;
@@ -17,18 +17,27 @@ use serde::de::DeserializeOwned;
 
 use crate::error::AdminError;
 use crate::files::read_text;
-use crate::monitor::MonitorCredential;
+use crate::monitor::{MembersFile, MonitorCredential};
 use crate::order::OrderFile;
 use crate::token_search::{Candidate, find_candidates};
+use crate::{OperatorGrant, RevocationKey};
 
 const PREFIX: &str = "qpost-";
-const FORMAT_VERSION: u8 = 2;
+/// The version of every kind of token in 0.1.0.
+const RELEASED_VERSION: u8 = 2;
 const MAX_KIND_BYTES: usize = 32;
 
 /// A value that has a token.
 pub trait Token: Serialize + DeserializeOwned {
     /// The name of the value's type in the token and in errors.
     const KIND: &'static str;
+    /// The version of the format that this release writes.
+    const VERSION: u8 = RELEASED_VERSION;
+
+    /// Decodes a record of 0.1.0.
+    fn decode_released(record: &[u8]) -> Result<Self, DecodeError> {
+        decode_record(RELEASED_VERSION, record)
+    }
 }
 
 impl Token for Invitation<ClientId> {
@@ -49,14 +58,33 @@ impl Token for Signed<Genesis> {
 
 impl Token for OrderFile {
     const KIND: &'static str = "order";
+    const VERSION: u8 = 3;
+
+    fn decode_released(record: &[u8]) -> Result<Self, DecodeError> {
+        let (network, order, confirmers) = decode_record(RELEASED_VERSION, record)?;
+        Ok(Self { network, orders: vec![order], confirmers })
+    }
+}
+
+impl Token for OperatorGrant {
+    const KIND: &'static str = "operator-grant";
+}
+
+impl Token for RevocationKey {
+    const KIND: &'static str = "revocation-key";
 }
 
 impl Token for MonitorCredential {
     const KIND: &'static str = "monitor-credential";
 }
 
-impl Token for EpochProof {
+impl Token for MembersFile {
     const KIND: &'static str = "members";
+    const VERSION: u8 = 3;
+
+    fn decode_released(record: &[u8]) -> Result<Self, DecodeError> {
+        decode_record::<EpochProof>(RELEASED_VERSION, record).map(Self::from)
+    }
 }
 
 impl Token for Endpoint {
@@ -65,7 +93,7 @@ impl Token for Endpoint {
 
 /// Returns the token of `value`.
 pub fn encode_token<T: Token>(value: &T) -> String {
-    format!("{PREFIX}{}:{}", T::KIND, BASE64URL_NOPAD.encode(&encode_record(FORMAT_VERSION, value)))
+    format!("{PREFIX}{}:{}", T::KIND, BASE64URL_NOPAD.encode(&encode_record(T::VERSION, value)))
 }
 
 /// Parses the token of `T` in `text`, which may be an email or a spreadsheet row. Whitespace, byte order marks and the
@@ -76,10 +104,32 @@ pub fn decode_token<T: Token>(text: &str) -> Result<T, AdminError> {
 
 /// Parses `argument`, which is a token, the path of a file that holds one, or `-` for standard input.
 pub fn load_token<T: Token>(argument: &str) -> Result<T, AdminError> {
+    load_argument(argument, parse_token)
+}
+
+/// A token from which a server is initialized.
+pub enum ServerToken {
+    /// Admits one server, once.
+    Invitation(Invitation<ServerId>),
+    /// Admits one server at a time in each slot.
+    Grant(OperatorGrant),
+}
+
+/// Does the same as [`load_token`] for either kind of [`ServerToken`].
+pub fn load_server_token(argument: &str) -> Result<ServerToken, AdminError> {
+    load_argument(argument, |text| {
+        match remove_whitespace(text).contains(&format!("{PREFIX}{}:", OperatorGrant::KIND)) {
+            true => parse_token(text).map(ServerToken::Grant),
+            false => parse_token(text).map(ServerToken::Invitation),
+        }
+    })
+}
+
+fn load_argument<T>(argument: &str, parse_token: impl Fn(&str) -> Result<T, String>) -> Result<T, AdminError> {
     // A token can be secret, so it must not reach an error message as a path.
     let compact_argument = remove_whitespace(argument);
     if compact_argument.contains(PREFIX) && compact_argument.contains(':') && !Path::new(argument).exists() {
-        return decode_token(argument);
+        return parse_token(argument).map_err(AdminError::InvalidInput);
     }
     let text = read_text(Path::new(argument), encoding_rs::UTF_8)?;
     parse_token(&text).map_err(|cause| AdminError::InvalidInput(format!("{argument}: {cause}")))
@@ -124,7 +174,12 @@ fn parse_exact_token<T: Token>(text: &str) -> Result<T, String> {
     let record = BASE64URL_NOPAD
         .decode(payload.as_bytes())
         .map_err(|cause| format!("the {kind} token is truncated or damaged: {cause}"))?;
-    decode_record(FORMAT_VERSION, &record).map_err(|cause| format!("cannot decode the {kind} token: {cause}"))
+    let result = if record.first() == Some(&RELEASED_VERSION) {
+        T::decode_released(&record)
+    } else {
+        decode_record(T::VERSION, &record)
+    };
+    result.map_err(|cause| format!("cannot decode the {kind} token: {cause}"))
 }
 
 #[cfg(test)]

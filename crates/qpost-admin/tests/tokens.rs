@@ -20,7 +20,7 @@ static ALLOCATOR: TrackingAllocator = TrackingAllocator;
 const MAX_ALLOCATION_BYTES: usize = 2 << 20;
 
 fn create_token<T: Token>(content: &[u8]) -> String {
-    let record = [&[2], content].concat();
+    let record = [&[T::VERSION], content].concat();
     let record = [&record, &blake3::hash(&record).as_bytes()[..8]].concat();
     format!("qpost-{}:{}", T::KIND, BASE64URL_NOPAD.encode(&record))
 }
@@ -39,7 +39,12 @@ fn decode_mutations<T: Token>(value: &T, rng: &mut Rng) {
             )*};
         }
         decode_as!(Endpoint, ServerAdmission, Signed<Genesis>, Invitation<ClientId>, Invitation<ServerId>);
-        decode_as!(qpost_admin::OrderFile, qpost_protocol::chain::EpochProof);
+        decode_as!(
+            qpost_admin::OrderFile,
+            qpost_admin::monitor::MembersFile,
+            qpost_admin::OperatorGrant,
+            qpost_admin::RevocationKey
+        );
     }
     assert!(decoded_count > 20, "decoded_count is {decoded_count} for {}", T::KIND);
     assert!(ALLOCATOR.take_max_allocation_bytes() <= MAX_ALLOCATION_BYTES);
@@ -70,4 +75,11 @@ fn mutated_tokens_cause_no_panic_or_large_allocation() {
     decode_mutations(server, &mut rng);
     decode_mutations(endpoint, &mut rng);
     decode_mutations(&invitation, &mut rng);
+}
+
+#[test]
+fn order_of_0_1_0_is_still_authentic() {
+    let file: qpost_admin::OrderFile = decode_token(include_str!("released/order.txt")).unwrap();
+    assert_eq!(file.orders[0].value, qpost_protocol::admission::Order::RevokeClient(ClientId(1)));
+    assert!(file.orders[0].is_authentic(file.network));
 }

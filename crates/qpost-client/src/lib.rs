@@ -32,7 +32,7 @@ pub use identity::{
     init_protected_client,
 };
 pub use mail::check_text_length;
-pub use passphrase::{Passphrase, PassphraseSource};
+pub use passphrase::{Passphrase, PassphraseSource, Protected};
 pub use report::{
     ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event, InboxMessage,
     MailboxHealth, MessageState, NetworkStatus, Observer, OutboxMessage, SearchResult,

@@ -50,12 +50,20 @@ impl Passphrase {
 
 /// Bytes that are encrypted if their owner has chosen a passphrase.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Protected {
+pub enum Protected {
+    /// There is no passphrase.
     Plain(Vec<u8>),
-    Encrypted { salt: [u8; 16], ciphertext: Vec<u8> },
+    /// The key is derived from the passphrase.
+    Encrypted {
+        /// The salt of Argon2id.
+        salt: [u8; 16],
+        /// The encrypted bytes.
+        ciphertext: Vec<u8>,
+    },
 }
 
 impl Protected {
+    /// Encrypts `plaintext` if there is a `passphrase`.
     pub fn new(plaintext: &[u8], passphrase: Option<&Passphrase>, rng: &mut Rng) -> Result<Self> {
         let Some(passphrase) = passphrase else { return Ok(Self::Plain(plaintext.to_vec())) };
         let salt = rng.random();

@@ -10,6 +10,7 @@ use crate::chain::{Checkpoint, SignerSet};
 use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use crate::parameters::Parameters;
 use crate::restart::Restart;
+use crate::revocation::{RevocationPermit, Target};
 use crate::{ClientId, Round, ServerId};
 
 /// The size limit of a client name, an operator name and a server address.
@@ -184,15 +185,21 @@ impl Signable for Genesis {
 /// An instruction of the organizer to a running network.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
-    /// Removes a server permanently.
+    /// Removes the server with this identifier permanently. Only 0.1.0 signs it.
     RevokeServer(ServerId),
-    /// Removes a client permanently.
+    /// Removes the client with this identifier permanently. Only 0.1.0 signs it.
     RevokeClient(ClientId),
     /// Replaces the parameters. Only `min_threshold`, `threshold_serial`, `epoch_rounds`,
     /// `retention_rounds` and `storage_budget_bytes` may differ, `client_capacity` may rise, and `serial` must increase.
     SetParameters(Signed<Parameters>),
     /// Restarts a network that has lost too many servers or shares.
     Restart(Restart),
+    /// Removes a server permanently, or prevents it from joining.
+    RevokeServerGrant(Target<ServerId>),
+    /// Does the same for a client. With a permit, the permit's key signs the order instead of the organizer.
+    RevokeClientGrant(Target<ClientId>, Option<Signed<RevocationPermit>>),
+    /// Ends the permit of an online key.
+    RevokeOnlineKey(VerifyingKey),
 }
 
 impl Signable for Order {

@@ -5,11 +5,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Round;
-use crate::admission::ServerAdmission;
+use crate::admission::{Endpoint, Grant};
 use crate::chain::{ChainPosition, EpochProof};
+use crate::codec::hash_value;
+use crate::delegation::ServerCredential;
 use crate::keys::{ExchangeKey, Signable, Signed};
+use crate::revocation::RevokedTargets;
 use crate::wire::Refusal;
+use crate::{ClientId, Digest, Round, ServerId};
 
 /// The rounds that a [`HealthReport`] covers at most.
 pub const HISTORY_ROUNDS: Round = 120;
@@ -31,7 +34,7 @@ impl Signable for MonitorPermit {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Inquiry {
     /// From a server, with its admission. The answer is a [`ProbeAnswer`].
-    Probe(Box<ServerAdmission>),
+    Probe(Box<ServerCredential>),
     /// From a monitor. The answer is a [`MonitorAnswer`].
     Monitor {
         /// The permit of the connection's static key.
@@ -42,7 +45,9 @@ pub enum Inquiry {
         known_height: Option<u64>,
     },
     /// From a server, with its admission. The answer is a `bool`: whether a dial of the admitted address reached it.
-    DialBack(Box<ServerAdmission>),
+    DialBack(Box<ServerCredential>),
+    /// From a monitor, with its permit. The answer is an [`AdmissionList`].
+    ListAdmissions(Signed<MonitorPermit>),
 }
 
 /// The server's Unix time in milliseconds, or the reason that the guest cannot be a member.
@@ -89,4 +94,37 @@ pub struct HealthReport {
     pub first_observed_round: Option<Round>,
     /// The commits of the last [`HISTORY_ROUNDS`] rounds, in ascending order.
     pub commits: Vec<CommitRecord>,
+    /// The hash of the server's [`AdmissionList`].
+    pub admissions_digest: Digest,
+}
+
+/// A server that is or was a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdmittedServer {
+    /// Its identifier and operator.
+    pub grant: Signed<Grant<ServerId>>,
+    /// Its endpoint, which the ledger forgets at a revocation, and one retention period after a departure.
+    pub endpoint: Option<Endpoint>,
+    /// Whether it is in the membership.
+    pub is_member: bool,
+    /// The round in which it left the membership, while the ledger has its endpoint.
+    pub departure_round: Option<Round>,
+}
+
+/// Everyone whom the ledger has admitted or revoked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdmissionList {
+    /// In ascending order of identifier. It lacks the servers that left under release 0.1.0.
+    pub servers: Vec<AdmittedServer>,
+    /// In the order of joining.
+    pub clients: Vec<Signed<Grant<ClientId>>>,
+    /// The revocations that are in effect.
+    pub revoked: RevokedTargets,
+}
+
+impl AdmissionList {
+    /// Returns the hash that health reports contain.
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("admission list", self)
+    }
 }

@@ -6,6 +6,7 @@ pub mod certificate;
 pub mod chain;
 pub mod code;
 pub mod codec;
+pub mod delegation;
 pub mod epoch;
 #[cfg(test)]
 mod fixtures;
@@ -20,6 +21,7 @@ pub mod poll;
 pub mod position;
 pub mod reply;
 pub mod restart;
+pub mod revocation;
 pub mod submission;
 pub mod window;
 pub mod wire;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::{ClientAdmission, KeyAnnouncement, Order, ServerAdmission};
 use crate::chain::{ChainPosition, EpochProof};
+use crate::delegation::ServerCredential;
 use crate::inquiry::Inquiry;
 use crate::keys::Signed;
 use crate::poll::FetchUpload;
@@ -35,10 +36,10 @@ pub enum Hello {
     /// and answers every request with [`Refusal::NotAdmitted`] until the ledger records it.
     JoiningClient(Box<ClientAdmission>),
     /// A server that needs the ledger's state, or may not be on the ledger yet.
-    JoiningServer(Box<ServerAdmission>),
-    /// The bearer of an order of the organizer, with any static key. The server proposes the order,
-    /// and sends [`Response::OrderApplied`] once it is in effect.
-    Order(Box<Signed<Order>>),
+    JoiningServer(Box<ServerCredential>),
+    /// The bearer of orders, with any static key. The server proposes all of them, and answers each in turn, with
+    /// [`Response::OrderApplied`] once it is in effect.
+    Orders(Vec<Signed<Order>>),
     /// A member that tells an absent server its own address. No frame follows.
     Introduction(Box<ServerAdmission>),
     /// The bearer of the organizer's permit, with any static key. The server sends [`Response::Report`].
@@ -258,4 +259,23 @@ pub enum Refusal {
     /// The server's operator would run more members than the privacy threshold.
     #[error("the operator already runs 20% of the servers")]
     OperatorLimit,
+    /// The ledger has a later assignment of the operator's slot.
+    #[error(
+        "the operator has assigned this slot to another server or address since, or signed with a clock that is behind"
+    )]
+    SlotReassigned,
+    /// The assignment of the slot has a time in the future, so it would block later ones.
+    #[error("the operator signed this server's admission with a clock that is ahead")]
+    AssignmentInFuture,
+    /// The order's identifier belongs to a grant with another name.
+    #[error(
+        "the identifier belongs to another name, so the organizer's directory is an old copy: run `qpost network import-members`"
+    )]
+    OtherName,
+    /// The permit of the online key has expired, is used up or is revoked.
+    #[error("the revocation key has expired, has reached its limit, or is revoked")]
+    PermitInvalid,
+    /// The members after the order would be below the round quorum.
+    #[error("too few servers would remain for the privacy threshold")]
+    TooFewServers,
 }

@@ -68,7 +68,7 @@ impl Context {
         self.ledger.wait_until_caught_up().await;
         self.ledger
             .wait_for_state(|state| {
-                state.members.contains_key(&self.id) && state.has_current_certificate(self.get_round())
+                state.find_member(&self.identity.admission).is_some() && state.has_current_certificate(self.get_round())
             })
             .await
     }

@@ -25,6 +25,14 @@ pub enum ServerError {
     /// The directory has an identity, which would be lost.
     #[error("the directory already has an {}", crate::IDENTITY_FILE)]
     AlreadyInitialized,
+    /// New keys would adopt, and then erase, the data of another server.
+    #[error(
+        "the directory holds a server's data but not its identity.key: put that file back, or use an empty directory"
+    )]
+    IdentityMissing,
+    /// The server was admitted with another grant.
+    #[error("the server was not initialized from this operator grant")]
+    ForeignSlot,
     /// The address is not `host:port`.
     #[error("address {0:?} is not host:port of at most 128 bytes")]
     InvalidAddress(String),

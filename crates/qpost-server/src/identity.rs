@@ -6,6 +6,7 @@ use qpost_net::Credentials;
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::{Endpoint, Genesis, Invitation, MAX_NAME_BYTES, ServerAdmission, ServerKeys};
 use qpost_protocol::chain::{ChainPosition, Checkpoint};
+use qpost_protocol::delegation::{Delegation, ServerCredential, SlotInvitation};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret, Signed};
 use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ use crate::chain::ensure_chain_key;
 use crate::membership::store_new_epoch_key;
 use crate::storage::{read_record, write_record};
 
+/// The file with the assignment of an operator's slot. It is needed only until the ledger has recorded it.
+const DELEGATION_FILE: &str = "delegation.bin";
+const DELEGATION_VERSION: u8 = 1;
 const IDENTITY_VERSION: u8 = 2;
 const GENESIS_VERSION: u8 = 2;
 /// The file with the server's long-term keys and admission.
@@ -34,11 +38,31 @@ pub struct Identity {
     /// A link through which the chain of signer sets must pass.
     pub checkpoint: Option<Checkpoint>,
     pub bootstrap: Vec<Endpoint>,
+    /// The content of [`DELEGATION_FILE`].
+    #[serde(skip)]
+    delegation: Option<Delegation>,
 }
 
 impl Identity {
     pub fn read_identity(environment: &Environment) -> Result<Self, ServerError> {
-        read_record(&*environment.disk, IDENTITY_FILE, IDENTITY_VERSION)?.ok_or(ServerError::NotInitialized)
+        let disk = &*environment.disk;
+        let identity: Self = read_record(disk, IDENTITY_FILE, IDENTITY_VERSION)?.ok_or(ServerError::NotInitialized)?;
+        let delegation: Option<Delegation> = read_record(disk, DELEGATION_FILE, DELEGATION_VERSION)?;
+        // An interrupted change of the address leaves the delegation of an admission that was never stored.
+        let delegation = delegation.filter(|delegation| delegation.is_authentic(identity.network, &identity.admission));
+        Ok(Self { delegation, ..identity })
+    }
+
+    fn write_identity(&self, environment: &Environment, slot: Option<&SlotInvitation>) -> Result<(), ServerError> {
+        if let Some(slot) = slot {
+            let delegation = slot.assign_slot(&self.admission, environment.clock.get_unix_millis());
+            write_record(&*environment.disk, DELEGATION_FILE, DELEGATION_VERSION, &delegation)?;
+        }
+        write_record(&*environment.disk, IDENTITY_FILE, IDENTITY_VERSION, self)
+    }
+
+    pub fn build_credential(&self) -> Box<ServerCredential> {
+        Box::new(ServerCredential { admission: self.admission.clone(), delegation: self.delegation.clone() })
     }
 
     pub fn get_credentials(&self) -> Credentials {
@@ -59,9 +83,48 @@ pub fn init_server(
     invitation: &Invitation<ServerId>,
     address: &str,
 ) -> Result<ServerAdmission, ServerError> {
+    create_identity(environment, invitation, None, address)
+}
+
+/// Does the same as [`init_server`] for an operator's slot. When the server runs, it replaces the slot's earlier server.
+pub fn init_slot_server(
+    environment: &Environment,
+    slot: &SlotInvitation,
+    address: &str,
+) -> Result<ServerAdmission, ServerError> {
+    create_identity(environment, &slot.invitation, Some(slot), address)
+}
+
+/// Binds the keys of the stopped server in `slot` to a new `address`, which the ledger records when the server runs.
+pub fn change_address(
+    environment: &Environment,
+    slot: &SlotInvitation,
+    address: &str,
+) -> Result<ServerAdmission, ServerError> {
+    parse_port(address)?;
+    let mut identity = Identity::read_identity(environment)?;
+    if identity.admission.grant != slot.invitation.grant {
+        return Err(ServerError::ForeignSlot);
+    }
+    let mut keys = identity.admission.keys.value;
+    keys.endpoint.address = address.to_owned();
+    identity.admission = slot.invitation.admit_keys(keys);
+    identity.write_identity(environment, Some(slot))?;
+    Ok(identity.admission)
+}
+
+fn create_identity(
+    environment: &Environment,
+    invitation: &Invitation<ServerId>,
+    slot: Option<&SlotInvitation>,
+    address: &str,
+) -> Result<ServerAdmission, ServerError> {
     parse_port(address)?;
     if environment.disk.read_file(IDENTITY_FILE)?.is_some() {
         return Err(ServerError::AlreadyInitialized);
+    }
+    if !environment.disk.list_files("consensus/")?.is_empty() {
+        return Err(ServerError::IdentityMissing);
     }
     let seed = IdentitySeed(Secret::generate(&mut environment.entropy.create_rng()));
     let admission = invitation.admit_keys(ServerKeys {
@@ -71,8 +134,16 @@ pub fn init_server(
         first_chain_key: ensure_chain_key(environment, ChainPosition::default())?.get_verifying_key(),
     });
     let Invitation { network, min_threshold, checkpoint, ref bootstrap, .. } = *invitation;
-    let identity = Identity { network, seed, admission, min_threshold, checkpoint, bootstrap: bootstrap.clone() };
-    write_record(&*environment.disk, IDENTITY_FILE, IDENTITY_VERSION, &identity)?;
+    let identity = Identity {
+        network,
+        seed,
+        admission,
+        min_threshold,
+        checkpoint,
+        bootstrap: bootstrap.clone(),
+        delegation: None,
+    };
+    identity.write_identity(environment, slot)?;
     Ok(identity.admission)
 }
 

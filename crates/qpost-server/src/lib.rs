@@ -22,7 +22,10 @@ mod topic;
 
 pub use error::ServerError;
 pub use guest::GUEST_STEPS;
-pub use identity::{GENESIS_FILE, IDENTITY_FILE, init_server, install_genesis, prefill_dropbox, read_admission};
+pub use identity::{
+    GENESIS_FILE, IDENTITY_FILE, change_address, init_server, init_slot_server, install_genesis, prefill_dropbox,
+    read_admission,
+};
 pub use monitoring::{ContactSummary, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};
 pub use server::{ServerOptions, run_server};

@@ -1,6 +1,7 @@
 //! The conditions that need the organizer's attention.
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
+use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
 use serde::Serialize;
 
 use super::health::{NetworkHealth, NetworkTotals, RoundOutcome, ServerState};
@@ -37,7 +38,27 @@ pub struct Alert {
     /// What is the case.
     pub condition: String,
     /// What the organizer should do.
-    pub action: &'static str,
+    pub action: String,
+}
+
+/// t never falls by itself, and a round needs over 3t servers. So a network stops once it has lost 40% of its peak size.
+/// This warns from 10% on, for as long as the servers can still decide the order.
+fn find_shrinkage_alert(health: &NetworkHealth) -> Option<Alert> {
+    let (&NetworkTotals { live_count, member_count, quorum, .. }, threshold) =
+        (health.totals.as_ref()?, health.threshold);
+    let is_stalled = live_count < quorum;
+    let has_shrunk = member_count.saturating_mul(2) <= threshold.saturating_mul(9) || is_stalled;
+    let suited_threshold = get_threshold(member_count.max(MIN_SERVERS));
+    let has_consensus = live_count > member_count.saturating_mul(2) / 3;
+    (has_shrunk && has_consensus && suited_threshold < threshold).then(|| Alert {
+        severity: if is_stalled { Severity::Critical } else { Severity::Warning },
+        condition: format!(
+            "the network has shrunk to {live_count} live servers, and its privacy threshold of {threshold} stops rounds below {quorum}"
+        ),
+        action: format!(
+            "add servers, or let the threshold fall to 20% of the members: submit the order of `qpost network set-parameters --min-threshold {suited_threshold}`"
+        ),
+    })
 }
 
 fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Severity, String, &'static str)> {
@@ -112,6 +133,9 @@ pub(super) fn list_alerts(health: &NetworkHealth, expiry_unix_millis: u64) -> Ve
         let condition = format!("the monitoring credential expires within {} days", days + 1);
         alerts.push((Severity::Warning, condition, "sign a new one with `qpost network authorize-monitor`"));
     }
-    alerts.sort_by_key(|&(severity, ..)| severity);
-    alerts.into_iter().map(|(severity, condition, action)| Alert { severity, condition, action }).collect()
+    let alerts =
+        alerts.into_iter().map(|(severity, condition, action)| Alert { severity, condition, action: action.into() });
+    let mut alerts: Vec<Alert> = find_shrinkage_alert(health).into_iter().chain(alerts).collect();
+    alerts.sort_by_key(|alert| alert.severity);
+    alerts
 }

@@ -4,11 +4,11 @@ use std::fmt;
 use std::path::Path;
 
 use qpost_protocol::admission::Endpoint;
-use qpost_protocol::inquiry::MonitorPermit;
+use qpost_protocol::inquiry::{AdmissionList, MonitorPermit};
 use qpost_protocol::keys::{ExchangeSecret, NetworkId, Signed};
 use serde::{Deserialize, Serialize};
 
-use super::Membership;
+use super::{MembersFile, Membership};
 use crate::error::AdminError;
 use crate::token::load_token;
 
@@ -34,10 +34,10 @@ impl fmt::Debug for MonitorCredential {
 }
 
 impl MonitorCredential {
-    /// Reads the members file at `path`, and keeps its membership if it is newer.
-    pub fn load_membership(&mut self, path: &Path) -> Result<(), AdminError> {
-        let result = self.membership.accept_proof(self.network, load_token(&path.to_string_lossy())?);
-        result.map(drop).map_err(|cause| {
+    /// Reads the members file at `path`, keeps its membership if it is newer, and returns its admissions.
+    pub fn load_membership(&mut self, path: &Path) -> Result<AdmissionList, AdminError> {
+        let MembersFile { proof, admissions } = load_token(&path.to_string_lossy())?;
+        self.membership.accept_proof(self.network, proof).map(|_| admissions).map_err(|cause| {
             AdminError::InvalidInput(format!("{} is not a membership of this network: {cause}", path.display()))
         })
     }

@@ -1,5 +1,6 @@
 //! The organizer's view of a running network, from any online machine and without the signing key.
 
+mod admissions;
 mod alerts;
 mod credential;
 mod health;
@@ -12,8 +13,12 @@ mod tests;
 
 use std::path::PathBuf;
 
+use qpost_protocol::inquiry::AdmissionList;
 use qpost_runtime::Environment;
 
+pub use self::admissions::MembersFile;
+pub(crate) use self::admissions::query_admissions;
+use self::admissions::update_admissions;
 pub use self::alerts::{Alert, Severity};
 pub use self::credential::MonitorCredential;
 pub use self::health::{NetworkHealth, NetworkTotals, RoundHealth, RoundOutcome, ServerHealth, ServerState};
@@ -29,6 +34,8 @@ pub struct Monitor {
     environment: Environment,
     credential: MonitorCredential,
     members_path: Option<PathBuf>,
+    /// The latest list that more than t servers have reported.
+    admissions: AdmissionList,
 }
 
 impl Monitor {
@@ -38,10 +45,9 @@ impl Monitor {
         mut credential: MonitorCredential,
         members_path: Option<PathBuf>,
     ) -> Result<Self, AdminError> {
-        if let Some(path) = members_path.as_ref().filter(|path| path.exists()) {
-            credential.load_membership(path)?;
-        }
-        Ok(Self { environment, credential, members_path })
+        let stored_path = members_path.as_ref().filter(|path| path.exists());
+        let admissions = stored_path.map(|path| credential.load_membership(path)).transpose()?.unwrap_or_default();
+        Ok(Self { environment, credential, members_path, admissions })
     }
 
     /// Asks every server of the current epoch for its report. It fails if no membership is known.
@@ -49,10 +55,11 @@ impl Monitor {
         // A round that is overdue only after the reports were made must not count as aborted.
         let unix_millis = self.environment.clock.get_unix_millis();
         let survey = survey_servers(&self.environment, &mut self.credential).await?;
+        update_admissions(&self.environment, &self.credential, &survey, &mut self.admissions).await;
         let membership = &self.credential.membership;
         if let Some(path) = self.members_path.as_ref().filter(|_| membership.is_complete()) {
-            OutputFile::create_replacement(path)?
-                .commit_content(&format!("{}\n", encode_token(&membership.build_proof())))?;
+            let file = MembersFile { proof: membership.build_proof(), admissions: self.admissions.clone() };
+            OutputFile::create_replacement(path)?.commit_content(&format!("{}\n", encode_token(&file)))?;
         }
         Ok(NetworkHealth::from_survey(&survey, unix_millis, self.credential.permit.value.expiry_unix_millis))
     }

@@ -141,14 +141,15 @@ impl Fleet {
                 let _mesh = mesh;
                 while let Some(guest) = guests.recv().await {
                     let answer = match decode(&guest.hello).unwrap() {
-                        Hello::Order(_) if is_order_confirmed => encode(&Response::OrderApplied),
-                        Hello::Order(_) => encode(&Response::Refused(Refusal::Rejected)),
+                        Hello::Orders(_) if is_order_confirmed => encode(&Response::OrderApplied),
+                        Hello::Orders(_) => encode(&Response::Refused(Refusal::Rejected)),
                         Hello::Inquiry(Inquiry::Monitor { next_position, .. }) => {
                             let links = membership.links.iter().skip(next_position.index as usize);
                             let epoch = membership.epoch.clone().filter(|_| links.len() <= 2);
                             let page = EpochProof { links: links.take(2).cloned().collect(), certificate: None, epoch };
                             encode(&MonitorAnswer::Ok((create_report(), Some(page))))
                         }
+                        Hello::Inquiry(Inquiry::ListAdmissions(_)) => Vec::new(),
                         _ => panic!("the guest is neither a monitor nor the bearer of an order"),
                     };
                     _ = guest.connection.split().0.send_frame(&answer).await;
@@ -196,7 +197,10 @@ async fn coalition_cannot_confirm_an_order_with_a_forged_smaller_network() {
     fleet.start_servers(0..4, &forged, true);
     fleet.start_servers(4..20, &current, false);
     let error = fleet.submit_revocation().await.unwrap_err();
-    assert!(error.starts_with("4 servers confirmed the order, but more than 4 must"), "{error}");
+    assert!(
+        error.starts_with("4 servers confirmed the revocation") && error.contains("but more than 4 must"),
+        "{error}"
+    );
     assert!(error.contains("does not accept"), "{error}");
 }
 
@@ -232,7 +236,7 @@ async fn membership_with_too_few_signers_is_refused() {
     let forged = fleet.prove_epochs(&[(7, 0..10)], 6);
     fleet.start_servers(0..10, &forged, true);
     assert!(fleet.submit_revocation().await.unwrap_err().contains("has 6 signatures, but needs 7"));
-    assert!(fleet.organizer.import_membership(forged).unwrap_err().to_string().contains("not authentic"));
+    assert!(fleet.organizer.import_membership(forged.into()).unwrap_err().to_string().contains("not authentic"));
 }
 
 #[tokio::test]
@@ -244,13 +248,13 @@ async fn members_file_bridges_a_complete_turnover() {
     assert!(error.starts_with("none of the 9 known servers returned the membership"), "{error}");
 
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(file.path(), encode_token(&earlier)).unwrap();
+    std::fs::write(file.path(), encode_token(&super::MembersFile::from(earlier.clone()))).unwrap();
     let credential = fleet.organizer.authorize_monitor(LIFETIME);
     let mut monitor = Monitor::open(create_memory_environment(), credential, Some(file.path().into())).unwrap();
     assert_eq!(monitor.query_health().await.map(|health| (health.epoch, health.report_count)).unwrap(), (7, 10));
 
     fleet.organizer.import_membership(crate::load_token(file.path().to_str().unwrap()).unwrap()).unwrap();
-    assert!(fleet.organizer.import_membership(earlier).unwrap_err().to_string().contains("older"));
+    assert!(fleet.organizer.import_membership(earlier.into()).unwrap_err().to_string().contains("older"));
     let invitation = fleet.organizer.invite_clients(&["ana".into()], LIFETIME).unwrap().remove(0);
     assert_eq!(invitation.checkpoint, Some(current.links[2].compute_checkpoint()));
     let bootstrap = invitation.bootstrap;
@@ -268,7 +272,7 @@ async fn altered_or_expired_order_is_refused_before_any_connection() {
         (create_memory_environment(), fleet.organizer.revoke_server(ServerId(0)).unwrap());
     environment.clock = environment.clock.with_offset(LIFETIME.as_millis() as i64);
     assert!(submit_order(&environment, &order).await.unwrap_err().to_string().contains("has expired"));
-    order.order.value = qpost_protocol::admission::Order::RevokeServer(ServerId(1));
+    order.orders[0].value = qpost_protocol::admission::Order::RevokeServer(ServerId(1));
     assert!(submit_order(&environment, &order).await.unwrap_err().to_string().contains("signature"));
 }
 
@@ -285,6 +289,19 @@ fn summarize_reports(membership: &Epoch, reports: &[HealthReport]) -> NetworkHea
     });
     let survey = Survey { epoch: membership.clone(), is_certificate_expired: false, answers: answers.collect() };
     NetworkHealth::from_survey(&survey, CURRENT_ROUND * ROUND_MILLIS, u64::MAX)
+}
+
+#[test]
+fn shrinkage_alert_names_the_order_that_lowers_the_threshold() {
+    let membership = Epoch { threshold: 4, ..create_membership() };
+    for (member_count, connected_count, expected) in
+        [(19, 19, None), (18, 18, Some(Severity::Warning)), (17, 12, Some(Severity::Critical)), (17, 11, None)]
+    {
+        let report = HealthReport { member_count, connected_count, quorum: 13, ..create_report() };
+        let alerts = summarize_reports(&membership, &vec![report; 10]).alerts;
+        let alert = alerts.iter().find(|alert| alert.action.contains("set-parameters --min-threshold 3"));
+        assert_eq!(alert.map(|alert| alert.severity), expected, "{alerts:?}");
+    }
 }
 
 #[test]

@@ -2,19 +2,23 @@
 
 mod monitoring;
 mod name;
+mod operators;
 mod registry;
 mod restart;
+mod revocations;
 mod roster;
 mod settings;
+mod sheet;
+mod storage;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use qpost_client::{ClientError, Passphrase, PassphraseSource};
 use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Grant, Invitation, Order, ServerAdmission};
 use qpost_protocol::chain::{ChainPosition, SignerSet};
-use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey};
 use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
@@ -22,20 +26,18 @@ use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-pub use self::registry::{Invitee, Registry};
-pub use self::roster::{format_invitations, read_roster};
+pub use self::operators::OperatorGrant;
+pub use self::registry::{Invitee, Registry, Revocation};
+pub use self::revocations::RevocationTargets;
+pub use self::roster::RosterImport;
 pub(crate) use self::settings::derive_parameters;
 pub use self::settings::{FoundingOptions, ParameterChanges, compute_default_capacity};
-use crate::error::{AdminError, IoContext};
+pub use self::sheet::Sheet;
+pub use self::storage::ORGANIZER_KEY_FILE;
+use crate::error::AdminError;
 use crate::order::{Confirmers, OrderFile};
 
-/// The file that holds the organizer's private key.
-pub const ORGANIZER_KEY_FILE: &str = "organizer.key";
-const REGISTRY_FILE: &str = "registry.bin";
-const GENESIS_FILE: &str = "genesis.bin";
-const FORMAT_VERSION: u8 = 2;
 /// The endpoints in an invitation. Each adds about 70 characters to its token.
 const BOOTSTRAP_SERVERS: usize = 16;
 /// The lifetime of the monitoring credential in an order.
@@ -50,21 +52,45 @@ pub struct Organizer {
 }
 
 impl Organizer {
-    /// Generates the key of a new network. It refuses to overwrite an existing key.
+    /// Generates the key of a new network, without a passphrase.
     pub fn create(environment: &Environment) -> Result<Self, AdminError> {
-        if environment.disk.read_file(ORGANIZER_KEY_FILE).with_operation("read the organizer's key")?.is_some() {
-            return Err(AdminError::InvalidState(format!("the directory already holds {ORGANIZER_KEY_FILE}")));
-        }
-        write_record(environment, REGISTRY_FILE, &Registry::default())?;
-        write_record(environment, ORGANIZER_KEY_FILE, &Secret::generate(&mut environment.entropy.create_rng()))?;
-        Self::open(environment)
+        Self::create_protected(environment, || Ok(None))
     }
 
-    /// Opens a directory that [`Self::create`] initialized.
+    /// Generates the key of a new network. It refuses a directory that has any file of an existing one.
+    pub fn create_protected(
+        environment: &Environment,
+        choose_passphrase: impl FnOnce() -> Result<Option<Passphrase>, ClientError>,
+    ) -> Result<Self, AdminError> {
+        if let Some(name) = storage::find_existing_file(environment)? {
+            return Err(AdminError::InvalidState(format!(
+                "the directory already holds {name}: a new network needs a new directory"
+            )));
+        }
+        let (passphrase, seed) = (choose_passphrase()?, Secret::generate(&mut environment.entropy.create_rng()));
+        storage::write_registry(environment, &Registry::default())?;
+        storage::write_key(environment, &seed, passphrase.as_ref())?;
+        Self::from_seed(environment, seed)
+    }
+
+    /// Opens a directory whose key has no passphrase.
     pub fn open(environment: &Environment) -> Result<Self, AdminError> {
-        let seed = read_record(environment, ORGANIZER_KEY_FILE)?;
-        let registry = read_record(environment, REGISTRY_FILE)?;
+        Self::open_protected(environment, Passphrase::refuse_request)
+    }
+
+    /// Opens a directory. It calls `get_passphrase` only if the key has a passphrase.
+    pub fn open_protected(environment: &Environment, get_passphrase: PassphraseSource) -> Result<Self, AdminError> {
+        Self::from_seed(environment, storage::read_key(environment, get_passphrase)?)
+    }
+
+    fn from_seed(environment: &Environment, seed: Secret) -> Result<Self, AdminError> {
+        let registry = storage::read_registry(environment)?;
         Ok(Self { environment: environment.clone(), signing_key: SigningKey::from_seed(&seed), seed, registry })
+    }
+
+    /// Sets, replaces or removes the passphrase of the key.
+    pub fn change_passphrase(&self, passphrase: Option<&Passphrase>) -> Result<(), AdminError> {
+        storage::write_key(&self.environment, &self.seed, passphrase)
     }
 
     /// Returns the organizer's public key.
@@ -80,7 +106,7 @@ impl Organizer {
     /// Returns the genesis that [`Self::found_network`] signed.
     pub fn read_genesis(&self) -> Result<Signed<Genesis>, AdminError> {
         self.registry.get_parameters()?;
-        read_record(&self.environment, GENESIS_FILE)
+        storage::read_genesis(&self.environment)
     }
 
     /// Invites one server for each element of `operators`. The invitations expire after `lifetime`.
@@ -90,8 +116,10 @@ impl Organizer {
         lifetime: Duration,
     ) -> Result<Vec<Invitation<ServerId>>, AdminError> {
         let expiry = self.compute_expiry(lifetime);
-        let ids: Vec<ServerId> =
-            self.update_registry(|registry| operators.iter().map(|name| registry.add_server(name, expiry)).collect())?;
+        let (names, first_index) = (self.registry.resolve_operators(operators)?, self.registry.servers.len());
+        let mut servers = names.into_iter().map(|name| Invitee::new(name, expiry));
+        self.update_registry(|registry| servers.try_for_each(|server| registry.add_servers(server, 1)))?;
+        let ids = Vec::from_iter((first_index..self.registry.servers.len()).filter_map(ServerId::from_index));
         Ok(self.sign_invitations(&ids, &self.registry.servers))
     }
 
@@ -181,21 +209,9 @@ impl Organizer {
                 signing_key.sign_value(network, SignerSet { position: ChainPosition::default(), threshold, keys });
             let parameters = signing_key.sign_value(network, parameters);
             let genesis = signing_key.sign_value(network, Genesis { parameters, servers, signers, clients, row_count });
-            write_record(&environment, GENESIS_FILE, &genesis)?;
+            storage::write_genesis(&environment, &genesis)?;
             Ok(genesis)
         })
-    }
-
-    /// Signs the revocation of a server. It may be repeated to obtain the order again.
-    pub fn revoke_server(&mut self, id: ServerId) -> Result<OrderFile, AdminError> {
-        self.update_registry(|registry| registry.get_server_mut(id).map(|server| server.is_revoked = true))?;
-        Ok(self.sign_order(Order::RevokeServer(id)))
-    }
-
-    /// Signs the revocation of a client. It may be repeated to obtain the order again.
-    pub fn revoke_client(&mut self, id: ClientId) -> Result<OrderFile, AdminError> {
-        self.update_registry(|registry| registry.get_client_mut(id).map(|client| client.is_revoked = true))?;
-        Ok(self.sign_order(Order::RevokeClient(id)))
     }
 
     /// Signs the latest parameters with `changes` and the next serial number.
@@ -206,13 +222,14 @@ impl Organizer {
             changes.apply_changes(&mut parameters, registry.list_endpoints().len())?;
             Ok(registry.parameters.insert(parameters).clone())
         })?;
-        Ok(self.sign_order(Order::SetParameters(self.signing_key.sign_value(self.get_network(), parameters))))
+        Ok(self.sign_orders(vec![Order::SetParameters(self.signing_key.sign_value(self.get_network(), parameters))]))
     }
 
-    fn sign_order(&self, order: Order) -> OrderFile {
+    fn sign_orders(&self, orders: Vec<Order>) -> OrderFile {
         let network = self.get_network();
         let confirmers = Confirmers::Membership(Box::new(self.authorize_monitor(ORDER_LIFETIME)));
-        OrderFile { network, order: self.signing_key.sign_value(network, order), confirmers }
+        let orders = orders.into_iter().map(|order| self.signing_key.sign_value(network, order)).collect();
+        OrderFile { network, orders, confirmers }
     }
 
     fn get_min_threshold(&self) -> usize {
@@ -253,7 +270,7 @@ impl Organizer {
     ) -> Result<T, AdminError> {
         let mut registry = self.registry.clone();
         let result = update(&mut registry)?;
-        write_record(&self.environment, REGISTRY_FILE, &registry)?;
+        storage::write_registry(&self.environment, &registry)?;
         self.registry = registry;
         Ok(result)
     }
@@ -265,8 +282,12 @@ pub(crate) fn sample_bootstrap(endpoints: &[Endpoint], rng: &mut qpost_runtime::
 }
 
 fn renew_invitee(invitee: &mut Invitee, expiry_unix_millis: u64) -> Result<(), AdminError> {
-    if invitee.is_revoked || invitee.endpoint.is_some() {
-        let state = if invitee.is_revoked { "revoked" } else { "already used" };
+    let states = [
+        (invitee.is_revoked(), "revoked"),
+        (invitee.is_slot, "an operator grant: run `qpost network invite-operator` again"),
+        (invitee.has_joined || invitee.endpoint.is_some(), "already used"),
+    ];
+    if let Some((_, state)) = states.into_iter().find(|&(is_current, _)| is_current) {
         return Err(AdminError::InvalidState(format!("the invitation of {:?} is {state}", invitee.name)));
     }
     invitee.expiry_unix_millis = expiry_unix_millis;
@@ -292,24 +313,18 @@ fn record_admissions(
             return refuse(&format!("has the same address or transport key as server {other_id}"));
         }
         let server = registry.get_server_mut(id)?;
-        if server.is_revoked {
+        if server.name != admission.grant.value.name {
+            return refuse(
+                "names another operator, so this directory is an old copy: run `qpost network import-members`",
+            );
+        }
+        if server.is_revoked() {
             return refuse("is revoked");
         }
-        if server.endpoint.get_or_insert_with(|| endpoint.clone()) != endpoint {
+        if server.endpoint.replace(endpoint.clone()).is_some_and(|earlier| earlier != *endpoint && !server.is_slot) {
             return refuse("differs from the one that was confirmed before");
         }
         server.is_absent = false;
     }
     Ok(())
-}
-
-fn write_record<T: Serialize>(environment: &Environment, name: &str, value: &T) -> Result<(), AdminError> {
-    environment.disk.replace_file(name, &encode_record(FORMAT_VERSION, value)).with_operation(format!("write {name}"))
-}
-
-fn read_record<T: DeserializeOwned>(environment: &Environment, name: &str) -> Result<T, AdminError> {
-    let record = environment.disk.read_file(name).with_operation(format!("read {name}"))?;
-    let record = record.ok_or_else(|| AdminError::InvalidState(format!("the organizer's directory has no {name}")))?;
-    decode_record(FORMAT_VERSION, &record)
-        .map_err(|cause| AdminError::InvalidState(format!("cannot read {name}: {cause}")))
 }

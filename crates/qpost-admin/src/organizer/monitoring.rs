@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use qpost_protocol::chain::EpochProof;
-use qpost_protocol::inquiry::MonitorPermit;
-use qpost_protocol::keys::{ExchangeSecret, Secret};
+use qpost_protocol::admission::Grant;
+use qpost_protocol::ids::DenseId;
+use qpost_protocol::inquiry::{AdmissionList, MonitorPermit};
+use qpost_protocol::keys::{ExchangeSecret, NetworkId, Secret, Signable, Signed, SigningKey};
+use qpost_protocol::revocation::Target;
 
-use super::Organizer;
+use super::operators::derive_operator_seed;
+use super::{Invitee, Organizer, Registry, Revocation};
 use crate::error::AdminError;
-use crate::monitor::MonitorCredential;
+use crate::monitor::{MembersFile, MonitorCredential};
 
 impl Organizer {
     /// Generates a monitor's key, and signs its permit, which expires after `lifetime`.
@@ -26,21 +29,93 @@ impl Organizer {
         }
     }
 
-    /// Verifies the members file `proof`, confirms its servers, and marks all other confirmed servers as absent.
-    pub fn import_membership(&mut self, proof: EpochProof) -> Result<(), AdminError> {
-        let (network, epoch) = (self.get_network(), proof.epoch.clone());
+    /// Verifies `file`, confirms its servers, marks all other confirmed servers as absent, and records who has joined and
+    /// which revocations are in effect. An old copy of the directory also learns what later copies have signed.
+    ///
+    /// Returns the names whose invitations are void, because the ledger has given their identifiers to other names.
+    pub fn import_membership(&mut self, file: MembersFile) -> Result<Vec<String>, AdminError> {
+        let (network, epoch, seed) = (self.get_network(), file.proof.epoch.clone(), self.seed.clone());
         self.update_registry(|registry| {
-            (registry.membership.accept_proof(network, proof))
+            (registry.membership.accept_proof(network, file.proof))
                 .map_err(|cause| AdminError::InvalidInput(format!("the members file is not authentic: {cause}")))?;
             let epoch = epoch.filter(|epoch| registry.membership.get_epoch() == Some(epoch)).ok_or_else(|| {
                 AdminError::InvalidInput("the members file is older than one that was imported before".into())
             })?;
-            registry.servers.iter_mut().for_each(|server| server.is_absent = server.endpoint.is_some());
+            let void_names = import_admissions(registry, network, &seed, &file.admissions)?;
+            if epoch.parameters.value.serial >= registry.get_parameters()?.serial {
+                registry.parameters = Some(epoch.parameters.value);
+            }
+            registry
+                .servers
+                .iter_mut()
+                .for_each(|server| server.is_absent = server.has_joined || server.endpoint.is_some());
             for holder in epoch.holders {
                 let server = registry.get_server_mut(holder.id)?;
                 (server.endpoint, server.is_absent) = (Some(holder.endpoint), false);
             }
-            Ok(())
+            for member in file.admissions.servers.iter().filter(|server| server.is_member) {
+                registry.get_server_mut(member.grant.value.id)?.is_absent = false;
+            }
+            Ok(void_names)
         })
     }
+}
+
+/// Records that the invitee of `grant` has joined, and returns the other name that had its identifier, if any.
+fn import_grant<Id: DenseId>(
+    invitees: &mut Vec<Invitee>,
+    network: NetworkId,
+    grant: &Signed<Grant<Id>>,
+) -> Result<Option<String>, AdminError>
+where
+    Grant<Id>: Signable,
+{
+    if !grant.is_signed_by(network, &network) {
+        return Err(AdminError::InvalidInput("the members file has a grant that the organizer did not sign".into()));
+    }
+    let (index, name) = (grant.value.id.to_index(), &grant.value.name);
+    invitees.resize(invitees.len().max(index + 1), Invitee::default());
+    let invitee = &mut invitees[index];
+    let replaced = (invitee.name != *name)
+        .then(|| std::mem::replace(invitee, Invitee::new(name.clone(), grant.value.expiry_unix_millis)));
+    invitee.has_joined = true;
+    Ok(replaced.filter(Invitee::is_active).map(|replaced| replaced.name))
+}
+
+fn confirm_revocations<'a, Id: DenseId + 'a>(
+    invitees: &mut [Invitee],
+    targets: impl IntoIterator<Item = &'a Target<Id>>,
+) {
+    for target in targets {
+        if let Some(invitee) = invitees.get_mut(target.id.to_index()).filter(|invitee| invitee.name == target.name) {
+            invitee.revocation = Revocation::Confirmed;
+        }
+    }
+}
+
+fn import_admissions(
+    registry: &mut Registry,
+    network: NetworkId,
+    seed: &Secret,
+    admissions: &AdmissionList,
+) -> Result<Vec<String>, AdminError> {
+    let mut void_names = Vec::new();
+    for grant in admissions.servers.iter().map(|server| &server.grant) {
+        void_names.extend(import_grant(&mut registry.servers, network, grant)?);
+        let Grant { id, ref name, invitation_key, expiry_unix_millis } = grant.value;
+        let operator_key = SigningKey::from_seed(&derive_operator_seed(seed, name, expiry_unix_millis));
+        registry.get_server_mut(id)?.is_slot = operator_key.get_verifying_key() == invitation_key;
+    }
+    for grant in &admissions.clients {
+        void_names.extend(import_grant(&mut registry.clients, network, grant)?);
+    }
+    confirm_revocations(&mut registry.servers, &admissions.revoked.servers);
+    confirm_revocations(&mut registry.clients, &admissions.revoked.clients);
+    for (_, revocation) in
+        registry.online_keys.iter_mut().filter(|(key, _)| admissions.revoked.online_keys.contains(key))
+    {
+        *revocation = Revocation::Confirmed;
+    }
+    void_names.dedup();
+    Ok(void_names)
 }

@@ -1,35 +1,64 @@
 //! The organizer's record of invitations, and the rules for new ones.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use qpost_protocol::admission::Endpoint;
+use qpost_protocol::admission::{Endpoint, Order};
 use qpost_protocol::ids::DenseId;
+use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::parameters::{Parameters, get_threshold};
+use qpost_protocol::revocation::Target;
 use qpost_protocol::{ClientId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::name::{compute_name_key, normalize_name};
+use super::name::{NameIndex, compute_name_key, normalize_name};
 use crate::error::AdminError;
 use crate::monitor::Membership;
 
+/// How far a revocation has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Revocation {
+    /// The organizer has signed none.
+    #[default]
+    None,
+    /// It is signed, but may not have been submitted.
+    Signed,
+    /// An imported members file shows that it is in effect.
+    Confirmed,
+}
+
 /// An invited server or client.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitee {
-    /// A client's name, or the name of a server's operator.
+    /// A client's name, or the name of a server's operator. It is empty if another copy of the directory has
+    /// assigned the identifier.
     pub name: String,
     /// The expiry of the latest invitation.
     pub expiry_unix_millis: u64,
-    /// Whether the organizer has signed a revocation.
-    pub is_revoked: bool,
+    /// The state of its revocation.
+    pub revocation: Revocation,
     /// A server's endpoint, once the organizer has confirmed its admission.
     pub endpoint: Option<Endpoint>,
     /// Whether a confirmed server is missing from the latest imported membership.
     pub is_absent: bool,
+    /// Whether an imported members file shows that the ledger has admitted it.
+    pub has_joined: bool,
+    /// Whether the identifier is a slot of an operator grant.
+    pub is_slot: bool,
 }
 
 impl Invitee {
-    fn new(name: String, expiry_unix_millis: u64) -> Self {
-        Self { name, expiry_unix_millis, is_revoked: false, endpoint: None, is_absent: false }
+    pub(super) fn new(name: String, expiry_unix_millis: u64) -> Self {
+        Self { name, expiry_unix_millis, ..Self::default() }
+    }
+
+    /// Returns whether the organizer has signed a revocation.
+    pub fn is_revoked(&self) -> bool {
+        self.revocation != Revocation::None
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        !self.is_revoked() && !self.name.is_empty()
     }
 
     fn is_present(&self) -> bool {
@@ -48,6 +77,8 @@ pub struct Registry {
     pub clients: Vec<Invitee>,
     /// The latest imported membership.
     pub membership: Membership,
+    /// The online keys that may revoke clients.
+    pub online_keys: Vec<(VerifyingKey, Revocation)>,
 }
 
 impl Registry {
@@ -68,13 +99,34 @@ impl Registry {
         self.iter_active_servers().filter_map(|server| server.endpoint.clone()).collect()
     }
 
-    /// Returns the latest client that was invited as `name`.
-    pub fn find_client(&self, name: &str) -> Result<ClientId, AdminError> {
-        let key = compute_name_key(name);
-        let index = self.clients.iter().rposition(|client| compute_name_key(&client.name) == key);
-        index
-            .and_then(ClientId::from_index)
-            .ok_or_else(|| AdminError::InvalidInput(format!("no client named {name:?} was invited")))
+    /// Returns the clients named `name` that are not revoked, or else the latest one.
+    pub fn find_clients(&self, name: &str) -> Result<Vec<ClientId>, AdminError> {
+        find_by_name(&self.clients, name, "client")
+    }
+
+    /// Returns the servers of `operator` that are not revoked, or else the latest one.
+    pub fn find_servers(&self, operator: &str) -> Result<Vec<ServerId>, AdminError> {
+        find_by_name(&self.servers, operator, "operator")
+    }
+
+    /// Returns the indices of all mailboxes of the client that has the valid `id`.
+    pub(super) fn find_mailboxes(&self, id: ClientId) -> Range<usize> {
+        let (index, client) = (id.to_index(), &self.clients[id.to_index()]);
+        let is_same = |other: &&Invitee| {
+            (&other.name, other.expiry_unix_millis, other.is_revoked())
+                == (&client.name, client.expiry_unix_millis, client.is_revoked())
+        };
+        let (earlier, later) = self.clients.split_at(index);
+        index - earlier.iter().rev().take_while(is_same).count()..index + later.iter().take_while(is_same).count()
+    }
+
+    /// Returns an order for each revocation that is signed but not confirmed.
+    pub fn list_unconfirmed_revocations(&self) -> Vec<Order> {
+        let keys = self.online_keys.iter().filter(|(_, revocation)| *revocation == Revocation::Signed);
+        (keys.map(|&(key, _)| Order::RevokeOnlineKey(key)))
+            .chain(iter_unconfirmed_targets(&self.clients).map(|target| Order::RevokeClientGrant(target, None)))
+            .chain(iter_unconfirmed_targets(&self.servers).map(Order::RevokeServerGrant))
+            .collect()
     }
 
     /// Returns an error that names an operator with more than 20% of the servers, if there is one.
@@ -84,25 +136,40 @@ impl Registry {
     }
 
     pub(super) fn get_server_mut(&mut self, id: ServerId) -> Result<&mut Invitee, AdminError> {
-        let server = self.servers.get_mut(id.to_index());
+        let server = self.servers.get_mut(id.to_index()).filter(|server| !server.name.is_empty());
         server.ok_or_else(|| AdminError::InvalidInput(format!("no server with id {id} was invited")))
     }
 
     pub(super) fn get_client_mut(&mut self, id: ClientId) -> Result<&mut Invitee, AdminError> {
-        let client = self.clients.get_mut(id.to_index());
+        let client = self.clients.get_mut(id.to_index()).filter(|client| !client.name.is_empty());
         client.ok_or_else(|| AdminError::InvalidInput(format!("no client with id {id} was invited")))
     }
 
-    /// Adds a server. Before founding the total is unknown, so founding checks the operator limit.
-    pub(super) fn add_server(&mut self, operator: &str, expiry_unix_millis: u64) -> Result<ServerId, AdminError> {
-        let name = normalize_name(operator).map_err(AdminError::InvalidInput)?;
-        let id = ServerId::from_index(self.servers.len())
-            .ok_or_else(|| AdminError::InvalidState("all 65,536 server ids are used".into()))?;
-        self.servers.push(Invitee::new(name.clone(), expiry_unix_millis));
-        if self.parameters.is_some() {
-            check_operator_limit(&self.compute_operator_keys(), &compute_name_key(&name), &name)?;
+    /// Returns the name of each of `operators` as the registry spells it, since the ledger counts servers by spelling.
+    pub(super) fn resolve_operators<'a>(
+        &self,
+        operators: impl IntoIterator<Item = &'a String>,
+    ) -> Result<Vec<String>, AdminError> {
+        let mut index: NameIndex = self.iter_active_servers().map(|server| &server.name).collect();
+        let resolve_name = |operator: &String| {
+            let name = normalize_name(operator)?;
+            let name = index.find_name(&name)?.map_or(name, String::from);
+            index.insert_name(&name);
+            Ok(name)
+        };
+        operators.into_iter().map(resolve_name).collect::<Result<_, _>>().map_err(AdminError::InvalidInput)
+    }
+
+    /// Adds `count` copies of `server`. Before founding the total is unknown, so founding checks the operator limit.
+    pub(super) fn add_servers(&mut self, server: Invitee, count: usize) -> Result<(), AdminError> {
+        if ServerId::from_index((self.servers.len() + count).saturating_sub(1)).is_none() {
+            return Err(AdminError::InvalidState("all 65,536 server ids are used".into()));
         }
-        Ok(id)
+        self.servers.extend(std::iter::repeat_n(server.clone(), count));
+        if self.parameters.is_some() && count > 0 {
+            check_operator_limit(&self.compute_operator_keys(), &compute_name_key(&server.name), &server.name)?;
+        }
+        Ok(())
     }
 
     /// Adds clients. The name of a revoked client may be used again, but its mailbox may not.
@@ -120,12 +187,15 @@ impl Registry {
                 names.len()
             )));
         }
-        let active_clients = self.clients.iter().filter(|client| !client.is_revoked);
-        let mut keys: BTreeSet<String> = active_clients.map(|client| compute_name_key(&client.name)).collect();
+        let mut index: NameIndex = self.clients.iter().map(|client| &client.name).collect();
+        let active_clients = self.clients.iter().filter(|client| client.is_active());
+        let mut active_keys: BTreeSet<String> = active_clients.map(|client| compute_name_key(&client.name)).collect();
         let mut ids = Vec::with_capacity(names.len());
         for name in names {
             let name = normalize_name(name).map_err(AdminError::InvalidInput)?;
-            if !keys.insert(compute_name_key(&name)) {
+            index.find_name(&name).map_err(AdminError::InvalidInput)?;
+            index.insert_name(&name);
+            if !active_keys.insert(compute_name_key(&name)) {
                 return Err(AdminError::InvalidInput(format!("a client named {name:?} is already invited")));
             }
             ids.push(ClientId(self.clients.len() as u32));
@@ -135,12 +205,32 @@ impl Registry {
     }
 
     fn iter_active_servers(&self) -> impl Iterator<Item = &Invitee> {
-        self.servers.iter().filter(|server| !server.is_revoked)
+        self.servers.iter().filter(|server| server.is_active())
     }
 
     fn compute_operator_keys(&self) -> Vec<(String, &Invitee)> {
         self.iter_active_servers().map(|server| (compute_name_key(&server.name), server)).collect()
     }
+}
+
+/// Iterates over `invitees` with their identifiers.
+pub(super) fn iter_with_ids<Id: DenseId>(invitees: &[Invitee]) -> impl Iterator<Item = (Id, &Invitee)> {
+    invitees.iter().enumerate().filter_map(|(index, invitee)| Some((Id::from_index(index)?, invitee)))
+}
+
+fn iter_unconfirmed_targets<Id: DenseId>(invitees: &[Invitee]) -> impl Iterator<Item = Target<Id>> {
+    let unconfirmed = iter_with_ids(invitees).filter(|(_, invitee)| invitee.revocation == Revocation::Signed);
+    unconfirmed.map(|(id, invitee)| Target { id, name: invitee.name.clone() })
+}
+
+fn find_by_name<Id: DenseId>(invitees: &[Invitee], name: &str, kind: &str) -> Result<Vec<Id>, AdminError> {
+    let key = compute_name_key(name);
+    let is_match = |(_, invitee): &(Id, &Invitee)| !key.is_empty() && compute_name_key(&invitee.name) == key;
+    let matches: Vec<_> = iter_with_ids(invitees).filter(is_match).collect();
+    let &(latest, _) =
+        matches.last().ok_or_else(|| AdminError::InvalidInput(format!("no {kind} named {name:?} was invited")))?;
+    let active: Vec<Id> = matches.iter().filter(|(_, invitee)| invitee.is_active()).map(|&(id, _)| id).collect();
+    Ok(if active.is_empty() { vec![latest] } else { active })
 }
 
 /// The offline organizer cannot see which invitations were used, so this assumes the worst case:

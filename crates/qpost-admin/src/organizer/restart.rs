@@ -33,7 +33,8 @@ impl Organizer {
             return Err(AdminError::InvalidInput("the survey belongs to another network".into()));
         }
         let servers = self.registry.servers.iter().zip(0..=u16::MAX);
-        let revoked: ServerSet = servers.filter(|(server, _)| server.is_revoked).map(|(_, id)| ServerId(id)).collect();
+        let revoked: ServerSet =
+            servers.filter(|(server, _)| server.is_revoked()).map(|(_, id)| ServerId(id)).collect();
         let plan = survey.plan_restart(&revoked, options)?;
         let (signers, signer_ids) = survey.build_signers(&plan)?;
         let parameters = self.update_registry(|registry| {
@@ -59,6 +60,6 @@ impl Organizer {
         let endpoints = survivors.map(|(_, endpoint)| endpoint.clone()).collect();
         let confirmers = Confirmers::Survivors { endpoints, threshold: plan.threshold };
         let order = self.signing_key.sign_value(network, Order::Restart(restart));
-        Ok((OrderFile { network, order, confirmers }, plan))
+        Ok((OrderFile { network, orders: vec![order], confirmers }, plan))
     }
 }

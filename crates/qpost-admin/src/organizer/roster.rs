@@ -1,106 +1,121 @@
-//! CSV files of client names and of their invitations.
+//! Invitations for the clients or operators in a sheet. Importing a sheet again adds only what is new in it.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::time::Duration;
 
-use csv::{ReaderBuilder, StringRecord};
-use encoding_rs::Encoding;
-use qpost_protocol::ClientId;
-use qpost_protocol::admission::Invitation;
-
-use super::name::{compute_name_key, normalize_name};
-use super::registry::Registry;
+use super::name::{NameIndex, compute_name_key, normalize_name};
+use super::sheet::{Row, Sheet};
+use super::{Invitee, Organizer};
 use crate::error::AdminError;
-use crate::files::read_text;
 use crate::token::encode_token;
 
-const DELIMITERS: [u8; 4] = *b"|\t;,";
-
-/// Reads the names in the column titled `column` of a CSV file. Rows above the header and empty rows
-/// are skipped. An error names the first line whose name is invalid, repeated or in `registry`.
-pub fn read_roster(path: &Path, column: &str, encoding: &str, registry: &Registry) -> Result<Vec<String>, AdminError> {
-    let encoding = Encoding::for_label(encoding.as_bytes())
-        .ok_or_else(|| AdminError::InvalidInput(format!("unknown text encoding {encoding:?}")))?;
-    parse_roster(&read_text(path, encoding)?, column, registry)
-        .map_err(|cause| AdminError::InvalidInput(format!("{}: {cause}", path.display())))
+/// The result of importing a sheet.
+pub struct RosterImport {
+    /// A CSV file of the rows that got a token, with all of their columns.
+    pub output: String,
+    /// The number of those rows.
+    pub new_count: usize,
+    /// The rows that were invited before.
+    pub known_count: usize,
+    /// The names among the latter that are revoked. An outdated sheet must not admit them again.
+    pub revoked_names: Vec<String>,
 }
 
-/// Returns a CSV file with the columns `name` and `invitation`. It starts with a byte order mark,
-/// without which spreadsheets do not read it as UTF-8.
-pub fn format_invitations(invitations: &[Invitation<ClientId>]) -> String {
-    let mut writer = csv::Writer::from_writer(Vec::new());
-    let rows = invitations.iter().map(|invitation| [invitation.grant.value.name.clone(), encode_token(invitation)]);
-    for row in std::iter::once(["name".to_owned(), "invitation".to_owned()]).chain(rows) {
-        writer.write_record(row).expect("rows of equal length can be written to memory");
-    }
-    let bytes = writer.into_inner().expect("flushing to memory cannot fail");
-    format!("\u{feff}{}", String::from_utf8_lossy(&bytes))
-}
-
-/// A header and the rows below it, each with its line number.
-struct Table {
-    header: StringRecord,
-    name_index: usize,
-    rows: Vec<(usize, StringRecord)>,
-}
-
-/// Splits `text` at `delimiter`, or returns `None` if no cell then equals `column`.
-fn split_table(text: &str, delimiter: u8, column: &str) -> Option<Table> {
-    let mut reader =
-        ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
-    let mut rows = reader.records().filter_map(Result::ok).map(|record| (find_line_number(text, &record), record));
-    let column_key = compute_name_key(column);
-    let (header, name_index) = rows.find_map(|(_, record)| {
-        let name_index = record.iter().position(|cell| compute_name_key(cell) == column_key)?;
-        Some((record, name_index))
-    })?;
-    Some(Table { header, name_index, rows: rows.collect() })
-}
-
-/// A record's position precedes the blank lines before it, so those are added.
-fn find_line_number(text: &str, record: &StringRecord) -> usize {
-    record.position().map_or(0, |position| {
-        let rest = text.as_bytes().iter().skip(position.byte() as usize);
-        position.line() as usize + rest.take_while(|&&byte| byte == b'\n').count()
-    })
-}
-
-fn parse_roster(text: &str, column: &str, registry: &Registry) -> Result<Vec<String>, String> {
-    let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let table = DELIMITERS
-        .iter()
-        .filter_map(|&delimiter| split_table(&text, delimiter, column))
-        .max_by_key(|table| table.header.len())
-        .ok_or_else(|| format!("no header row has a column {column:?}; add one, or pass --column"))?;
-
-    let invited_clients = registry.clients.iter().filter(|client| !client.is_revoked);
-    let mut first_lines: BTreeMap<String, Option<usize>> =
-        invited_clients.map(|client| (compute_name_key(&client.name), None)).collect();
-    let mut names = Vec::new();
-    for (line, record) in table.rows.iter().filter(|(_, record)| record.iter().any(|cell| !cell.trim().is_empty())) {
-        let name = parse_row(&table, record).map_err(|cause| format!("line {line}: {cause}"))?;
-        match first_lines.insert(compute_name_key(&name), Some(*line)) {
-            None => names.push(name),
-            Some(None) => return Err(format!("line {line}: a client named {name:?} is already invited")),
-            Some(Some(first_line)) => return Err(format!("line {line}: name {name:?} repeats line {first_line}")),
+/// Returns each row with its name. An error names the first line whose name is invalid, repeated, or looks like another
+/// in the sheet or in `invitees`.
+fn list_named_rows<'a>(sheet: &'a Sheet, invitees: &[Invitee]) -> Result<Vec<(String, &'a Row)>, AdminError> {
+    let (mut index, mut lines) = (NameIndex::from_iter(invitees.iter().map(|invitee| &invitee.name)), BTreeMap::new());
+    let parse_row = |row| {
+        let create_error = |cause| sheet.create_error(row, cause);
+        let name = normalize_name(sheet.get_cell(row, sheet.name_index)?).map_err(create_error)?;
+        if let Some(first_line) = lines.insert(compute_name_key(&name), row.line) {
+            return Err(create_error(format!("name {name:?} repeats line {first_line}")));
         }
-    }
-    if names.is_empty() { Err("there are no names below the header".into()) } else { Ok(names) }
+        index.find_name(&name).map_err(create_error)?;
+        index.insert_name(&name);
+        Ok((name, row))
+    };
+    sheet.rows.iter().map(parse_row).collect()
 }
 
-fn parse_row(table: &Table, record: &StringRecord) -> Result<String, String> {
-    let cell = record.get(table.name_index).unwrap_or_default();
-    if record.iter().skip(table.header.len()).any(|cell| !cell.trim().is_empty()) {
-        let (cell_count, column_count) = (record.len(), table.header.len());
-        Err(format!(
-            "the row has {cell_count} cells, but the header has {column_count}; quote cells that hold a delimiter"
-        ))
-    } else if cell.trim().contains('\n') {
-        Err("the name spans several lines; check for an unclosed quote".into())
-    } else if compute_name_key(cell) == compute_name_key(&table.header[table.name_index]) {
-        Err("the row repeats the header".into())
-    } else {
-        normalize_name(cell)
+/// Parses a positive whole number in a spreadsheet's spelling. "1.000" is refused, because it may mean a thousand.
+fn parse_count(cell: &str) -> Option<u16> {
+    let text = compute_name_key(cell).replace(',', ".");
+    let value: f64 = text.parse().ok().filter(|_| !text.ends_with(".000"))?;
+    Some(value as u16).filter(|&count| count > 0 && f64::from(count) == value)
+}
+
+/// The invitees of each name key that are not revoked.
+struct ActiveInvitees<'a>(BTreeMap<String, Vec<&'a Invitee>>);
+
+impl<'a> ActiveInvitees<'a> {
+    fn new(invitees: &'a [Invitee]) -> Self {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for invitee in invitees {
+            groups.entry(compute_name_key(&invitee.name)).or_default().extend(invitee.is_active().then_some(invitee));
+        }
+        Self(groups)
+    }
+
+    /// Returns `None` if `name` was never invited.
+    fn find_invitees(&self, name: &str) -> Option<&[&'a Invitee]> {
+        self.0.get(&compute_name_key(name)).map(Vec::as_slice)
+    }
+
+    fn list_revoked_names(&self, rows: &[(String, &Row)]) -> Vec<String> {
+        rows.iter().map(|(name, _)| name).filter(|name| self.find_invitees(name) == Some(&[])).cloned().collect()
+    }
+}
+
+impl Organizer {
+    /// Invites each client in `sheet` whose name was never invited, or none if a row is invalid.
+    pub fn import_clients(&mut self, sheet: &Sheet, lifetime: Duration) -> Result<RosterImport, AdminError> {
+        let (rows, known) =
+            (list_named_rows(sheet, &self.registry.clients)?, ActiveInvitees::new(&self.registry.clients));
+        let revoked_names = known.list_revoked_names(&rows);
+        let (names, rows): (Vec<_>, Vec<_>) =
+            rows.into_iter().filter(|(name, _)| known.find_invitees(name).is_none()).unzip();
+        let invitations = self.invite_clients(&names, lifetime)?;
+        let output = sheet.format_rows("invitation", rows.into_iter().zip(invitations.iter().map(encode_token)));
+        Ok(RosterImport { output, new_count: names.len(), known_count: sheet.rows.len() - names.len(), revoked_names })
+    }
+
+    /// Signs a grant for each operator in `sheet` that is new, or has fewer slots than the column `servers` states.
+    pub fn import_operators(&mut self, sheet: &Sheet) -> Result<RosterImport, AdminError> {
+        let (rows, known) =
+            (list_named_rows(sheet, &self.registry.servers)?, ActiveInvitees::new(&self.registry.servers));
+        let (revoked_names, count_index) = (known.list_revoked_names(&rows), sheet.find_column("servers")?);
+        let (mut operators, mut new_rows, mut total_count) = (Vec::new(), Vec::new(), 0);
+        for (name, row) in rows {
+            let cell = sheet.get_cell(row, count_index)?;
+            let slot_count = parse_count(cell).ok_or_else(|| {
+                sheet.create_error(
+                    row,
+                    format!("servers must be a whole number from 1 to {}, but is {cell:?}", u16::MAX),
+                )
+            })?;
+            if u64::from(slot_count) == total_count
+                && ["total", "sum"].iter().any(|word| compute_name_key(&name).contains(word))
+            {
+                return Err(sheet.create_error(row, "the row is the total of those above it; remove it"));
+            }
+            total_count += u64::from(slot_count);
+            let needs_slots = |servers: &[&Invitee]| {
+                !servers.is_empty() && servers.iter().filter(|server| server.is_slot).count() < slot_count.into()
+            };
+            if known.find_invitees(&name).is_none_or(needs_slots) {
+                operators.push((name, slot_count));
+                new_rows.push(row);
+            }
+        }
+        let grants = self.invite_operators(&operators)?;
+        let output = sheet.format_rows("grant", new_rows.into_iter().zip(grants.iter().map(encode_token)));
+        Ok(RosterImport {
+            output,
+            new_count: grants.len(),
+            known_count: sheet.rows.len() - grants.len(),
+            revoked_names,
+        })
     }
 }
 
@@ -112,7 +127,10 @@ mod tests {
     use crate::test_support::create_proptest_config;
 
     fn parse_names(text: &str) -> Result<Vec<String>, String> {
-        parse_roster(text, "name", &Registry::default())
+        let list_names = |sheet| Ok(list_named_rows(&sheet, &[])?.into_iter().map(|(name, _)| name).collect());
+        Sheet::parse_text("file", text, "name")
+            .and_then(list_names)
+            .map_err(|error| error.to_string().replace("file: ", ""))
     }
 
     #[test]
@@ -135,6 +153,7 @@ mod tests {
             ("name\nOkafor, Ben\n", "line 2: the row has 2 cells"),
             ("name\n\"Ana\nBen\n", "line 2: the name spans several lines"),
             ("name\nAna\nname\nBen\n", "line 3: the row repeats the header"),
+            ("name\nAna\n\u{410}na\n", "line 3: name \"\u{410}na\" looks like \"Ana\""),
             ("Ana\nBen\n", "no header row"),
         ] {
             let error = parse_names(text).unwrap_err();

@@ -1,6 +1,7 @@
 use qpost_protocol::admission::ServerKeys;
 use qpost_protocol::keys::ExchangeKey;
 
+use super::storage::{GENESIS_FILE, REGISTRY_FILE};
 use super::*;
 use crate::test_support::create_memory_environment;
 
@@ -110,7 +111,7 @@ fn client_invitations_are_unique_bounded_and_atomic() {
     organizer.revoke_client(ClientId(0)).unwrap();
     assert_error(organizer.reissue_client(ClientId(0), LIFETIME), "is revoked");
     organizer.invite_clients(&split_names("Ana"), LIFETIME).unwrap();
-    assert_eq!(organizer.get_registry().find_client("ana").unwrap(), ClientId(2));
+    assert_eq!(organizer.get_registry().find_clients("ana").unwrap(), [ClientId(2)]);
 
     let reissued = organizer.reissue_client(ClientId(1), 2 * LIFETIME).unwrap().grant.value;
     assert_eq!(reissued.id, ClientId(1));
@@ -123,13 +124,88 @@ fn orders_are_signed_and_omit_revoked_servers() {
     let changes = ParameterChanges { min_threshold: Some(4), ..Default::default() };
     assert_error(organizer.set_parameters(&changes), "must be 1 to 3");
     let file = organizer.set_parameters(&ParameterChanges { epoch_rounds: Some(30), ..Default::default() }).unwrap();
-    let Order::SetParameters(parameters) = file.order.value else { panic!("expected SetParameters") };
+    let Order::SetParameters(parameters) = &file.orders[0].value else { panic!("expected SetParameters") };
     assert_eq!((parameters.value.serial, parameters.value.epoch_rounds), (1, 30));
 
     let file = organizer.revoke_server(ServerId(3)).unwrap();
-    assert!(file.order.is_signed_by(file.network, &organizer.get_network()));
+    assert!(file.orders[0].is_signed_by(file.network, &organizer.get_network()));
     assert!(matches!(file.confirmers, Confirmers::Membership(credential) if credential.bootstrap.len() == 9));
     assert_error(organizer.revoke_server(ServerId(10)), "no server with id 10");
+}
+
+#[test]
+fn create_keeps_a_directory_whose_key_was_moved_away() {
+    let organizer = create_founded_organizer();
+    let environment = &organizer.environment;
+    for (removed_name, expected) in [(ORGANIZER_KEY_FILE, GENESIS_FILE), (GENESIS_FILE, REGISTRY_FILE)] {
+        environment.disk.remove_file(removed_name).unwrap();
+        assert_error(Organizer::create(environment), expected);
+    }
+    assert_eq!(&storage::read_registry(environment).unwrap(), organizer.get_registry());
+}
+
+#[test]
+fn passphrase_protects_the_key() {
+    let environment = create_memory_environment();
+    let organizer = Organizer::create_protected(&environment, || Passphrase::new("right").map(Some)).unwrap();
+    let stored = environment.disk.read_file(ORGANIZER_KEY_FILE).unwrap().unwrap();
+    assert!(!stored.windows(32).any(|bytes| bytes == organizer.seed.expose_bytes()));
+    assert_error(Organizer::open(&environment), "organizer.key has a passphrase");
+    assert_error(Organizer::open_protected(&environment, || Passphrase::new("wrong")), "passphrase");
+    Organizer::open_protected(&environment, || Passphrase::new("right")).unwrap().change_passphrase(None).unwrap();
+    assert_eq!(Organizer::open(&environment).unwrap().get_network(), organizer.get_network());
+}
+
+#[test]
+fn lookalike_of_an_operator_or_a_revoked_client_is_refused() {
+    let mut organizer = create_founded_organizer();
+    organizer.invite_clients(&split_names("desk"), LIFETIME).unwrap();
+    organizer.revoke_client(ClientId(0)).unwrap();
+    assert_error(organizer.invite_clients(&split_names("d\u{435}sk"), LIFETIME), "looks like \"desk\"");
+    assert_error(organizer.invite_servers(&split_names("\u{430}"), LIFETIME), "looks like \"a\"");
+}
+
+#[test]
+fn sheet_imported_again_adds_only_new_rows_and_keeps_their_columns() {
+    let mut organizer = create_founded_organizer();
+    let import_text = |organizer: &mut Organizer, text| {
+        organizer.import_clients(&Sheet::parse_text("file", text, "name").unwrap(), LIFETIME).unwrap()
+    };
+    import_text(&mut organizer, "name\nana\nben\n");
+    organizer.revoke_client(ClientId(1)).unwrap();
+    let import = import_text(&mut organizer, "Phone;Name;Note\n1;Ana;\n+48 12;cy;=A1&B1\n3;ben;\n");
+    assert_eq!((import.new_count, import.known_count, import.revoked_names), (1, 2, split_names("ben")));
+    let expected = "\u{feff}Phone;Name;Note;invitation\n+48 12;cy;'=A1&B1;qpost-client-invitation:";
+    assert!(import.output.starts_with(expected) && import.output.lines().count() == 2, "{}", import.output);
+}
+
+#[test]
+fn operator_keeps_its_key_as_it_grows_and_loses_it_when_revoked() {
+    let mut organizer = create_founded_organizer();
+    let import_text = |organizer: &mut Organizer, rows| {
+        organizer
+            .import_operators(&Sheet::parse_text("file", &format!("operator,servers\n{rows}"), "operator").unwrap())
+    };
+    let get_key = |organizer: &mut Organizer, slot_count| {
+        let grant = organizer.invite_operators(&[("F".into(), slot_count)]).unwrap().remove(0);
+        let grant = grant.select_slot(grant.list_server_ids().pop()).unwrap().invitation.grant.value;
+        (grant.id.0, grant.invitation_key)
+    };
+    assert_error(import_text(&mut organizer, "f,1\ng,3"), "would run 3 of 13");
+    for rows in ["f,1.5", "f,1.000", "f,0", "f,NaN", "f,70000", "f"] {
+        assert_error(import_text(&mut organizer, rows), "line 2: servers must be a whole number");
+    }
+    assert_error(import_text(&mut organizer, "f,1\ng,1\nTotal,2"), "line 4: the row is the total");
+    assert_eq!(import_text(&mut organizer, "f,1.0\ng,1E+00").unwrap().new_count, 2);
+    let (_, key) = get_key(&mut organizer, 1);
+    assert_eq!(import_text(&mut organizer, "f,2\ng,1").unwrap().new_count, 1);
+    assert_eq!(get_key(&mut organizer, 2), (12, key));
+    assert_error(organizer.invite_operators(&[("f".into(), 1)]), "cannot go from 2 slots to 1");
+
+    let servers = organizer.get_registry().find_servers("f").unwrap();
+    assert_eq!(organizer.revoke_targets(&RevocationTargets { servers, ..Default::default() }).unwrap().orders.len(), 2);
+    assert_eq!(import_text(&mut organizer, "f,2").unwrap().revoked_names, ["f"]);
+    assert_ne!(get_key(&mut organizer, 1).1, key);
 }
 
 #[test]

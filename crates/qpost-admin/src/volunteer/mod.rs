@@ -12,9 +12,10 @@ use std::sync::Arc;
 
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::{Genesis, Invitation, MAX_NAME_BYTES, ServerAdmission};
+use qpost_protocol::delegation::SlotInvitation;
 use qpost_protocol::keys::Signed;
 use qpost_runtime::Environment;
-use qpost_server::{IDENTITY_FILE, Observer, ServerOptions, ServerStatus};
+use qpost_server::{IDENTITY_FILE, Observer, ServerError, ServerOptions, ServerStatus};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -23,6 +24,7 @@ pub use self::diagnosis::{ServerDiagnosis, diagnose_server};
 pub use self::findings::Finding;
 pub(crate) use self::findings::get_clock_tolerance_millis;
 pub(crate) use self::status_file::StatusFile;
+use crate::OperatorGrant;
 use crate::error::{AdminError, IoContext};
 use crate::files::{lock_directory, open_environment};
 use crate::token::{check_invitation_expiry, encode_token};
@@ -37,11 +39,39 @@ pub fn init_server_directory(
     invitation: &Invitation<ServerId>,
     address: &str,
 ) -> Result<ServerAdmission, AdminError> {
-    check_address(address)?;
     check_invitation_expiry(invitation)?;
+    write_admission(directory, address, |environment| qpost_server::init_server(environment, invitation, address))
+}
+
+/// Does the same as [`init_server_directory`] for an operator's slot.
+pub fn init_slot_directory(
+    directory: &Path,
+    slot: &SlotInvitation,
+    address: &str,
+) -> Result<ServerAdmission, AdminError> {
+    write_admission(directory, address, |environment| qpost_server::init_slot_server(environment, slot, address))
+}
+
+/// Gives the stopped server in `directory`, which has a slot of `grant`, a new address.
+pub fn change_server_address(
+    directory: &Path,
+    grant: &OperatorGrant,
+    address: &str,
+) -> Result<ServerAdmission, AdminError> {
+    let id = qpost_server::read_admission(&open_server_directory(directory)?)?.get_id();
+    let slot = grant.select_slot(Some(id))?;
+    write_admission(directory, address, |environment| qpost_server::change_address(environment, &slot, address))
+}
+
+fn write_admission(
+    directory: &Path,
+    address: &str,
+    admit_server: impl FnOnce(&Environment) -> Result<ServerAdmission, ServerError>,
+) -> Result<ServerAdmission, AdminError> {
+    check_address(address)?;
     let environment = open_environment(directory)?;
     let _lock = lock_directory(directory)?;
-    let admission = qpost_server::init_server(&environment, invitation, address)?;
+    let admission = admit_server(&environment)?;
     let write_text = |name: &str, text: &str| {
         environment.disk.replace_file(name, text.as_bytes()).with_path("write", &directory.join(name))
     };
@@ -107,7 +137,7 @@ fn open_server_directory(directory: &Path) -> Result<Environment, AdminError> {
     open_environment(directory)
 }
 
-/// The address is signed into the admission and cannot be corrected later.
+/// The address is signed into the admission, and only an operator grant can correct it later.
 fn check_address(address: &str) -> Result<(), AdminError> {
     let is_host_name = |host: &str| {
         !host.is_empty() && host.chars().all(|character| character.is_ascii_alphanumeric() || "-._".contains(character))

@@ -1,13 +1,14 @@
 //! Downloads of the epoch and the directory, whenever the public status shows that they have changed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_protocol::ClientSet;
-use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
+use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::chain::{ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::keys::{NetworkId, Signed};
+use qpost_protocol::revocation::list_revoked_clients;
 use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, PublicStatus, Request, Response};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -236,7 +237,7 @@ impl Synchronizer<'_> {
         if self.download_admissions(view, &mut admissions, old_length, target_length).await {
             self.download_admissions(view, &mut admissions, 0, target_length).await;
         }
-        self.download_revocations(view, &mut revoked, target_revoked_count).await;
+        self.download_revocations(view, &admissions, &mut revoked, target_revoked_count).await;
         if (admissions.len(), revoked.len()) == (old_length, old_revoked_count) {
             return Ok(());
         }
@@ -283,7 +284,15 @@ impl Synchronizer<'_> {
 
     /// Adds the clients that the organizer's orders revoke, until `revoked` has `target_count`. It starts at the
     /// first page, since a server may have sent the known ones out of order.
-    async fn download_revocations(&self, view: &View, revoked: &mut ClientSet, target_count: usize) {
+    async fn download_revocations(
+        &self,
+        view: &View,
+        admissions: &[ClientAdmission],
+        revoked: &mut ClientSet,
+        target_count: usize,
+    ) {
+        let admitted: Arc<BTreeSet<_>> =
+            Arc::new(admissions.iter().map(|client| (&client.grant.value).into()).collect());
         for start_index in (0..target_count).step_by(DIRECTORY_PAGE_ENTRIES) {
             if revoked.len() >= target_count {
                 return;
@@ -293,21 +302,14 @@ impl Synchronizer<'_> {
             while page.len() < DIRECTORY_PAGE_ENTRIES.min(target_count - start_index) {
                 let Some(exchange) = survey.receive_response().await else { return };
                 let Response::Revocations(orders) = exchange.response else { continue };
-                let verify_page = move |context: &Context| verify_revocations(context.identity.network, &orders);
+                let admitted = admitted.clone();
+                let verify_page =
+                    move |context: &Context| list_revoked_clients(context.identity.network, &admitted, &orders);
                 page = page.union(&self.session.context.run_blocking(verify_page).await);
                 *revoked = revoked.union(&page);
             }
         }
     }
-}
-
-/// Returns the clients that `orders` revoke, up to the first order that is not the organizer's revocation of a client.
-fn verify_revocations(network: NetworkId, orders: &[Signed<Order>]) -> ClientSet {
-    let verify_order = |order: &Signed<Order>| match order.value {
-        Order::RevokeClient(id) if order.is_signed_by(network, &network) => Some(id),
-        _ => None,
-    };
-    orders.iter().take(DIRECTORY_PAGE_ENTRIES).map_while(verify_order).collect()
 }
 
 fn read_bootstrap(context: &Context) -> Result<Vec<Endpoint>> {

@@ -1,9 +1,9 @@
 //! Answers the probes of other servers, and the organizer's monitor.
 
 use qpost_net::Connection;
-use qpost_protocol::admission::ServerAdmission;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::codec::encode;
+use qpost_protocol::delegation::ServerCredential;
 use qpost_protocol::inquiry::{Inquiry, MonitorAnswer, MonitorPermit, ProbeAnswer};
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::wire::Refusal;
@@ -18,10 +18,10 @@ use crate::monitoring::build_health_report;
 /// The limit per key and round.
 const MAX_INQUIRIES: usize = 32;
 
-fn is_server_authentic(inbound: &Inbound, remote_key: ExchangeKey, server: &ServerAdmission) -> bool {
-    let is_member =
-        inbound.context.get_view().state.members.get(&server.get_id()).is_some_and(|known| *known.admission == *server);
-    server.keys.value.endpoint.transport_key == remote_key
+fn is_server_authentic(inbound: &Inbound, remote_key: ExchangeKey, server: &ServerCredential) -> bool {
+    let (view, admission) = (inbound.context.get_view(), &server.admission);
+    let is_member = view.state.find_member(admission).is_some_and(|known| *known.admission == *admission);
+    admission.keys.value.endpoint.transport_key == remote_key
         && (is_member || server.is_authentic(inbound.context.identity.network))
 }
 
@@ -32,12 +32,13 @@ fn is_monitor_authentic(inbound: &Inbound, remote_key: ExchangeKey, permit: &Sig
         && permit.is_signed_by(network, &network)
 }
 
-fn answer_probe(inbound: &Inbound, server: &ServerAdmission) -> ProbeAnswer {
+fn answer_probe(inbound: &Inbound, server: &ServerCredential) -> ProbeAnswer {
     let unix_millis = inbound.context.environment.clock.get_unix_millis();
     inbound.monitoring.contacts.lock().record_inbound_probe(unix_millis);
     // The refusals of an outdated state are unreliable.
     if inbound.context.ledger.is_caught_up() {
-        inbound.context.get_view().state.check_server_admission(server, inbound.context.get_round())?;
+        let state = &inbound.context.get_view().state;
+        state.check_server_admission(&server.admission, server.delegation.as_ref(), inbound.context.get_round())?;
     }
     Ok(unix_millis)
 }
@@ -62,12 +63,12 @@ pub async fn serve_inquiry(
     let has_quota = |resource| quotas.use_resource(inbound.context.get_round(), resource, 1, MAX_INQUIRIES);
     let answer = match inquiry {
         Inquiry::Probe(server) if is_server_authentic(inbound, remote_key, &server) => {
-            has_quota(Resource::Probe(server.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
+            has_quota(Resource::Probe(server.admission.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
             encode(&answer_probe(inbound, &server))
         }
         Inquiry::DialBack(server) if is_server_authentic(inbound, remote_key, &server) => {
-            has_quota(Resource::Probe(server.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
-            encode(&send_introduction(&inbound.context, &server.keys.value.endpoint).await)
+            has_quota(Resource::Probe(server.admission.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
+            encode(&send_introduction(&inbound.context, &server.admission.keys.value.endpoint).await)
         }
         Inquiry::Monitor { permit, next_position, known_height }
             if is_monitor_authentic(inbound, remote_key, &permit) =>
@@ -78,6 +79,10 @@ pub async fn serve_inquiry(
             } else {
                 Err(Refusal::OverQuota)
             })
+        }
+        Inquiry::ListAdmissions(permit) if is_monitor_authentic(inbound, remote_key, &permit) => {
+            has_quota(Resource::Monitor(remote_key)).then_some(()).ok_or(GuestError::OverQuota)?;
+            encode(&inbound.context.get_view().state.build_admission_list())
         }
         _ => return Err(GuestError::Stranger),
     };

@@ -123,18 +123,18 @@ async fn serve_guest(inbound: &Inbound, quotas: &Quotas, guest: Guest) -> Result
             client::serve_client(inbound, quotas, *client, connection).await
         }
         Hello::JoiningServer(server) => {
-            if server.keys.value.endpoint.transport_key != remote_key || !server.is_authentic(network) {
+            if server.admission.keys.value.endpoint.transport_key != remote_key || !server.is_authentic(network) {
                 return Err(GuestError::Stranger);
             }
             sponsor::serve_joining_server(inbound, quotas, *server, connection).await
         }
-        Hello::Order(order) if order.is_signed_by(network, &network) => {
-            organizer::serve_order(inbound, *order, connection).await
+        Hello::Orders(orders) if orders.iter().all(|order| order.is_authentic(network)) => {
+            organizer::serve_orders(inbound, orders, connection).await
         }
         Hello::Survey(permit) if permit.is_signed_by(network, &network) => {
             organizer::serve_survey(inbound, quotas, &permit.value, connection).await
         }
-        Hello::Order(_) | Hello::Survey(_) => Err(GuestError::Stranger),
+        Hello::Orders(_) | Hello::Survey(_) => Err(GuestError::Stranger),
         Hello::Inquiry(inquiry) => inquiry::serve_inquiry(inbound, quotas, remote_key, inquiry, connection).await,
         Hello::Introduction(member) => {
             inbound.presence.record_introduction(network, remote_key, &member).then_some(()).ok_or(GuestError::Stranger)

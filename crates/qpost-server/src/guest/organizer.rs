@@ -1,5 +1,6 @@
 //! Serves the bearers of the organizer's orders and survey permits.
 
+use futures::future::join_all;
 use qpost_net::Connection;
 use qpost_protocol::admission::Order;
 use qpost_protocol::chain::ChainPosition;
@@ -48,11 +49,19 @@ async fn apply_order(inbound: &Inbound, order: Signed<Order>) -> Result<Response
     }
 }
 
-/// Proposes an authentic `order`, and answers once it is in effect.
-pub async fn serve_order(inbound: &Inbound, order: Signed<Order>, connection: Connection) -> Result<(), GuestError> {
-    let result = timeout(SEND_TIMEOUT, apply_order(inbound, order)).await.unwrap_or(Err(Refusal::Unavailable));
-    send_response(&*inbound.context.observer, &mut connection.split().0, &result.unwrap_or_else(Response::Refused))
-        .await
+/// Proposes authentic `orders` together, and answers each once it is in effect.
+pub async fn serve_orders(
+    inbound: &Inbound,
+    orders: Vec<Signed<Order>>,
+    connection: Connection,
+) -> Result<(), GuestError> {
+    let results = join_all(orders.into_iter().map(|order| timeout(SEND_TIMEOUT, apply_order(inbound, order)))).await;
+    let (mut sender, _receiver) = connection.split();
+    for result in results {
+        let response = result.unwrap_or(Err(Refusal::Unavailable)).unwrap_or_else(Response::Refused);
+        send_response(&*inbound.context.observer, &mut sender, &response).await?;
+    }
+    Ok(())
 }
 
 async fn build_report(inbound: &Inbound) -> ServerReport {

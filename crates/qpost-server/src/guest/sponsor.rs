@@ -1,7 +1,7 @@
 //! Gives joining servers the ledger's state, and proposes them for the membership.
 
 use qpost_net::Connection;
-use qpost_protocol::admission::ServerAdmission;
+use qpost_protocol::delegation::ServerCredential;
 use qpost_protocol::wire::{Refusal, Request, Response};
 
 use super::Inbound;
@@ -18,7 +18,7 @@ const MAX_CHAIN_PAGES: usize = 32;
 async fn handle_request(
     inbound: &Inbound,
     quotas: &Quotas,
-    admission: &ServerAdmission,
+    ServerCredential { admission, delegation }: &ServerCredential,
     request: Request,
 ) -> Result<Response, Refusal> {
     let view = inbound.context.get_view();
@@ -27,11 +27,14 @@ async fn handle_request(
     }
     // A server that has not caught up serves its state too: the guest may be needed for the quorum
     // that catching up waits for. Only its refusals are unreliable.
-    let checked = view.state.check_server_admission(admission, inbound.context.get_round());
+    let checked = view.state.check_server_admission(admission, delegation.as_ref(), inbound.context.get_round());
     checked.map_err(|refusal| if inbound.context.ledger.is_caught_up() { refusal } else { Refusal::Unavailable })?;
     match request {
         Request::Join(announcement) => {
-            inbound.context.propose_transaction(&Transaction::JoinServer(Box::new(admission.clone()), announcement))?;
+            inbound.context.propose_transaction(&match delegation.clone() {
+                Some(delegation) => Transaction::AssignSlot(Box::new((admission.clone(), delegation)), announcement),
+                None => Transaction::JoinServer(Box::new(admission.clone()), announcement),
+            })?;
             Err(Refusal::NotAdmitted)
         }
         Request::GetSnapshot => {
@@ -56,18 +59,22 @@ async fn handle_request(
     }
 }
 
-/// Serves a server whose `admission` is authentic and matches the connection's key.
+/// Serves a server whose `credential` is authentic and matches the connection's key.
 pub async fn serve_joining_server(
     inbound: &Inbound,
     quotas: &Quotas,
-    admission: ServerAdmission,
+    credential: ServerCredential,
     connection: Connection,
 ) -> Result<(), GuestError> {
     let (mut sender, mut receiver) = connection.split();
-    while quotas.use_resource(inbound.context.get_round(), Resource::ServerRequest(admission.get_id()), 1, MAX_REQUESTS)
-    {
+    while quotas.use_resource(
+        inbound.context.get_round(),
+        Resource::ServerRequest(credential.admission.get_id()),
+        1,
+        MAX_REQUESTS,
+    ) {
         let request = receive_request(inbound, &mut receiver).await?;
-        let response = handle_request(inbound, quotas, &admission, request).await.unwrap_or_else(Response::Refused);
+        let response = handle_request(inbound, quotas, &credential, request).await.unwrap_or_else(Response::Refused);
         send_response(&*inbound.context.observer, &mut sender, &response).await?;
     }
     Err(GuestError::OverQuota)

@@ -13,7 +13,7 @@ use qpost_runtime::{Clock, Environment};
 use tokio::sync::watch;
 
 use super::block::{Block, MAX_BLOCK_TRANSACTIONS, Transaction};
-use super::proposals::Proposals;
+use super::proposals::{PooledTransaction, Proposals};
 use super::snapshot::DecidedBlock;
 use super::state::LedgerState;
 use super::view::LedgerView;
@@ -122,9 +122,9 @@ impl Application for LedgerApplication {
         }
         let mut block = Block { round, action, transactions: Vec::new() };
         if let Ok(mut next_state) = state.start_block(&block) {
-            for transaction in proposals.iter_transactions() {
+            for pooled @ PooledTransaction { transaction, .. } in proposals.iter_transactions() {
                 let has_room = block.transactions.len() < MAX_BLOCK_TRANSACTIONS;
-                if has_room && next_state.check_transaction(transaction, round).is_ok() {
+                if has_room && pooled.is_valid(&next_state, round) {
                     next_state.apply_transaction(transaction);
                     block.transactions.push(transaction.clone());
                 }

@@ -4,6 +4,7 @@ use qpost_mpc::{MailboxLayout, ShuffledLayout};
 use qpost_protocol::admission::{ClientAdmission, Departure, KeyAnnouncement, Order, ServerAdmission};
 use qpost_protocol::chain::{ChainKeyAnnouncement, EpochCertificate};
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::{Digest, Round, ServerSet, SubmissionSet};
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,8 @@ pub enum Transaction {
     CertifyStatement(Box<EpochCertificate>),
     /// Ends the rules of 0.1.0. It needs no signature, because only servers of a later release can vote for it.
     Upgrade,
+    /// Adds the server in an operator's slot, and removes the slot's earlier server or address.
+    AssignSlot(Box<(ServerAdmission, Delegation)>, Signed<KeyAnnouncement>),
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.

@@ -1,8 +1,9 @@
 //! How servers enter and leave the membership, and how the threshold follows its size.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qpost_protocol::admission::{Departure, Endpoint, ServerAdmission};
+use qpost_protocol::admission::{Departure, Endpoint, Grant, ServerAdmission};
 use qpost_protocol::keys::{ExchangeKey, VerifyingKey};
 use qpost_protocol::parameters::get_threshold;
 use qpost_protocol::wire::Refusal;
@@ -62,11 +63,39 @@ pub struct DepartedServer {
 }
 
 impl LedgerState {
+    /// Returns the grant of a member, or of a server that has left since the upgrade.
+    pub(super) fn find_server_grant(&self, id: ServerId) -> Option<&Grant<ServerId>> {
+        let grant = self.members.get(&id).map(|member| &member.admission.grant);
+        Some(&grant.or(self.extension.former_grants.get(&id))?.value)
+    }
+
+    pub(super) fn record_former_grant(&mut self, member: &Member) {
+        if self.is_upgraded() {
+            Arc::make_mut(&mut self.extension.former_grants)
+                .insert(member.admission.get_id(), member.admission.grant.clone());
+        }
+    }
+
+    /// Returns the member that has the identifier and the keys of `server`. Its address may differ.
+    pub fn find_member(&self, server: &ServerAdmission) -> Option<&Member> {
+        let member = self.members.get(&server.get_id());
+        member.filter(|member| member.admission.keys.value.verifying_key == server.keys.value.verifying_key)
+    }
+
     /// Returns the inactive member that a joining server replaces. Without the replacement, servers
     /// that have vanished would inflate the quorums, and raise the threshold permanently.
     fn find_replaced_member(&self) -> Option<ServerId> {
         let inactive = self.members.iter().filter(|(_, member)| !member.is_active());
         inactive.max_by_key(|(_, member)| member.missed_commit_count).map(|(&id, _)| id)
+    }
+
+    /// Returns the most members that one operator runs.
+    pub(super) fn count_largest_operator(&self) -> usize {
+        let mut counts = BTreeMap::new();
+        for member in self.members.values() {
+            *counts.entry(member.admission.grant.value.name.to_lowercase()).or_default() += 1;
+        }
+        counts.into_values().max().unwrap_or(0)
     }
 
     /// Checks the limits on adding `server`, which is not a member.
@@ -88,13 +117,15 @@ impl LedgerState {
             self.remove_members(|id, _| id == replaced);
         }
         self.departed_servers.remove(&server.get_id());
+        Arc::make_mut(&mut self.extension.former_grants).remove(&server.get_id());
         self.members.insert(server.get_id(), Member::from_admission(server.clone()));
         self.threshold = self.threshold.max(get_threshold(self.members.len()));
     }
 
     /// Moves the members that satisfy `predicate` to the departed servers. The threshold stays.
     pub(super) fn remove_members(&mut self, predicate: impl Fn(ServerId, &Member) -> bool) {
-        for (id, member) in self.members.extract_if(.., |&id, member| predicate(id, member)) {
+        for (id, member) in Vec::from_iter(self.members.extract_if(.., |&id, member| predicate(id, member))) {
+            self.record_former_grant(&member);
             self.reencoding.complete_members.remove(id);
             let verifying_key = member.admission.keys.value.verifying_key;
             let last_contact = Some((member.get_endpoint().clone(), self.round));
@@ -102,17 +133,29 @@ impl LedgerState {
         }
     }
 
-    /// Refuses a repeated notice, and one that leaves under 80% of the members active. The latter
+    /// Returns the fewest members that remain after notices of departure. With 4t + 1, consensus needs fewer servers
+    /// than a round. So it can still decide the order that lowers t when departures have stopped the rounds.
+    fn get_departure_floor(&self) -> usize {
+        if self.is_upgraded() { self.members.len().min(4 * self.threshold + 1) } else { self.members.len() }
+    }
+
+    /// Refuses a repeated notice, and one that leaves under 80% of the remaining members active. The latter
     /// keeps a shutdown of all servers from starting an epoch among the last few.
     pub(super) fn is_departure_allowed(&self, departure: &Departure) -> bool {
         let is_new = |member: &Member| member.is_active() && Some(departure.round) > member.departure_round;
         self.members.get(&departure.server).is_some_and(is_new)
-            && 5 * self.get_active_members().len().saturating_sub(1) >= 4 * self.members.len()
+            && 5 * self.get_active_members().len().saturating_sub(1) >= 4 * self.get_departure_floor()
     }
 
+    /// Marks the member as inactive, and removes inactive members while they are over 20%.
     pub(super) fn record_departure(&mut self, departure: &Departure) {
         if let Some(member) = self.members.get_mut(&departure.server) {
             (member.departure_round, member.missed_commit_count) = (Some(departure.round), 1);
+        }
+        while 5 * self.get_active_members().len() < 4 * self.members.len()
+            && let Some(removed) = self.find_replaced_member()
+        {
+            self.remove_members(|id, _| id == removed);
         }
     }
 

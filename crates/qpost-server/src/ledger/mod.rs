@@ -1,5 +1,6 @@
 //! The replicated record of the membership, the epochs, and each round's seal and commit.
 
+mod admission_list;
 mod application;
 mod block;
 mod chain;
@@ -11,6 +12,8 @@ mod members;
 mod proposals;
 mod reencoding;
 mod restart;
+mod revocations;
+mod slots;
 mod snapshot;
 mod state;
 #[cfg(test)]
@@ -95,7 +98,9 @@ impl Ledger {
 
     /// Adds a verified `certificate` to this server's pool. Every server builds its own, so none is sent.
     pub fn offer_certificate(&self, certificate: EpochCertificate) {
-        self.proposals.lock().add_transaction(Transaction::CertifyStatement(Box::new(certificate)));
+        self.proposals
+            .lock()
+            .add_transaction(Transaction::CertifyStatement(Box::new(certificate)), &self.get_view().state);
         self.consensus.notify_change();
     }
 
@@ -120,7 +125,7 @@ impl Ledger {
             forgery_counts.entry(from).or_insert((round, 0)).1 += 1;
             return;
         }
-        self.proposals.lock().add_transaction(transaction);
+        self.proposals.lock().add_transaction(transaction, state);
         self.consensus.notify_change();
     }
 

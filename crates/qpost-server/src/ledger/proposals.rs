@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use qpost_protocol::admission::Order;
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::{ClientId, Digest, Round, ServerId};
 
 use super::block::{Action, Transaction};
@@ -17,8 +19,8 @@ const HELD_DIGESTS_PER_SERVER: usize = 8;
 enum TransactionKey {
     Upgrade,
     CertifyStatement,
-    RevokeServer(ServerId),
-    RevokeClient(ClientId),
+    RevokeOnlineKey(VerifyingKey),
+    Revoke(Digest),
     SetParameters(u32),
     Accuse(ServerId),
     Restart(u32),
@@ -36,6 +38,7 @@ impl TransactionKey {
         match transaction {
             Transaction::Upgrade => Self::Upgrade,
             Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
+            Transaction::AssignSlot(slot, _) => Self::JoinServer(slot.0.get_id()),
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),
             Transaction::AnnounceKey(announcement) => Self::AnnounceKey(announcement.value.server),
             Transaction::AnnounceChainKey(announcement) => Self::AnnounceChainKey(announcement.value.server),
@@ -45,19 +48,33 @@ impl TransactionKey {
             Transaction::ReleaseEpoch(release) => Self::ReleaseEpoch(release.value.epoch, release.value.server),
             Transaction::ReportEncoding(report) => Self::ReportEncoding(report.value.server),
             Transaction::ApplyOrder(order) => match &order.value {
-                Order::RevokeServer(id) => Self::RevokeServer(*id),
-                Order::RevokeClient(id) => Self::RevokeClient(*id),
+                Order::RevokeOnlineKey(key) => Self::RevokeOnlineKey(*key),
                 Order::SetParameters(parameters) => Self::SetParameters(parameters.value.serial),
                 Order::Restart(restart) => Self::Restart(restart.parameters.value.serial),
+                revocation => Self::Revoke(hash_value("pooled order", revocation)),
             },
         }
+    }
+}
+
+/// An authentic transaction.
+pub struct PooledTransaction {
+    pub transaction: Transaction,
+    /// The member's key that authenticated it, which the member's operator can replace.
+    signer_key: Option<VerifyingKey>,
+}
+
+impl PooledTransaction {
+    pub fn is_valid(&self, state: &LedgerState, round: Round) -> bool {
+        state.find_signer_key(&self.transaction) == self.signer_key
+            && state.check_transaction(&self.transaction, round).is_ok()
     }
 }
 
 /// Candidates for the next block.
 #[derive(Default)]
 pub struct Proposals {
-    transactions: BTreeMap<TransactionKey, Transaction>,
+    transactions: BTreeMap<TransactionKey, PooledTransaction>,
     own_actions: Vec<(Digest, Action)>,
     held_digests: BTreeMap<ServerId, VecDeque<Digest>>,
 }
@@ -66,30 +83,31 @@ impl Proposals {
     /// Returns whether the pool holds a transaction that has the effect of `transaction` and is still valid.
     pub fn contains_valid_transaction(&self, transaction: &Transaction, state: &LedgerState, round: Round) -> bool {
         let pooled = self.transactions.get(&TransactionKey::from_transaction(transaction));
-        pooled.is_some_and(|pooled| state.check_transaction(pooled, round).is_ok())
+        pooled.is_some_and(|pooled| pooled.is_valid(state, round))
     }
 
-    /// Adds an authentic transaction.
-    pub fn add_transaction(&mut self, transaction: Transaction) {
-        self.transactions.insert(TransactionKey::from_transaction(&transaction), transaction);
+    /// Adds a transaction that is authentic in `state`.
+    pub fn add_transaction(&mut self, transaction: Transaction, state: &LedgerState) {
+        let (key, signer_key) = (TransactionKey::from_transaction(&transaction), state.find_signer_key(&transaction));
+        self.transactions.insert(key, PooledTransaction { transaction, signer_key });
     }
 
     /// Iterates over the pool, orders first.
-    pub fn iter_transactions(&self) -> impl Iterator<Item = &Transaction> {
+    pub fn iter_transactions(&self) -> impl Iterator<Item = &PooledTransaction> {
         self.transactions.values()
     }
 
     /// Returns whether a transaction needs a block of its own. A routine key change, a release or an encoding report
     /// waits for the next seal or commit.
     pub fn has_urgent_transaction(&self, state: &LedgerState, round: Round) -> bool {
-        self.iter_transactions().any(|transaction| {
-            let is_routine = match transaction {
+        self.iter_transactions().any(|pooled| {
+            let is_routine = match &pooled.transaction {
                 Transaction::AnnounceKey(announcement) => !announcement.value.is_current_key_lost,
                 Transaction::AnnounceChainKey(announcement) => !announcement.value.is_current_key_lost,
                 Transaction::ReleaseEpoch(_) | Transaction::ReportEncoding(_) => true,
                 _ => false,
             };
-            !is_routine && state.check_transaction(transaction, round).is_ok()
+            !is_routine && pooled.is_valid(state, round)
         })
     }
 
@@ -123,7 +141,7 @@ impl Proposals {
 
     /// Removes what `state` has recorded or made impossible.
     pub fn remove_obsolete(&mut self, state: &LedgerState) {
-        self.transactions.retain(|_, transaction| state.check_transaction(transaction, state.round).is_ok());
+        self.transactions.retain(|_, pooled| pooled.is_valid(state, state.round));
         self.own_actions.retain(|(_, action)| action.stage >= state.stage);
         self.held_digests.retain(|id, _| state.members.contains_key(id));
     }

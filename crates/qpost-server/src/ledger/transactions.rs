@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use qpost_protocol::Round;
 use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAME_BYTES, Order, ServerAdmission};
-use qpost_protocol::keys::Signed;
-use qpost_protocol::parameters::{
-    MAX_CLIENT_CAPACITY, Parameters, get_product_quorum, get_round_quorum, get_threshold,
-};
+use qpost_protocol::delegation::Delegation;
+use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
+use qpost_protocol::parameters::{MAX_CLIENT_CAPACITY, Parameters, get_round_quorum, get_threshold};
 use qpost_protocol::restart::Restart;
 use qpost_protocol::wire::Refusal;
 
@@ -24,46 +23,49 @@ pub(super) fn require_condition(condition: bool, refusal: Refusal) -> Result<(),
 }
 
 impl LedgerState {
+    /// Returns the current key of the member that signs `transaction`, if it is a member's own statement.
+    pub(super) fn find_signer_key(&self, transaction: &Transaction) -> Option<VerifyingKey> {
+        let signer = match transaction {
+            Transaction::AnnounceKey(announcement) => announcement.value.server,
+            Transaction::Accuse(accusation) => accusation.value.accuser,
+            Transaction::LeaveServer(departure) => departure.value.server,
+            Transaction::ReleaseEpoch(release) => release.value.server,
+            Transaction::AnnounceChainKey(announcement) => announcement.value.server,
+            Transaction::ReportEncoding(report) => report.value.server,
+            _ => return None,
+        };
+        Some(self.members.get(&signer)?.admission.keys.value.verifying_key)
+    }
+
+    fn is_signed_by_member(&self, transaction: &Transaction, statement: &Signed<impl Signable>) -> bool {
+        self.find_signer_key(transaction).is_some_and(|key| statement.is_signed_by(self.network, &key))
+    }
+
     /// Checks the signatures of `transaction`.
     pub fn authenticate_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
-        let is_announced_by = |announcement: &Signed<KeyAnnouncement>, server: &ServerAdmission| {
-            announcement.value.server == server.get_id()
+        let is_join_authentic = |server: &ServerAdmission, announcement: &Signed<KeyAnnouncement>| {
+            server.is_authentic(self.network)
+                && announcement.value.server == server.get_id()
                 && announcement.is_signed_by(self.network, &server.keys.value.verifying_key)
         };
         let is_authentic = match transaction {
-            Transaction::Upgrade => true,
-            Transaction::JoinServer(server, announcement) => {
-                server.is_authentic(self.network) && is_announced_by(announcement, server)
+            Transaction::JoinServer(server, announcement) => is_join_authentic(server, announcement),
+            Transaction::AssignSlot(slot, announcement) => {
+                let (server, delegation) = &**slot;
+                is_join_authentic(server, announcement) && delegation.is_authentic(self.network, server)
             }
             Transaction::JoinClient(client) => client.is_authentic(self.network),
-            Transaction::AnnounceKey(announcement) => (self.members.get(&announcement.value.server))
-                .is_some_and(|member| is_announced_by(announcement, &member.admission)),
-            Transaction::Accuse(accusation) => (self.members.get(&accusation.value.accuser)).is_some_and(|member| {
-                accusation.is_signed_by(self.network, &member.admission.keys.value.verifying_key)
-            }),
-            Transaction::LeaveServer(departure) => (self.members.get(&departure.value.server))
-                .is_some_and(|member| departure.is_signed_by(self.network, &member.admission.keys.value.verifying_key)),
-            Transaction::ReleaseEpoch(release) => (self.members.get(&release.value.server))
-                .is_some_and(|member| release.is_signed_by(self.network, &member.admission.keys.value.verifying_key)),
-            Transaction::AnnounceChainKey(announcement) => {
-                (self.members.get(&announcement.value.server)).is_some_and(|member| {
-                    announcement.is_signed_by(self.network, &member.admission.keys.value.verifying_key)
-                })
-            }
+            Transaction::AnnounceKey(announcement) => self.is_signed_by_member(transaction, announcement),
+            Transaction::Accuse(accusation) => self.is_signed_by_member(transaction, accusation),
+            Transaction::LeaveServer(departure) => self.is_signed_by_member(transaction, departure),
+            Transaction::ReleaseEpoch(release) => self.is_signed_by_member(transaction, release),
+            Transaction::AnnounceChainKey(announcement) => self.is_signed_by_member(transaction, announcement),
+            Transaction::ReportEncoding(report) => self.is_signed_by_member(transaction, report),
             Transaction::CertifyStatement(certificate) => {
                 self.chain.get_signers().verify_certificate(self.network, certificate).is_ok()
             }
-            Transaction::ReportEncoding(report) => (self.members.get(&report.value.server))
-                .is_some_and(|member| report.is_signed_by(self.network, &member.admission.keys.value.verifying_key)),
-            Transaction::ApplyOrder(order) => {
-                order.is_signed_by(self.network, &self.network)
-                    && match &order.value {
-                        Order::SetParameters(parameters) | Order::Restart(Restart { parameters, .. }) => {
-                            parameters.is_signed_by(self.network, &self.network)
-                        }
-                        Order::RevokeServer(_) | Order::RevokeClient(_) => true,
-                    }
-            }
+            Transaction::ApplyOrder(order) => order.is_authentic(self.network),
+            Transaction::Upgrade => true,
         };
         require_condition(is_authentic, Refusal::Rejected)
     }
@@ -74,10 +76,16 @@ impl LedgerState {
         match transaction {
             Transaction::Upgrade => require_condition(!self.is_upgraded(), Refusal::Rejected),
             Transaction::JoinServer(server, announcement) => {
-                self.check_server_admission(server, round)?;
+                self.check_server_admission(server, None, round)?;
                 let is_new = !self.members.contains_key(&server.get_id());
                 require_condition(is_new && is_recent(announcement.value.round), Refusal::Rejected)?;
                 self.check_join(server)
+            }
+            Transaction::AssignSlot(slot, announcement) => {
+                let (server, delegation) = &**slot;
+                self.check_server_admission(server, Some(delegation), round)?;
+                require_condition(self.is_upgraded() && is_recent(announcement.value.round), Refusal::Rejected)?;
+                self.check_slot_assignment(server)
             }
             Transaction::JoinClient(client) => {
                 self.check_client_admission(client, round)?;
@@ -114,21 +122,31 @@ impl LedgerState {
             }
             Transaction::ApplyOrder(order) => {
                 require_condition(!self.is_order_applied(&order.value), Refusal::Rejected)?;
-                require_condition(self.is_order_allowed(&order.value), Refusal::Rejected)
+                self.check_order(&order.value, round)
             }
         }
     }
 
     /// Checks that the holder of an authentic admission is, or may become, a member.
-    pub fn check_server_admission(&self, server: &ServerAdmission, round: Round) -> Result<(), Refusal> {
+    pub fn check_server_admission(
+        &self,
+        server: &ServerAdmission,
+        delegation: Option<&Delegation>,
+        round: Round,
+    ) -> Result<(), Refusal> {
         let (id, keys) = (server.get_id(), &server.keys.value);
-        require_condition(!self.revoked_servers.contains(id), Refusal::Revoked)?;
+        let is_revoked = self.revoked_servers.contains(id)
+            || self.extension.revoked_targets.servers.contains(&(&server.grant.value).into());
+        require_condition(!is_revoked, Refusal::Revoked)?;
         require_condition(keys.endpoint.address.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
         // The mesh identifies a peer by its transport key.
         let has_same_transport_key =
             |member: &Member| member.admission.keys.value.endpoint.transport_key == keys.endpoint.transport_key;
         let is_key_taken = self.members.iter().any(|(&other, member)| other != id && has_same_transport_key(member));
         require_condition(!is_key_taken, Refusal::Rejected)?;
+        if delegation.is_some() || self.extension.slot_assignments.contains_key(&id) {
+            return self.check_slot_admission(server, delegation, round);
+        }
         let member_key = self.members.get(&id).map(|member| &member.admission.keys.value.verifying_key);
         match member_key.or(self.departed_servers.get(&id).map(|departed| &departed.verifying_key)) {
             Some(known_key) => require_condition(*known_key == keys.verifying_key, Refusal::InvitationUsed),
@@ -139,7 +157,9 @@ impl LedgerState {
     /// Checks that the holder of an authentic admission is in the directory, or may be added.
     pub fn check_client_admission(&self, client: &ClientAdmission, round: Round) -> Result<(), Refusal> {
         let id = client.get_id();
-        require_condition(!self.revoked_clients.contains(id), Refusal::Revoked)?;
+        let is_revoked = self.revoked_clients.contains(id)
+            || self.extension.revoked_targets.clients.contains(&(&client.grant.value).into());
+        require_condition(!is_revoked, Refusal::Revoked)?;
         if let Some(known) = self.directory.find_client(id) {
             return require_condition(known.keys.value == client.keys.value, Refusal::InvitationUsed);
         }
@@ -163,22 +183,28 @@ impl LedgerState {
             Order::SetParameters(parameters) | Order::Restart(Restart { parameters, .. }) => {
                 parameters.value == self.parameters.value
             }
+            _ => self.extension.revoked_targets.contains_target(order),
         }
     }
 
     /// Refuses an order that changes the shape of stored data, or after which no round could commit.
-    fn is_order_allowed(&self, order: &Order) -> bool {
+    fn check_order(&self, order: &Order, round: Round) -> Result<(), Refusal> {
         let code_lanes = self.codes.get_max_published_lanes();
-        match order {
-            Order::RevokeServer(id) => {
-                !self.members.contains_key(id) || self.members.len() > get_product_quorum(self.threshold, code_lanes)
-            }
+        let is_allowed = match order {
+            Order::RevokeServer(id) => return self.check_server_removal(*id),
             Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
             Order::SetParameters(parameters) => {
                 self.are_parameters_allowed(&parameters.value, self.members.len(), code_lanes)
             }
             Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
-        }
+            _ if !self.is_upgraded() => false,
+            Order::RevokeServerGrant(target) => return self.check_server_revocation(target),
+            Order::RevokeClientGrant(target, permit) => {
+                return self.check_client_revocation(target, permit.as_ref().map(|permit| &permit.value), round);
+            }
+            Order::RevokeOnlineKey(_) => true,
+        };
+        require_condition(is_allowed, Refusal::Rejected)
     }
 
     /// Returns the threshold of `member_count` members under the `new` parameters.
@@ -223,6 +249,10 @@ impl LedgerState {
                 self.add_member(server);
                 self.record_announcement(&announcement.value);
             }
+            Transaction::AssignSlot(slot, announcement) => {
+                self.assign_slot(&slot.0, &slot.1.assignment.value);
+                self.record_announcement(&announcement.value);
+            }
             Transaction::JoinClient(client) => Arc::make_mut(&mut self.directory).append_client((**client).clone()),
             Transaction::AnnounceKey(announcement) => self.record_announcement(&announcement.value),
             Transaction::Accuse(accusation) => {
@@ -252,16 +282,22 @@ impl LedgerState {
 
     fn apply_order(&mut self, order: &Signed<Order>) {
         match &order.value {
-            Order::RevokeServer(id) => {
-                self.revoked_servers.insert(*id);
-                self.members.remove(id);
-                self.departed_servers.remove(id);
+            Order::RevokeServer(id) => self.revoke_server(*id),
+            Order::RevokeClient(id) => self.revoke_client(*id, order),
+            Order::RevokeServerGrant(target) => self.revoke_server_grant(target),
+            Order::RevokeClientGrant(target, permit) => {
+                self.revoke_client_grant(target, permit.as_ref().map(|permit| &permit.value), order)
             }
-            Order::RevokeClient(id) => {
-                self.revoked_clients.insert(*id);
-                Arc::make_mut(&mut self.client_revocations).push(order.clone());
+            Order::RevokeOnlineKey(key) => {
+                _ = Arc::make_mut(&mut self.extension.revoked_targets).online_keys.insert(*key)
             }
-            Order::SetParameters(parameters) => self.apply_parameters(parameters),
+            Order::SetParameters(parameters) => {
+                // A lower threshold would let the largest operator alone link senders to recipients.
+                let operator_bound =
+                    if self.is_upgraded() { self.count_largest_operator().min(self.threshold) } else { 0 };
+                self.apply_parameters(parameters);
+                self.threshold = self.threshold.max(operator_bound);
+            }
             Order::Restart(restart) => self.apply_restart(restart),
         }
     }

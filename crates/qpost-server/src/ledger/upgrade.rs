@@ -3,6 +3,14 @@
 //! The blocks of 0.1.0 are replayed, and the hashes of their states are signed. So they keep the rules of 0.1.0, and
 //! the first block that this release proposes after them starts with [`Transaction::Upgrade`](super::Transaction).
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qpost_protocol::ServerId;
+use qpost_protocol::admission::Grant;
+use qpost_protocol::delegation::SlotAssignment;
+use qpost_protocol::keys::{Signed, VerifyingKey};
+use qpost_protocol::revocation::RevokedTargets;
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
@@ -11,6 +19,13 @@ use super::state::LedgerState;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Extension {
     is_upgraded: bool,
+    /// The grants of the servers that have departed or were revoked.
+    pub former_grants: Arc<BTreeMap<ServerId, Signed<Grant<ServerId>>>>,
+    /// The latest assignment of each operator's slot.
+    pub slot_assignments: Arc<BTreeMap<ServerId, SlotAssignment>>,
+    pub revoked_targets: Arc<RevokedTargets>,
+    /// The orders that each online key has had applied.
+    pub online_order_counts: BTreeMap<VerifyingKey, u32>,
 }
 
 impl LedgerState {

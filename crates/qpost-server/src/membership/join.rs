@@ -58,7 +58,7 @@ impl Sponsor {
         endpoint: &Endpoint,
         traffic: &Traffic,
     ) -> Result<Self, JoinError> {
-        let hello = encode(&Hello::JoiningServer(Box::new(identity.admission.clone())));
+        let hello = encode(&Hello::JoiningServer(identity.build_credential()));
         let (sender, receiver) =
             connect(environment, &identity.get_credentials(), endpoint, &hello, traffic).await?.split();
         Ok(Self(sender, receiver))
@@ -214,7 +214,10 @@ pub async fn download_base_view(
         for (endpoint, error) in &failures {
             // Any former server can introduce itself, so its refusal must not stop this one.
             if let JoinError::Refused(refusal) = *error
-                && matches!(refusal, Refusal::InvitationUsed | Refusal::InvitationExpired | Refusal::Revoked)
+                && matches!(
+                    refusal,
+                    Refusal::InvitationUsed | Refusal::InvitationExpired | Refusal::Revoked | Refusal::SlotReassigned
+                )
                 && bootstrap.contains(endpoint)
             {
                 return Err(ServerError::Refused(refusal));

@@ -305,11 +305,11 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
             last_connected_time = Instant::now();
         }
         let is_cut_off = last_connected_time.elapsed() >= membership.context.timeouts.step;
-        if is_cut_off || !state.members.contains_key(&membership.context.id) {
-            if Instant::now() >= task.next_join_time {
-                task.contact_sponsor(&view).await?;
-            }
-        } else if membership.context.ledger.is_caught_up() {
+        let admission = &membership.context.identity.admission;
+        let member = state.find_member(admission).filter(|_| !is_cut_off);
+        if member.is_none_or(|member| *member.admission != *admission) && Instant::now() >= task.next_join_time {
+            task.contact_sponsor(&view).await?;
+        } else if member.is_some() && membership.context.ledger.is_caught_up() {
             task.renew_epoch_key(state).await?;
             task.erase_unused_keys(state).await?;
             if Instant::now() >= task.next_test_time {

@@ -48,7 +48,7 @@ impl Reachability {
 }
 
 async fn request_dial_back(context: &Context, peer: Endpoint) -> Option<bool> {
-    let hello = encode(&Hello::Inquiry(Inquiry::DialBack(Box::new(context.identity.admission.clone()))));
+    let hello = encode(&Hello::Inquiry(Inquiry::DialBack(context.identity.build_credential())));
     let credentials = context.identity.get_credentials();
     let connection = connect(&context.environment, &credentials, &peer, &hello, &context.traffic).await.ok()?;
     let (_sender, mut receiver) = connection.split();

@@ -57,5 +57,6 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         missing_row_count: monitoring.dropbox.count_missing_rows(state.codes.polled_lanes, state.rows.clone()),
         first_observed_round,
         commits,
+        admissions_digest: state.build_admission_list().compute_digest(),
     }
 }

@@ -109,7 +109,7 @@ async fn probe_server(
     traffic: &Traffic,
 ) -> (Endpoint, ProbeResult) {
     let exchange = async {
-        let hello = encode(&Hello::Inquiry(Inquiry::Probe(Box::new(identity.admission.clone()))));
+        let hello = encode(&Hello::Inquiry(Inquiry::Probe(identity.build_credential())));
         let connection = connect(environment, &identity.get_credentials(), &endpoint, &hello, traffic).await?;
         // The hello has just been sent, so the peer reads its clock about half-way to the answer.
         let ((_sender, mut receiver), start) = (connection.split(), Instant::now());

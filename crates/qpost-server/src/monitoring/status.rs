@@ -54,7 +54,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         rounds_served,
         ledger_height: state.height,
         is_caught_up: monitoring.context.ledger.is_caught_up(),
-        is_member: state.members.contains_key(&monitoring.context.id),
+        is_member: state.find_member(&monitoring.context.identity.admission).is_some(),
         epoch: state.epoch.number,
         is_key_holder: monitoring.epoch_keys.find_epoch_key(&state.epoch).is_some(),
         member_count: state.members.len(),

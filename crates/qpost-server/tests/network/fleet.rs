@@ -12,6 +12,7 @@ use qpost_admin::{
 };
 use qpost_client::{Client, ClientError, Event};
 use qpost_field::Fp;
+use qpost_protocol::delegation::SlotInvitation;
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionSet};
 use qpost_runtime::{Disk, Environment};
@@ -279,6 +280,14 @@ impl Fleet {
         self.servers.len() - 1
     }
 
+    /// Starts a new server in an operator's `slot`, and returns its index.
+    pub fn add_slot_server(&mut self, slot: &SlotInvitation) -> usize {
+        let (host, server_host) = add_server_host(&mut self.simulation, self.servers.len());
+        qpost_server::init_slot_server(&server_host.environment, slot, &server_host.address).unwrap();
+        self.install_server(host);
+        self.servers.len() - 1
+    }
+
     pub fn crash_servers(&mut self, servers: Range<usize>) {
         servers.for_each(|server| self.simulation.crash_host(self.servers[server].host));
     }
@@ -288,6 +297,7 @@ impl Fleet {
         shutdown.send_replace(false);
         let mut log = log.lock();
         (log.status, log.has_exited) = (None, false);
+        drop(log);
         self.simulation.restart_host(*host);
     }
 

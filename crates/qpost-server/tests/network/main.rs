@@ -12,6 +12,7 @@ mod disk;
 mod fleet;
 mod malformed;
 mod membership;
+mod organizer;
 mod replies;
 mod resize;
 mod restart;

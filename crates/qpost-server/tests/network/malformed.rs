@@ -306,7 +306,8 @@ fn mutated_hellos_of_every_kind_and_requests_of_a_joining_server_cause_no_panic(
     let organizer = &mut fleet.network.organizer;
     let monitor = organizer.authorize_monitor(1000 * ROUND);
     let hellos = [
-        Hello::Order(Box::new(organizer.set_parameters(&ParameterChanges::default()).unwrap().order)),
+        Hello::Orders(organizer.set_parameters(&ParameterChanges::default()).unwrap().orders),
+        Hello::Inquiry(Inquiry::ListAdmissions(monitor.permit.clone())),
         Hello::Survey(organizer.request_survey().unwrap().permit),
         Hello::Inquiry(Inquiry::Monitor {
             permit: monitor.permit,
@@ -315,9 +316,10 @@ fn mutated_hellos_of_every_kind_and_requests_of_a_joining_server_cause_no_panic(
         }),
         Hello::Client(ClientId(0)),
         Hello::JoiningClient(Box::new(fleet.network.genesis.value.clients[0].clone())),
-        Hello::JoiningServer(admission.clone()),
+        Hello::JoiningServer(Box::new((*admission).clone().into())),
         Hello::Introduction(admission.clone()),
-        Hello::Inquiry(Inquiry::Probe(admission)),
+        Hello::Inquiry(Inquiry::DialBack(Box::new((*admission).clone().into()))),
+        Hello::Inquiry(Inquiry::Probe(Box::new((*admission).into()))),
     ];
     let send_hellos = |environment: Environment| async move {
         let (credentials, mut rng) = (read_server_credentials(&environment), environment.entropy.create_rng());

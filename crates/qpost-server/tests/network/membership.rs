@@ -156,3 +156,39 @@ fn member_whose_port_closes_withdraws() {
     restart_on_port(&mut fleet, 9, 7400);
     fleet.wait_until_serving(9, 4);
 }
+
+#[test]
+fn order_lowers_the_threshold_after_quick_departures_have_stopped_the_rounds() {
+    let mut fleet = start_network(10, 20);
+    for servers in [16..20, 12..16] {
+        fleet.stop_servers(servers, 2 * ROUND);
+    }
+    fleet.send_text(0, 1);
+    fleet.wait_for_status(0, 5, |status| status.last_committed_round < status.round.checked_sub(3));
+    let order =
+        fleet.network.organizer.set_parameters(&ParameterChanges { min_threshold: Some(2), ..Default::default() });
+    fleet.submit_order(order.unwrap()).unwrap();
+    fleet.assert_all_read(20);
+}
+
+#[test]
+fn operator_replaces_a_running_server_and_changes_its_address() {
+    let mut fleet = Fleet::start_network(11, 10, ParameterChanges { epoch_rounds: Some(3), ..Default::default() });
+    let grant = fleet.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
+    let slot = grant.select_slot(None).unwrap();
+    for _ in 0..2 {
+        fleet.send_text(0, 1);
+        let server = fleet.add_slot_server(&slot);
+        fleet.wait_until_serving(server, 5);
+        fleet.wait_for_status(server, 4, |status| status.is_key_holder && status.member_count == 11);
+    }
+    wait_for_reason(&mut fleet, 10, 2, "assigned this slot to another server");
+
+    qpost_server::change_address(&fleet.simulation.get_environment(fleet.servers[11].host), &slot, "server11:7500")
+        .unwrap();
+    fleet.restart_server(11);
+    fleet.wait_until_serving(11, 3);
+    let admissions = crate::organizer::query_members(&mut fleet).admissions;
+    assert_eq!(admissions.servers[10].endpoint.as_ref().unwrap().address, "server11:7500");
+    fleet.assert_all_read(5);
+}

@@ -19,9 +19,7 @@ use qpost_runtime::Environment;
 use serde::Serialize;
 
 use super::mail::escape_line;
-use super::passphrase::{
-    NEW_PASSPHRASE_VARIABLE, PASSPHRASE_VARIABLE, choose_passphrase, open_client, read_passphrase,
-};
+use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, open_client, read_passphrase};
 use crate::logging::{LogFormat, init_logging};
 use crate::output::{print_fields, print_json, print_line};
 
@@ -172,8 +170,7 @@ fn parse_proxy_address(address: &str) -> Result<String, &'static str> {
 
 fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
     let identity = unlock_identity(directory, read_passphrase)?;
-    let passphrase = if remove { None } else { choose_passphrase(NEW_PASSPHRASE_VARIABLE)? };
-    ensure!(remove || passphrase.is_some(), "no terminal to ask for the new passphrase; set {NEW_PASSPHRASE_VARIABLE}");
+    let passphrase = choose_replacement(remove)?;
     change_passphrase(&Environment::from_directory(directory)?, &identity, passphrase.as_ref())?;
     print_line(if remove { "Removed the passphrase." } else { "Set the passphrase. Earlier backups keep the old one." })
 }

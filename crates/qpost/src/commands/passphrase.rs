@@ -43,6 +43,16 @@ pub fn choose_passphrase(variable: &str) -> Result<Option<Passphrase>, ClientErr
     }
 }
 
+/// Returns the passphrase that replaces the current one, or `None` if that `is_removed`.
+pub fn choose_replacement(is_removed: bool) -> anyhow::Result<Option<Passphrase>> {
+    let passphrase = if is_removed { None } else { choose_passphrase(NEW_PASSPHRASE_VARIABLE)? };
+    anyhow::ensure!(
+        is_removed || passphrase.is_some(),
+        "no terminal to ask for the new passphrase; set {NEW_PASSPHRASE_VARIABLE}"
+    );
+    Ok(passphrase)
+}
+
 fn prompt_text(prompt: &str) -> io::Result<Zeroizing<String>> {
     rpassword::prompt_password(prompt).map(Zeroizing::new)
 }

@@ -3,16 +3,16 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use indicatif::DecimalBytes;
 use qpost_admin::volunteer::{
-    ADMISSION_FILE, ServerConfig, ServerDiagnosis, diagnose_server, init_server_directory, install_server_genesis,
-    run_server_directory,
+    ADMISSION_FILE, CONFIG_FILE, ServerConfig, ServerDiagnosis, change_server_address, diagnose_server,
+    init_server_directory, init_slot_directory, install_server_genesis, run_server_directory,
 };
-use qpost_admin::{SignalListener, load_token};
+use qpost_admin::{OperatorGrant, ServerToken, SignalListener, load_server_token, load_token};
 use qpost_protocol::ServerId;
-use qpost_protocol::admission::Invitation;
+use qpost_protocol::admission::{Endpoint, Invitation};
 use tokio::sync::Notify;
 
 use super::run_future;
@@ -21,13 +21,29 @@ use crate::output::{print_fields, print_json, print_line};
 
 #[derive(Subcommand)]
 pub enum ServerCommand {
-    /// Generate the server's keys from an invitation
+    /// Generate the server's keys from an invitation or an operator grant
     Init {
         #[command(flatten)]
         directory: DirectoryArgs,
-        /// The invitation: the token, a file that holds it, or - for standard input
+        /// The invitation or grant: the token, a file that holds it, or - for standard input
         invitation: String,
         /// The public address at which other servers and clients reach this server
+        #[arg(long, value_name = "HOST:PORT")]
+        address: String,
+        /// The slot of the operator grant; once this server runs, it replaces the slot's earlier server
+        #[arg(long, value_name = "ID")]
+        slot: Option<u16>,
+        /// The endpoint token that `server status` prints on a running server, in case those of the invitation have left
+        #[arg(long, value_name = "ENDPOINT")]
+        bootstrap: Vec<String>,
+    },
+    /// Change the public address of a stopped server that was initialized from an operator grant
+    SetAddress {
+        #[command(flatten)]
+        directory: DirectoryArgs,
+        /// The operator grant: the token, a file that holds it, or - for standard input
+        grant: String,
+        /// The new public address
         #[arg(long, value_name = "HOST:PORT")]
         address: String,
     },
@@ -68,7 +84,17 @@ pub struct DirectoryArgs {
 
 pub fn run_server(command: ServerCommand) -> Result<()> {
     match command {
-        ServerCommand::Init { directory, invitation, address } => run_init(&directory.dir, &invitation, &address),
+        ServerCommand::Init { directory, invitation, address, slot, bootstrap } => {
+            let bootstrap = bootstrap.iter().map(|token| load_token(token)).collect::<Result<_, _>>()?;
+            run_init(&directory.dir, load_server_token(&invitation)?, &address, slot.map(ServerId), bootstrap)
+        }
+        ServerCommand::SetAddress { directory, grant, address } => {
+            let id = change_server_address(&directory.dir, &load_token(&grant)?, &address)?.get_id();
+            print_line(format!(
+                "Server {id} has the address {address}. Next: qpost server run --dir {}",
+                directory.dir.display()
+            ))
+        }
         ServerCommand::InstallGenesis { directory, genesis } => {
             install_server_genesis(&directory.dir, &load_token(&genesis)?)?;
             print_line(format!("Installed the genesis. Next: qpost server run --dir {}", directory.dir.display()))
@@ -103,15 +129,32 @@ async fn run_until_signalled(directory: &Path, config: ServerConfig) -> Result<(
     }
 }
 
-fn run_init(directory: &Path, invitation: &str, address: &str) -> Result<()> {
-    let invitation: Invitation<ServerId> = load_token(invitation)?;
-    let id = init_server_directory(directory, &invitation, address)?.get_id();
+fn run_init(
+    directory: &Path,
+    mut token: ServerToken,
+    address: &str,
+    slot: Option<ServerId>,
+    added_bootstrap: Vec<Endpoint>,
+) -> Result<()> {
+    let (ServerToken::Invitation(Invitation { bootstrap, .. }) | ServerToken::Grant(OperatorGrant { bootstrap, .. })) =
+        &mut token;
+    bootstrap.splice(..0, added_bootstrap);
+    let is_founder = bootstrap.is_empty();
+    let admission = match (token, slot) {
+        (ServerToken::Grant(grant), _) => init_slot_directory(directory, &grant.select_slot(slot)?, address)?,
+        (ServerToken::Invitation(invitation), None) => init_server_directory(directory, &invitation, address)?,
+        (ServerToken::Invitation(_), Some(_)) => {
+            bail!("--slot needs an operator grant, but the token is an invitation")
+        }
+    };
+    let id = admission.get_id();
     let admission_path = directory.join(ADMISSION_FILE);
     let (admission_path, directory) = (admission_path.display(), directory.display());
-    print_line(if invitation.bootstrap.is_empty() {
+    print_line(if is_founder {
         format!(
             "Initialized server {id}. Send {admission_path} to the organizer.\n\
-             Next, with the organizer's reply: qpost server install-genesis --dir {directory} genesis.txt"
+             Next, with the organizer's reply: qpost server install-genesis --dir {directory} genesis.txt\n\
+             If the network already runs, set bootstrap in {CONFIG_FILE} instead."
         )
     } else {
         format!("Initialized server {id}. Next: qpost server run --dir {directory}")

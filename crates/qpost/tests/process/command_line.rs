@@ -1,12 +1,16 @@
 //! Commands that need no running network.
 
 use std::fs;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::time::Duration;
 
 use qpost_admin::{Organizer, encode_token, open_environment};
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::keys::ExchangeKey;
 
-use crate::support::{assert_failure, list_strings, query_json, run_qpost};
+use crate::operations::start_daemon;
+use crate::support::{assert_failure, list_strings, query_json, run_qpost, wait_until};
 
 #[test]
 fn plan_and_completions_print_their_results() {
@@ -113,10 +117,30 @@ fn bad_csv_row_or_output_path_invites_nobody() {
         &format!("{invite} bad.csv --output out.csv"),
         "line 5002: name \"reporter 7\" repeats line 9",
     );
+    fs::write(root.join("staff.xlsx"), b"PK\x03\x04\x14\x00").unwrap();
+    assert_failure(root, &format!("{invite} staff.xlsx"), "save the sheet as CSV");
     assert_failure(root, &format!("{invite} good.csv --output absent/out.csv"), "cannot create absent/out.csv");
     assert!(list_strings(&query_json(root, "network list --dir organizer")["clients"], "name").is_empty());
 
     run_qpost(root, &format!("{invite} good.csv --output out.csv"));
     let output = fs::read_to_string(root.join("out.csv")).unwrap();
-    assert!(output.lines().nth(5000).unwrap().starts_with("Reporter 4999,qpost-client-invitation:"));
+    assert!(output.lines().nth(5000).unwrap().starts_with("desk;Reporter 4999;qpost-client-invitation:"));
+}
+
+#[test]
+fn server_with_an_ipv6_address_listens_on_it() {
+    // The machine may lack IPv6.
+    let Ok(address) = TcpListener::bind("[::1]:0").and_then(|listener| listener.local_addr()) else { return };
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let peer = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer = encode_token(&Endpoint {
+        address: peer.local_addr().unwrap().to_string(),
+        transport_key: ExchangeKey([9; 32]),
+    });
+    run_qpost(root, "network create --dir organizer");
+    run_qpost(root, "network invite-server --dir organizer --operator library --output invitation.txt");
+    run_qpost(root, &format!("server init --dir server --address {address} --bootstrap {peer} invitation.txt"));
+    let _server = start_daemon(root, "server run --dir server", "log");
+    wait_until("the server listens", || TcpStream::connect(address).is_ok());
 }

@@ -45,6 +45,9 @@ impl Deployment {
         });
         let mut command = Command::new("sh");
         command.args(["-c", &line.replacen("qpost", "exec \"$0\"", 1), PROGRAM]).current_dir(self.get_directory(host));
+        if host == "office" {
+            command.envs([("QPOST_PASSPHRASE", "guide"), ("QPOST_NEW_PASSPHRASE", "guide")]);
+        }
         command
     }
 
@@ -69,10 +72,14 @@ impl Deployment {
         let (host, address) = (format!("volunteer{index}"), format!("127.0.0.1:{}", self.base_port + index));
         self.run_command("office", "invite-server", &[("Harbor Library", &format!("Operator {}", index / 2))]);
         self.move_file("office/invitation.txt", &host, "invitation.txt");
-        self.run_command(&host, "server init", &[("relay.example.org:7400", &address)]);
-        fs::write(self.get_directory(&host).join("server/server.toml"), format!("listen_address = {address:?}\n"))
-            .expect("the configuration is written");
+        self.run_command(&host, ":7400 invitation.txt", &[("relay.example.org:7400", &address)]);
+        self.set_listen_address(&host, &address);
         host
+    }
+
+    fn set_listen_address(&self, host: &str, address: &str) {
+        fs::write(self.get_directory(host).join("server/server.toml"), format!("listen_address = {address:?}\n"))
+            .expect("the configuration is written");
     }
 
     fn start_client(&mut self, name: &str) {
@@ -138,7 +145,7 @@ fn add_clients(deployment: &mut Deployment) {
     fs::write(office.join("reporters.csv"), "Name,Desk\r\nben,Politics\r\n").expect("the roster is written");
     deployment.run_command("office", "invite-clients", &[]);
     let invitations = fs::read_to_string(office.join("invitations.csv")).expect("the invitations exist");
-    let token = invitations.lines().find_map(|row| row.strip_prefix("ben,")).expect("ben has an invitation");
+    let token = invitations.lines().find_map(|row| row.strip_prefix("ben,Politics,")).expect("ben has an invitation");
     fs::write(deployment.get_directory("ben").join("ben.txt"), token).expect("the invitation is copied");
     deployment.start_client("ben");
 }
@@ -164,6 +171,36 @@ fn monitor_network(deployment: &mut Deployment) {
     assert!(deployment.run_command("office", "import-members", &[]).contains("11 current servers"));
 }
 
+fn add_operator(deployment: &mut Deployment) {
+    deployment.run_command("office", "invite-operator ", &[]);
+    let office = deployment.get_directory("office");
+    fs::write(office.join("operators.csv"), "Operator,Servers\nCity College,2\nUnion,1\n")
+        .expect("the sheet is written");
+    deployment.run_command("office", "invite-operators", &[]);
+    let grants = fs::read_to_string(office.join("grants.csv")).expect("the grants exist");
+    assert!(grants.contains("Union,1,qpost-operator-grant:") && !grants.contains("College"), "{grants}");
+
+    deployment.move_file("office/grant.txt", "college", "grant.txt");
+    let endpoint = deployment.query_server_status("volunteer0")["endpoint"].take();
+    fs::write(deployment.get_directory("college").join("endpoint.txt"), endpoint.as_str().expect("a token"))
+        .expect("the endpoint is written");
+    for (pattern, example, port) in
+        [("--slot", "relay.example.org:7400", 11), ("set-address", "relay2.example.org:7400", 12)]
+    {
+        let address = format!("127.0.0.1:{}", deployment.base_port + port);
+        for (_, mut child) in deployment.daemons.extract_if(.., |(host, _)| host == "college") {
+            child.kill().and_then(|()| child.wait()).expect("the server ends");
+        }
+        deployment.run_command("college", pattern, &[(example, &address)]);
+        deployment.set_listen_address("college", &address);
+        deployment.start_daemon("college", "server run");
+        wait_until("the epoch has the address", || {
+            let status = query_json(&deployment.get_directory("online"), "network status monitor.txt");
+            list_strings(&status["servers"], "address").contains(&&*address)
+        });
+    }
+}
+
 #[test]
 fn guides_build_a_network_that_admits_and_revokes() {
     let _lock = lock_network();
@@ -172,7 +209,7 @@ fn guides_build_a_network_that_admits_and_revokes() {
         commands: read_guide_commands(),
         used_commands: BTreeSet::new(),
         daemons: Vec::new(),
-        base_port: qpost_admin::find_free_ports(11).unwrap(),
+        base_port: qpost_admin::find_free_ports(13).unwrap(),
     };
     found_network(&mut deployment);
     add_clients(&mut deployment);
@@ -197,17 +234,32 @@ fn guides_build_a_network_that_admits_and_revokes() {
 
     deployment.submit_order("set-parameters");
     monitor_network(&mut deployment);
+    deployment.run_command("office", "network passphrase", &[]);
+    add_operator(&mut deployment);
     deployment.submit_order("revoke --dir organizer --client");
     deployment.submit_order("revoke --dir organizer --server");
     wait_until("the server is removed", || {
         deployment.query_server_status("volunteer0")["status"]["member_count"] == 10
     });
     wait_until("the revoked server stops helping", || deployment.query_server_status(&newcomer)["is_helping"] == false);
-    let log_path = deployment.get_directory("ana").join("log");
-    wait_until("the client is refused", || fs::read_to_string(&log_path).unwrap().contains("revoked"));
+    deployment.run_command("office", "authorize-revoker", &[]);
+    deployment.move_file("office/revoker.txt", "online", "revoker.txt");
+    deployment.run_command("online", "revoke-online", &[]);
+    for log_path in ["ana", "ben"].map(|name| deployment.get_directory(name).join("log")) {
+        wait_until("the client is refused", || fs::read_to_string(&log_path).unwrap().contains("revoked"));
+    }
 
+    let listing = deployment.run_command("office", "network list", &[]);
+    assert!(listing.contains("revoking   ana") && listing.contains("joined     ben"), "{listing}");
+    deployment.run_command("online", "network status ", &[]);
+    deployment.move_file("online/members.txt", "office", "members.txt");
+    deployment.run_command("office", "import-members", &[]);
     assert!(deployment.run_command("office", "network list", &[]).contains("revoked    ana"));
-    let registry = query_json(&deployment.get_directory("office"), "network list --dir organizer");
-    assert_eq!(list_strings(&registry["servers"], "state")[9..], ["confirmed", "revoked"]);
+    let registry = deployment.run_command("office", "network list", &[("list", "list --json")]);
+    let registry: serde_json::Value = serde_json::from_str(&registry).unwrap();
+    assert_eq!(
+        list_strings(&registry["servers"], "state")[9..],
+        ["confirmed", "revoked", "revoked", "revoked", "invited"]
+    );
     assert_eq!(deployment.used_commands, deployment.commands.iter().cloned().collect());
 }

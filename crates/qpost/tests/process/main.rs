@@ -6,6 +6,7 @@ mod guides;
 mod localnet;
 mod mail;
 mod operations;
+mod operators;
 mod protection;
 mod restart;
 mod stored_formats;

@@ -17,12 +17,12 @@ use crate::support::{KillOnDrop, assert_failure, create_command, lock_network, q
 /// The first record of a release with protocol version 77: the length, the magic bytes and the version.
 const OTHER_VERSION_RECORD: &[u8] = b"\x00\x04qp\x00\x4d";
 
-fn start_daemon(root: &Path, arguments: &str, log_name: &str) -> KillOnDrop {
+pub fn start_daemon(root: &Path, arguments: &str, log_name: &str) -> KillOnDrop {
     let log = File::create(root.join(log_name)).expect("the log is created");
     KillOnDrop(create_command(root, arguments).stdout(Stdio::piped()).stderr(log).spawn().expect("the daemon starts"))
 }
 
-fn wait_for_output(root: &Path, arguments: &str, expected: &str) {
+pub fn wait_for_output(root: &Path, arguments: &str, expected: &str) {
     wait_until(&format!("`qpost {arguments}` prints {expected:?}"), || run_qpost(root, arguments).contains(expected));
 }
 
@@ -171,6 +171,6 @@ fn statuses_name_each_fault() {
     run_qpost(root, "localnet down --dir net");
     assert!(run_qpost(root, "network status monitor.txt --members members.txt").contains("is unknown"));
     assert_failure(root, "network submit order.txt", "none of the 10 known servers");
-    assert_failure(root, "network submit order.txt --members members.txt", "0 servers confirmed the order");
+    assert_failure(root, "network submit order.txt --members members.txt", "0 servers confirmed the revocation");
     assert!(query_json(root, "server status --dir net/servers/0")["monthly_bytes"]["sent"].as_u64() > Some(0));
 }

@@ -2,6 +2,7 @@
 
 mod chain;
 mod closing;
+mod grants;
 mod properties;
 mod reencoding;
 mod rules;

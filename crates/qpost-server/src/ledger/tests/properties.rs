@@ -82,13 +82,15 @@ proptest! {
     fn altered_hello_or_request_is_not_authentic(mutations in generate_mutations()) {
         let (admission, announcement) = (create_admission(3, "a"), create_announcement(3, 1));
         let order = sign_value(ORGANIZER, Order::Restart(create_genesis_state(10).create_restart(create_set(0..7), 1)));
-        let hellos = [Hello::Introduction(Box::new(admission.clone())), Hello::Order(Box::new(order.clone()))];
+        let hellos = [Hello::Introduction(Box::new(admission.clone())), Hello::Orders(vec![order.clone()])];
         let network = get_network();
         for mutation in mutations {
             for hello in &hellos {
                 match decode(&mutate_bytes(&encode(hello), mutation)) {
                     Ok(Hello::Introduction(altered)) => prop_assert!(*altered == admission || !altered.is_authentic(network)),
-                    Ok(Hello::Order(altered)) => prop_assert!(*altered == order || !altered.is_signed_by(network, &network)),
+                    Ok(Hello::Orders(altered)) => {
+                        prop_assert!(altered.iter().all(|altered| *altered == order || !altered.is_authentic(network)));
+                    }
                     _ => {}
                 }
             }

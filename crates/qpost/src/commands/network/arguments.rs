@@ -11,8 +11,47 @@ use crate::arguments::parse_seconds;
 #[derive(Subcommand)]
 pub enum NetworkCommand {
     /// Generate the organizer's key
-    Create(DirectoryArgs),
-    /// Invite one server
+    ///
+    /// The passphrase comes from QPOST_PASSPHRASE, from the file that QPOST_PASSPHRASE_FILE names, or from a prompt.
+    Create {
+        #[command(flatten)]
+        directory: DirectoryArgs,
+        /// Use no passphrase, so that whoever can read the directory controls the network
+        #[arg(long)]
+        no_passphrase: bool,
+    },
+    /// Set, change or remove the passphrase of the organizer's key
+    ///
+    /// The new one comes from QPOST_NEW_PASSPHRASE, from the file that QPOST_NEW_PASSPHRASE_FILE names, or from a prompt.
+    Passphrase {
+        #[command(flatten)]
+        directory: DirectoryArgs,
+        /// Remove the passphrase
+        #[arg(long)]
+        remove: bool,
+    },
+    /// Sign a grant with which an operator runs, replaces and re-addresses its own servers
+    InviteOperator {
+        #[command(flatten)]
+        signing: SigningArgs,
+        /// The person or organization that controls the servers
+        #[arg(long, value_name = "NAME")]
+        operator: String,
+        /// The total of servers that the grant allows at a time, at most 20% of the network
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+        servers: u16,
+    },
+    /// Sign a grant for every new or grown operator in a CSV file with a column "servers"
+    InviteOperators {
+        #[command(flatten)]
+        signing: SigningArgs,
+        #[command(flatten)]
+        sheet: SheetArgs,
+        /// The title of the column that holds the names
+        #[arg(long, value_name = "TITLE", default_value = "operator")]
+        column: String,
+    },
+    /// Invite one server, once
     InviteServer {
         #[command(flatten)]
         invitation: InvitationArgs,
@@ -40,19 +79,15 @@ pub enum NetworkCommand {
         #[arg(long)]
         name: String,
     },
-    /// Invite every client in a CSV file, or none if a row is invalid
+    /// Invite every new client in a CSV file, or none if a row is invalid
     InviteClients {
         #[command(flatten)]
         invitation: InvitationArgs,
-        /// The CSV file, with a header row
-        #[arg(long, value_name = "FILE")]
-        csv: PathBuf,
+        #[command(flatten)]
+        sheet: SheetArgs,
         /// The title of the column that holds the names
         #[arg(long, value_name = "TITLE", default_value = "name")]
         column: String,
-        /// The file's text encoding if it has no byte order mark, such as windows-1252
-        #[arg(long, default_value = "utf-8")]
-        encoding: String,
     },
     /// Replace an unused invitation that was lost or has expired
     Reissue {
@@ -61,12 +96,34 @@ pub enum NetworkCommand {
         #[command(flatten)]
         target: TargetArgs,
     },
-    /// Sign an order that removes a server or client permanently
+    /// Sign an order that removes servers, operators or clients permanently; each option may be repeated
     Revoke {
         #[command(flatten)]
         signing: SigningArgs,
         #[command(flatten)]
-        target: TargetArgs,
+        targets: RevokeArgs,
+    },
+    /// Generate a key for an online machine that can revoke clients, and nothing else
+    AuthorizeRevoker {
+        #[command(flatten)]
+        signing: SigningArgs,
+        /// The days after which the key expires
+        #[arg(long, value_name = "DAYS", default_value_t = 365, value_parser = clap::value_parser!(u16).range(1..))]
+        valid_days: u16,
+        /// The most mailboxes that the key can revoke
+        #[arg(long, value_name = "COUNT", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+        limit: u32,
+    },
+    /// Revoke clients at once, with the key of `authorize-revoker`
+    RevokeOnline {
+        /// The revocation key: the token, a file that holds it, or - for standard input
+        key: String,
+        /// The name of a client; it may be repeated
+        #[arg(long, value_name = "NAME", required = true)]
+        client: Vec<String>,
+        /// A members file of `network status`, in case all servers that the key lists have left
+        #[arg(long, value_name = "FILE")]
+        members: Option<PathBuf>,
     },
     /// Sign an order that changes parameters
     SetParameters {
@@ -110,7 +167,7 @@ pub enum NetworkCommand {
         #[arg(long, value_name = "PORT", default_value_t = 0)]
         port: u16,
     },
-    /// Record the current servers, so that new invitations and orders list them
+    /// Record the current servers, who has joined, and which revocations are in effect
     ImportMembers {
         #[command(flatten)]
         directory: DirectoryArgs,
@@ -163,6 +220,36 @@ pub fn convert_days(day_count: u16) -> Duration {
 }
 
 #[derive(Args)]
+pub struct SheetArgs {
+    /// The CSV file, with a header row
+    #[arg(long, value_name = "FILE")]
+    pub csv: PathBuf,
+    /// The file's text encoding if it has no byte order mark, such as windows-1252
+    #[arg(long, default_value = "utf-8")]
+    pub encoding: String,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = true)]
+pub struct RevokeArgs {
+    /// The id of a server or slot, as `network list` shows it
+    #[arg(long, value_name = "ID")]
+    pub server: Vec<u16>,
+    /// The name of an operator, for all of its servers and slots
+    #[arg(long, value_name = "NAME")]
+    pub operator: Vec<String>,
+    /// The name of a client
+    #[arg(long, value_name = "NAME")]
+    pub client: Vec<String>,
+    /// The id of a client, as `network list` shows it
+    #[arg(long, value_name = "ID")]
+    pub client_id: Vec<u32>,
+    /// Revoke every key of `authorize-revoker`
+    #[arg(long)]
+    pub online_keys: bool,
+}
+
+#[derive(Args)]
 pub struct MonitorArgs {
     /// The monitoring credential: the token, a file that holds it, or - for standard input
     pub credential: String,
@@ -199,7 +286,7 @@ pub struct TargetArgs {
     /// The id of a server, as `network list` shows it
     #[arg(long, value_name = "ID")]
     pub server: Option<u16>,
-    /// The name of a client; it selects the latest client that was invited under this name
+    /// The name of a client
     #[arg(long, value_name = "NAME")]
     pub client: Option<String>,
     /// The id of a client, as `network list` shows it

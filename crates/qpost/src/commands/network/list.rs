@@ -1,7 +1,7 @@
 //! `qpost network list`.
 
 use anyhow::Result;
-use qpost_admin::{Invitee, Organizer};
+use qpost_admin::{Invitee, Organizer, Revocation};
 use serde::Serialize;
 use serde_json::json;
 
@@ -20,11 +20,14 @@ struct Row<'a> {
 fn list_rows(invitees: &[Invitee]) -> Vec<Row<'_>> {
     let rows = invitees.iter().enumerate().map(|(id, invitee)| {
         let address = invitee.endpoint.as_ref().map(|endpoint| endpoint.address.as_str());
-        let state = match (invitee.is_revoked, address) {
-            (true, _) => "revoked",
-            (false, Some(_)) if invitee.is_absent => "absent",
-            (false, Some(_)) => "confirmed",
-            (false, None) => "invited",
+        let state = match invitee.revocation {
+            Revocation::Confirmed => "revoked",
+            Revocation::Signed => "revoking",
+            Revocation::None if invitee.name.is_empty() => "unknown",
+            Revocation::None if invitee.is_absent => "absent",
+            Revocation::None if address.is_some() => "confirmed",
+            Revocation::None if invitee.has_joined => "joined",
+            Revocation::None => "invited",
         };
         Row { id, name: &invitee.name, state, expiry_unix_millis: invitee.expiry_unix_millis, address }
     });
@@ -60,5 +63,5 @@ pub fn print_registry(organizer: &Organizer, json: bool) -> Result<()> {
             print_line(format!("{id:6}  {state:9}  {name}{address}"))?;
         }
     }
-    Ok(())
+    print_line("\nJoins and revocations are confirmed by `qpost network import-members`.")
 }

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod list;
+mod orders;
 mod restart;
 mod status;
 
@@ -10,9 +11,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use qpost_admin::{
-    Confirmers, DirectoryLock, FoundingOptions, ORGANIZER_KEY_FILE, OrderFile, Organizer, OutputFile, ParameterChanges,
-    compute_default_capacity, encode_token, format_invitations, load_token, lock_directory, open_environment,
-    read_roster, submit_order,
+    DirectoryLock, FoundingOptions, ORGANIZER_KEY_FILE, Organizer, OutputFile, ParameterChanges, RosterImport, Sheet,
+    compute_default_capacity, encode_token, load_token, lock_directory, open_environment,
 };
 use qpost_protocol::admission::ServerAdmission;
 use qpost_protocol::{ClientId, ServerId};
@@ -20,7 +20,7 @@ use qpost_runtime::{Clock, Environment, MemoryDisk};
 
 pub use self::arguments::NetworkCommand;
 use self::arguments::{FoundArgs, SigningArgs, TargetArgs, convert_days};
-use super::run_interruptibly;
+use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, read_passphrase};
 use crate::output::{print_line, start_spinner};
 
 const SECRET_REMARK: &str = "Whoever holds an invitation can use it, so send it over a private channel.";
@@ -28,15 +28,24 @@ const ORDER_REMARK: &str = "The order takes effect only after `qpost network sub
 
 pub fn run_network(command: NetworkCommand) -> Result<()> {
     match command {
-        NetworkCommand::Create(directory) => {
-            let environment = open_environment(&directory.dir)?;
-            let _lock = lock_directory(&directory.dir)?;
-            Organizer::create(&environment)?;
-            print_line(format!(
-                "Created {}. Keep the directory offline, and back it up.",
-                directory.dir.join(ORGANIZER_KEY_FILE).display()
-            ))
+        NetworkCommand::Create { directory, no_passphrase } => create_organizer(&directory.dir, no_passphrase),
+        NetworkCommand::Passphrase { directory, remove } => {
+            let (organizer, _lock) = open_organizer(&directory.dir)?;
+            organizer.change_passphrase(choose_replacement(remove)?.as_ref())?;
+            print_line(if remove {
+                "Removed the passphrase."
+            } else {
+                "Set the passphrase. Earlier copies of the key are unchanged."
+            })
         }
+        NetworkCommand::InviteOperator { signing, operator, servers } => write_signed(&signing, |organizer| {
+            let grant = organizer.invite_operators(&[(operator, servers)])?.remove(0);
+            Ok((encode_token(&grant), format!("Granted the slots {}. {SECRET_REMARK}", grant.describe_slots())))
+        }),
+        NetworkCommand::InviteOperators { signing, sheet, column } => write_signed(&signing, |organizer| {
+            let sheet = Sheet::read_file(&sheet.csv, &column, &sheet.encoding)?;
+            Ok(describe_import(organizer.import_operators(&sheet)?, "operators"))
+        }),
         NetworkCommand::InviteServer { invitation, operator } => write_signed(&invitation.signing, |organizer| {
             let signed = organizer.invite_servers(&[operator], invitation.get_lifetime())?.remove(0);
             Ok((encode_token(&signed), format!("Invited server {}. {SECRET_REMARK}", signed.grant.value.id)))
@@ -57,14 +66,11 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
             let signed = organizer.invite_clients(&[name], invitation.get_lifetime())?.remove(0);
             Ok((encode_token(&signed), format!("Invited {}. {SECRET_REMARK}", signed.grant.value.name)))
         }),
-        NetworkCommand::InviteClients { invitation, csv, column, encoding } => {
-            write_signed(&invitation.signing, |organizer| {
-                let _spinner = start_spinner("Signing invitations");
-                let names = read_roster(&csv, &column, &encoding, organizer.get_registry())?;
-                let signed = organizer.invite_clients(&names, invitation.get_lifetime())?;
-                Ok((format_invitations(&signed), format!("Invited {} clients. {SECRET_REMARK}", signed.len())))
-            })
-        }
+        NetworkCommand::InviteClients { invitation, sheet, column } => write_signed(&invitation.signing, |organizer| {
+            let (sheet, _spinner) =
+                (Sheet::read_file(&sheet.csv, &column, &sheet.encoding)?, start_spinner("Signing invitations"));
+            Ok(describe_import(organizer.import_clients(&sheet, invitation.get_lifetime())?, "clients"))
+        }),
         NetworkCommand::Reissue { invitation, target } => write_signed(&invitation.signing, |organizer| {
             let token = match find_target(organizer, &target)? {
                 Target::Server(id) => encode_token(&organizer.reissue_server(id, invitation.get_lifetime())?),
@@ -72,39 +78,36 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
             };
             Ok((token, "The earlier invitation stays valid until it expires; the first one used is admitted.".into()))
         }),
-        NetworkCommand::Revoke { signing, target } => write_signed(&signing, |organizer| {
-            let (order, subject) = match find_target(organizer, &target)? {
-                Target::Server(id) => (organizer.revoke_server(id)?, format!("server {id}")),
-                Target::Client(id) => (organizer.revoke_client(id)?, format!("client {id}")),
-            };
-            warn_of_operator_limit(organizer);
-            Ok((encode_token(&order), format!("Signed the revocation of {subject}. {ORDER_REMARK}")))
+        NetworkCommand::Revoke { signing, targets } => {
+            write_signed(&signing, |organizer| orders::sign_revocation(organizer, &targets))
+        }
+        NetworkCommand::AuthorizeRevoker { signing, valid_days, limit } => write_signed(&signing, |organizer| {
+            let key = organizer.authorize_revoker(limit, convert_days(valid_days))?;
+            Ok((
+                encode_token(&key),
+                format!("Whoever holds the key can list all names, and revoke {limit} mailboxes permanently."),
+            ))
         }),
+        NetworkCommand::RevokeOnline { key, client, members } => orders::revoke_online(&key, &client, members),
         NetworkCommand::SetParameters { signing, changes } => write_signed(&signing, |organizer| {
             Ok((encode_token(&organizer.set_parameters(&changes.into())?), ORDER_REMARK.into()))
         }),
         NetworkCommand::Restart(command) => restart::run_restart(command),
-        NetworkCommand::Submit { order, members } => {
-            let (mut order, environment): (OrderFile, _) = (load_token(&order)?, create_diskless_environment());
-            if let (Some(path), Confirmers::Membership(credential)) = (members, &mut order.confirmers) {
-                credential.load_membership(&path)?;
-            }
-            let spinner = start_spinner("Waiting for the servers to confirm the order");
-            run_interruptibly(submit_order(&environment, &order))?;
-            drop(spinner);
-            print_line("The order is in effect.")
-        }
+        NetworkCommand::Submit { order, members } => orders::run_submit(&order, members),
         NetworkCommand::AuthorizeMonitor { signing, valid_days } => write_signed(&signing, |organizer| {
             organizer.get_registry().get_parameters()?;
-            let remark =
-                "Whoever holds the credential can list the servers and read their status, but can change nothing.";
+            let remark = "Whoever holds the credential can list the servers and clients and read the status, but can change nothing.";
             Ok((encode_token(&organizer.authorize_monitor(convert_days(valid_days))), remark.into()))
         }),
         NetworkCommand::Status { monitor, json } => status::print_status(monitor, json),
         NetworkCommand::StatusPage { monitor, port } => status::serve_status_page(monitor, port),
         NetworkCommand::ImportMembers { directory, members } => {
             let (mut organizer, _lock) = open_organizer(&directory.dir)?;
-            organizer.import_membership(load_token(&members)?)?;
+            for name in organizer.import_membership(load_token(&members)?)? {
+                print_line(format!(
+                    "Invite {name:?} again: another copy of this directory gave the same id to someone else."
+                ))?;
+            }
             warn_of_operator_limit(&organizer);
             print_line(format!("The network has {} current servers.", organizer.get_registry().list_endpoints().len()))
         }
@@ -129,15 +132,44 @@ fn find_target(organizer: &Organizer, target: &TargetArgs) -> Result<Target> {
     Ok(match (target.server, target.client_id) {
         (Some(id), _) => Target::Server(ServerId(id)),
         (_, Some(id)) => Target::Client(ClientId(id)),
-        _ => Target::Client(organizer.get_registry().find_client(target.client.as_deref().unwrap_or_default())?),
+        _ => Target::Client(organizer.get_registry().find_clients(target.client.as_deref().unwrap_or_default())?[0]),
     })
+}
+
+fn create_organizer(directory: &Path, no_passphrase: bool) -> Result<()> {
+    let environment = open_environment(directory)?;
+    let (_lock, mut has_passphrase) = (lock_directory(directory)?, false);
+    Organizer::create_protected(&environment, || {
+        let passphrase = if no_passphrase { None } else { choose_passphrase(PASSPHRASE_VARIABLE)? };
+        has_passphrase = passphrase.is_some();
+        Ok(passphrase)
+    })?;
+    let advice = if has_passphrase { "" } else { " The key has no passphrase; set one with: qpost network passphrase" };
+    print_line(format!(
+        "Created {}. Keep the directory offline, and back it up.{advice}",
+        directory.join(ORGANIZER_KEY_FILE).display()
+    ))
 }
 
 fn open_organizer(directory: &Path) -> Result<(Organizer, DirectoryLock)> {
     let path = directory.join(ORGANIZER_KEY_FILE);
-    ensure!(path.exists(), "{} does not exist: check --dir, or run `qpost network create`", path.display());
+    let advice = if directory.exists() { "put the key back" } else { "run `qpost network create`" };
+    ensure!(path.exists(), "{} does not exist: check --dir, or {advice}", path.display());
     let lock = lock_directory(directory)?;
-    Ok((Organizer::open(&open_environment(directory)?)?, lock))
+    Ok((Organizer::open_protected(&open_environment(directory)?, read_passphrase)?, lock))
+}
+
+/// Returns the output of an import and its remark.
+fn describe_import(import: RosterImport, kind: &str) -> (String, String) {
+    let RosterImport { output, new_count, known_count, revoked_names } = import;
+    let revoked =
+        if revoked_names.is_empty() { String::new() } else { format!(" These stay revoked: {revoked_names:?}.") };
+    (
+        output,
+        format!(
+            "Invited {new_count} {kind}, and skipped {known_count} that were invited before.{revoked} {SECRET_REMARK}"
+        ),
+    )
 }
 
 /// Writes the content that `sign` returns to the output, and its remark to standard error.

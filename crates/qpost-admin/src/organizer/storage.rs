@@ -1,0 +1,124 @@
+//! The files of the organizer's directory, and their formats in 0.1.0.
+
+use qpost_client::{ClientError, Passphrase, Protected};
+use qpost_protocol::admission::{Endpoint, Genesis};
+use qpost_protocol::codec::{DecodeError, decode, decode_record, encode_record};
+use qpost_protocol::keys::{Secret, Signed};
+use qpost_protocol::parameters::Parameters;
+use qpost_runtime::Environment;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::registry::{Invitee, Registry, Revocation};
+use crate::error::{AdminError, IoContext};
+use crate::monitor::Membership;
+
+/// The file that holds the organizer's private key.
+pub const ORGANIZER_KEY_FILE: &str = "organizer.key";
+pub(super) const REGISTRY_FILE: &str = "registry.bin";
+pub(super) const GENESIS_FILE: &str = "genesis.bin";
+/// The version of all three files in 0.1.0.
+const RELEASED_VERSION: u8 = 2;
+const KEY_VERSION: u8 = 3;
+const REGISTRY_VERSION: u8 = 3;
+const GENESIS_VERSION: u8 = 2;
+
+/// The name, expiry, revocation, endpoint and absence.
+type ReleasedInvitee = (String, u64, bool, Option<Endpoint>, bool);
+type ReleasedRegistry = (Option<Parameters>, Vec<ReleasedInvitee>, Vec<ReleasedInvitee>, Membership);
+
+fn migrate_registry((parameters, servers, clients, membership): ReleasedRegistry) -> Registry {
+    let migrate_invitee = |(name, expiry_unix_millis, is_revoked, endpoint, is_absent)| {
+        let revocation = if is_revoked { Revocation::Signed } else { Revocation::None };
+        Invitee { name, expiry_unix_millis, revocation, endpoint, is_absent, ..Invitee::default() }
+    };
+    let [servers, clients] = [servers, clients].map(|invitees| invitees.into_iter().map(migrate_invitee).collect());
+    Registry { parameters, servers, clients, membership, online_keys: Vec::new() }
+}
+
+fn write_record<T: Serialize>(environment: &Environment, name: &str, version: u8, value: &T) -> Result<(), AdminError> {
+    environment.disk.replace_file(name, &encode_record(version, value)).with_operation(format!("write {name}"))
+}
+
+fn read_file(environment: &Environment, name: &str) -> Result<Option<Vec<u8>>, AdminError> {
+    environment.disk.read_file(name).with_operation(format!("read {name}"))
+}
+
+fn create_decode_error(name: &str, cause: DecodeError) -> AdminError {
+    AdminError::InvalidState(format!("cannot read {name}: {cause}"))
+}
+
+/// Reads a record of `version`, or one of 0.1.0, to which it applies `migrate`.
+fn read_record<T: DeserializeOwned, Released: DeserializeOwned>(
+    environment: &Environment,
+    name: &str,
+    version: u8,
+    migrate: impl FnOnce(Released) -> T,
+) -> Result<T, AdminError> {
+    let record = read_file(environment, name)?.ok_or_else(|| {
+        AdminError::InvalidState(format!(
+            "the organizer's directory has no {name}: put it back, or restore it from a backup"
+        ))
+    })?;
+    let result = match decode_record(version, &record) {
+        Err(DecodeError::UnsupportedVersion { found: RELEASED_VERSION, .. }) => {
+            decode_record(RELEASED_VERSION, &record).map(migrate)
+        }
+        result => result,
+    };
+    result.map_err(|cause| create_decode_error(name, cause))
+}
+
+/// Returns the name of one of the organizer's files, if the directory has any.
+pub(super) fn find_existing_file(environment: &Environment) -> Result<Option<&'static str>, AdminError> {
+    for name in [ORGANIZER_KEY_FILE, GENESIS_FILE, REGISTRY_FILE] {
+        // An interrupted `create` leaves an empty registry.
+        let is_unused = || {
+            name == REGISTRY_FILE && read_registry(environment).is_ok_and(|registry| registry == Registry::default())
+        };
+        if read_file(environment, name)?.is_some() && !is_unused() {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
+pub(super) fn write_key(
+    environment: &Environment,
+    seed: &Secret,
+    passphrase: Option<&Passphrase>,
+) -> Result<(), AdminError> {
+    let key = Protected::new(seed.expose_bytes(), passphrase, &mut environment.entropy.create_rng())?;
+    write_record(environment, ORGANIZER_KEY_FILE, KEY_VERSION, &key)
+}
+
+pub(super) fn read_key(
+    environment: &Environment,
+    get_passphrase: impl FnOnce() -> Result<Passphrase, ClientError>,
+) -> Result<Secret, AdminError> {
+    let migrate_key = |seed: Secret| Protected::Plain(seed.expose_bytes().to_vec());
+    let seed = read_record(environment, ORGANIZER_KEY_FILE, KEY_VERSION, migrate_key)?.decrypt(get_passphrase);
+    let seed = seed.map_err(|error| match error {
+        ClientError::PassphraseRequired => AdminError::InvalidInput(format!(
+            "{ORGANIZER_KEY_FILE} has a passphrase: use a terminal, or set QPOST_PASSPHRASE or QPOST_PASSPHRASE_FILE"
+        )),
+        error => error.into(),
+    })?;
+    decode(&seed).map_err(|cause| create_decode_error(ORGANIZER_KEY_FILE, cause))
+}
+
+pub(super) fn write_registry(environment: &Environment, registry: &Registry) -> Result<(), AdminError> {
+    write_record(environment, REGISTRY_FILE, REGISTRY_VERSION, registry)
+}
+
+pub(super) fn read_registry(environment: &Environment) -> Result<Registry, AdminError> {
+    read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_registry)
+}
+
+pub(super) fn write_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), AdminError> {
+    write_record(environment, GENESIS_FILE, GENESIS_VERSION, genesis)
+}
+
+pub(super) fn read_genesis(environment: &Environment) -> Result<Signed<Genesis>, AdminError> {
+    read_record(environment, GENESIS_FILE, GENESIS_VERSION, std::convert::identity)
+}

@@ -1,0 +1,31 @@
+//! The ledger's admissions and revocations, as the organizer's monitor gets them.
+
+use qpost_protocol::inquiry::{AdmissionList, AdmittedServer};
+
+use super::state::LedgerState;
+
+impl LedgerState {
+    pub fn build_admission_list(&self) -> AdmissionList {
+        let members = self.members.values().map(|member| AdmittedServer {
+            grant: member.admission.grant.clone(),
+            endpoint: Some(member.get_endpoint().clone()),
+            is_member: true,
+            departure_round: None,
+        });
+        let former_members = self.extension.former_grants.iter().map(|(id, grant)| {
+            let (endpoint, departure_round) =
+                self.departed_servers.get(id).and_then(|server| server.last_contact.clone()).unzip();
+            AdmittedServer { grant: grant.clone(), endpoint, is_member: false, departure_round }
+        });
+        let mut servers: Vec<_> = members.chain(former_members).collect();
+        servers.sort_by_key(|server| server.grant.value.id);
+        let clients: Vec<_> = self.directory.get_admissions().iter().map(|client| client.grant.clone()).collect();
+        let mut revoked = (*self.extension.revoked_targets).clone();
+        // The orders of 0.1.0 have no name.
+        let server_grants = servers.iter().map(|server| &server.grant.value);
+        revoked.servers.extend(server_grants.filter(|grant| self.revoked_servers.contains(grant.id)).map(Into::into));
+        let client_grants = clients.iter().map(|grant| &grant.value);
+        revoked.clients.extend(client_grants.filter(|grant| self.revoked_clients.contains(grant.id)).map(Into::into));
+        AdmissionList { servers, clients, revoked }
+    }
+}

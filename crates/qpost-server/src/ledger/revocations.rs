@@ -1,0 +1,86 @@
+//! The rules of the orders that revoke servers, clients and online keys.
+
+use std::sync::Arc;
+
+use qpost_protocol::admission::{Grant, MAX_NAME_BYTES, Order};
+use qpost_protocol::keys::Signed;
+use qpost_protocol::parameters::get_product_quorum;
+use qpost_protocol::revocation::{RevocationPermit, Target};
+use qpost_protocol::wire::Refusal;
+use qpost_protocol::{ClientId, Round, ServerId};
+
+use super::state::LedgerState;
+use super::transactions::require_condition;
+
+/// Refuses a target whose identifier the ledger has admitted under another name.
+fn check_target<Id>(target: &Target<Id>, admitted: Option<&Grant<Id>>) -> Result<(), Refusal> {
+    require_condition(target.name.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
+    require_condition(admitted.is_none_or(|grant| grant.name == target.name), Refusal::OtherName)
+}
+
+impl LedgerState {
+    /// Refuses the revocation of a member without which no round could commit.
+    pub(super) fn check_server_removal(&self, id: ServerId) -> Result<(), Refusal> {
+        let has_spare_member =
+            self.members.len() > get_product_quorum(self.threshold, self.codes.get_max_published_lanes());
+        require_condition(has_spare_member || !self.members.contains_key(&id), Refusal::TooFewServers)
+    }
+
+    pub(super) fn check_server_revocation(&self, target: &Target<ServerId>) -> Result<(), Refusal> {
+        check_target(target, self.find_server_grant(target.id))?;
+        self.check_server_removal(target.id)
+    }
+
+    pub(super) fn check_client_revocation(
+        &self,
+        target: &Target<ClientId>,
+        permit: Option<&RevocationPermit>,
+        round: Round,
+    ) -> Result<(), Refusal> {
+        check_target(target, self.directory.find_client(target.id).map(|client| &client.grant.value))?;
+        let is_valid = |permit: &RevocationPermit| {
+            self.get_parameters().get_round_time(round, 0.0) <= permit.expiry_unix_millis
+                && self.extension.online_order_counts.get(&permit.key).map_or(0, |&count| count)
+                    < permit.max_order_count
+                && !self.extension.revoked_targets.online_keys.contains(&permit.key)
+        };
+        require_condition(permit.is_none_or(is_valid), Refusal::PermitInvalid)
+    }
+
+    pub(super) fn revoke_server(&mut self, id: ServerId) {
+        self.revoked_servers.insert(id);
+        self.departed_servers.remove(&id);
+        if let Some(member) = self.members.remove(&id) {
+            self.record_former_grant(&member);
+        }
+    }
+
+    pub(super) fn revoke_client(&mut self, id: ClientId, order: &Signed<Order>) {
+        if self.revoked_clients.insert(id) {
+            Arc::make_mut(&mut self.client_revocations).push(order.clone());
+        }
+    }
+
+    /// An identifier that is not admitted yet stays usable by a grant with another name.
+    pub(super) fn revoke_server_grant(&mut self, target: &Target<ServerId>) {
+        Arc::make_mut(&mut self.extension.revoked_targets).servers.insert(target.clone());
+        if self.find_server_grant(target.id).is_some() {
+            self.revoke_server(target.id);
+        }
+    }
+
+    pub(super) fn revoke_client_grant(
+        &mut self,
+        target: &Target<ClientId>,
+        permit: Option<&RevocationPermit>,
+        order: &Signed<Order>,
+    ) {
+        Arc::make_mut(&mut self.extension.revoked_targets).clients.insert(target.clone());
+        if let Some(permit) = permit {
+            *self.extension.online_order_counts.entry(permit.key).or_default() += 1;
+        }
+        if self.directory.find_client(target.id).is_some() {
+            self.revoke_client(target.id, order);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! How an operator replaces or re-addresses the server in one of its slots.
+//!
+//! To the rest of the protocol, a replaced member is one that has lost its disk. It keeps its disputes.
+
+use std::sync::Arc;
+
+use qpost_protocol::Round;
+use qpost_protocol::admission::ServerAdmission;
+use qpost_protocol::delegation::{Delegation, SlotAssignment, compute_admission_digest};
+use qpost_protocol::wire::Refusal;
+
+use super::members::Member;
+use super::state::LedgerState;
+use super::transactions::require_condition;
+
+/// How far an operator's clock may be ahead of the end of the block's round.
+const CLOCK_TOLERANCE_MILLIS: u64 = 60_000;
+
+impl LedgerState {
+    /// Checks that `server` is the latest admission of its slot, or that the authentic `delegation` makes it that.
+    pub(super) fn check_slot_admission(
+        &self,
+        server: &ServerAdmission,
+        delegation: Option<&Delegation>,
+        round: Round,
+    ) -> Result<(), Refusal> {
+        let id = server.get_id();
+        let latest = self.extension.slot_assignments.get(&id);
+        if latest.is_some_and(|latest| latest.admission_digest == compute_admission_digest(server)) {
+            return Ok(());
+        }
+        let is_own_slot = match self.find_server_grant(id) {
+            Some(grant) => grant.invitation_key == server.grant.value.invitation_key,
+            None => !self.departed_servers.contains_key(&id),
+        };
+        require_condition(is_own_slot, Refusal::InvitationUsed)?;
+        let unix_millis = delegation.ok_or(Refusal::SlotReassigned)?.assignment.value.unix_millis;
+        require_condition(latest.is_none_or(|latest| latest.unix_millis < unix_millis), Refusal::SlotReassigned)?;
+        let max_unix_millis = self.get_parameters().get_round_time(round, 1.0).saturating_add(CLOCK_TOLERANCE_MILLIS);
+        require_condition(unix_millis <= max_unix_millis, Refusal::AssignmentInFuture)
+    }
+
+    /// Checks the limits on putting `server` in its slot. Replacing a working member discards its shares, so that
+    /// waits while it would leave under 80% of the members usable.
+    pub(super) fn check_slot_assignment(&self, server: &ServerAdmission) -> Result<(), Refusal> {
+        let Some(member) = self.members.get(&server.get_id()) else { return self.check_join(server) };
+        let is_usable = |member: &&Member| member.is_active() && !member.is_current_key_lost;
+        let remaining_count = self.members.values().filter(is_usable).count().saturating_sub(1);
+        let is_tolerable = !is_usable(&member) || 5 * remaining_count >= 4 * self.members.len();
+        require_condition(*member.admission != *server && is_tolerable, Refusal::Rejected)
+    }
+
+    pub(super) fn assign_slot(&mut self, server: &ServerAdmission, assignment: &SlotAssignment) {
+        let id = server.get_id();
+        Arc::make_mut(&mut self.extension.slot_assignments).insert(id, assignment.clone());
+        match self.members.get_mut(&id) {
+            None => self.add_member(server),
+            Some(member) if member.admission.keys.value.verifying_key == server.keys.value.verifying_key => {
+                member.admission = Arc::new(server.clone());
+            }
+            Some(member) => {
+                *member = Member::from_admission(server.clone());
+                self.chain.announcements.remove(&id);
+                self.reencoding.complete_members.remove(id);
+            }
+        }
+        // Clients dial the epoch's endpoint, so the member is of no use to them before the next epoch.
+        let holder = self.epoch.find_holder_index(id).map(|index| &self.epoch.holders[index]);
+        if let Some((holder, member)) = holder.zip(self.members.get_mut(&id)) {
+            member.is_current_key_lost |= holder.endpoint != server.keys.value.endpoint;
+        }
+    }
+}

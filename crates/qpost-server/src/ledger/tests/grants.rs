@@ -1,0 +1,157 @@
+//! Operators' slots, revocations by name, and online keys.
+
+use qpost_protocol::admission::{ClientAdmission, ClientKeys};
+use qpost_protocol::delegation::{Delegation, OperatorPermit, SlotAssignment, compute_admission_digest};
+use qpost_protocol::revocation::{RevocationPermit, Target, list_revoked_clients};
+use qpost_protocol::wire::Refusal;
+
+use super::*;
+use crate::ledger::proposals::Proposals;
+
+const OPERATOR: u16 = 1000;
+const ONLINE_KEY: u16 = 1001;
+
+/// Returns the assignment of `slot` to the server with the keys of `key_id`.
+fn create_assignment(slot: u16, key_id: u16, unix_millis: u64, round: Round) -> Transaction {
+    let (operator_key, id) = (get_key(OPERATOR).get_verifying_key(), ServerId(slot));
+    let grant = Grant { id, name: "operator".into(), invitation_key: operator_key, expiry_unix_millis: 0 };
+    let keys = sign_value(OPERATOR, create_admission(key_id, "").keys.value);
+    let admission = ServerAdmission { grant: sign_value(ORGANIZER, grant), keys };
+    let delegation = Delegation {
+        permit: sign_value(ORGANIZER, OperatorPermit { operator_key }),
+        assignment: sign_value(
+            OPERATOR,
+            SlotAssignment { admission_digest: compute_admission_digest(&admission), unix_millis },
+        ),
+    };
+    let announcement = KeyAnnouncement { server: id, ..create_announcement(key_id, round).value };
+    Transaction::AssignSlot(Box::new((admission, delegation)), sign_value(key_id, announcement))
+}
+
+fn assign_slot(state: &mut LedgerState, slot: u16, key_id: u16, unix_millis: u64) -> Result<(), InvalidBlock> {
+    state.try_transaction(create_assignment(slot, key_id, unix_millis, state.round))
+}
+
+fn join_client(state: &mut LedgerState, id: u32, name: &str) -> Result<(), InvalidBlock> {
+    let (invitation_key, key) = (get_key(0).get_verifying_key(), ExchangeKey([1; 32]));
+    let grant = Grant { id: ClientId(id), name: name.into(), invitation_key, expiry_unix_millis: u64::MAX };
+    let keys = sign_value(0, ClientKeys { transport_key: key, link_key: key, message_key: key.0 });
+    state.try_transaction(Transaction::JoinClient(Box::new(ClientAdmission {
+        grant: sign_value(ORGANIZER, grant),
+        keys,
+    })))
+}
+
+fn create_target<Id>(id: Id, name: &str) -> Target<Id> {
+    Target { id, name: name.into() }
+}
+
+#[test]
+fn slot_holds_only_its_latest_server_and_replacements_do_not_grow_the_state() {
+    let mut state = create_genesis_state(10);
+    let mut measure_bytes = |key_id| {
+        assign_slot(&mut state, 10, key_id, key_id.into()).unwrap();
+        encode(&(&state, &state.extension)).len()
+    };
+    let sizes = Vec::from_iter((200..260).map(&mut measure_bytes));
+    assert_eq!((state.members.len(), sizes[59]), (11, sizes[0]));
+    assert_eq!(assign_slot(&mut state, 10, 258, 258), Err(Refusal::SlotReassigned.into()));
+    assert_eq!(assign_slot(&mut state, 10, 300, 3_600_000), Err(Refusal::AssignmentInFuture.into()));
+    assert_eq!(assign_slot(&mut state, 3, 300, 300), Err(Refusal::InvitationUsed.into()));
+
+    state.run_rounds(5, &create_set(0..10));
+    let Transaction::AssignSlot(replaced, announcement) = create_assignment(10, 258, 258, state.round) else {
+        unreachable!()
+    };
+    let join = Transaction::JoinServer(Box::new(replaced.0), announcement);
+    assert_eq!(state.try_transaction(join), Err(Refusal::SlotReassigned.into()));
+    assign_slot(&mut state, 10, 259, 259).unwrap();
+    state.try_transaction(create_order(Order::RevokeServerGrant(create_target(ServerId(10), "operator")))).unwrap();
+    assert_eq!(assign_slot(&mut state, 10, 300, 300), Err(Refusal::Revoked.into()));
+}
+
+#[test]
+fn slot_needs_the_organizers_permit() {
+    let Transaction::AssignSlot(mut slot, announcement) = create_assignment(10, 200, 1, 0) else { unreachable!() };
+    slot.1.permit = sign_value(OPERATOR, slot.1.permit.value);
+    let result = create_genesis_state(10).try_transaction(Transaction::AssignSlot(slot, announcement));
+    assert_eq!(result, Err(Refusal::Rejected.into()));
+}
+
+#[test]
+fn working_member_is_not_replaced_while_a_fifth_are_inactive() {
+    let mut state = create_genesis_state(10);
+    assign_slot(&mut state, 10, 200, 1).unwrap();
+    state.run_rounds(1, &create_set(2..11));
+    assert_eq!(assign_slot(&mut state, 10, 201, 2), Err(Refusal::Rejected.into()));
+    state.run_rounds(1, &create_set(2..10));
+    assign_slot(&mut state, 10, 201, 2).unwrap();
+}
+
+#[test]
+fn pooled_transaction_of_a_replaced_server_is_dropped() {
+    let (mut state, mut proposals) = (create_genesis_state(10), Proposals::default());
+    assign_slot(&mut state, 10, 10, 1).unwrap();
+    proposals.add_transaction(Transaction::AnnounceKey(create_announcement(10, 1)), &state);
+    for expected_count in [1, 0] {
+        proposals.remove_obsolete(&state);
+        assert_eq!(proposals.iter_transactions().count(), expected_count);
+        _ = assign_slot(&mut state, 10, 200, 2);
+    }
+}
+
+#[test]
+fn operator_exceeds_the_threshold_neither_by_a_join_nor_by_an_order() {
+    let mut state = create_genesis_state(15);
+    (15..18).for_each(|slot| assign_slot(&mut state, slot, slot, 1).unwrap());
+    assert_eq!(assign_slot(&mut state, 18, 18, 1), Err(Refusal::OperatorLimit.into()));
+    state.run_rounds(5, &create_set(4..18));
+    state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(Some(2))))).unwrap();
+    assert_eq!((state.members.len(), state.threshold), (14, 3));
+}
+
+#[test]
+fn revocation_affects_only_the_name_in_it() {
+    let mut state = create_genesis_state(10);
+    let create_revocation = |id, name| Order::RevokeClientGrant(create_target(ClientId(id), name), None);
+    join_client(&mut state, 0, "ana").unwrap();
+    for order in [create_revocation(0, "ben"), Order::RevokeServerGrant(create_target(ServerId(3), "operator4"))] {
+        assert_eq!(state.try_transaction(create_order(order)), Err(Refusal::OtherName.into()));
+    }
+    state.try_transaction(create_order(create_revocation(1, "ben"))).unwrap();
+    assert_eq!(join_client(&mut state, 1, "ben"), Err(Refusal::Revoked.into()));
+    join_client(&mut state, 1, "cy").unwrap();
+    assert!(state.revoked_clients.is_empty());
+
+    let admitted = [create_target(ClientId(0), "ana"), create_target(ClientId(1), "cy")].into();
+    let orders = [create_revocation(1, "ben"), create_revocation(0, "ana")].map(|order| sign_value(ORGANIZER, order));
+    assert!(list_revoked_clients(get_network(), &admitted, &orders).iter().eq([ClientId(0)]));
+}
+
+#[test]
+fn online_key_revokes_only_clients_within_its_permit() {
+    let (mut state, key) = (create_genesis_state(10), get_key(ONLINE_KEY).get_verifying_key());
+    let sign_online = |order| Transaction::ApplyOrder(Box::new(sign_value(ONLINE_KEY, order)));
+    let create_revocation = |id, permit_signer| {
+        let permit = RevocationPermit { key, expiry_unix_millis: ROUND_MILLIS, max_order_count: 2 };
+        sign_online(Order::RevokeClientGrant(
+            create_target(ClientId(id), "ana"),
+            Some(sign_value(permit_signer, permit)),
+        ))
+    };
+    join_client(&mut state, 0, "ana").unwrap();
+    let server_revocation = sign_online(Order::RevokeServerGrant(create_target(ServerId(3), "operator3")));
+    for transaction in [server_revocation, create_revocation(0, ONLINE_KEY)] {
+        assert_eq!(state.try_transaction(transaction), Err(Refusal::Rejected.into()));
+    }
+    state.try_transaction(create_revocation(0, ORGANIZER)).unwrap();
+    assert!(state.revoked_clients.contains(ClientId(0)));
+
+    let (mut expired, mut revoked) = (state.clone(), state.clone());
+    expired.run_rounds(2, &create_set(0..10));
+    revoked.try_transaction(create_order(Order::RevokeOnlineKey(key))).unwrap();
+    state.try_transaction(create_revocation(1, ORGANIZER)).unwrap();
+    for mut state in [expired, revoked, state] {
+        assert_eq!(state.try_transaction(create_revocation(2, ORGANIZER)), Err(Refusal::PermitInvalid.into()));
+    }
+}

@@ -1,0 +1,62 @@
+//! `qpost network revoke`, `revoke-online` and `submit`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use qpost_admin::{
+    Confirmers, OrderFile, Organizer, RevocationKey, RevocationTargets, describe_order, encode_token,
+    list_remaining_namesakes, load_token, submit_order,
+};
+use qpost_protocol::{ClientId, ServerId};
+
+use super::arguments::RevokeArgs;
+use super::{ORDER_REMARK, create_diskless_environment, warn_of_operator_limit};
+use crate::commands::run_interruptibly;
+use crate::output::{print_line, start_spinner};
+
+/// Returns the order and its remark.
+pub fn sign_revocation(organizer: &mut Organizer, args: &RevokeArgs) -> Result<(String, String)> {
+    let mut targets = RevocationTargets {
+        servers: args.server.iter().copied().map(ServerId).collect(),
+        clients: args.client_id.iter().copied().map(ClientId).collect(),
+        has_online_keys: args.online_keys,
+    };
+    for operator in &args.operator {
+        targets.servers.extend(organizer.get_registry().find_servers(operator)?);
+    }
+    for name in &args.client {
+        targets.clients.extend(organizer.get_registry().find_clients(name)?);
+    }
+    let file = organizer.revoke_targets(&targets)?;
+    warn_of_operator_limit(organizer);
+    let lines: String = file.orders.iter().map(|order| format!("Signed {}.\n", describe_order(&order.value))).collect();
+    Ok((encode_token(&file), lines + ORDER_REMARK))
+}
+
+pub fn revoke_online(key: &str, names: &[String], members: Option<PathBuf>) -> Result<()> {
+    let mut key: RevocationKey = load_token(key)?;
+    if let Some(path) = members {
+        key.credential.load_membership(&path)?;
+    }
+    submit_file(&run_interruptibly(key.revoke_clients(&create_diskless_environment(), names))?)
+}
+
+pub fn run_submit(order: &str, members: Option<PathBuf>) -> Result<()> {
+    let mut file: OrderFile = load_token(order)?;
+    if let (Some(path), Confirmers::Membership(credential)) = (members, &mut file.confirmers) {
+        credential.load_membership(&path)?;
+    }
+    submit_file(&file)?;
+    match run_interruptibly(list_remaining_namesakes(&create_diskless_environment(), &file)) {
+        Ok(namesakes) if namesakes.is_empty() => Ok(()),
+        Ok(namesakes) => print_line(format!("Still admitted under the same name: {}.", namesakes.join(", "))),
+        Err(error) => print_line(format!("Cannot check for others under the same name: {error}")),
+    }
+}
+
+fn submit_file(file: &OrderFile) -> Result<()> {
+    let spinner = start_spinner("Waiting for the servers to confirm the order");
+    run_interruptibly(submit_order(&create_diskless_environment(), file))?;
+    drop(spinner);
+    print_line("The order is in effect.")
+}

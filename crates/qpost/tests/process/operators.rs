@@ -1,0 +1,102 @@
+//! Operators keep a network running without the organizer.
+
+use std::fs;
+use std::path::Path;
+
+use crate::operations::{start_daemon, wait_for_output};
+use crate::support::{KillOnDrop, list_strings, lock_network, query_json, run_qpost, wait_until};
+
+const SLOT_COUNT: u16 = 10;
+
+/// Initializes the server directory `index`, which has the slot `index % SLOT_COUNT`.
+fn init_server(root: &Path, index: u16, port: u16, options: &str) {
+    let (slot, address) = (index % SLOT_COUNT, format!("127.0.0.1:{port}"));
+    run_qpost(
+        root,
+        &format!("server init --dir {index} --slot {slot} --address {address} grant{}.txt{options}", slot / 2),
+    );
+    fs::write(root.join(format!("{index}/server.toml")), format!("listen_address = {address:?}"))
+        .expect("the configuration is written");
+}
+
+fn start_server(root: &Path, index: u16) -> KillOnDrop {
+    start_daemon(root, &format!("server run --dir {index}"), &format!("{index}.log"))
+}
+
+fn query_endpoint(root: &Path, index: u16) -> String {
+    query_json(root, &format!("server status --dir {index}"))["endpoint"].as_str().expect("a token").to_owned()
+}
+
+fn found_network(root: &Path) -> Vec<KillOnDrop> {
+    run_qpost(root, "network create --dir organizer");
+    for index in 0..SLOT_COUNT / 2 {
+        run_qpost(
+            root,
+            &format!(
+                "network invite-operator --dir organizer --operator operator{index} --servers 2 --output grant{index}.txt"
+            ),
+        );
+    }
+    let base_port = qpost_admin::find_free_ports(SLOT_COUNT.into()).expect("ports are free");
+    (0..SLOT_COUNT).for_each(|index| init_server(root, index, base_port + index, ""));
+    let admissions: String = (0..SLOT_COUNT).map(|index| format!(" {index}/admission.txt")).collect();
+    run_qpost(
+        root,
+        &format!("network found --dir organizer --clients 2 --round-seconds 1 --output genesis.txt{admissions}"),
+    );
+    for name in ["ana", "ben"] {
+        let invitation = run_qpost(root, &format!("network invite-client --dir organizer --name {name}"));
+        run_qpost(root, &format!("client init --dir {name} {}", invitation.trim()));
+    }
+    let start_founder = |index| {
+        run_qpost(root, &format!("server install-genesis --dir {index} genesis.txt"));
+        start_server(root, index)
+    };
+    (0..SLOT_COUNT).map(start_founder).collect()
+}
+
+#[test]
+fn all_servers_are_replaced_twice_without_the_organizer() {
+    let (_lock, directory) = (lock_network(), tempfile::tempdir().unwrap());
+    let root = directory.path();
+    let mut servers = found_network(root);
+    fs::remove_dir_all(root.join("organizer")).unwrap();
+    let [_sender, recipient] =
+        ["ana", "ben"].map(|name| start_daemon(root, &format!("client run --dir {name}"), &format!("{name}.log")));
+    wait_until("the sender knows the recipient", || {
+        query_json(root, "client status --dir ana")["directory_length"] == 2
+    });
+    drop(recipient);
+
+    for index in SLOT_COUNT..3 * SLOT_COUNT {
+        if index % 5 == 0 {
+            run_qpost(root, &format!("send --dir ana ben text{index} --wait delivered --timeout 60"));
+        }
+        let port = qpost_admin::find_free_ports(1).unwrap();
+        init_server(root, index, port, &format!(" --bootstrap {}", query_endpoint(root, index - 1)));
+        // Every other predecessor keeps running, as a seized server would.
+        let predecessor = std::mem::replace(&mut servers[usize::from(index % SLOT_COUNT)], start_server(root, index));
+        let predecessor = (index % 2 == 0).then_some(predecessor);
+        wait_until(&format!("server {index} holds an epoch key and the dropbox"), || {
+            let diagnosis = query_json(root, &format!("server status --dir {index}"));
+            let status = &diagnosis["status"];
+            diagnosis["is_helping"] == true && status["is_key_holder"] == true && status["missing_row_count"] == 0
+        });
+        if predecessor.is_some() {
+            wait_for_output(
+                root,
+                &format!("server status --dir {}", index - SLOT_COUNT),
+                "assigned this slot to another",
+            );
+        }
+    }
+
+    let last_index = 3 * SLOT_COUNT - 1;
+    let status = query_json(root, &format!("server status --dir {last_index}"))["status"].take();
+    assert_eq!((&status["member_count"], &status["threshold"]), (&10.into(), &2.into()));
+    run_qpost(root, &format!("client add-server --dir ben {}", query_endpoint(root, last_index)));
+    let _recipient = start_daemon(root, "client run --dir ben", "ben.log");
+    run_qpost(root, "send --dir ana ben last");
+    let inbox = query_json(root, "inbox --dir ben --wait-count 5 --timeout 60");
+    assert_eq!(list_strings(&inbox, "text"), ["text10", "text15", "text20", "text25", "last"]);
+}

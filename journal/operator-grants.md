@@ -1,0 +1,47 @@
+# Operator grants, and revocations by name
+
+At 10% churn an hour, 500 servers need 1,200 invitations a day from an offline key. Each took an identifier for good, so the
+65,536 identifiers lasted 54 days. Server sets are bitmaps, which would have grown from 63 bytes to 8 KB each by then.
+
+| option | result |
+|---|---|
+| Wider identifiers | Rejected on paper: it changes every signed grant and stored set, and the list of departed servers still grows. |
+| The ledger assigns and recycles identifiers | Rejected on paper: a server needs its identifier before it joins, admissions no longer verify themselves, and "at most N live" needs a rule for which server to evict. |
+| **N fixed slots, of which the latest assignment counts** | N holds by construction. Admissions keep their format. In the ledger's test, the state has the same size after 60 replacements as after one. |
+
+To order a slot's assignments, a counter or the predecessor's key would need state that is lost together with the server. The
+time of signing needs none. The ledger refuses a time in the future, which would block the slot.
+
+Reusing an identifier had one trap. The pool holds transactions that were authenticated with the member's key at the time, and a
+proposer did not verify them again. After a replacement, an old `ReleaseEpoch` would have made every proposed block invalid. The
+pool now records the key.
+
+## Revocations
+
+An old copy of the organizer's directory assigns identifiers again, so an order that has only an identifier removed the wrong
+person. Naming the invitation key fails too, because a reissued invitation has another. Naming only the name would let a replay
+remove the person's next device. Orders now have the identifier and the name.
+
+A file has one signed order per target, and not one order with a list. A refused server revocation then does not hold back a
+client's, and clients still download one order per revoked client.
+
+## Unreachable servers
+
+The mesh connects if either end can dial, so a server with a closed port looked healthy until it met another. A dial by
+the one member that proposes a join was rejected on paper: the joiner tries members until one succeeds, and one on its own
+network would. The joiner now asks members until three agree. A member withdraws only after two tests with six failures and no
+success, because a majority of five would let a 20% coalition remove about one of 400 honest servers every ten rounds.
+
+## A network that shrinks
+
+In the simulation, 40 servers with t = 8 left gracefully until rounds stopped, and the organizer then lowered the threshold.
+
+| departures | stopped at | the order, before the change |
+|---|---|---|
+| 1 per round or two | 24 of 27 members | took effect, and rounds resumed |
+| 2 per 3 rounds | 24 of 28 | the same |
+| 7 and at once 7 more | 26 of 40 | was never decided: consensus needs 27 |
+
+Notices beyond 20% were refused, and silent members are removed only by commits. Removing every member that gives notice would
+leave a handful after a shutdown of all servers. Notices now remove inactive members down to 4t + 1. Consensus among
+those needs about 2.7t servers, which is fewer than the 3t + 1 of a round.
