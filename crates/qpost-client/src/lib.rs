@@ -34,7 +34,7 @@ pub use identity::{
     init_protected_client,
 };
 pub use mail::check_text_length;
-pub use passphrase::{Passphrase, PassphraseSource};
+pub use passphrase::{Passphrase, PassphraseSource, Protected};
 pub use polling::{MIN_WINDOW_ROWS, ORDINARY_PASSES, ReadingProfile, SWEEP_PERIOD_PASSES};
 pub use report::{
     ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event, InboxMessage,

@@ -1,5 +1,6 @@
 //! The replicated record of the membership, the epochs, and each round's seal and commit.
 
+mod admission_list;
 mod application;
 mod block;
 mod chain;
@@ -13,6 +14,8 @@ mod reencoding;
 mod released_codes;
 mod restart;
 mod retention;
+mod revocations;
+mod slots;
 mod snapshot;
 mod state;
 #[cfg(test)]
@@ -97,7 +100,9 @@ impl Ledger {
 
     /// Adds a verified `certificate` to this server's pool. Every server builds its own, so none is sent.
     pub fn offer_certificate(&self, certificate: EpochCertificate) {
-        self.proposals.lock().add_transaction(Transaction::CertifyStatement(Box::new(certificate)));
+        self.proposals
+            .lock()
+            .add_transaction(Transaction::CertifyStatement(Box::new(certificate)), &self.get_view().state);
         self.consensus.notify_change();
     }
 
@@ -122,7 +127,7 @@ impl Ledger {
             forgery_counts.entry(from).or_insert((round, 0)).1 += 1;
             return;
         }
-        self.proposals.lock().add_transaction(transaction);
+        self.proposals.lock().add_transaction(transaction, state);
         self.consensus.notify_change();
     }
 

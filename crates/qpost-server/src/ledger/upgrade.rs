@@ -10,6 +10,14 @@ use qpost_mpc::BodyLayout;
 use qpost_protocol::Round;
 use qpost_protocol::code::{Code, DropboxCodes};
 use qpost_protocol::parameters::COLUMN_COUNT;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qpost_protocol::ServerId;
+use qpost_protocol::admission::Grant;
+use qpost_protocol::delegation::SlotAssignment;
+use qpost_protocol::keys::{Signed, VerifyingKey};
+use qpost_protocol::revocation::RevokedTargets;
 use serde::{Deserialize, Serialize};
 
 use super::reencoding::Reencoding;
@@ -25,6 +33,13 @@ pub struct Extension {
     is_upgraded: bool,
     /// The layout of the latest commit's bodies, or `None` if 0.1.0 made that commit.
     pub body_layout: Option<BodyLayout>,
+    /// The grants of the servers that have departed or were revoked.
+    pub former_grants: Arc<BTreeMap<ServerId, Signed<Grant<ServerId>>>>,
+    /// The latest assignment of each operator's slot.
+    pub slot_assignments: Arc<BTreeMap<ServerId, SlotAssignment>>,
+    pub revoked_targets: Arc<RevokedTargets>,
+    /// The orders that each online key has had applied.
+    pub online_order_counts: BTreeMap<VerifyingKey, u32>,
 }
 
 impl LedgerState {

@@ -67,5 +67,6 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         missing_row_count: count_missing_rows(&monitoring.dropbox, state, state.codes.polled_lanes),
         first_observed_round,
         commits,
+        admissions_digest: state.build_admission_list().compute_digest(),
     }
 }

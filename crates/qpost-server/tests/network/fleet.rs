@@ -13,6 +13,7 @@ use qpost_admin::{
 use qpost_client::{Client, ClientError, Event};
 use qpost_field::Fp;
 use qpost_protocol::reply::{PollOutcome, PollReply};
+use qpost_protocol::delegation::SlotInvitation;
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionSet};
 use qpost_runtime::{Disk, Environment};
@@ -33,6 +34,8 @@ pub struct ServerLog {
     /// Each committed round, with its attempt count.
     pub commits: Vec<(Round, u32)>,
     pub has_exited: bool,
+    /// Where the server's next process listens, instead of its admitted address.
+    pub listen_address: Option<String>,
     /// The clients that have sent it a submission.
     pub submitters: ClientSet,
     pub abort_reasons: Vec<String>,
@@ -221,8 +224,9 @@ impl Fleet {
         self.simulation.start_program(host, move |environment| {
             let (log, mut shutdown) = (log.clone(), shutdown.subscribe());
             let observer = Arc::new(LogObserver(log.clone(), interceptor.clone()));
+            let listen_address = log.lock().listen_address.clone();
             let options =
-                ServerOptions { listen_address: None, upload_mbit_per_second: None, bootstrap: Vec::new(), observer };
+                ServerOptions { listen_address, upload_mbit_per_second: None, bootstrap: Vec::new(), observer };
             async move {
                 let shutdown = async move { _ = shutdown.wait_for(|&is_requested| is_requested).await };
                 run_server(environment, options, shutdown).await.inspect(|()| log.lock().has_exited = true)
@@ -274,6 +278,14 @@ impl Fleet {
         self.servers.len() - 1
     }
 
+    /// Starts a new server in an operator's `slot`, and returns its index.
+    pub fn add_slot_server(&mut self, slot: &SlotInvitation) -> usize {
+        let (host, server_host) = add_server_host(&mut self.simulation, self.servers.len());
+        qpost_server::init_slot_server(&server_host.environment, slot, &server_host.address).unwrap();
+        self.install_server(host);
+        self.servers.len() - 1
+    }
+
     pub fn crash_servers(&mut self, servers: Range<usize>) {
         servers.for_each(|server| self.simulation.crash_host(self.servers[server].host));
     }
@@ -283,6 +295,7 @@ impl Fleet {
         shutdown.send_replace(false);
         let mut log = log.lock();
         (log.status, log.has_exited) = (None, false);
+        drop(log);
         self.simulation.restart_host(*host);
     }
 

@@ -13,6 +13,7 @@ mod fleet;
 mod malformed;
 mod membership;
 mod migration;
+mod organizer;
 mod replies;
 mod resize;
 mod restart;

@@ -119,3 +119,76 @@ fn network_triples_at_once() {
     fleet.wait_until_serving(29, 4);
     fleet.assert_all_read(8);
 }
+
+fn restart_on_port(fleet: &mut Fleet, server: usize, port: u16) {
+    fleet.servers[server].log.lock().listen_address = Some(format!("0.0.0.0:{port}"));
+    fleet.restart_server(server);
+}
+
+#[track_caller]
+fn wait_for_reason(fleet: &mut Fleet, server: usize, round_count: u32, expected: &str) {
+    fleet.wait_for_status(server, round_count, |status| {
+        status.waiting_reason.as_ref().is_some_and(|text| text.contains(expected))
+    });
+}
+
+#[test]
+fn servers_with_a_closed_port_join_only_once_it_opens() {
+    let mut fleet = start_network(8, 10);
+    for _ in 0..8 {
+        let server = fleet.add_server();
+        restart_on_port(&mut fleet, server, 7401);
+    }
+    fleet.send_text(0, 1);
+    fleet.assert_all_read(5);
+    wait_for_reason(&mut fleet, 17, 1, "cannot connect to server17:7400");
+    assert_eq!(fleet.get_status(0).member_count, 10);
+    restart_on_port(&mut fleet, 17, 7400);
+    fleet.wait_until_serving(17, 4);
+}
+
+#[test]
+fn member_whose_port_closes_withdraws() {
+    let mut fleet = start_network(9, 10);
+    restart_on_port(&mut fleet, 9, 7401);
+    fleet.wait_for_status(0, 28, |status| status.member_count == 9);
+    wait_for_reason(&mut fleet, 9, 1, "cannot connect to server9:7400");
+    restart_on_port(&mut fleet, 9, 7400);
+    fleet.wait_until_serving(9, 4);
+}
+
+#[test]
+fn order_lowers_the_threshold_after_quick_departures_have_stopped_the_rounds() {
+    let mut fleet = start_network(10, 20);
+    for servers in [16..20, 12..16] {
+        fleet.stop_servers(servers, 2 * ROUND);
+    }
+    fleet.send_text(0, 1);
+    fleet.wait_for_status(0, 5, |status| status.last_committed_round < status.round.checked_sub(3));
+    let order =
+        fleet.network.organizer.set_parameters(&ParameterChanges { min_threshold: Some(2), ..Default::default() });
+    fleet.submit_order(order.unwrap()).unwrap();
+    fleet.assert_all_read(20);
+}
+
+#[test]
+fn operator_replaces_a_running_server_and_changes_its_address() {
+    let mut fleet = Fleet::start_network(11, 10, ParameterChanges { epoch_rounds: Some(3), ..Default::default() });
+    let grant = fleet.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
+    let slot = grant.select_slot(None).unwrap();
+    for _ in 0..2 {
+        fleet.send_text(0, 1);
+        let server = fleet.add_slot_server(&slot);
+        fleet.wait_until_serving(server, 5);
+        fleet.wait_for_status(server, 4, |status| status.is_key_holder && status.member_count == 11);
+    }
+    wait_for_reason(&mut fleet, 10, 2, "assigned this slot to another server");
+
+    qpost_server::change_address(&fleet.simulation.get_environment(fleet.servers[11].host), &slot, "server11:7500")
+        .unwrap();
+    fleet.restart_server(11);
+    fleet.wait_until_serving(11, 3);
+    let admissions = crate::organizer::query_members(&mut fleet).admissions;
+    assert_eq!(admissions.servers[10].endpoint.as_ref().unwrap().address, "server11:7500");
+    fleet.assert_all_read(5);
+}

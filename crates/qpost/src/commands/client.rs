@@ -19,9 +19,7 @@ use qpost_runtime::Environment;
 use serde::Serialize;
 
 use super::mail::escape_line;
-use super::passphrase::{
-    NEW_PASSPHRASE_VARIABLE, PASSPHRASE_VARIABLE, choose_passphrase, open_client, read_passphrase,
-};
+use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, open_client, read_passphrase};
 use super::reading::{ProfileName, describe_reading, run_profile};
 use crate::logging::{LogFormat, init_logging};
 use crate::output::{print_fields, print_json, print_line};
@@ -37,7 +35,7 @@ pub enum ClientCommand {
         /// The directory to create
         #[arg(long = "dir", value_name = "DIRECTORY")]
         directory: PathBuf,
-        /// The invitation: the string itself, a file, or - for standard input
+        /// The invitation, or an email or spreadsheet row that contains it: the text itself, a file, or - for standard input
         invitation: String,
         /// Use no passphrase, so that whoever can read the directory can read everything
         #[arg(long)]
@@ -48,7 +46,7 @@ pub enum ClientCommand {
         /// The client's directory
         #[arg(long = "dir", value_name = "DIRECTORY")]
         directory: PathBuf,
-        /// The loopback port of the local API; 0 selects a free one
+        /// The loopback port of the local API; 0 selects that of the previous run, or else a free one
         #[arg(long, value_name = "PORT", default_value_t = 0)]
         api_port: u16,
         /// Connect to the servers only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050
@@ -186,8 +184,7 @@ fn parse_proxy_address(address: &str) -> Result<String, &'static str> {
 
 fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
     let identity = unlock_identity(directory, read_passphrase)?;
-    let passphrase = if remove { None } else { choose_passphrase(NEW_PASSPHRASE_VARIABLE)? };
-    ensure!(remove || passphrase.is_some(), "no terminal to ask for the new passphrase; set {NEW_PASSPHRASE_VARIABLE}");
+    let passphrase = choose_replacement(remove)?;
     change_passphrase(&Environment::from_directory(directory)?, &identity, passphrase.as_ref())?;
     print_line(if remove { "Removed the passphrase." } else { "Set the passphrase. Earlier backups keep the old one." })
 }
