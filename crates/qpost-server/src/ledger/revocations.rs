@@ -21,8 +21,7 @@ fn check_target<Id>(target: &Target<Id>, admitted: Option<&Grant<Id>>) -> Result
 impl LedgerState {
     /// Refuses the revocation of a member without which no round could commit.
     pub(super) fn check_server_removal(&self, id: ServerId) -> Result<(), Refusal> {
-        let has_spare_member =
-            self.members.len() > get_product_quorum(self.threshold, self.get_quorum_lanes());
+        let has_spare_member = self.members.len() > get_product_quorum(self.threshold, self.get_quorum_lanes());
         require_condition(has_spare_member || !self.members.contains_key(&id), Refusal::TooFewServers)
     }
 

@@ -6,7 +6,9 @@ use qpost_protocol::Round;
 use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAME_BYTES, Order, ServerAdmission};
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
-use qpost_protocol::parameters::{MAX_CLIENT_CAPACITY, Parameters, get_round_quorum, get_threshold};
+use qpost_protocol::parameters::{
+    MAX_CLIENT_CAPACITY, Parameters, get_product_quorum, get_round_quorum, get_threshold,
+};
 use qpost_protocol::restart::Restart;
 use qpost_protocol::wire::Refusal;
 

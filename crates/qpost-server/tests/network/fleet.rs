@@ -12,8 +12,8 @@ use qpost_admin::{
 };
 use qpost_client::{Client, ClientError, Event};
 use qpost_field::Fp;
-use qpost_protocol::reply::{PollOutcome, PollReply};
 use qpost_protocol::delegation::SlotInvitation;
+use qpost_protocol::reply::{PollOutcome, PollReply};
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionSet};
 use qpost_runtime::{Disk, Environment};
