@@ -1,4 +1,4 @@
-//! Runs `qpost-lab link-test` on a small simulated network, and on the files of real processes.
+//! Runs the view test and the linking test on small simulated networks, and the latter on the files of real processes.
 
 use std::path::Path;
 use std::process::{Command, Output};
@@ -32,7 +32,8 @@ fn no_attack_beats_chance_and_every_control_does() {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         assert!(report["attacks"].as_array().unwrap().len() >= 6);
         assert_eq!(list_significant_names(&report["attacks"]), [""; 0]);
-        let controls = ["large_coalition", "no_shuffle", "no_dummy_polls", "committee_shuffle"];
+        let controls = ["large_coalition", "pair_tag", "windows_by_mail"];
+        assert!(report["committee_shuffle"]["p_value"].as_f64().unwrap() < 0.001);
         assert_eq!(list_significant_names(&report["controls"]), controls);
     }
 }
@@ -65,4 +66,23 @@ fn disks_of_real_processes_reveal_mailboxes_only_to_a_large_coalition() {
     std::fs::write(directory.join("run/logs/server-3.log"), "DEBUG delivered round=2 client=5\n").unwrap();
     let output = run_lab(directory, "link-test --dir run --history history");
     assert!(String::from_utf8_lossy(&output.stderr).contains("a server's log names a client"));
+}
+
+#[test]
+fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = run_lab(directory.path(), "view-test --json --servers 25 --clients 20 --rounds 12 --seed 1");
+    let report = parse_report(&output);
+    assert!(output.status.success() && report["difference_count"] == 0, "{report:#}");
+    let expected_differences = [
+        ("columns_by_mail", "header"),
+        ("dropped_dummies", "request"),
+        ("content_retries", "header"),
+        ("no_shuffle", "positions follow from their slots"),
+        ("pair_tag", "published tags"),
+    ];
+    for (index, (name, expected)) in expected_differences.into_iter().enumerate() {
+        let control = &report["controls"][index];
+        assert!(control["name"] == name && control["difference"].as_str().unwrap().contains(expected), "{control}");
+    }
 }

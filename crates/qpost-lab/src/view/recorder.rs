@@ -204,10 +204,12 @@ pub(super) fn record_view(
     let (record, mut read_count) = (tracing::dispatcher::with_default(&dispatch, simulate)?, 0);
     for (unix_millis, observation) in &record.observations {
         match *observation {
-            Observation::Read { to: client, .. } | Observation::Traffic { client, .. }
-                if client >= scenario.honest_count =>
-            {
-                run.add_entry("colluding client", json!([unix_millis, observation]), Vec::new());
+            // A text is derived from its index among all sends, so its hash differs between the runs.
+            Observation::Read { from, to, .. } if to >= scenario.honest_count => {
+                run.add_entry("colluder's read", json!([unix_millis, from, to]), Vec::new());
+            }
+            Observation::Traffic { client, .. } if client >= scenario.honest_count => {
+                run.add_entry("colluder's traffic", json!([unix_millis, observation]), Vec::new());
             }
             Observation::Read { from, .. } => read_count += usize::from(from < scenario.honest_count),
             Observation::Failure { ref cause } => anyhow::bail!("{cause}"),
