@@ -71,27 +71,67 @@ fn overflowed_mailbox_is_read_from_rows_before_the_ordinary_window() {
     simulate_absence(30, 20, 200, 300);
 }
 
-/// Returns the most rounds from queuing to reading, if `liar_count` servers start to alter all their reply shares.
-fn measure_latency_with_liars(server_count: usize, liar_count: usize, mode: &str) -> u64 {
-    let steps = ["poll return", "mailbox return"];
-    let corrupt =
-        |server| json!({"type": "server_corrupt", "round": 4, "server": server, "steps": steps, "mode": mode});
+const REPLY_STEPS: [&str; 2] = ["poll return", "mailbox return"];
+/// The most rounds from queuing to reading without a fault: one for the mailbox, and one for each half of the columns.
+const FAULTLESS_LATENCY: u64 = 3;
+
+/// Returns the most rounds from queuing to reading, if `fault` hits a fifth of the servers in round 2.
+fn measure_latency(server_count: usize, fault: &Value) -> u64 {
+    let create_event = |server| {
+        let mut event = fault.clone();
+        (event["round"], event["server"]) = (2.into(), json!(server));
+        event
+    };
     let send = |round, from| json!({"type": "send", "round": round, "from": from, "to": (from + 1) % 3, "bytes": 100});
-    let sends = (0..14).flat_map(|round| (0..3).map(move |from| send(round, from)));
-    let rounds = simulate_events(server_count, 3, (0..liar_count).map(corrupt).chain(sends).collect());
-    rounds.iter().map(|(queue_round, read_round)| read_round - queue_round).max().expect("messages are read")
+    let sends = (0..8).step_by(2).flat_map(|round| (0..3).map(move |from| send(round, from)));
+    let rounds = simulate_events(server_count, 3, (0..server_count / 5).map(create_event).chain(sends).collect());
+    let latency = rounds.iter().map(|(queue_round, read_round)| read_round - queue_round).max();
+    println!("{server_count} servers, {fault}: at most {latency:?} rounds from queuing to reading");
+    latency.expect("messages are read")
+}
+
+fn describe_corruption(steps: &[&str], mode: &str) -> Value {
+    json!({"type": "server_corrupt", "steps": steps, "mode": mode})
 }
 
 #[test]
-fn fifth_of_the_servers_that_withhold_their_replies_delay_no_message() {
-    assert_eq!(measure_latency_with_liars(20, 4, "omit"), 2);
+fn fifth_of_the_servers_that_withhold_or_alter_their_replies_delay_no_message_of_a_small_network() {
+    for (server_count, mode) in [(10, "last_element"), (10, "second_half"), (20, "second_half"), (20, "omit")] {
+        assert!(measure_latency(server_count, &describe_corruption(&REPLY_STEPS, mode)) <= FAULTLESS_LATENCY);
+    }
+}
+
+/// A wide fetch corrects 5 of 30 servers, so the clients must change to narrow fetches.
+#[test]
+fn all_mail_is_read_although_more_servers_alter_their_replies_than_a_wide_fetch_corrects() {
+    let latency = measure_latency(30, &describe_corruption(&REPLY_STEPS, "second_half"));
+    assert!((FAULTLESS_LATENCY + 1..=FAULTLESS_LATENCY + 4).contains(&latency));
 }
 
 #[test]
-fn reading_resumes_within_five_rounds_while_a_tenth_of_the_servers_alter_their_replies() {
-    for (server_count, mode) in [(10, "second_half"), (10, "last_element"), (10, "omit"), (20, "second_half")] {
-        let latency = measure_latency_with_liars(server_count, server_count / 10, mode);
-        println!("{server_count} servers, {mode}: at most {latency} rounds from queuing to reading");
-        assert!(latency <= 5);
+fn all_mail_is_read_although_a_fifth_of_the_servers_alter_their_dealings_or_their_responses_as_gateways() {
+    for steps in
+        [["poll_selectors", "poll_products", "poll_value_check"], ["poll forward", "poll reply", "mailbox reply"]]
+    {
+        measure_latency(10, &describe_corruption(&steps, "second_half"));
+    }
+}
+
+#[test]
+fn all_mail_is_read_with_a_fifth_of_the_servers_down() {
+    for server_count in [10, 15, 30] {
+        assert!(measure_latency(server_count, &json!({"type": "server_crash"})) <= FAULTLESS_LATENCY + 1);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn larger_networks_read_all_mail_with_a_fifth_of_the_servers_down_or_altering_replies_or_dealings() {
+    let corruptions =
+        [REPLY_STEPS, ["poll_selectors", "poll_products"]].map(|steps| describe_corruption(&steps, "second_half"));
+    for fault in corruptions.into_iter().chain([json!({"type": "server_crash"})]) {
+        for server_count in [25, 60, 100] {
+            measure_latency(server_count, &fault);
+        }
     }
 }

@@ -11,7 +11,7 @@ use crate::crafted_client::{Malformation, run_crafted_client};
 use crate::fleet::{Fleet, FleetOptions};
 
 /// The rounds from queueing a message at the start of a round until it is read, without bad clients.
-const LATENCY_ROUNDS: u32 = 3;
+const LATENCY_ROUNDS: u32 = 4;
 
 /// Returns each malformation, and whether its submissions are delivered if no dealer lies.
 fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
@@ -81,6 +81,10 @@ fn assert_only_bad_clients_are_harmed(server_count: usize, bad_count: usize, lia
             assert_eq!(log.abort_reasons, Vec::<String>::new(), "{malformation:?}");
             assert_eq!(log.live_counts, BTreeSet::from([server_count]), "{malformation:?}");
         }
+        for fetch in (first_round..first_round + 3).flat_map(|round| [(round, ClientId(0)), (round, ClientId(1))]) {
+            let is_answered = fleet.servers.iter().any(|server| server.log.lock().answered_polls.contains(&fetch));
+            assert!(is_answered, "{malformation:?}: fetch {fetch:?}");
+        }
         let delivered = fleet.servers[0].log.lock().delivered.clone();
         let delivered_count = delivered.iter().filter(|id| id.round == first_round && id.client.0 >= 2).count();
         if liar_count == 0 || !is_delivered {
@@ -117,19 +121,19 @@ fn majority_of_bad_clients_and_a_fifth_of_the_dealers_harm_no_other_client() {
 
 /// With 8 of 10 key holders, nothing shows whether the clients or the dealers are at fault.
 #[test]
-fn ambiguous_cells_abort_only_the_first_attempt_unless_they_are_a_majority() {
-    for (honest_count, bad_count, is_sealed) in [(4, 3, true), (2, 5, false)] {
+fn undecodable_inputs_abort_nothing_while_a_fifth_of_the_servers_are_down() {
+    for (honest_count, bad_count) in [(4, 3), (2, 5)] {
         let (mut fleet, current) = start_fleet(10, honest_count, bad_count);
         *current.lock() = Malformation::WrongShares(4);
         fleet.run_rounds(2);
         fleet.crash_servers(8..10);
         let round = fleet.network.genesis.value.parameters.value.get_round_at(fleet.simulation.get_unix_millis());
-        fleet.run_rounds(2);
+        fleet.send_text(0, 1);
+        fleet.assert_all_read(LATENCY_ROUNDS);
         let log = fleet.servers[0].log.lock();
-        let abort_count = log.abort_reasons.iter().filter(|reason| reason.contains("above the limit")).count();
-        assert!(abort_count > usize::from(!is_sealed), "abort_reasons is {:?}", log.abort_reasons);
+        assert_eq!(log.abort_reasons, Vec::<String>::new());
         let delivered_count = log.delivered.iter().filter(|id| id.round == round).count();
-        assert_eq!(delivered_count, if is_sealed { honest_count } else { 0 });
+        assert_eq!(delivered_count, honest_count);
     }
 }
 

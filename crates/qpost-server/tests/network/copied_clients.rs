@@ -54,7 +54,7 @@ fn run_mixed_rounds(mixed_count: u16) -> (Vec<String>, bool) {
         move |environment| run_crafted_client(environment, COPIED_CLIENT, bootstrap.clone(), malformation.clone());
     fleet.simulation.start_program(host, run_client);
     fleet.send_text(0, 1);
-    fleet.assert_all_read(3);
+    fleet.assert_all_read(4);
     fleet.run_rounds(1);
     assert!(fleet.servers.iter().all(|server| server.log.lock().abort_reasons.is_empty()));
     let is_delivered = fleet.servers[0].log.lock().delivered.iter().any(|id| id.client == COPIED_CLIENT);

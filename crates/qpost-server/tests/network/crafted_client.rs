@@ -230,7 +230,12 @@ pub async fn run_crafted_client(
         let (mut sender, mut receiver) =
             connect(&environment, &credentials, &endpoint, &hello, &Traffic::new()).await?.split();
         sender.send_frames(&Vec::from_iter(requests.iter().map(encode))).await?;
-        Ok::<Response, NetError>(decode(&receiver.receive_frame(MAX_RESPONSE_BYTES).await?).unwrap())
+        loop {
+            match decode(&receiver.receive_frame(MAX_RESPONSE_BYTES).await?).unwrap() {
+                Response::Mailbox { .. } | Response::Acknowledgement { .. } => {}
+                response => return Ok::<_, NetError>(response),
+            }
+        }
     };
     let mut previous = None;
     loop {
@@ -253,8 +258,9 @@ pub async fn run_crafted_client(
         let requests = crafter.create_requests(&mut previous).into_iter();
         let responses =
             futures::future::join_all(requests.map(|(endpoint, requests)| send_requests(endpoint, requests)));
-        _ = timeout(ROUND / 4, responses).await;
+        // The connections to gateways stay open for the replies.
         let next_time = parameters.get_round_time(id.round + 1, 0.5);
-        sleep(std::time::Duration::from_millis(next_time - environment.clock.get_unix_millis())).await;
+        let duration = std::time::Duration::from_millis(next_time - environment.clock.get_unix_millis());
+        _ = futures::future::join(timeout(duration, responses), sleep(duration)).await;
     }
 }
