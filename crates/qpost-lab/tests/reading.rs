@@ -120,7 +120,7 @@ fn all_mail_is_read_although_a_fifth_of_the_servers_alter_their_dealings_or_thei
 #[test]
 fn all_mail_is_read_with_a_fifth_of_the_servers_down() {
     for server_count in [10, 15, 30] {
-        assert!(measure_latency(server_count, &json!({"type": "server_crash"})) <= FAULTLESS_LATENCY + 1);
+        assert!(measure_latency(server_count, &json!({"type": "server_kill"})) <= FAULTLESS_LATENCY + 1);
     }
 }
 
@@ -129,7 +129,7 @@ fn all_mail_is_read_with_a_fifth_of_the_servers_down() {
 fn larger_networks_read_all_mail_with_a_fifth_of_the_servers_down_or_altering_replies_or_dealings() {
     let corruptions =
         [REPLY_STEPS, ["poll_selectors", "poll_products"]].map(|steps| describe_corruption(&steps, "second_half"));
-    for fault in corruptions.into_iter().chain([json!({"type": "server_crash"})]) {
+    for fault in corruptions.into_iter().chain([json!({"type": "server_kill"})]) {
         for server_count in [25, 60, 100] {
             measure_latency(server_count, &fault);
         }

@@ -18,7 +18,7 @@ use crate::ledger::LedgerState;
 pub struct PollReport {
     fetches: Holdings,
     /// The hash of the fetches and their headers.
-    digest: Digest,
+    pub digest: Digest,
 }
 
 impl HoldingsReport for PollReport {
@@ -38,6 +38,8 @@ pub struct PollInputs {
     pub nonce_digest: Digest,
     /// The participant that broadcasts the headers, unless all have reported the same.
     pub source: Option<ServerId>,
+    /// The [`PollReport::digest`] of the source. Servers with the same one keep their headers, whatever it broadcasts.
+    pub header_digest: Digest,
     pub rows: Range<u64>,
     /// The leader's choice, since servers learn of a change of the polled code at different times.
     pub code_lanes: usize,
@@ -56,10 +58,14 @@ pub fn build_report(opened: &OpenedFetches, quorum: usize) -> PollReport {
     }
 }
 
-/// Returns `None` if all `reports` are equal. Otherwise `attempt` selects one of the half that holds the most of
-/// `fetches`, so a Byzantine server gains little by claiming all.
+/// Returns `None` if all `reports` are equal. Otherwise `attempt` selects one of a majority with equal reports, or else of
+/// the half that holds the most of `fetches`, so a Byzantine server gains little by claiming all.
 fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetches: &SubmissionSet) -> Option<ServerId> {
     reports.iter().find(|(_, report)| report.digest != reports[0].1.digest)?;
+    let mut reports = reports.to_vec();
+    reports.sort_by_key(|(_, report)| report.digest);
+    let mut groups = reports.chunk_by(|left, right| left.1.digest == right.1.digest);
+    let reports = groups.find(|group| 2 * group.len() > reports.len()).unwrap_or(&reports);
     let count_held = |report: &PollReport| report.fetches.inputs.intersection(fetches).len();
     let mut counts = Vec::from_iter(reports.iter().map(|&(_, report)| count_held(report)));
     let median = *counts.select_nth_unstable(reports.len() / 2).1;
@@ -102,8 +108,8 @@ pub fn select_poll_inputs(
     let digest = reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.digest);
     let matching: ServerSet = reports.iter().filter(|(_, own)| Some(own.digest) == digest).map(|&(id, _)| id).collect();
     let dealers = select_dealers(selection.dealers.intersection(&matching), &holders, quorum);
-    let nonce_digest = selection.nonce_digest;
-    PollInputs { fetches: selection.inputs, holders, dealers, nonce_digest, source, rows, code_lanes }
+    let (nonce_digest, header_digest) = (selection.nonce_digest, digest.unwrap_or_default());
+    PollInputs { fetches: selection.inputs, holders, dealers, nonce_digest, source, header_digest, rows, code_lanes }
 }
 
 /// Returns whether `rows` leaves out stored rows, which clients would then count as covered. `earliest` and `latest`
@@ -188,6 +194,15 @@ mod tests {
         assert_eq!((manifest.holders.len(), manifest.fetches.len()), (10, 4));
         assert_eq!(manifest.dealers, (2..10).map(ServerId).collect());
         assert!(manifest.source.is_some_and(|source| source.0 >= 2));
+    }
+
+    #[test]
+    fn source_has_the_headers_of_a_majority() {
+        for first_deviating in 0..7 {
+            let deviating = first_deviating..first_deviating + 4;
+            let inputs = create_manifest(|server| (0..4, deviating.contains(&server).into()));
+            assert!(inputs.header_digest == [0; 32] && !deviating.contains(&inputs.source.unwrap().0));
+        }
     }
 
     #[test]

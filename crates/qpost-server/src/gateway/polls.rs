@@ -52,12 +52,16 @@ async fn compute_selectors<C: Channel>(
     polls: &Polls,
     session: &mut Session<C>,
     inputs: &PollInputs,
+    report: &PollReport,
     opened: &OpenedFetches,
     fetches: &[Option<&OpenedFetch>],
 ) -> Result<(PollPlan, UnendorsedSelectors), AttemptError> {
     let mut headers = Vec::from_iter(fetches.iter().map(|fetch| fetch.map(OpenedFetch::get_header)));
     if let Some(source) = inputs.source {
-        headers = broadcast_headers(session, source, &headers).await?;
+        let source_headers = broadcast_headers(session, source, &headers).await?;
+        if report.digest != inputs.header_digest {
+            headers = source_headers;
+        }
     }
     let state = &polls.context.get_view().state;
     let schemes = BTreeMap::from_iter(
@@ -114,7 +118,7 @@ async fn answer_polls(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetch
             return Ok(None);
         }
         polls.context.report_phase(round, Phase::Poll);
-        compute_selectors(polls, &mut session, inputs, opened, &fetches).await.map(Some)
+        compute_selectors(polls, &mut session, inputs, &report, opened, &fetches).await.map(Some)
     };
     let comparisons = vec![compare_fetches(inputs, &report, quorums.holder_count)];
     let Some((plan, selectors)) =

@@ -8,7 +8,7 @@ use qpost_admin::ParameterChanges;
 use qpost_protocol::ClientId;
 
 use crate::crafted_client::{Malformation, run_crafted_client};
-use crate::fleet::{Fleet, FleetOptions};
+use crate::fleet::{Fleet, FleetOptions, ROUND};
 
 /// The rounds from queueing a message at the start of a round until it is read, without bad clients.
 const LATENCY_ROUNDS: u32 = 4;
@@ -126,10 +126,11 @@ fn undecodable_inputs_abort_nothing_while_a_fifth_of_the_servers_are_down() {
         let (mut fleet, current) = start_fleet(10, honest_count, bad_count);
         *current.lock() = Malformation::WrongShares(4);
         fleet.run_rounds(2);
+        fleet.simulation.run_for(ROUND * 9 / 10).unwrap();
         fleet.crash_servers(8..10);
         let round = fleet.network.genesis.value.parameters.value.get_round_at(fleet.simulation.get_unix_millis());
         fleet.send_text(0, 1);
-        fleet.assert_all_read(LATENCY_ROUNDS);
+        fleet.assert_all_read(LATENCY_ROUNDS + 1);
         let log = fleet.servers[0].log.lock();
         assert_eq!(log.abort_reasons, Vec::<String>::new());
         let delivered_count = log.delivered.iter().filter(|id| id.round == round).count();
