@@ -1,0 +1,54 @@
+# The window schedule
+
+## Problem
+
+A real poll named its cell's column, and retries depended on what a reply held. Both told a server about the mail. With
+public columns and windows, the client can no longer ask for the rows that it needs, so a schedule that sees no mail must
+cover them anyway. A window that is too short lets mail expire, and a long one is expensive: a fetch of all rows costs as
+much as a scan of 400 short ones. `docs/protocol/schedule.md` has the result and its figures.
+
+All numbers below come from `cargo test -p qpost-client --lib polling::tests -- --nocapture`, which runs the real code
+against a model of 5,000 online clients, unless they are marked as calculated.
+
+## Decisions
+
+| question | chosen | rejected |
+|---|---|---|
+| What advances a window | Answered fetches. Each new range of rows is a debt of passes, and an absence is only a larger debt. | Rounds. A reporter who connects for 10 minutes, or a stalled network, would lose its window without reading. |
+| Several mailboxes | One backlog, which every mailbox's fetch polls. 600 cells take 12.0 rounds, and 5,000 take 77. | A backlog for each. The fullest of 144 queues then decides: a calculated 22 and 104 rounds. |
+| Windows of such a client | 64 passes for every row, which read all that its mailboxes can hold. | All rows in every fetch. 300 such mailboxes would ask for a calculated 3.5 times the budget. |
+| The half after a lost reply | The same half again, so a loss costs every cell 1 round. It depends only on whether a reply arrived, which the gateway knows. | Strict alternation, where it costs half of the cells 2 rounds. One loss could then make a single cell take 5. |
+| Ordinary passes | 12, the most that fit a short window of 11,000 rows. | 16, which would make every window long. |
+| Sweeps | All rows, in one pass of 97. With the editors they use up to 75% of the budget. | A geometric series of windows. A selector grows with the square root of the rows, so full windows give the most passes per byte. |
+| Small networks | At least 4,096 rows in every window. | All rows throughout: 50 clients on 10 servers store a calculated 11 GB in 30 days, which each server would read in every round. |
+| Matches of an index search | Polled at once. | Withheld until the search ends, which only secret columns required. |
+
+## What failed
+
+- **A window could not hold 7 days.** The limit was 4.2 million rows, and 5,000 clients publish 4.33 million. Sweeps then
+  alternated between two parts, and one lacked the newest rows. A single cell took up to 4 rounds without any loss, and a
+  burst of 400 took 114 rounds with the long profile. With a limit of 4.5 million they take 3 and 86.
+- **A short pass after two unanswered long fetches.** Ordinary losses triggered it. If 20% of the gateways drop replies, 30
+  cells took a mean of 15.4 rounds and a p99 of 31. After three they take 14.6 and 24.
+- **An absence measured in rounds alone.** After an outage of the network, every client would have owed long windows at
+  once. It now needs rows too. This was found on paper, and has a test.
+
+## What is still slow
+
+- An online client with one mailbox reads a burst of 400 in 6,214 rounds, because only sweeps reach most of it.
+- After an overflow, 5,000 cells of one day take 6,889 rounds. Index pages list dummies too.
+- If 2,200 clients return at once after 3 days, the budget is exhausted for 2,358 rounds. Each owes 64 passes, although
+  most need 5. A smaller debt would strand the few with much mail, and a client cannot say which kind it is.
+
+## The checker's deadline
+
+The old `read_latency` exempted any recipient with over 6 waiting cells, and three commits had widened it after failures.
+The new deadline was derived and committed before the new read path had run once. Receipts take polls but were not in the
+history. Allowing for every receipt that might be waiting would have tripled the limit of a single cell, so `traffic` entries
+now count the receipts that did arrive.
+
+Seed 149 was allowed to lose a message whose sender had been restored. Its recipient had 11 cells in one row, and the old
+polls drew their columns at random, so the last cell could wait longer than the faults left of a retention of 10 rounds. With that
+workload, 2 of the simulation seeds 140 to 151 lost it. One pass now reads a whole row, none of the 12 loses it, and the
+allowance is removed. The workloads of seeds 1346 and 1914 keep theirs: outages leave their recipients 2 rounds or none to
+fetch, and each still loses its message in 1 of 6 runs.
