@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations, run_on_thread};
 use crate::chain::{Chain, LinkStore, run_certification, run_signer};
 use crate::context::Context;
-use crate::entry::Entry;
+use crate::entry::{Entry, run_early_forwarding};
 use crate::gateway::{Polls, run_mailbox_reads, run_polls};
 use crate::guest::{GuestQueue, Inbound, serve_guests, serve_guests_in_standby};
 use crate::identity::{Identity, parse_port};
@@ -356,6 +356,7 @@ async fn start_tasks(
     spawn_task!(|chain| run_certification(&chain));
     spawn_task!(|membership| run_link_downloads(&membership));
     spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
+    spawn_task!(|entry| run_early_forwarding(&entry));
     spawn_after_upgrade!(|rounds, monitoring| run_settlement(&rounds, mailbox_sender, || report_status(&monitoring)));
     spawn_pipeline!(|rounds| run_preparations(&rounds));
     spawn_pipeline!(|rounds| run_rounds(&rounds));

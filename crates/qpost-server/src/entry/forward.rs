@@ -12,7 +12,7 @@ use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::decode;
 use qpost_protocol::epoch::{Epoch, ServedClients};
 use qpost_protocol::submission::SubmissionUpload;
-use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
@@ -22,8 +22,8 @@ use crate::attempt::encode_batch;
 use crate::ledger::LedgerView;
 use crate::topic::Topic;
 
-/// The requests for pieces that a member answers per key holder and round: one for each attempt.
-const MAX_PIECE_REQUESTS: usize = 4;
+/// The requests for pieces that a member answers per key holder and round: an early one, and one for each attempt.
+const MAX_PIECE_REQUESTS: usize = 5;
 
 /// One member's message to one key holder.
 #[derive(Default, Serialize, Deserialize)]
@@ -132,7 +132,16 @@ fn encode_groups(
     encode_batch(round, &batch)
 }
 
-/// Forwards the pending submissions of `round` and earlier.
+/// The latest batches of this member.
+#[derive(Default)]
+pub(super) struct SentBatches {
+    /// The round, the member's epoch, the due submissions and the deferred clients.
+    content: (Round, u64, Vec<SubmissionId>, ClientSet),
+    /// The key holders that have been connected since they were sent theirs.
+    pub receivers: ServerSet,
+}
+
+/// Forwards the pending submissions of `round` and earlier to the key holders that do not have them yet.
 pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     let mut pending: BTreeMap<_, SavedShares> = BTreeMap::new();
     let mut shares = entry.store.list_shares();
@@ -140,6 +149,14 @@ pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     shares.retain(|(id, saved)| id.round <= round || saved.epoch < view.state.epoch.number);
     shares.retain(|(id, saved)| view.state.is_submission_pending(saved.epoch, *id));
     let (due, deferred_clients) = select_due_submissions(shares, round);
+    let content =
+        (round, view.state.epoch.number, Vec::from_iter(due.iter().map(|&(id, _)| id)), deferred_clients.clone());
+    let mut receivers = entry.context.mesh.get_connected();
+    let batches = SentBatches { content: content.clone(), receivers: receivers.clone() };
+    let previous = std::mem::replace(&mut *entry.sent_batches.lock(), batches);
+    if previous.content == content {
+        receivers = receivers.difference(&previous.receivers);
+    }
     for (id, saved) in due {
         pending.entry((saved.epoch, id.round)).or_default().insert(id.client, saved);
     }
@@ -147,7 +164,7 @@ pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
         Some(HeldGroup::new(entry, view, view.state.find_open_epoch(number)?, group_round, shares, group_round < round))
     });
     let groups: Vec<_> = groups.collect();
-    for holder in entry.context.mesh.get_connected().iter() {
+    for holder in receivers.iter() {
         entry.context.send_payload(
             holder,
             Topic::Forward,

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod budget;
+mod early;
 mod forward;
 mod join;
 mod listings;
@@ -14,7 +15,9 @@ mod undeliverable;
 
 use std::sync::Arc;
 
+pub use self::early::run_early_forwarding;
 use self::forward::PieceRequestQuota;
+use self::forward::SentBatches;
 pub use self::forward::{answer_piece_request, forward_pieces};
 pub use self::join::{HeldShares, JoinedShares, join_forwarded_pieces};
 pub use self::relay::{RelayStore, deliver_relayed_share, relay_upload};
@@ -38,6 +41,7 @@ pub struct Entry {
     pub relay: RelayStore,
     pub forwarded_pieces: BatchInbox,
     pub requested_pieces: BatchInbox,
+    sent_batches: parking_lot::Mutex<SentBatches>,
     piece_request_quota: PieceRequestQuota,
     undeliverable: UndeliverableTally,
 }
@@ -53,6 +57,7 @@ impl Entry {
             context,
             epoch_keys,
             presence,
+            sent_batches: Default::default(),
             relay: Default::default(),
             forwarded_pieces: Default::default(),
             requested_pieces: Default::default(),

@@ -1,0 +1,51 @@
+//! Forwards a round's submissions, and requests missing pieces, while the links are idle before the deadline.
+
+use std::convert::Infallible;
+
+use qpost_protocol::Round;
+
+use super::{Entry, forward_pieces, join_forwarded_pieces};
+use crate::ServerError;
+
+/// The fraction of a round at which members forward. Clients submit until 0.8.
+const FORWARD_FRACTION: f64 = 0.86;
+/// The fraction at which key holders request the pieces of the submissions whose gateway has sent them no part.
+const REQUEST_FRACTION: f64 = 0.92;
+
+async fn forward_round(entry: &Entry, round: Round) {
+    let context = &entry.context;
+    context.sleep_until_round_time(round, FORWARD_FRACTION).await;
+    let view = context.get_view();
+    // The batches would displace those of an earlier round that is still in progress.
+    let is_idle = view.state.sealed.is_none() && view.state.get_last_sealed_round() == round.checked_sub(1);
+    if is_idle && context.get_round() == round {
+        forward_pieces(entry, &view, round);
+        context.sleep_until_round_time(round, REQUEST_FRACTION).await;
+        join_forwarded_pieces(entry, &view, round).await;
+    }
+    context.sleep_until_round_time(round, 1.0).await;
+}
+
+/// Forwards each round early. At the deadline, [`forward_pieces`] then repeats only the batches that have changed, or
+/// whose receiver has disconnected.
+pub async fn run_early_forwarding(entry: &Entry) -> Result<Infallible, ServerError> {
+    let forward_rounds = async {
+        loop {
+            entry.context.wait_for_membership().await;
+            forward_round(entry, entry.context.get_round()).await;
+        }
+    };
+    let track_connections = async {
+        let mut connected = entry.context.mesh.watch_connected();
+        while connected.changed().await.is_ok() {
+            let mut sent = entry.sent_batches.lock();
+            sent.receivers = sent.receivers.intersection(&connected.borrow_and_update());
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        never = track_connections => never,
+        never = forward_rounds => never,
+    }
+}
