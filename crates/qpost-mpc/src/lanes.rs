@@ -67,13 +67,22 @@ impl Lanes {
 
 #[cfg(test)]
 mod tests {
-    use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
+    use qpost_protocol::parameters::{MIN_SERVERS, get_dealer_quorum, get_threshold};
 
     use super::*;
 
     #[test]
     fn reference_network_has_the_documented_lanes() {
         assert_eq!(Lanes::choose(500, 500, 100), Lanes { product: 75, check: 25, mailbox: 57 });
+    }
+
+    #[test]
+    fn mailboxes_survive_a_fifth_that_withholds_them_and_half_an_hour_of_churn() {
+        for live_count in 374..=500 {
+            let lanes = Lanes::choose(500, live_count, 100);
+            let remaining_count = get_commit_quorum(500, 100, 1, lanes.mailbox) - 100 - 25;
+            assert!(remaining_count >= get_dealer_quorum(100, get_degree(100, lanes.mailbox)));
+        }
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub fn build_epoch<'a>(
     number: u64,
     first_round: Round,
     parameters: &Signed<Parameters>,
-    (threshold, code_lanes): (usize, usize),
+    (threshold, code_lanes, is_upgraded): (usize, usize, bool),
     members: impl Iterator<Item = &'a Member>,
     committee_coin: Digest,
 ) -> Epoch {
@@ -30,7 +30,8 @@ pub fn build_epoch<'a>(
             epoch_key: member.epoch_key,
         })
         .collect();
-    let input_lanes = get_input_lanes(holders.len(), threshold);
+    let released_lanes = (7 * holders.len() / 10).saturating_sub(2 * threshold).max(1);
+    let input_lanes = if is_upgraded { get_input_lanes(holders.len(), threshold) } else { released_lanes };
     Epoch {
         number,
         first_round,
@@ -82,7 +83,7 @@ impl LedgerState {
             return;
         }
         let holders = self.get_active_members().into_iter().filter_map(|id| self.members.get(&id));
-        let (number, sharing) = (self.epoch.number + 1, (self.threshold, self.codes.polled_lanes));
+        let (number, sharing) = (self.epoch.number + 1, (self.threshold, self.codes.polled_lanes, self.is_upgraded()));
         let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.coin);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
         self.earlier_epochs.push(OpenEpoch::new(previous, self.round));

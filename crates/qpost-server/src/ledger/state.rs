@@ -112,8 +112,15 @@ impl LedgerState {
             genesis.servers.iter().map(|server| (server.get_id(), Member::from_admission(server.clone()))).collect();
         let threshold = get_threshold(members.len()).max(genesis.parameters.value.min_threshold);
         let (coin, code_lanes) = (hash_value("genesis", genesis), genesis.parameters.value.founding_code_lanes);
-        let epoch =
-            super::epochs::build_epoch(0, 0, &genesis.parameters, (threshold, code_lanes), members.values(), coin);
+        let is_upgraded = genesis.parameters.value.founding_column_count == COLUMN_COUNT;
+        let epoch = super::epochs::build_epoch(
+            0,
+            0,
+            &genesis.parameters,
+            (threshold, code_lanes, is_upgraded),
+            members.values(),
+            coin,
+        );
         let mut state = Self {
             network,
             height: 0,

@@ -14,6 +14,7 @@ mod malformed;
 mod membership;
 mod migration;
 mod organizer;
+mod publication;
 mod replies;
 mod resize;
 mod restart;

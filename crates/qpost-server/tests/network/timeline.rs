@@ -10,6 +10,7 @@ use qpost_protocol::{ClientId, ServerId};
 use qpost_server::{Observer, Phase};
 
 use crate::fleet::{Fleet, ROUND};
+use crate::publication::withhold_steps;
 
 /// A thirtieth of a round.
 const GRACE: Duration = Duration::from_millis(333);
@@ -54,24 +55,36 @@ fn permutations_and_polls_are_outside_the_time_before_the_commit() {
 }
 
 #[test]
-fn publication_needs_no_exchange_before_its_reports() {
+fn submissions_are_forwarded_before_the_deadline_and_a_round_is_one_attempt() {
     let mut fleet = Fleet::start_network(1, 10, ParameterChanges::default());
     fleet.simulation.run_for(ROUND * 9 / 10).unwrap();
-    let [steps, _] = record_round(&mut fleet);
-    let last_ready_index = steps.iter().rposition(|step| step == "ready").unwrap();
-    assert_eq!(count_step(&steps, "ready"), 2, "{steps:?}");
-    assert_eq!(steps[last_ready_index - 1], "ledger", "{steps:?}");
+    let [critical_steps, other_steps] = record_round(&mut fleet);
+    assert_eq!(["forward", "ready"].map(|step| count_step(&critical_steps, step)), [0, 1], "{critical_steps:?}");
+    assert_eq!(count_step(&other_steps, "forward"), 1, "{other_steps:?}");
     assert_eq!(fleet.servers[0].log.lock().commits.last().unwrap().1, 1, "attempt count");
 }
 
 #[test]
-fn server_that_restarts_after_the_preparation_takes_part_in_an_unprepared_shuffle() {
+fn retry_keeps_its_preparation() {
+    let mut fleet = Fleet::start_network(1, 10, ParameterChanges::default());
+    withhold_steps(&fleet, 1..10, &["mailboxes"]);
+    let log = fleet.servers[0].log.clone();
+    fleet.simulation.run_until(ROUND, || !log.lock().abort_reasons.is_empty()).unwrap();
+    withhold_steps(&fleet, 1..10, &["powers"]);
+    let commit_count = log.lock().commits.len();
+    fleet.simulation.run_until(ROUND, || log.lock().commits.len() > commit_count).unwrap();
+    assert_eq!(log.lock().commits.last().unwrap().1, 2, "attempt count");
+}
+
+#[test]
+fn server_that_restarts_after_the_preparation_takes_part_in_a_prepared_shuffle() {
     let mut fleet = Fleet::start_network(2, 10, ParameterChanges::default());
     fleet.simulation.run_for(ROUND * 88 / 100).unwrap();
     fleet.restart_server(5);
     fleet.send_text(0, 1);
     let [critical_steps, _] = record_round(&mut fleet);
-    assert!(count_step(&critical_steps, "powers") > 0);
+    assert_eq!(count_step(&critical_steps, "powers"), 0);
+    assert_eq!(fleet.servers[0].log.lock().live_counts, [10].into());
     assert_eq!(fleet.servers[5].log.lock().commits.last().unwrap().1, 1, "attempt count");
     fleet.assert_all_read(4);
 }
@@ -118,24 +131,13 @@ fn network_with_little_spare_time_recovers_from_a_late_commit_and_answers_all_po
     }
 }
 
-/// Discards the batches and the pieces of a member.
-struct ForwardEraser;
-
-impl Observer for ForwardEraser {
-    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
-        if step == "forward" {
-            payload.clear();
-        }
-    }
-}
-
 #[test]
 fn slow_answers_replace_a_failed_gateway_in_the_same_round() {
     let mut fleet = Fleet::start_network(5, 10, ParameterChanges::default());
     for host in Vec::from_iter(fleet.servers.iter().map(|server| server.host)) {
         fleet.simulation.set_host_delay(host, GRACE / 4);
     }
-    *fleet.servers[3].interceptor.lock() = Some(Box::new(ForwardEraser));
+    withhold_steps(&fleet, 3..4, &["forward"]);
     let log = fleet.servers[0].log.clone();
     // Each member of a committee is the gateway in one of these rounds.
     for _ in 0..10 {
