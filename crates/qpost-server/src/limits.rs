@@ -34,7 +34,7 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
             Topic::Relay => MAX_REQUEST_BYTES,
             Topic::PieceRequest | Topic::Undeliverable => MAX_PENDING_SUBMISSIONS * client_capacity,
             Topic::Forward | Topic::Pieces | Topic::Fetch => backlog_bytes.min(BATCH_BUDGET_BYTES / member_count),
-            // A resharing packs twice. An attempt that locates cheaters has two thirds of the lanes.
+            // A resharing packs twice. The second stage also deals the replicated digits and the mailboxes.
             Topic::Round | Topic::Preparation => 3 * backlog_bytes / (lanes * lanes),
             Topic::Rows => 3 * backlog_bytes / (lanes * code.get_lanes()),
             Topic::Poll => get_max_dealing_elements(parameters, member_count, threshold) * ELEMENT_BYTES,
@@ -56,8 +56,8 @@ mod tests {
     use std::time::Duration;
 
     use qpost_mpc::Step;
-    use qpost_mpc::cost::predict_traffic;
-    use qpost_protocol::parameters::{get_round_quorum, get_threshold};
+    use qpost_mpc::cost::Traffic;
+    use qpost_protocol::parameters::{get_input_lanes, get_round_quorum, get_threshold};
 
     use super::*;
 
@@ -82,13 +82,12 @@ mod tests {
                 derive_limits(&parameters, server_count, threshold, Code::from_membership(server_count, threshold));
             let quorum = get_round_quorum(server_count, threshold);
             for live_count in [quorum, server_count] {
-                for (step, sent_bytes) in
-                    predict_traffic(&parameters, server_count, live_count, client_count).share_bytes
-                {
-                    let is_poll = matches!(step, Step::PollSelectors);
-                    let (topic, round_count) =
-                        if is_poll { (Topic::Poll, 1) } else { (Topic::Round, MAX_PENDING_SUBMISSIONS) };
-                    let frame_bytes = round_count * sent_bytes / (live_count - threshold - 1);
+                let (mut traffic, code) =
+                    (Traffic::new(server_count, live_count, threshold), Code::from_membership(server_count, threshold));
+                traffic.add_round(client_count, client_count, get_input_lanes(server_count, threshold), code);
+                for (step, sent_bytes) in traffic.share_bytes {
+                    let topic = if step == Step::Rows { Topic::Rows } else { Topic::Round };
+                    let frame_bytes = MAX_PENDING_SUBMISSIONS * sent_bytes / (live_count - threshold - 1);
                     let max_bytes = limits.frame_bytes[&(topic as u8)];
                     assert!(
                         frame_bytes <= max_bytes,

@@ -4,6 +4,7 @@
 //! public state alone. `worker` builds each round's requests ahead of their public time, and
 //! processes the replies, so that no socket ever waits for work that depends on mail.
 
+mod confirmation;
 mod gateway;
 mod link;
 mod prepared_rounds;

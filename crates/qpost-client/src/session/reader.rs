@@ -170,23 +170,26 @@ impl Reader {
         self.read_messages(context, records, view, round)
     }
 
+    /// Returns whether `reply` is authentic.
     pub fn open_mailbox(
         &mut self,
         context: &Context,
         records: &mut Transaction,
         id: SubmissionId,
         reply: &MailboxReply,
-    ) -> Result<()> {
-        let Some(Fetch { view, inputs, secrets, .. }) = self.fetches.get(&id) else { return Ok(()) };
+    ) -> Result<bool> {
+        let Some(Fetch { view, inputs, secrets, .. }) = self.fetches.get(&id) else { return Ok(false) };
         let sums = secrets.open_mailbox(&view.epoch, &view.keys, reply);
-        if sums.is_some() {
+        let is_authentic = sums.is_some();
+        if is_authentic {
             self.schedules.entry(id.client).or_default().record_version(inputs, reply.format.version);
         }
         let reading = sums.map(|sums| MailboxReading { sums, rows: reply.format.first_row..reply.format.version });
         if self.backlog.apply_reading(id.client, reading) {
             records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
         }
-        self.read_messages(context, records, view, id.round)
+        self.read_messages(context, records, view, id.round)?;
+        Ok(is_authentic)
     }
 
     pub fn open_polls(

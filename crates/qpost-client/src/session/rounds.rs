@@ -78,6 +78,7 @@ struct RoundLoop {
     deliveries: mpsc::Receiver<Box<Delivery>>,
     members: BTreeMap<ServerId, Member>,
     choice: u8,
+    needs_other_committee: bool,
     tally: Option<Tally>,
     /// The answers to this round's `GetStatus`.
     status_tally: Option<Tally>,
@@ -113,6 +114,7 @@ pub async fn run_rounds(
         deliveries,
         members,
         choice,
+        needs_other_committee: false,
         tally,
         status_tally: None,
         status_round: None,
@@ -304,7 +306,8 @@ impl RoundLoop {
     }
 
     fn send_requests(&mut self, round: Round, requests: Requests) -> BTreeMap<ServerId, Vec<u8>> {
-        let Requests { submits, relay, fetch, queries } = requests;
+        let Requests { submits, relay, fetch, queries, needs_other_committee } = requests;
+        self.needs_other_committee = needs_other_committee;
         let sent_unix_millis = self.session.get_local_time();
         let send_frame = |server, frame| self.members.get(&server).is_some_and(|member| member.link.send_frame(frame));
         let order = self.view.committees.get_gateway_order(self.get_client_id(), self.choice, round);
@@ -367,7 +370,7 @@ impl RoundLoop {
             }
         }
         self.members.retain(|_, member| member.silent_round_count < MAX_SILENT_ROUNDS);
-        if tally.is_committee_failing() {
+        if tally.is_committee_failing() || self.needs_other_committee {
             self.choice = (self.choice + 1) % COMMITTEE_CHOICES;
         }
         if let Some(offset) = tally.find_clock_offset(self.session.get_clock_offset()) {

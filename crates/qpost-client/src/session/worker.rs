@@ -13,6 +13,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::confirmation::Confirmations;
 use super::prepared_rounds::PreparedRounds;
 use super::reader::Reader;
 use super::view::View;
@@ -54,6 +55,8 @@ pub struct Requests {
     pub relay: Vec<u8>,
     pub fetch: Vec<u8>,
     pub queries: Vec<Round>,
+    /// Whether the following rounds should use the next committee.
+    pub needs_other_committee: bool,
 }
 
 pub enum Job {
@@ -92,6 +95,7 @@ pub struct Worker {
     secret: MessageSecret,
     state: WireState,
     reader: Reader,
+    confirmations: Confirmations,
 }
 
 impl Worker {
@@ -113,15 +117,20 @@ impl Worker {
                 store.update(|records| worker.record_result(context, records, round, CellResult::Saved))?;
             }
             Job::RecordTally { view, round, is_saved, outcomes, status } => store.update(|records| {
+                let outcomes = worker.confirmations.filter_outcomes(round, outcomes);
                 worker.record_outcomes(context, records, (!is_saved).then_some(round), outcomes)?;
                 let Some(status) = status else { return Ok(()) };
                 worker.reader.record_status(status);
                 worker.reader.retry_deferred_cells(context, records, &view, round)
             })?,
             Job::RecordStatus(status) => worker.reader.record_status(status),
-            Job::OpenMailbox { id, reply } => {
-                store.update(|records| worker.reader.open_mailbox(context, records, id, &reply))?
-            }
+            Job::OpenMailbox { id, reply } => store.update(|records| {
+                if !worker.reader.open_mailbox(context, records, id, &reply)? {
+                    return Ok(());
+                }
+                let outcomes = worker.confirmations.read_reply(reply.format, worker.state.unresolved.keys().copied());
+                worker.record_outcomes(context, records, None, outcomes)
+            })?,
             Job::OpenPolls { id, reply } => {
                 store.update(|records| worker.reader.open_polls(context, records, id, &reply))?
             }
@@ -133,7 +142,12 @@ impl Worker {
 
     fn load(context: &Context) -> Result<Self> {
         let state = context.store.read(|records| records.load_wire_state())?;
-        Ok(Self { secret: context.identity.derive_message_secret(), state, reader: Reader::load(context)? })
+        Ok(Self {
+            secret: context.identity.derive_message_secret(),
+            state,
+            reader: Reader::load(context)?,
+            confirmations: Confirmations::default(),
+        })
     }
 
     fn store_state(&self, context: &Context, records: &mut Transaction) -> Result<()> {
@@ -207,7 +221,13 @@ impl Worker {
 
         let fetch = self.reader.build_fetch(context, records, view, id, 1)?;
         self.store_state(context, records)?;
-        Ok(Some(Requests { submits, relay, fetch, queries }))
+        Ok(Some(Requests {
+            submits,
+            relay,
+            fetch,
+            queries,
+            needs_other_committee: self.confirmations.take_committee_change(round),
+        }))
     }
 
     fn record_result(

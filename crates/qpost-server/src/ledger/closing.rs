@@ -9,6 +9,7 @@ use std::sync::Arc;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::Signable;
+use qpost_protocol::parameters::{CONFIRMATION_ROUNDS, RESEND_COMMITS};
 use qpost_protocol::wire::MAX_SNAPSHOT_BYTES;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,6 @@ use super::state::LedgerState;
 /// The most rounds by which a submission may be ahead of the latest block that its committee member knows. It bounds
 /// the rounds that a member which is cut off can accept for an epoch that has meanwhile been superseded.
 pub const MAX_LEDGER_LAG_ROUNDS: Round = 60;
-/// The seals that may pass over a submission before its sender is told to resend. It stays pending.
-pub(super) const RESEND_SEALS: usize = 10;
 /// The fewest seals, also under a shorter retention, after which absent servers count as gone for good.
 pub(super) const MIN_ABSENCE_SEALS: u64 = 1440;
 /// Bounds the size of the state. It exceeds the 720 epochs of a default retention period.
@@ -89,9 +88,9 @@ impl LedgerState {
             || self.earlier_epochs.iter().any(has_round)
     }
 
-    /// Returns whether [`RESEND_SEALS`] seals could have included a submission of `round`.
+    /// Returns whether [`RESEND_COMMITS`] seals could have included a submission of `round`.
     pub(super) fn is_round_overdue(&self, round: Round) -> bool {
-        self.recent_seal_rounds.len() == RESEND_SEALS && self.recent_seal_rounds.iter().all(|&sealed| sealed >= round)
+        self.recent_seal_rounds.len() == RESEND_COMMITS && self.recent_seal_rounds.iter().all(|&sealed| sealed >= round)
     }
 
     /// Returns whether `release` is new, and comes from a key holder of a superseded epoch.
@@ -112,16 +111,18 @@ impl LedgerState {
     /// Counts a seal of `round` for each superseded epoch.
     pub(super) fn record_seal(&mut self, round: Round) {
         self.earlier_epochs.iter_mut().for_each(|open| open.seal_count += 1);
-        self.recent_seal_rounds.drain(..self.recent_seal_rounds.len().saturating_sub(RESEND_SEALS - 1));
+        self.recent_seal_rounds.drain(..self.recent_seal_rounds.len().saturating_sub(RESEND_COMMITS - 1));
         self.recent_seal_rounds.push(round);
         self.remove_obsolete_outcomes();
     }
 
     fn remove_obsolete_outcomes(&mut self) {
         let (mut delivered, mut rejected) = (std::mem::take(&mut self.delivered), std::mem::take(&mut self.rejected));
+        let latest_round = self.recent_seal_rounds.last().copied().unwrap_or(0);
         let is_recorded = |round| {
             round >= get_first_submission_round(&self.epoch)
                 || !self.is_round_overdue(round)
+                || (self.is_upgraded() && latest_round.saturating_sub(round) < CONFIRMATION_ROUNDS)
                 || self.earlier_epochs.iter().any(|open| open.get_submission_rounds().contains(&round))
         };
         delivered.retain_rounds(is_recorded);

@@ -46,7 +46,8 @@ fn permutations_and_polls_are_outside_the_time_before_the_commit() {
     fleet.simulation.run_for(ROUND * 9 / 10).unwrap();
     for _ in 0..2 {
         let [critical_steps, other_steps] = record_round(&mut fleet);
-        assert!(count_step(&critical_steps, "first_stage") > 0, "{critical_steps:?}");
+        assert!(count_step(&critical_steps, "validation") > 0, "{critical_steps:?}");
+        assert_eq!(count_step(&critical_steps, "poll_selectors"), 0);
         for step in ["powers", "permutations", "poll_value_check"] {
             assert_eq!(count_step(&critical_steps, step), 0, "step {step}");
             assert!(count_step(&other_steps, step) > 0, "step {step}");
@@ -111,7 +112,7 @@ fn network_with_little_spare_time_recovers_from_a_late_commit_and_answers_all_po
     let mut fleet = Fleet::start_network(4, 10, ParameterChanges::default());
     let hosts = Vec::from_iter(fleet.servers.iter().map(|server| server.host));
     for &host in &hosts {
-        fleet.simulation.set_host_bandwidth(host, NonZeroU64::new(6_000_000));
+        fleet.simulation.set_host_bandwidth(host, NonZeroU64::new(3_200_000));
         fleet.simulation.set_host_delay(host, Duration::from_millis(15));
     }
     fleet.run_rounds(2);

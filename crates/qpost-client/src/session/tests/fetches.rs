@@ -53,9 +53,9 @@ impl<'a> OpenedFetch<'a> {
         values.iter_mut().for_each(|value| *value += Fp::new((self.fault == Some(Fault::CorruptReplies)).into()));
     }
 
-    pub fn build_mailbox_reply(&self, sums: &[Fp], version: u64) -> MailboxReply {
+    pub fn build_mailbox_reply(&self, sums: &[Fp], version: u64, delivered: u32) -> MailboxReply {
         let (commit_round, degree) = (self.context.id.round, self.epoch.threshold);
-        let format = MailboxFormat { version, first_row: 0, commit_round, delivered: 0, degree, lanes: 1 };
+        let format = MailboxFormat { version, first_row: 0, commit_round, delivered, degree, lanes: 1 };
         let shares = self.pad_shares(sums, |key, share| pad_mailbox_share(key, &self.context, format, share));
         let mut reply = MailboxReply::from_shares(self.epoch, format, &shares).unwrap();
         self.corrupt_values(&mut reply.values);

@@ -375,8 +375,11 @@ impl Servers {
         let fetch =
             OpenedFetch::new(&self.epochs[epoch as usize], id, self.derive_link_keys(id.client, epoch), upload, fault);
         let sums = compute_power_sums(self.mailboxes.get(&id.client).map_or(&[], Vec::as_slice));
-        let mut responses =
-            vec![Response::Mailbox { round, reply: fetch.build_mailbox_reply(&sums, self.rows.len() as u64) }];
+        let delivered = (self.outcomes.iter())
+            .filter(|&(other, &outcome)| other.client == id.client && outcome == Outcome::Delivered)
+            .filter_map(|(other, _)| 1u32.checked_shl(round.checked_sub(other.round)? as u32));
+        let reply = fetch.build_mailbox_reply(&sums, self.rows.len() as u64, delivered.sum());
+        let mut responses = vec![Response::Mailbox { round, reply }];
         if fault != Some(Fault::DropPollReplies) {
             responses.push(Response::Polls { round, reply: fetch.build_poll_reply(&self.rows) });
         }

@@ -4,7 +4,7 @@ use qpost_protocol::wire::Outcome;
 
 use super::*;
 use crate::ledger::EpochRelease;
-use crate::ledger::closing::{MIN_ABSENCE_SEALS, MIN_EARLIER_EPOCHS, RESEND_SEALS};
+use crate::ledger::closing::{MIN_ABSENCE_SEALS, MIN_EARLIER_EPOCHS};
 
 /// A submission of epoch 0 that no seal includes.
 const STUCK_ID: SubmissionId = SubmissionId { round: 2, client: ClientId(7) };
@@ -124,7 +124,7 @@ fn stuck_epochs_stop_no_later_one_and_close_when_their_members_are_gone_for_good
 fn sender_of_a_stuck_submission_is_told_to_resend_although_it_stays_pending() {
     let (mut state, absent) = create_superseded_state(9);
     let present = get_all_servers().difference(&absent);
-    while state.get_last_sealed_round() < Some(STUCK_ID.round + RESEND_SEALS as u64 - 1) {
+    while state.get_last_sealed_round() < Some(STUCK_ID.round + qpost_protocol::parameters::RESEND_COMMITS as u64 - 1) {
         assert_eq!(state.find_outcome(STUCK_ID), Some(Outcome::Pending));
         state.run_rounds(1, &present);
     }
