@@ -70,3 +70,17 @@ fn both_codes_of_an_interrupted_reencoding_stay_until_a_quorum_has_converted_the
     state.run_rounds(5, &all);
     assert_eq!((state.is_reencoding(), state.epoch.code_lanes), (false, 3));
 }
+
+#[test]
+fn random_histories_of_0_1_0_replay_to_the_same_hashes() {
+    // Each block is followed by the start of the hash of the state after it.
+    type History = (Genesis, Vec<(Block, [u8; 4])>);
+    let stored = include_bytes!("../../../../qpost/tests/stored/0.1.0-ledger/histories.bin");
+    for (genesis, blocks) in decode::<Vec<History>>(stored).unwrap() {
+        let mut state = LedgerState::from_genesis(get_network(), &genesis);
+        for (block, expected) in blocks {
+            state = state.apply_block(&block).unwrap_or_else(|error| panic!("{error}: {block:?}"));
+            assert_eq!(state.compute_digest()[..4], expected, "height {}: {block:?}", state.height);
+        }
+    }
+}
