@@ -128,7 +128,7 @@ pub struct RestartPlan {
     pub threshold: usize,
     /// Whether the survivors are more than two thirds of the members, and so can vote on the order.
     pub has_consensus_quorum: bool,
-    /// Whether a sealed round is voided.
+    /// Whether the round whose rows are not stored yet is voided.
     pub is_sealed_round_voided: bool,
     /// Whether the mailboxes are reset.
     pub are_mailboxes_reset: bool,
@@ -205,14 +205,20 @@ impl Survey {
         };
         // Repair verifies a row against k + t shares.
         let max_gap_count = survivor_count.checked_sub(ledger.code_lanes.saturating_add(threshold));
-        let first_row =
-            max_gap_count.map_or(ledger.rows.end, |count| find_first_recoverable_row(&holdings, &ledger.rows, count));
+        let find_first_row = |rows: Range<u64>| {
+            max_gap_count.map_or(rows.end, |count| find_first_recoverable_row(&holdings, &rows, count))
+        };
+        let first_latest_row = ledger.rows.end.saturating_sub(ledger.latest_row_count).max(ledger.rows.start);
+        let are_mailboxes_reset = is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares);
+        let are_latest_rows_lost =
+            are_mailboxes_reset && find_first_row(first_latest_row..ledger.rows.end) > first_latest_row;
         Ok(RestartPlan {
             threshold,
             has_consensus_quorum: 3 * self.holdings.len() > 2 * ledger.members.len(),
-            is_sealed_round_voided: is_lost(ledger.sealed_degree, |holding| holding.has_sealed_shares),
-            are_mailboxes_reset: is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares),
-            discarded_rows: ledger.rows.start..first_row,
+            is_sealed_round_voided: are_latest_rows_lost
+                || is_lost(ledger.sealed_degree, |holding| holding.has_sealed_shares),
+            are_mailboxes_reset,
+            discarded_rows: ledger.rows.start..find_first_row(ledger.rows.start..first_latest_row),
             is_reencoding_needed: !Code::from_lanes(ledger.code_lanes).is_usable(survivor_count, threshold),
             survivors,
         })
@@ -238,6 +244,7 @@ mod tests {
             code_lanes: 32,
             members: (0..500).map(|id| (ServerId(id), endpoint.clone())).collect(),
             rows: 10..90,
+            latest_row_count: 0,
             sealed_degree: Some(174),
             mailbox_degree: Some(150),
         };

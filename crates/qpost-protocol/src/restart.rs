@@ -48,9 +48,11 @@ pub struct LedgerSummary {
     pub members: Vec<(ServerId, Endpoint)>,
     /// The dropbox rows within retention.
     pub rows: Range<u64>,
+    /// The rows of the latest commit, which its holders can send again while they have their shares.
+    pub latest_row_count: u64,
     /// The degree of the shares of a round that is sealed but not committed.
     pub sealed_degree: Option<usize>,
-    /// The degree of the mailbox shares, once a round has committed.
+    /// The highest degree of the latest commit's shares of mailboxes and bodies.
     pub mailbox_degree: Option<usize>,
 }
 
@@ -92,7 +94,7 @@ pub struct Restart {
     pub signers: Box<Signed<SignerSet>>,
     /// The survivors whose keys `signers` lists.
     pub signer_ids: ServerSet,
-    /// Whether the sealed round is voided, so that its senders resend.
+    /// Whether the round whose rows are not stored yet is voided, so that its senders resend.
     pub is_sealed_round_voided: bool,
     /// Whether all mailboxes are reset to zero.
     pub are_mailboxes_reset: bool,

@@ -145,13 +145,7 @@ mod tests {
     #[test]
     fn pruning_keeps_exactly_the_assigned_chunks_within_retention() {
         let (disk, members) = (MemoryDisk::new(), (0..20).map(ServerId).collect());
-        let view = RepairView {
-            rows: 81..180,
-            members,
-            threshold: 4,
-            codes: DropboxCodes::from_lanes(2),
-            released_codes: Vec::new(),
-        };
+        let view = RepairView::new(81..180, members, 4, DropboxCodes::from_lanes(2));
         let mut expected = Vec::new();
         for chunk in 0..100 {
             let name = save_rows(&disk, Code::from_lanes(2), 2 * chunk + 1..2 * chunk + 2);

@@ -58,9 +58,16 @@ pub struct RepairView {
     pub codes: DropboxCodes,
     /// The codes of 0.1.0 that servers keep until they have re-encoded its rows.
     pub released_codes: Vec<ReleasedCode>,
+    /// The rows whose cells are lost. Every server replaces them with zeros.
+    pub voided_rows: Vec<Range<u64>>,
 }
 
 impl RepairView {
+    #[cfg(test)]
+    fn new(rows: Range<u64>, members: ServerSet, threshold: usize, codes: DropboxCodes) -> Self {
+        Self { rows, members, threshold, codes, released_codes: Vec::new(), voided_rows: Vec::new() }
+    }
+
     /// Returns the encodings in which servers keep rows.
     pub fn list_encodings(&self) -> Vec<Encoding> {
         let released = self.released_codes.iter().copied().map(Encoding::Released);

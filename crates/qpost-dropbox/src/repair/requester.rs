@@ -51,9 +51,15 @@ struct Requester<'a> {
 /// Repairs one batch of spans at a time, those of the polled code first. Returns only if the disk fails.
 pub(super) async fn repair_missing_rows(context: &Context) -> Result<Infallible, DropboxError> {
     let mut requesters: Vec<Requester<'_>> = Vec::new();
+    let mut zeroed = Default::default();
     let mut view_changes = context.view.clone();
     loop {
         let view = view_changes.borrow_and_update().clone();
+        let voided = (view.codes.list_stored_codes(), view.voided_rows.clone());
+        if voided != zeroed {
+            zero_voided_rows(context, &view).await?;
+            zeroed = voided;
+        }
         let mut codes = Vec::from([view.codes.polled_lanes, view.codes.target_lanes].map(Code::from_lanes));
         codes.dedup();
         if !requesters.iter().map(|requester| &requester.code).eq(&codes) {
@@ -78,6 +84,16 @@ pub(super) async fn repair_missing_rows(context: &Context) -> Result<Infallible,
         }
         requester.update_backoffs(&view, &spans);
     }
+}
+
+async fn zero_voided_rows(context: &Context, view: &RepairView) -> Result<(), DropboxError> {
+    for code in view.codes.list_stored_codes() {
+        for rows in view.voided_rows.iter().cloned() {
+            let store = context.dropbox.open_code(code);
+            context.environment.run_blocking(move || store.zero_rows(rows)).await?;
+        }
+    }
+    Ok(())
 }
 
 impl<'a> Requester<'a> {

@@ -60,13 +60,7 @@ mod tests {
     fn servers_reencode_every_row_once_and_start_at_different_rows() {
         let codes =
             DropboxCodes { polled_lanes: 1, target_lanes: 2, stored_lanes: [1, 2].into(), first_target_row: 16_000 };
-        let view = RepairView {
-            rows: 50..16_010,
-            members: Default::default(),
-            threshold: 2,
-            codes,
-            released_codes: Vec::new(),
-        };
+        let view = RepairView::new(50..16_010, Default::default(), 2, codes);
         let ([old_code, new_code], mut first_rows) = ([1, 2].map(Code::from_lanes), BTreeSet::new());
         for server in (0..20).map(ServerId) {
             assert_eq!(list_repair_ranges(&view, old_code, server), std::slice::from_ref(&view.rows));

@@ -76,6 +76,16 @@ impl CodeStore {
         Ok(())
     }
 
+    /// Durably replaces `rows` with zeros, whether or not they are held.
+    pub(crate) fn zero_rows(&self, rows: Range<u64>) -> Result<(), DropboxError> {
+        let zeros = vec![Fp::ZERO; rows.clone().count() * self.geometry.get_row_elements()];
+        if self.read_rows(rows.clone()).is_ok_and(|elements| elements == zeros) {
+            return Ok(());
+        }
+        self.index.lock().held_rows.remove(rows.clone());
+        self.write_rows(rows.start, &zeros)
+    }
+
     /// Returns the concatenated elements of `rows`, each of which has passed its checksum.
     ///
     /// If a row is corrupt, every corrupt row of its segment is marked as missing, so that repair replaces them at once.

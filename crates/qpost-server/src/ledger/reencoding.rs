@@ -104,7 +104,14 @@ impl LedgerState {
     pub fn build_repair_view(&self) -> RepairView {
         let (rows, codes, released_codes) =
             (self.rows.clone(), self.codes.clone(), self.extension.released_codes.clone());
-        RepairView { rows, members: self.get_member_set(), threshold: self.threshold, codes, released_codes }
+        RepairView {
+            rows,
+            members: self.get_member_set(),
+            threshold: self.threshold,
+            codes,
+            released_codes,
+            voided_rows: self.extension.voided_rows.clone(),
+        }
     }
 
     /// Returns whether an epoch with another code than the target may still have fetches.

@@ -19,6 +19,7 @@ impl LedgerState {
 
     pub fn build_summary(&self) -> LedgerSummary {
         let released_lanes = self.extension.released_codes.iter().map(|code| code.lanes);
+        let body_layout = self.find_committed_bodies().map(|(_, layout)| layout);
         LedgerSummary {
             id: self.compute_id(),
             stage: self.stage,
@@ -26,8 +27,13 @@ impl LedgerState {
             code_lanes: released_lanes.chain(self.codes.stored_lanes.iter().copied()).fold(1, usize::max),
             members: self.members.iter().map(|(&id, member)| (id, member.get_endpoint().clone())).collect(),
             rows: self.rows.clone(),
+            latest_row_count: body_layout.map_or(0, |layout| layout.get_row_count()),
             sealed_degree: self.sealed.as_ref().map(|sealed| sealed.seal.layout.get_degree()),
-            mailbox_degree: self.committed.as_ref().map(|committed| committed.mailbox_layout.degree),
+            mailbox_degree: self
+                .committed
+                .as_ref()
+                .map(|committed| committed.mailbox_layout.degree)
+                .max(body_layout.map(|layout| layout.degree)),
         }
     }
 
@@ -51,6 +57,9 @@ impl LedgerState {
         if let Some(voided) = self.sealed.take_if(|_| restart.is_sealed_round_voided) {
             self.rejected = self.rejected.union(&voided.seal.accepted);
         }
+        if restart.is_sealed_round_voided && restart.are_mailboxes_reset {
+            self.void_latest_commit();
+        }
         if restart.are_mailboxes_reset {
             (self.committed, self.mailbox_first_row) = (None, self.rows.end);
         }
@@ -58,6 +67,15 @@ impl LedgerState {
         self.chain = ChainState::from_root(&restart.signers, restart.signer_ids.clone(), self.round);
         self.adapt_codes();
         self.stage += 1;
+    }
+
+    /// Gives up the latest commit, whose shares were lost before enough servers had its rows.
+    fn void_latest_commit(&mut self) {
+        let Some((committed, layout)) = self.find_committed_bodies() else { return };
+        let voided = committed.delivered.clone();
+        (self.delivered, self.rejected) = (self.delivered.difference(&voided), self.rejected.union(&voided));
+        self.extension.voided_rows.retain(|rows| rows.end > self.rows.start);
+        self.extension.voided_rows.push(self.rows.end - layout.get_row_count()..self.rows.end);
     }
 
     /// Returns the state after an authentic `restart` whose base is this state.

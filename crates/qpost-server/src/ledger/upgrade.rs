@@ -4,6 +4,7 @@
 //! the first block that this release proposes after them starts with [`Transaction::Upgrade`](super::Transaction).
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use qpost_dropbox::ReleasedCode;
 use qpost_mpc::BodyLayout;
@@ -30,6 +31,8 @@ pub struct Extension {
     pub released_codes: Vec<ReleasedCode>,
     /// Pairs of a recent round, and the row before which the storage budget then ended retention.
     pub budget_expiries: VecDeque<(Round, u64)>,
+    /// The rows of the commits that restarts have voided. Servers store zeros in them.
+    pub voided_rows: Vec<Range<u64>>,
     is_upgraded: bool,
     /// The layout of the latest commit's bodies, or `None` if 0.1.0 made that commit.
     pub body_layout: Option<BodyLayout>,

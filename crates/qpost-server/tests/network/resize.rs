@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use qpost_admin::{ParameterChanges, format_client_name};
+use qpost_protocol::ClientId;
 use qpost_runtime::Disk;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Server};
 use crate::restart::sign_restart;
 
 /// Waits until `servers` store only the code with `code_lanes`, and hold all of it.
@@ -60,13 +61,18 @@ fn waiting_mail_survives_growth_with_a_crash_and_a_wiped_disk_and_then_shrinkage
 fn every_round_of_a_reencoding_delivers_and_answers_polls() {
     let mut fleet = Fleet::start_network(2, 13, ParameterChanges::default());
     fleet.add_server();
-    for sent_count in 1..=14usize {
+    for _ in 0..14 {
         fleet.send_text(0, 1);
         fleet.run_rounds(1);
-        assert!(fleet.clients[1].1.lock().read_texts.len() + 3 >= sent_count, "message {sent_count}");
     }
     wait_for_code(&mut fleet, 0..14, 2, 1);
     assert!(fleet.servers[0].log.lock().commits.iter().all(|&(_, attempt_count)| attempt_count == 1));
+    fleet.assert_all_read(4);
+    for round in 3..17 {
+        let is_answered = |server: &Server| server.log.lock().answered_polls.contains(&(round, ClientId(1)));
+        assert!(fleet.servers.iter().any(is_answered), "round {round}");
+        assert!(fleet.servers[0].log.lock().commits.contains(&(round, 1)), "round {round}");
+    }
 }
 
 #[test]

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use qpost_admin::restart::{RestartOptions, RestartPlan, survey_network};
 use qpost_admin::{AdminError, OrderFile, ParameterChanges};
-use qpost_server::Phase;
+use qpost_protocol::ServerId;
+use qpost_server::{Observer, Phase};
 
 use crate::fleet::{Fleet, ROUND};
 
@@ -24,14 +25,32 @@ fn start_sealed_network(seed: u64, server_count: usize) -> Fleet {
     fleet.send_text(0, 1);
     fleet.send_text(0, 1);
     fleet.wait_until_saved(2);
+    wait_for_next_shuffle(&mut fleet);
+    wait_for_phase(&mut fleet, Phase::Publish);
+    fleet
+}
+
+fn wait_for_phase(fleet: &mut Fleet, phase: Phase) {
+    let log = fleet.servers.last().unwrap().log.clone();
+    fleet.simulation.run_until(2 * ROUND, || log.lock().phase == Some(phase)).unwrap();
+}
+
+fn wait_for_next_shuffle(fleet: &mut Fleet) {
     let round_millis = ROUND.as_millis();
     let remaining_millis = round_millis - fleet.simulation.get_elapsed().as_millis() % round_millis;
     fleet.simulation.run_for(Duration::from_millis(remaining_millis as u64)).unwrap();
-    let log = fleet.servers[server_count - 1].log.clone();
-    for phase in [Phase::Shuffle, Phase::Publish] {
-        fleet.simulation.run_until(2 * ROUND, || log.lock().phase == Some(phase)).unwrap();
+    wait_for_phase(fleet, Phase::Shuffle);
+}
+
+/// Lets only server 9 receive the rows of a commit.
+struct RowFilter;
+
+impl Observer for RowFilter {
+    fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if step == "rows" && to != ServerId(9) {
+            payload.clear();
+        }
     }
-    fleet
 }
 
 #[test]
@@ -78,15 +97,25 @@ fn smallest_network_restarts_with_half_of_its_servers() {
 
 #[test]
 fn restart_voids_the_round_and_resets_the_mailboxes_when_too_few_hold_them() {
-    let mut fleet = start_sealed_network(3, 10);
+    let mut fleet = Fleet::start_network(3, 10, ParameterChanges::default());
+    fleet.stop_client(1);
+    fleet.send_text(0, 1);
+    fleet.run_rounds(3);
+    fleet.send_text(0, 1);
+    fleet.wait_until_saved(2);
+    wait_for_next_shuffle(&mut fleet);
+    fleet.stop_client(0);
+    fleet.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(RowFilter)));
+    fleet.simulation.run_for(ROUND / 2).unwrap();
     (0..6).for_each(|server| fleet.wipe_server(server));
+    fleet.servers.iter().for_each(|server| *server.interceptor.lock() = None);
     // The wiped servers have lost the genesis, and the stalled ledger still counts them as active.
     fleet.wait_for_status(9, 12, |status| status.waiting_reason.as_ref().is_some_and(|text| text.contains("hold the")));
     let (order, plan) = sign_restart(&mut fleet, None).unwrap();
     assert!(plan.has_consensus_quorum && plan.is_sealed_round_voided && plan.are_mailboxes_reset, "{plan:?}");
     assert!(plan.discarded_rows.is_empty() && plan.threshold == 2, "{plan:?}");
     fleet.submit_order(order).unwrap();
-    fleet.start_client(1);
+    (0..2).for_each(|client| fleet.start_client(client));
     fleet.assert_all_read(25);
     assert!(fleet.clients[0].1.lock().resend_count > 0);
 }

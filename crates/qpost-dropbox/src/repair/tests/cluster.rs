@@ -108,13 +108,7 @@ impl Cluster {
         let (min_latency, max_latency) = (Duration::from_millis(20), Duration::from_millis(50));
         let simulation = Simulation::with_options(seed, Options { min_latency, max_latency, ..Options::default() });
         let codes = DropboxCodes::from_lanes(parameters.founding_code_lanes);
-        let view = RepairView {
-            rows: 0..0,
-            members: ServerSet::default(),
-            threshold: parameters.min_threshold,
-            codes,
-            released_codes: Vec::new(),
-        };
+        let view = RepairView::new(0..0, ServerSet::default(), parameters.min_threshold, codes);
         let mut cluster =
             Self { simulation, parameters, view, zero_cells: Vec::new(), servers: Vec::new(), state: Arc::default() };
         (0..server_count).for_each(|_| _ = cluster.add_server());

@@ -75,7 +75,10 @@ fn describe_plan(survey: &Survey, plan: &RestartPlan) -> String {
     let mut lines = vec![
         format!("Members: {} of {} stay", plan.survivors.len(), ledger.members.len()),
         format!("Privacy threshold: {}, was {}", plan.threshold, ledger.threshold),
-        format!("Sealed round: {}", describe_shares(ledger.sealed_degree, plan.is_sealed_round_voided, "voided")),
+        format!(
+            "Latest round: {}",
+            describe_shares(ledger.sealed_degree.or(ledger.mailbox_degree), plan.is_sealed_round_voided, "voided")
+        ),
         format!("Mailboxes: {}", describe_shares(ledger.mailbox_degree, plan.are_mailboxes_reset, "reset")),
         format!("Dropbox: {row_count} of {} rows discarded", ledger.rows.end.saturating_sub(ledger.rows.start)),
     ];
