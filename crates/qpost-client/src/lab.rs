@@ -29,6 +29,9 @@ pub trait Interceptor: Send + Sync {
     /// Returns whether the client has `weakness`.
     fn has_weakness(&self, weakness: Weakness) -> bool;
 
+    /// Returns the rows of the genesis. The client acts as if it had been online while they were published.
+    fn count_prefilled_rows(&self) -> u64;
+
     /// Sees each body before it is shared, and may overwrite it. A dummy has no `recipient`.
     fn intercept_body(&self, id: SubmissionId, recipient: Option<ClientId>, body: &mut [Fp]);
 }

@@ -165,6 +165,12 @@ impl Schedule {
         self.debts.iter().fold(self.version.saturating_sub(MIN_WINDOW_ROWS), |start, debt| start.min(debt.start_row))
     }
 
+    /// Owes no pass to the rows before `first_row`.
+    #[cfg(feature = "lab")]
+    pub fn skip_rows_before(&mut self, first_row: u64) {
+        self.version = self.version.max(first_row);
+    }
+
     /// Records that the fetch of `inputs.round` got a verified mailbox that covers the rows below `version`.
     pub fn record_version(&mut self, inputs: &PublicInputs, version: u64) {
         let absent_rounds = inputs.round.saturating_sub(std::mem::replace(&mut self.version_round, inputs.round));

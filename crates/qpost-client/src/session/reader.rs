@@ -182,7 +182,12 @@ impl Reader {
         let sums = secrets.open_mailbox(&view.epoch, &view.keys, reply);
         let is_authentic = sums.is_some();
         if is_authentic {
-            self.schedules.entry(id.client).or_default().record_version(inputs, reply.format.version);
+            let schedule = self.schedules.entry(id.client).or_default();
+            #[cfg(feature = "lab")]
+            schedule.skip_rows_before(
+                context.interceptor.get().map_or(0, |interceptor| interceptor.count_prefilled_rows()),
+            );
+            schedule.record_version(inputs, reply.format.version);
         }
         let reading = sums.map(|sums| MailboxReading { sums, rows: reply.format.first_row..reply.format.version });
         if self.backlog.apply_reading(id.client, reading) {

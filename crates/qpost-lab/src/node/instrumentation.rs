@@ -39,6 +39,7 @@ type RecorderFactory = dyn Fn(usize, Environment) -> Arc<dyn Observer> + Send + 
 /// The changes to all nodes of one run. The default changes nothing.
 #[derive(Default)]
 pub(crate) struct Instrumentation {
+    pub prefilled_row_count: u64,
     pub weakness: Option<Weakness>,
     /// The clients that replace their bodies with ones that do not decrypt.
     pub crafting_clients: BTreeSet<usize>,
@@ -50,6 +51,10 @@ pub(crate) struct Instrumentation {
 impl Interceptor for Instrumentation {
     fn has_weakness(&self, weakness: ClientWeakness) -> bool {
         self.weakness == Some(Weakness::Client(weakness))
+    }
+
+    fn count_prefilled_rows(&self) -> u64 {
+        self.prefilled_row_count
     }
 
     fn intercept_body(&self, id: SubmissionId, recipient: Option<ClientId>, body: &mut [Fp]) {

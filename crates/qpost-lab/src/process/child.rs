@@ -25,6 +25,7 @@ use super::resources::measure_resources;
 use crate::json_lines::write_line;
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
+use crate::node::instrumentation::Instrumentation;
 use crate::node::server::{FaultPlan, LabObserver};
 use crate::record::Observation;
 use crate::workload::Partition;
@@ -110,12 +111,13 @@ pub fn run_child(config: &str) -> Result<()> {
         }
         ChildConfig::Clients { root, clients, text_seed } => {
             let runtime = builder.enable_all().max_blocking_threads(CLIENT_BLOCKING_THREADS).build()?;
-            let endpoints = Manifest::read_manifest(&root)?.endpoints;
+            let Manifest { endpoints, prefilled_row_count, .. } = Manifest::read_manifest(&root)?;
+            let instrumentation = Arc::new(Instrumentation { prefilled_row_count, ..Instrumentation::default() });
             let (sink, mut nodes) = (create_sink(root.clone()), BTreeMap::new());
             for client in clients {
                 let directory = NetworkLayout::new(&root).get_client_directory(client);
                 let environment = open_environment(&directory, Dialer::Client(client), endpoints.clone())?;
-                let node = ClientNode::new(client, text_seed, sink.clone(), Default::default());
+                let node = ClientNode::new(client, text_seed, sink.clone(), instrumentation.clone());
                 runtime.spawn(node.clone().run_client(environment).instrument(tracing::info_span!("client", client)));
                 nodes.insert(client, node);
             }

@@ -30,6 +30,7 @@ const MANIFEST_FILE: &str = "network.json";
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub genesis_timeline: Timeline,
+    pub prefilled_row_count: u64,
     /// Those of the founding and the joining servers, by index.
     pub endpoints: Arc<[Endpoint]>,
     pub upload_mbit_per_second: Option<NonZeroU32>,
@@ -122,6 +123,7 @@ fn provision_nodes(workload: &Workload, options: &RunOptions, shard: Shard, base
     }
     let Parameters { start_unix_millis, round_millis, .. } = parameters;
     Ok(Manifest {
+        prefilled_row_count: row_count,
         upload_mbit_per_second: options.upload_mbit_per_second,
         genesis_timeline: Timeline { genesis_unix_millis: start_unix_millis, round_millis, first_round: 0 },
         endpoints: admissions.into_iter().map(|admission| admission.keys.value.endpoint).collect(),
