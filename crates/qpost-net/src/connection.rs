@@ -28,9 +28,9 @@ pub async fn connect(
     }
     let handshake = async {
         let initiator = Initiator::dial_endpoint(environment, credentials, endpoint, traffic).await?;
-        initiator.send_hello(&Hello::Guest(Bytes::copy_from_slice(hello))).await
+        limit_duration(initiator.send_hello(&Hello::Guest(Bytes::copy_from_slice(hello)))).await
     };
-    Box::pin(limit_duration(handshake)).await
+    Box::pin(handshake).await
 }
 
 /// An inbound connection that is not part of the mesh. Anyone can open one: the receiver authorizes `remote_key`.

@@ -148,7 +148,7 @@ impl Initiator {
         traffic: &Traffic,
     ) -> Result<Self, NetError> {
         let stream = environment.sockets.connect(&endpoint.address).await?;
-        Self::start_handshake(environment, credentials, endpoint, stream, traffic).await
+        limit_duration(Self::start_handshake(environment, credentials, endpoint, stream, traffic)).await
     }
 
     pub(crate) async fn start_handshake(

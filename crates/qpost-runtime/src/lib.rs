@@ -14,7 +14,7 @@ pub use clock::Clock;
 pub use database::open_database;
 pub use disk::{DirectoryDisk, Disk, File, MemoryDisk};
 pub use entropy::{Entropy, Rng};
-pub use sockets::{Listener, Reader, Sockets, Socks5Sockets, Stream, TcpSockets, Writer};
+pub use sockets::{CONNECT_TIMEOUT, Listener, Reader, Sockets, Socks5Sockets, Stream, TcpSockets, Writer};
 
 /// Everything outside the process that protocol code may use.
 #[derive(Clone)]

@@ -3,13 +3,25 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Once;
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio_socks::tcp::Socks5Stream;
 
 use crate::add_context;
+
+/// The timeout of the connection to one IP address.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+/// It lets the system's resolver pass over two name servers that do not answer.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(40);
+/// The timeout of the proxy's answer. Tor gives up on a stream after the same time.
+const PROXY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The wait for one IP address of a host before its next one is tried as well.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(300);
 
 /// The requested length of the accept queue. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 16_384;
@@ -34,7 +46,7 @@ pub struct Stream {
 
 /// Opens streams. Addresses have the form `host:port`, and errors name them.
 pub trait Sockets: Send + Sync {
-    /// Connects to `address`. The caller sets the timeout.
+    /// Connects to `address`. Each stage has its own timeout, so the caller needs none.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
 
     /// Listens on `address`.
@@ -66,25 +78,48 @@ impl TcpSockets {
     }
 }
 
+async fn limit_duration<T>(
+    stage: &str,
+    timeout: Duration,
+    future: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let create_error = |_| io::Error::new(io::ErrorKind::TimedOut, format!("{stage} timed out after {timeout:?}"));
+    tokio::time::timeout(timeout, future).await.map_err(create_error)?
+}
+
+/// Returns the first success of `attempts`. Each starts when one fails, or [`NEXT_ADDRESS_DELAY`] after the previous.
+async fn race_attempts<T>(attempts: impl Iterator<Item = impl Future<Output = io::Result<T>>>) -> io::Result<T> {
+    let (mut attempts, mut running) = (attempts.peekable(), FuturesUnordered::new());
+    let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
+    loop {
+        running.extend(attempts.next().map(|attempt| limit_duration("the TCP connection", CONNECT_TIMEOUT, attempt)));
+        tokio::select! {
+            biased;
+            result = running.next() => match result {
+                Some(Ok(opened)) => return Ok(opened),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = tokio::time::sleep(NEXT_ADDRESS_DELAY), if attempts.peek().is_some() => {}
+        }
+    }
+}
+
 /// Resolves `address`, and returns the first success of `open` on a new socket for each result.
 async fn open_socket<T, F: Future<Output = io::Result<T>>>(
     address: &str,
     open: impl Fn(TcpSocket, SocketAddr) -> F,
 ) -> io::Result<T> {
-    let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
-    for resolved in lookup_host(address).await? {
-        let attempt = async {
+    let (open, mut attempts) = (&open, Vec::new());
+    for resolved in limit_duration("name resolution", RESOLUTION_TIMEOUT, lookup_host(address)).await? {
+        attempts.push(async move {
             let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             // Also set on outbound sockets: otherwise their ephemeral ports block a restarting listener.
             socket.set_reuseaddr(true)?;
             open(socket, resolved).await
-        };
-        match attempt.await {
-            Ok(opened) => return Ok(opened),
-            Err(error) => last_error = error,
-        }
+        });
     }
-    Err(last_error)
+    race_attempts(attempts.into_iter()).await
 }
 
 fn split_stream(stream: TcpStream) -> io::Result<Stream> {
@@ -140,8 +175,9 @@ impl Sockets for Socks5Sockets {
         Box::pin(async move {
             let attempt = async {
                 let proxy = open_socket(&self.proxy_address, TcpSocket::connect).await?;
-                let stream = Socks5Stream::connect_with_socket(proxy, address).await.map_err(io::Error::other)?;
-                split_stream(stream.into_inner())
+                let request =
+                    async { Socks5Stream::connect_with_socket(proxy, address).await.map_err(io::Error::other) };
+                split_stream(limit_duration("the SOCKS5 request", PROXY_TIMEOUT, request).await?.into_inner())
             };
             attempt.await.map_err(|error| {
                 add_context(error, format_args!("cannot connect to {address} through proxy {}", self.proxy_address))
@@ -188,5 +224,18 @@ mod tests {
         let mut received = Vec::new();
         stream.unwrap().reader.read_to_end(&mut received).await.unwrap();
         assert_eq!(received, b"payload");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_addresses_do_not_use_up_the_timeout_of_the_next() {
+        let connect_after = |seconds| async move {
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            Ok(seconds)
+        };
+        let start = tokio::time::Instant::now();
+        assert_eq!(race_attempts([999, 999, 999, 999, 19].map(connect_after).into_iter()).await.unwrap(), 19);
+        assert_eq!(start.elapsed().as_secs(), 20);
+        let error = race_attempts([999, 21].map(connect_after).into_iter()).await.unwrap_err();
+        assert_eq!(error.to_string(), "the TCP connection timed out after 20s");
     }
 }

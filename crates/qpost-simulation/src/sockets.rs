@@ -69,7 +69,8 @@ fn parse_address(address: &str) -> io::Result<(&str, u16)> {
 impl Sockets for SimulatedSockets {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
-            let stream = self.open_stream(address).await;
+            let stream = tokio::time::timeout(qpost_runtime::CONNECT_TIMEOUT, self.open_stream(address)).await;
+            let stream = stream.unwrap_or_else(|elapsed| Err(elapsed.into()));
             stream.map_err(|error| io::Error::new(error.kind(), format!("cannot connect to {address}: {error}")))
         })
     }

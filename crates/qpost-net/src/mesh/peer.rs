@@ -184,14 +184,8 @@ impl PeerTask {
         let dial = async {
             tokio::time::sleep(delay).await;
             let permit = self.shared.dial_permits.acquire().await;
-            let mut dial = pin!(limit_duration(dial_peer(
-                &self.shared,
-                self.id,
-                &self.endpoint,
-                path,
-                self.last_dial_id,
-                &has_sent_hello
-            )));
+            let mut dial =
+                pin!(dial_peer(&self.shared, self.id, &self.endpoint, path, self.last_dial_id, &has_sent_hello));
             if let Ok(result) = tokio::time::timeout(MAX_PERMIT_DURATION, &mut dial).await {
                 return result;
             }
@@ -237,8 +231,8 @@ async fn dial_peer(
         }
     };
     has_sent_hello.store(true, Ordering::Relaxed);
-    let mut connection = initiator.send_hello(&Hello::Peer { dial_id }).await?;
-    let confirmation = connection.receiver.receive_frame(MAX_CONFIRMATION_BYTES).await?;
+    let mut connection = limit_duration(initiator.send_hello(&Hello::Peer { dial_id })).await?;
+    let confirmation = limit_duration(connection.receiver.receive_frame(MAX_CONFIRMATION_BYTES)).await?;
     let abandoned_id =
         codec::decode(&confirmation).map_err(|_| NetError::PeerMisbehaved("a malformed confirmation"))?;
     Ok((connection, abandoned_id))
@@ -250,7 +244,7 @@ async fn wait_for_direct_path(shared: &Shared, endpoint: &Endpoint) {
     loop {
         tokio::time::sleep(interval).await;
         let probe = || Initiator::dial_endpoint(&shared.environment, &shared.credentials, endpoint, &shared.traffic);
-        if Box::pin(limit_duration(probe())).await.is_ok() {
+        if Box::pin(probe()).await.is_ok() {
             return;
         }
         interval = (2 * interval).min(MAX_PROBE_INTERVAL);
