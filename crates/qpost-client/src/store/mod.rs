@@ -2,6 +2,7 @@
 
 mod agenda;
 mod approvals;
+mod database;
 mod deletion;
 mod erasure;
 mod export;
@@ -25,9 +26,9 @@ use std::sync::Arc;
 use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, Round};
-use qpost_runtime::{Environment, File, Rng};
+use qpost_runtime::{Environment, Rng};
 use rand::RngExt;
-use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -43,6 +44,7 @@ use crate::session::WireState;
 use crate::usage::UsageLog;
 use crate::{Event, InboxMessage, Observer};
 use agenda::{Peer, PeerState};
+use database::{Access, DatabaseHandle};
 use erasure::{Erasable, PeerKeys};
 use key_file::{ChainKey, KEY_FILE, KeyFile, Slot};
 use outbox::OutboxRecord;
@@ -50,7 +52,7 @@ use ratchets::WaitingCell;
 use timeline::{StoredSummary, TimelineEntry};
 
 pub const DATABASE_FILE: &str = "messages.redb";
-/// The file length from which each commit takes a second fsync, so that recovery need not read the file.
+/// The file length from which each commit also stores the allocator, so that recovery need not read the file.
 const QUICK_REPAIR_BYTES: u64 = 8 << 20;
 const RECORD_VERSION: u8 = 3;
 const RECORDS: TableDefinition<RawKey, &[u8]> = TableDefinition::new("records");
@@ -100,6 +102,8 @@ pub const BACKLOG: Table<Backlog> = Table::new(12);
 pub const SCHEDULES: Table<BTreeMap<ClientId, Schedule>> = Table::new(13);
 pub const READING_PROFILE: Table<ReadingProfile> = Table::new(14);
 pub const FORECAST: Table<ReadingForecast> = Table::new(31);
+/// The `host:port` of the SOCKS5 proxy.
+pub const PROXY_ADDRESS: Table<Option<String>> = Table::new(20);
 /// By peer and position.
 const TIMELINE: Table<TimelineEntry> = Table::new(32);
 /// By peer.
@@ -201,8 +205,7 @@ impl Transaction<'_> {
 
 /// The database, and the observer of its commits.
 pub struct Store {
-    database: Database,
-    file: Arc<dyn File>,
+    database: DatabaseHandle,
     key_file: Arc<KeyFile>,
     environment: Environment,
     /// Random, and new at each opening.
@@ -219,14 +222,10 @@ impl Store {
         if file.get_length()? == 0 && key_file.get_length()? > 0 {
             return Err(ClientError::MissingDatabase);
         }
-        let database = pages::open_encrypted_database(
-            file.clone(),
-            key.derive_secret("pages", &()),
-            environment.entropy.create_rng(),
-        )?;
+        let database = DatabaseHandle::open(file, key.derive_secret("pages", &()), environment.entropy.clone())?;
         let key_file = Arc::new(KeyFile::new(key_file, key.derive_secret("key file", &())));
         let run_id = environment.entropy.create_rng().random();
-        Ok(Self { database, file, key_file, environment: environment.clone(), run_id, observer })
+        Ok(Self { database, key_file, environment: environment.clone(), run_id, observer })
     }
 
     /// Runs `function` on a snapshot, without blocking writers. An empty store gives the default.
@@ -234,24 +233,33 @@ impl Store {
         &self,
         function: impl FnOnce(&Records<ReadOnlyTable<RawKey, &'static [u8]>>) -> Result<T>,
     ) -> Result<T> {
-        match self.database.begin_read().map_err(ClientError::from_database)?.open_table(RECORDS) {
-            Ok(raw) => function(&Records::new(raw, self)),
-            Err(redb::TableError::TableDoesNotExist(_)) => Ok(T::default()),
-            Err(error) => Err(ClientError::from_database(error)),
-        }
+        self.database.run_operation(Access::Read, |database| {
+            match database.begin_read().map_err(ClientError::from_database)?.open_table(RECORDS) {
+                Ok(raw) => function(&Records::new(raw, self)),
+                Err(redb::TableError::TableDoesNotExist(_)) => Ok(T::default()),
+                Err(error) => Err(ClientError::from_database(error)),
+            }
+        })
     }
 
     /// Runs `function` atomically. If it modifies a record, commits durably and reports its events.
     pub fn update<T>(&self, function: impl FnOnce(&mut Transaction) -> Result<T>) -> Result<T> {
-        let mut transaction = self.database.begin_write().map_err(ClientError::from_database)?;
-        transaction.set_quick_repair(self.file.get_length()? >= QUICK_REPAIR_BYTES);
-        let (output, is_modified, events, rotated_keys, mut rng) = {
-            let mut records = Records::new(transaction.open_table(RECORDS).map_err(ClientError::from_database)?, self);
-            (function(&mut records)?, records.is_modified, records.events, records.rotated_keys, records.rng)
-        };
-        if is_modified {
-            transaction.commit().map_err(ClientError::from_database)?;
-        }
+        let (output, events, rotated_keys, mut rng) = self.database.run_operation(Access::Write, |database| {
+            let mut transaction = database.begin_write().map_err(ClientError::from_database)?;
+            // The pages are synced before the header names them. Otherwise recovery cannot tell a damaged page from a
+            // torn commit, and discards a commit that was reported as durable.
+            transaction.set_two_phase_commit(true);
+            transaction.set_quick_repair(self.database.file.get_length()? >= QUICK_REPAIR_BYTES);
+            let (output, is_modified, events, rotated_keys, rng) = {
+                let mut records =
+                    Records::new(transaction.open_table(RECORDS).map_err(ClientError::from_database)?, self);
+                (function(&mut records)?, records.is_modified, records.events, records.rotated_keys, records.rng)
+            };
+            if is_modified {
+                transaction.commit().map_err(ClientError::from_database)?;
+            }
+            Ok((output, events, rotated_keys, rng))
+        })?;
         events.into_iter().for_each(|event| self.observer.record_event(event));
         for (slot, generation) in rotated_keys {
             self.key_file.erase_older_keys(slot, generation, &mut rng)?;

@@ -7,8 +7,9 @@
 //!
 //! Only the header is overwritten while it is in use, and a power loss does not tear a sector.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
@@ -27,11 +28,25 @@ const CACHE_BYTES: usize = 128 << 10;
 /// The progress at which a repair has chosen the last complete commit.
 const VERIFIED_PROGRESS: f64 = 0.6;
 
-/// Opens or creates the database in `file`.
-pub fn open_encrypted_database(file: Arc<dyn File>, key: Secret, rng: Rng) -> Result<Database> {
+/// Opens or creates the database in `file`. Unless `is_writable`, the writes of opening, repairing and closing stay in
+/// memory.
+pub fn open_encrypted_database(file: Arc<dyn File>, key: Secret, rng: Rng, is_writable: bool) -> Result<Database> {
     let is_repairing = Arc::new(AtomicBool::new(false));
-    let backend = EncryptedPages { file, key, rng: Mutex::new(rng), is_repairing: is_repairing.clone() };
+    let page_count = count_pages(&*file)?;
+    let overlay = Overlay { page_count, pages: BTreeMap::new() };
+    let overlay = (!is_writable).then(|| Mutex::new(overlay));
+    let backend = EncryptedPages {
+        file,
+        key,
+        rng: Mutex::new(rng),
+        is_repairing: is_repairing.clone(),
+        first_new_page: page_count.into(),
+        overlay,
+    };
     let record_progress = move |session: &mut RepairSession| {
+        if session.progress() > 0.0 && session.progress() < VERIFIED_PROGRESS {
+            tracing::warn!("the last commit of release 0.1.0 is torn or damaged, and is discarded; check the outbox");
+        }
         is_repairing.store(session.progress() < VERIFIED_PROGRESS, Ordering::Relaxed)
     };
     let mut builder = redb::Builder::new();
@@ -39,12 +54,22 @@ pub fn open_encrypted_database(file: Arc<dyn File>, key: Secret, rng: Rng) -> Re
     builder.create_with_backend(backend).map_err(ClientError::from_database)
 }
 
+/// The changes to a file that is not written.
+struct Overlay {
+    page_count: u64,
+    pages: BTreeMap<u64, Zeroizing<Vec<u8>>>,
+}
+
 struct EncryptedPages {
     file: Arc<dyn File>,
     key: Secret,
     rng: Mutex<Rng>,
-    /// While set, a torn page reads as zeros, so that its checksum fails and its commit is discarded.
+    /// While set, a damaged page reads as zeros, so that its checksum fails. `redb` then discards a one-phase commit,
+    /// which only release 0.1.0 wrote, and fails after a two-phase commit.
     is_repairing: Arc<AtomicBool>,
+    /// The lowest page count since the opening. An earlier page of zeros may be damage, on which `redb` would panic.
+    first_new_page: AtomicU64,
+    overlay: Option<Mutex<Overlay>>,
 }
 
 impl fmt::Debug for EncryptedPages {
@@ -63,6 +88,10 @@ fn locate_page(index: u64) -> (u64, usize) {
     }
 }
 
+fn count_pages(file: &dyn File) -> io::Result<u64> {
+    Ok(file.get_length()?.checked_sub(PAGE_BYTES as u64).map_or(0, |rest| 1 + rest / STORED_PAGE_BYTES as u64))
+}
+
 /// Returns the index of the page of `offset`, the offset in it, and how much of `length` it holds.
 fn split_range(offset: u64, length: usize) -> (u64, usize, usize) {
     let start = (offset % PAGE_BYTES as u64) as usize;
@@ -70,14 +99,24 @@ fn split_range(offset: u64, length: usize) -> (u64, usize, usize) {
 }
 
 impl EncryptedPages {
-    /// If `may_be_blank`, a page that was never written reads as zeros.
+    /// A page that was never written reads as zeros if it is new, as `redb` requires, or if `may_be_blank`.
     fn read_page(&self, index: u64, may_be_blank: bool) -> io::Result<Zeroizing<Vec<u8>>> {
+        let is_new = index >= self.first_new_page.load(Ordering::Relaxed);
+        if let Some(overlay) = self.overlay.as_ref().map(Mutex::lock) {
+            match overlay.pages.get(&index) {
+                Some(page) => return Ok(page.clone()),
+                None if is_new && index < overlay.page_count => {
+                    return Ok(vec![0; PAGE_BYTES].into());
+                }
+                None => {}
+            }
+        }
         let (offset, length) = locate_page(index);
         let mut stored = vec![0; length];
         self.file.read_at(offset, &mut stored)?;
         let mut page = match decrypt_bytes(&self.key, &index.to_le_bytes(), &stored) {
             Some(page) => page,
-            None if may_be_blank && stored.iter().all(|&byte| byte == 0) => Zeroizing::default(),
+            None if (is_new || may_be_blank) && stored.iter().all(|&byte| byte == 0) => Zeroizing::default(),
             None if self.is_repairing.load(Ordering::Relaxed) => Zeroizing::default(),
             None => {
                 let message = format!("page {index} is damaged, or belongs to another identity");
@@ -89,6 +128,10 @@ impl EncryptedPages {
     }
 
     fn write_page(&self, index: u64, page: &[u8]) -> io::Result<()> {
+        if let Some(overlay) = &self.overlay {
+            overlay.lock().pages.insert(index, page.to_vec().into());
+            return Ok(());
+        }
         let (offset, length) = locate_page(index);
         let (content, rest) = page.split_at(length - OVERHEAD_BYTES);
         if rest.iter().any(|&byte| byte != 0) {
@@ -101,8 +144,8 @@ impl EncryptedPages {
 
 impl redb::StorageBackend for EncryptedPages {
     fn len(&self) -> Result<u64, BackendError> {
-        let rest = self.file.get_length()?.checked_sub(PAGE_BYTES as u64);
-        Ok(rest.map_or(0, |rest| (1 + rest / STORED_PAGE_BYTES as u64) * PAGE_BYTES as u64))
+        let overlay_count = self.overlay.as_ref().map(|overlay| overlay.lock().page_count);
+        Ok(overlay_count.map_or_else(|| count_pages(&*self.file), Ok)? * PAGE_BYTES as u64)
     }
 
     fn read(&self, mut offset: u64, mut output: &mut [u8]) -> Result<(), BackendError> {
@@ -116,11 +159,18 @@ impl redb::StorageBackend for EncryptedPages {
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        Ok(self.file.set_length(locate_page(length.div_ceil(PAGE_BYTES as u64)).0)?)
+        let page_count = length.div_ceil(PAGE_BYTES as u64);
+        self.first_new_page.fetch_min(page_count, Ordering::Relaxed);
+        let Some(mut overlay) = self.overlay.as_ref().map(Mutex::lock) else {
+            return Ok(self.file.set_length(locate_page(page_count).0)?);
+        };
+        overlay.page_count = page_count;
+        overlay.pages.split_off(&page_count);
+        Ok(())
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.file.sync()?)
+        if self.overlay.is_some() { Ok(()) } else { Ok(self.file.sync()?) }
     }
 
     fn write(&self, mut offset: u64, mut data: &[u8]) -> Result<(), BackendError> {

@@ -98,13 +98,26 @@ impl Disk for DirectoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         run_operation("open", &self.get_path(name)?, |path| {
             create_directory(get_parent(path))?;
-            let file =
-                fs::OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+            let mut options = fs::OpenOptions::new();
+            let (file, write_error) =
+                match options.read(true).write(true).create(true).truncate(false).mode(0o600).open(path) {
+                    Ok(file) => (file, None),
+                    Err(error)
+                        if matches!(
+                            error.kind(),
+                            io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem
+                        ) =>
+                    {
+                        let kind = error.kind();
+                        (fs::File::open(path).or(Err(error))?, Some(kind))
+                    }
+                    Err(error) => return Err(error),
+                };
             // An existing empty file may come from a process that was killed before it synced the directory.
-            if file.metadata()?.len() == 0 {
+            if write_error.is_none() && file.metadata()?.len() == 0 {
                 sync_parent(path)?;
             }
-            Ok(Arc::new(DirectoryFile { file, path: path.to_owned() }) as Arc<dyn File>)
+            Ok(Arc::new(DirectoryFile { file, path: path.to_owned(), write_error }) as Arc<dyn File>)
         })
     }
 
@@ -152,6 +165,14 @@ impl Disk for DirectoryDisk {
 struct DirectoryFile {
     file: fs::File,
     path: PathBuf,
+    /// The reason that `file` is open for reading only.
+    write_error: Option<io::ErrorKind>,
+}
+
+impl DirectoryFile {
+    fn get_writable_file(&self) -> io::Result<&fs::File> {
+        self.write_error.map_or(Ok(&self.file), |kind| Err(kind.into()))
+    }
 }
 
 impl File for DirectoryFile {
@@ -160,7 +181,7 @@ impl File for DirectoryFile {
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        run_operation("write", &self.path, |_| self.file.write_all_at(data, offset))
+        run_operation("write", &self.path, |_| self.get_writable_file()?.write_all_at(data, offset))
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -168,7 +189,7 @@ impl File for DirectoryFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        run_operation("resize", &self.path, |_| self.file.set_len(length))
+        run_operation("resize", &self.path, |_| self.get_writable_file()?.set_len(length))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -14,7 +14,7 @@ pub use memory::MemoryDisk;
 ///
 /// A name has one or more components, separated by `/`. No component is empty or starts with a dot.
 pub trait Disk: Send + Sync {
-    /// Opens file `name`, and creates it empty if it is absent.
+    /// Opens file `name`, and creates it empty if it is absent. A read-only file opens, and its writes fail.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
 
     /// Returns the content of file `name`, or `None` if it is absent.

@@ -142,25 +142,4 @@ proptest! {
         disk.replace_file(name, &original).unwrap();
         prop_assert!(count_messages().unwrap() == 2);
     }
-
-    #[test]
-    fn a_power_loss_within_a_commit_keeps_the_previous_commit(seed: u64) {
-        let (disk, mut rng) = (MemoryDisk::new(), Rng::seed_from_u64(seed));
-        let open_store = |disk: Arc<dyn Disk>| {
-            let environment = Environment { entropy: Entropy::from_seed(seed), ..Environment::from_disk(disk) };
-            Store::open(&environment, &Secret::from_bytes([1; 32]), Arc::new(())).unwrap()
-        };
-        let write_values = |store: &Store, value: u32| {
-            store.update(|records| (0..500).try_for_each(|index| records.insert(SLOT_COUNT, (index, 0, 0), &value))).unwrap()
-        };
-        let store = open_store(Arc::new(disk.clone()));
-        (1..=3).for_each(|value| write_values(&store, value));
-        let torn_disk = disk.copy_contents();
-        write_values(&store, 4);
-        // Applies the last commit without a sync.
-        torn_disk.open_file(DATABASE_FILE).unwrap().write_at(0, &disk.read_file(DATABASE_FILE).unwrap().unwrap()).unwrap();
-        torn_disk.lose_random_unsynced_writes(&mut rng);
-        let values = open_store(Arc::new(torn_disk)).read(|records| records.list_values(SLOT_COUNT, ALL_KEYS, 999)).unwrap();
-        prop_assert!(values == [3; 500] || values == [4; 500]);
-    }
 }

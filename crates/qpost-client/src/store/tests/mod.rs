@@ -2,6 +2,7 @@
 
 mod acceptance;
 mod backlog;
+mod disk_faults;
 mod files;
 mod migration;
 mod outbox;
