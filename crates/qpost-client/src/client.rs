@@ -11,7 +11,9 @@ use crate::identity::Identity;
 use crate::passphrase::Passphrase;
 use crate::polling::ReadingProfile;
 use crate::session::{Worker, run_session};
-use crate::store::{COUNTERS, FORECAST, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE};
+use crate::store::{
+    COUNTERS, FORECAST, PROXY_ADDRESS, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE,
+};
 use crate::usage::UsageMeter;
 use crate::{ClientStatus, NetworkStatus, Observer};
 
@@ -66,6 +68,7 @@ impl Context {
         Ok(ClientStatus {
             name: self.identity.admission.grant.value.name.clone(),
             id: self.identity.get_id(),
+            proxy_address: self.store.read(|records| records.get_single(PROXY_ADDRESS))?,
             inbox_count: counters.inbox_count,
             outbox_count: counters.outbox_count,
             unsent_message_count: counters.unsent_count.saturating_sub(queue.held_message_count),
@@ -128,6 +131,17 @@ impl Client {
     /// full disk, is an error. It may be cancelled, and called again.
     pub async fn run(&self, shutdown: impl Future<Output = ()> + Send) -> Result<()> {
         run_session(&self.context, shutdown).await
+    }
+
+    /// Stores the `host:port` of the SOCKS5 proxy that every later run uses, or removes it.
+    pub async fn set_proxy_address(&self, address: Option<String>) -> Result<()> {
+        let store_address = move |Context { store, .. }: &Context| {
+            if store.read(|records| records.get_single(PROXY_ADDRESS))? == address {
+                return Ok(());
+            }
+            store.update(|records| records.insert(PROXY_ADDRESS, SINGLE_KEY, &address))
+        };
+        self.context.run_blocking(store_address).await
     }
 
     /// Returns a backup for [`crate::restore_backup`], which the client's passphrase protects, if it has one.

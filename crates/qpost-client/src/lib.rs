@@ -9,6 +9,7 @@ mod conversation;
 mod directory;
 mod envelope;
 mod error;
+mod escape;
 mod identity;
 #[cfg(feature = "lab")]
 pub mod lab;
@@ -29,6 +30,7 @@ pub use client::Client;
 pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust, compute_name_key};
 pub use directory::{DIRECTORY_FILE, encode_directory};
 pub use error::ClientError;
+pub use escape::{escape_json, escape_line, escape_lines};
 pub use identity::{
     BOOTSTRAP_FILE, IDENTITY_FILE, Identity, add_bootstrap_server, change_passphrase, init_client,
     init_protected_client,

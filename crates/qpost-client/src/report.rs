@@ -216,6 +216,8 @@ pub struct ClientStatus {
     pub name: String,
     /// The client's identifier.
     pub id: ClientId,
+    /// The SOCKS5 proxy that carries every connection.
+    pub proxy_address: Option<String>,
     /// The number of messages in the inbox.
     pub inbox_count: u64,
     /// The number of messages in the outbox.

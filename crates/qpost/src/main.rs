@@ -29,14 +29,14 @@ fn main() -> ExitCode {
         Err(error) => {
             let message = error.to_string();
             let cause = message.lines().take_while(|line| !line.starts_with("Usage:") && !line.starts_with("For more"));
-            eprintln!("{} (see --help)", join_lines(cause));
+            output::print_remark(format!("{} (see --help)", join_lines(cause)));
             return ExitCode::from(USAGE_EXIT_CODE);
         }
     };
     let Err(error) = commands::run_command(cli) else { return ExitCode::SUCCESS };
     // A reader such as `head` closes the pipe on purpose.
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
-        eprintln!("error: {}", join_lines(format_error(&error).lines()));
+        output::print_remark(format!("error: {}", join_lines(format_error(&error).lines())));
     }
     ExitCode::FAILURE
 }

@@ -50,6 +50,7 @@ pub struct ContactCard {
 
 /// The user's decision to use a contact's key.
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct KeyApproval {
     /// The fingerprint that the user approves. Whitespace is ignored.
     pub fingerprint: String,

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use super::api::{CancelResponse, ErrorResponse, ProfileRequest, SendRequest, SendResponse};
 use super::conversations::BlockRequest;
 use super::guard::PageLink;
-use super::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file};
+use super::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, add_path, is_acquired, open_environment, open_private_file};
 use crate::error::{ClientError, Result};
 use crate::{
     Client, ClientStatus, ContactCard, Identity, InboxMessage, KeyApproval, OutboxMessage, Passphrase,
@@ -191,7 +191,11 @@ impl LocalClient {
         call_directly: impl AsyncFnOnce(&Client) -> Result<T>,
     ) -> Result<T> {
         let environment = open_environment(&self.directory)?;
-        let store_lock = open_private_file(&self.directory.join(STORE_LOCK_FILE))?;
+        let lock_path = self.directory.join(STORE_LOCK_FILE);
+        // A lock needs no write access. A read-only directory without the file has no daemon.
+        let store_lock = open_private_file(&lock_path).or_else(|error| {
+            File::open(if lock_path.exists() { &lock_path } else { &self.directory }).or(Err(error))
+        })?;
         let mut deadline = Instant::now() + ACCESS_TIMEOUT;
         let identity = loop {
             if is_acquired(store_lock.try_lock())? {
@@ -223,12 +227,14 @@ impl LocalClient {
 
     /// Returns the API's endpoint if a daemon is listening on it.
     fn find_endpoint(&self) -> io::Result<Option<ApiEndpoint>> {
-        match File::open(self.directory.join(API_FILE)) {
+        let path = self.directory.join(API_FILE);
+        let read_endpoint = || match File::open(&path) {
             Ok(file) if is_acquired(file.try_lock_shared())? => Ok(None),
             Ok(file) => Ok(Some(serde_json::from_reader(BufReader::new(file))?)),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
-        }
+        };
+        read_endpoint().map_err(|error| add_path(error, &path))
     }
 
     /// Returns `None` if the daemon did not answer and the request is safe to repeat.

@@ -2,7 +2,7 @@
 
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -10,6 +10,7 @@ use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::guard::{Guard, create_page_link, log_in, require_own_origin, require_token, resume_session};
+use super::http::{escape_response, receive_body};
 use super::{ApiEndpoint, conversations, page};
 use crate::error::{ClientError, Result};
 use crate::{Client, ClientStatus, InboxMessage, OutboxMessage, ReadingProfile};
@@ -84,8 +85,10 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
         .route("/v1/login", post(log_in).with_state(guard.clone()))
         .route("/v1/resume", post(resume_session).with_state(guard.clone()))
         .merge(page::create_router())
+        .layer(from_fn(receive_body))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(map_response(convert_rejection))
+        .layer(map_response(escape_response))
         .layer(from_fn_with_state(guard, require_own_origin))
 }
 

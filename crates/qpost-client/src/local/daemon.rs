@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_protocol::keys::Secret;
-use qpost_runtime::Socks5Sockets;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 
 use super::api::create_router;
+use super::http::serve_connections;
 use super::{
-    API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, is_acquired, open_environment, open_private_file,
+    API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, is_acquired, open_environment,
+    open_private_file,
 };
 use crate::error::{ClientError, Result};
 use crate::{Client, Identity, Passphrase, PassphraseSource};
@@ -27,8 +28,10 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct DaemonOptions {
     /// The loopback port of the local API, or 0 for that of the previous run, or else any.
     pub port: u16,
-    /// The `host:port` of a SOCKS5 proxy that carries every connection, and resolves every name.
+    /// The `host:port` of a SOCKS5 proxy that carries every connection, and resolves every name. It is stored.
     pub socks5_address: Option<String>,
+    /// Whether to remove the stored proxy.
+    pub removes_proxy: bool,
     /// The result of [`unlock_identity`]. A client without a passphrase does not need it.
     pub identity: Option<Identity>,
 }
@@ -44,11 +47,8 @@ pub async fn run_daemon(
     options: DaemonOptions,
     shutdown: impl Future<Output = ()> + Send,
 ) -> Result<()> {
-    let DaemonOptions { port, socks5_address, identity } = options;
-    let mut environment = open_environment(directory)?;
-    if let Some(proxy_address) = socks5_address {
-        environment.sockets = Arc::new(Socks5Sockets { proxy_address });
-    }
+    let DaemonOptions { port, socks5_address, removes_proxy, identity } = options;
+    let environment = open_environment(directory)?;
     let identity = identity.map_or_else(|| Identity::unlock(&environment, Passphrase::refuse_request), Ok)?;
     let daemon_lock = open_private_file(&directory.join(DAEMON_LOCK_FILE))?;
     if !is_acquired(daemon_lock.try_lock())? {
@@ -58,16 +58,19 @@ pub async fn run_daemon(
     let _store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
     let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
     let client = Client::open_unlocked(environment, Arc::new(identity), Arc::new(()))?;
+    if socks5_address.is_some() || removes_proxy {
+        client.set_proxy_address(socks5_address).await?;
+    }
 
     let listener = bind_listener(directory, port)
         .await
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on 127.0.0.1:{port}: {error}")))?;
     let endpoint = ApiEndpoint { address: listener.local_addr()?, token };
     tracing::info!(address = %endpoint.address, "serving the local API");
-    let api_file = publish_endpoint(directory, &endpoint)?;
+    let api_file =
+        publish_endpoint(directory, &endpoint).map_err(|error| add_path(error, &directory.join(API_FILE)))?;
     let (stop_sender, stop_receiver) = oneshot::channel::<()>();
-    let server = axum::serve(listener, create_router(client.clone(), endpoint));
-    let mut server = tokio::spawn(server.with_graceful_shutdown(async { drop(stop_receiver.await) }).into_future());
+    let mut server = tokio::spawn(serve_connections(listener, create_router(client.clone(), endpoint), stop_receiver));
 
     let result = client.run(shutdown).await;
     drop(api_file);

@@ -44,6 +44,7 @@ pub struct PageLink {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LoginRequest {
     code: String,
 }

@@ -14,6 +14,7 @@ mod api;
 mod conversations;
 mod daemon;
 mod guard;
+mod http;
 mod page;
 mod page_session;
 #[cfg(test)]
@@ -47,7 +48,8 @@ struct ApiEndpoint {
 
 /// Returns the environment of an existing client, without creating `directory`.
 fn open_environment(directory: &Path) -> Result<Environment> {
-    if !directory.join(IDENTITY_FILE).try_exists()? {
+    let path = directory.join(IDENTITY_FILE);
+    if !path.try_exists().map_err(|error| add_path(error, &path))? {
         return Err(ClientError::NotInitialized);
     }
     Ok(Environment::from_directory(directory)?)
@@ -55,7 +57,18 @@ fn open_environment(directory: &Path) -> Result<Environment> {
 
 /// Opens or creates a file that only its owner can read.
 fn open_private_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+    OpenOptions::new()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(path)
+        .map_err(|error| add_path(error, path))
+}
+
+fn add_path(error: io::Error, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot access {}: {error}", path.display()))
 }
 
 /// Returns whether a `try_lock` call acquired the lock.

@@ -5,13 +5,15 @@ use std::os::unix::fs::PermissionsExt;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use qpost_protocol::admission::Endpoint;
+use qpost_protocol::keys::ExchangeKey;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
 use super::*;
 use crate::testing::create_client;
-use crate::{DIRECTORY_FILE, encode_directory};
+use crate::{DIRECTORY_FILE, add_bootstrap_server, encode_directory};
 
 fn create_directory() -> TempDir {
     let directory = TempDir::new().unwrap();
@@ -114,6 +116,7 @@ fn the_api_requires_its_token_host_and_origin() {
     };
     assert_eq!(log_in("http://other.invalid", &login), Err(403));
     assert_eq!(log_in(&own_origin, "{"), Err(400));
+    assert_eq!(log_in(&own_origin, &login.replace('}', r#", "unknown": 1}"#)), Err(422));
     assert_eq!(log_in(&own_origin, &login), Ok(token.into()));
     assert_eq!(log_in(&own_origin, &login), Err(401));
     drop((agent, stop));
@@ -126,4 +129,35 @@ fn a_missing_client_is_named_and_not_created() {
     let directory = parent.path().join("absent");
     assert!(matches!(LocalClient::new(&directory).list_outbox(), Err(ClientError::NotInitialized)));
     assert!(!directory.exists());
+}
+
+#[test]
+fn a_restart_uses_the_stored_proxy() {
+    let (directory, proxy) = (create_directory(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let [proxy_address, address] = [&proxy, &server].map(|listener| {
+        listener.set_nonblocking(true).unwrap();
+        listener.local_addr().unwrap().to_string()
+    });
+    let run_briefly = |options| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(run_daemon(directory.path(), options, async {})).unwrap();
+        drop(runtime);
+        LocalClient::new(directory.path()).get_status().unwrap().proxy_address
+    };
+    let socks5_address = Some(proxy_address);
+    assert_eq!(
+        run_briefly(DaemonOptions { socks5_address: socks5_address.clone(), ..Default::default() }),
+        socks5_address
+    );
+    let endpoint = Endpoint { address, transport_key: ExchangeKey([9; 32]) };
+    add_bootstrap_server(&open_environment(directory.path()).unwrap(), &endpoint).unwrap();
+    let (stop, daemon) = start_daemon(directory.path());
+    while proxy.accept().is_err() {
+        assert!(server.accept().is_err() && !daemon.is_finished(), "the daemon did not use the proxy");
+        thread::sleep(Duration::from_millis(10));
+    }
+    drop(stop);
+    daemon.join().unwrap().unwrap();
+    assert_eq!(run_briefly(DaemonOptions { removes_proxy: true, ..Default::default() }), None);
 }

@@ -26,18 +26,21 @@ use qpost_net::{Connection, Credentials, NetError, Traffic};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::encode;
 use qpost_protocol::wire::Hello;
-use qpost_runtime::Clock;
+use qpost_runtime::{Clock, Environment, Socks5Sockets};
 use tokio::sync::{mpsc, watch};
 
 pub use worker::{WireState, Worker};
 
 use crate::client::Context;
 use crate::error::{ClientError, Result};
+use crate::store::PROXY_ADDRESS;
 use worker::Job;
 
 /// The public state that the tasks of one call of [`run_session`] share.
 struct Session {
     context: Arc<Context>,
+    /// That of `context`, with the sockets of the proxy if there is one.
+    environment: Environment,
     credentials: Credentials,
     traffic: Traffic,
     /// Whether a submission has ever been saved, which proves that the ledger has the admission.
@@ -74,7 +77,7 @@ impl Session {
     }
 
     async fn connect(&self, endpoint: &Endpoint) -> Result<Connection, NetError> {
-        let Context { environment, identity, .. } = &*self.context;
+        let (environment, identity) = (&self.environment, &self.context.identity);
         let hello = match self.is_admitted.load(Ordering::Relaxed) {
             true => Hello::Client(identity.get_id()),
             false => Hello::JoiningClient(Box::new(identity.admission.clone())),
@@ -109,7 +112,14 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
     let local_start_millis = context.environment.clock.get_unix_millis();
     let state = context.run_blocking(|context| context.store.read(|records| records.load_wire_state())).await?;
     let start_unix_millis = local_start_millis.saturating_add_signed(state.clock_offset_millis);
+    let mut environment = context.environment.clone();
+    if let Some(proxy_address) =
+        context.run_blocking(|context| context.store.read(|records| records.get_single(PROXY_ADDRESS))).await?
+    {
+        environment.sockets = Arc::new(Socks5Sockets { proxy_address });
+    }
     let session = Arc::new(Session {
+        environment,
         context: context.clone(),
         credentials: Credentials {
             network: context.identity.network,

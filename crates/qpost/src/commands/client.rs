@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use qpost_admin::{listen_for_shutdown, load_token};
+use qpost_admin::load_token;
 use qpost_client::local::{DaemonOptions, run_daemon, unlock_identity};
 use qpost_client::{
-    ClientStatus, Identity, MailboxHealth, add_bootstrap_server, change_passphrase, init_protected_client,
+    ClientStatus, Identity, MailboxHealth, add_bootstrap_server, change_passphrase, escape_line, init_protected_client,
     restore_backup,
 };
 use qpost_protocol::ClientId;
@@ -18,7 +18,6 @@ use qpost_protocol::admission::{Endpoint, Invitation};
 use qpost_runtime::Environment;
 use serde::Serialize;
 
-use super::mail::escape_line;
 use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, open_client, read_passphrase};
 use super::reading::{ProfileName, describe_reading, run_profile};
 use crate::logging::{LogFormat, init_logging};
@@ -49,9 +48,12 @@ pub enum ClientCommand {
         /// The loopback port of the local API; 0 selects that of the previous run, or else a free one
         #[arg(long, value_name = "PORT", default_value_t = 0)]
         api_port: u16,
-        /// Connect to the servers only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050
+        /// Connect to the servers only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050, also in later runs
         #[arg(long, value_name = "ADDRESS", value_parser = parse_proxy_address)]
         socks5: Option<String>,
+        /// Forget the proxy of an earlier run, so that the servers see this device's IP address
+        #[arg(long, conflicts_with = "socks5")]
+        no_proxy: bool,
     },
     /// Add a server to ask for the current membership, after all known servers have left
     ///
@@ -128,12 +130,12 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
         ClientCommand::Init { directory, invitation, no_passphrase } => {
             create_client(&directory, &invitation, no_passphrase)
         }
-        ClientCommand::Run { directory, api_port, socks5 } => {
+        ClientCommand::Run { directory, api_port, socks5, no_proxy } => {
             // The prompt precedes the signal handler, so that SIGINT ends it.
             let identity = Some(unlock_identity(&directory, read_passphrase)?);
-            let options = DaemonOptions { port: api_port, socks5_address: socks5, identity };
-            init_logging(LogFormat::Text);
-            super::run_future(async { Ok(run_daemon(&directory, options, listen_for_shutdown()?).await?) })
+            let options = DaemonOptions { port: api_port, socks5_address: socks5, removes_proxy: no_proxy, identity };
+            let _log_guard = init_logging(LogFormat::Text);
+            super::run_future(async { Ok(run_daemon(&directory, options, super::listen_for_graceful_stop()?).await?) })
         }
         ClientCommand::AddServer { directory, endpoint } => {
             let endpoint: Endpoint = load_token(&endpoint)?;
@@ -207,12 +209,13 @@ fn write_backup(directory: &Path, path: &Path) -> Result<()> {
 
 fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
     let mut fields = Vec::new();
-    let mut add_field = |label, value: &str| fields.push((label, escape_line(value)));
+    let mut add_field = |label, value: &str| fields.push((label, value.to_owned()));
     add_field(
         "client",
         &format!("{} (id {}), {} admitted clients known", status.name, status.id, status.directory_length),
     );
     add_field("daemon", if status.network.is_some() { "running" } else { "not running" });
+    add_field("proxy", status.proxy_address.as_deref().unwrap_or("none"));
     if let Some(network) = &status.network {
         if let Some((epoch, threshold)) = network.epoch.zip(network.privacy_threshold) {
             add_field("epoch", &format!("{epoch}, private against any {threshold} servers"));

@@ -4,9 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{ArgGroup, Args};
-use qpost_client::{ClientError, ContactCard, KeyApproval, Trust};
+use qpost_client::{ClientError, ContactCard, KeyApproval, Trust, escape_line};
 
-use super::mail::escape_line;
 use super::passphrase::open_client;
 use crate::output::{print_json, print_line};
 

@@ -112,7 +112,7 @@ pub fn run_localnet(command: LocalnetCommand) -> Result<()> {
 }
 
 pub fn run_demo() -> Result<()> {
-    init_logging(LogFormat::Text);
+    let _log_guard = init_logging(LogFormat::Text);
     let start = Instant::now();
     run_interruptibly(localnet::run_demo(&current_exe()?, |step| {
         // The demo runs to its end and cleans up, even if its output is closed.

@@ -12,10 +12,14 @@ mod server;
 mod web;
 
 use std::io::Write;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::{CommandFactory, Parser, Subcommand};
-use qpost_admin::{AdminError, listen_for_shutdown};
+use qpost_admin::{AdminError, SignalListener, listen_for_shutdown};
+
+/// The wait at exit for blocking tasks. A name resolution cannot be cancelled, and the stores survive a crash.
+const BLOCKING_TASK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Anonymous messaging on volunteer servers
 #[derive(Parser)]
@@ -90,7 +94,28 @@ pub fn run_command(cli: Cli) -> Result<()> {
 
 /// Runs `future` on a single-threaded runtime.
 fn run_future<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(future);
+    runtime.shutdown_timeout(BLOCKING_TASK_TIMEOUT);
+    result
+}
+
+/// Returns a future that completes at the first SIGINT or SIGTERM. The second ends the process, from a thread that
+/// waits for nothing else.
+fn listen_for_graceful_stop() -> Result<impl Future<Output = ()> + Send> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut signals = {
+        let _guard = runtime.enter();
+        SignalListener::install_handlers()?
+    };
+    let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+    std::thread::Builder::new().spawn(move || {
+        runtime.block_on(signals.receive_signal());
+        drop(sender);
+        runtime.block_on(signals.receive_signal());
+        std::process::exit(0)
+    })?;
+    Ok(async { drop(receiver.await) })
 }
 
 /// Runs `future`, and drops it at SIGINT or SIGTERM so that its destructors clean up.

@@ -10,10 +10,9 @@ use qpost_admin::volunteer::{
     ADMISSION_FILE, CONFIG_FILE, ServerConfig, ServerDiagnosis, change_server_address, diagnose_server,
     init_server_directory, init_slot_directory, install_server_genesis, run_server_directory,
 };
-use qpost_admin::{OperatorGrant, ServerToken, SignalListener, load_server_token, load_token};
+use qpost_admin::{OperatorGrant, ServerToken, load_server_token, load_token};
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::{Endpoint, Invitation};
-use tokio::sync::Notify;
 
 use super::run_future;
 use crate::logging::init_logging;
@@ -103,7 +102,7 @@ pub fn run_server(command: ServerCommand) -> Result<()> {
             let mut config = ServerConfig::read_config(&directory.dir)?;
             config.listen_address = listen.or(config.listen_address);
             config.metrics_address = metrics.or(config.metrics_address);
-            init_logging(config.log_format);
+            let _log_guard = init_logging(config.log_format);
             qpost_admin::limit_allocator_arenas();
             run_future(run_until_signalled(&directory.dir, config))
         }
@@ -115,18 +114,12 @@ pub fn run_server(command: ServerCommand) -> Result<()> {
 }
 
 async fn run_until_signalled(directory: &Path, config: ServerConfig) -> Result<()> {
-    let (mut signals, first_signal) = (SignalListener::install_handlers()?, Notify::new());
-    let wait_for_second_signal = async {
-        signals.receive_signal().await;
+    let first_signal = super::listen_for_graceful_stop()?;
+    let shutdown = async {
+        first_signal.await;
         tracing::info!("leaving the network, which takes up to two rounds; a second signal stops the server at once");
-        first_signal.notify_one();
-        signals.receive_signal().await;
     };
-    tokio::select! {
-        biased;
-        () = wait_for_second_signal => Ok(()),
-        result = run_server_directory(directory, config, first_signal.notified()) => Ok(result?),
-    }
+    Ok(run_server_directory(directory, config, shutdown).await?)
 }
 
 fn run_init(

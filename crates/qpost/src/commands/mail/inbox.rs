@@ -17,7 +17,7 @@ use serde::Serialize;
 use super::{escape_line, wait_until};
 use crate::arguments::parse_seconds;
 use crate::commands::passphrase::open_client;
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_remark};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -88,11 +88,13 @@ fn read_inbox(client: &LocalClient, senders: &SearchQuery, next_index: &mut u64)
 pub fn run_inbox(args: InboxArgs) -> Result<()> {
     let client = open_client(&args.directory);
     if let Some(warning) = client.get_status()?.describe_missed_cells() {
-        eprintln!("Mail may be missing: {warning}.");
+        print_remark(format!("Mail may be missing: {warning}."));
     }
     for card in client.list_notices()?.iter().filter(|card| card.has_unreadable_mail) {
         let name = escape_line(&card.name);
-        eprintln!("Mail from {name} cannot be read until you accept that contact with `qpost contacts --accept`.");
+        print_remark(format!(
+            "Mail from {name} cannot be read until you accept that contact with `qpost contacts --accept`."
+        ));
     }
     let senders = SearchQuery::new(&args.from);
     if args.follow {
@@ -109,13 +111,15 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
 
 fn follow_inbox(client: &LocalClient, senders: &SearchQuery, is_json: bool) -> Result<()> {
     if client.get_status()?.network.is_none() {
-        eprintln!("The client is not running, so no mail arrives until `qpost client run` starts.");
+        print_remark("The client is not running, so no mail arrives until `qpost client run` starts.");
     }
     let mut next_index = 0;
     loop {
         let entries = read_inbox(client, senders, &mut next_index)?;
         match is_json {
-            true => entries.iter().try_for_each(|entry| print_line(serde_json::to_string(entry)?))?,
+            true => entries
+                .iter()
+                .try_for_each(|entry| print_line(qpost_client::escape_json(&serde_json::to_string(entry)?)))?,
             false => print_messages(&entries)?,
         }
         std::thread::sleep(FOLLOW_INTERVAL);

@@ -8,6 +8,7 @@ mod unused_input;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use qpost_client::escape_line;
 use qpost_client::local::LocalClient;
 
 pub use inbox::{InboxArgs, SearchArgs, run_inbox, run_search};
@@ -35,20 +36,4 @@ fn wait_until(
         std::thread::sleep(POLL_INTERVAL);
     }
     Ok(())
-}
-
-/// Replaces control characters other than tab, line separators, and bidirectional embeddings,
-/// overrides and isolates by `\u{..}`, so that a terminal does not interpret them.
-pub fn escape_line(line: &str) -> String {
-    let mut escaped = String::with_capacity(line.len());
-    for character in line.chars() {
-        if (character.is_control() && character != '\t')
-            || matches!(character, '\u{2028}'..='\u{202E}' | '\u{2066}'..='\u{2069}')
-        {
-            escaped.extend(character.escape_unicode());
-        } else {
-            escaped.push(character);
-        }
-    }
-    escaped
 }

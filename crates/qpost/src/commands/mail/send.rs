@@ -15,7 +15,7 @@ use super::unused_input::has_unused_input;
 use super::{describe_queue, escape_line, wait_until};
 use crate::arguments::parse_seconds;
 use crate::commands::passphrase::open_client;
-use crate::output::{print_line, start_spinner};
+use crate::output::{print_line, print_remark, start_spinner};
 use crate::text_input::read_text;
 
 /// The arguments of `qpost send`.
@@ -62,7 +62,7 @@ pub fn run_send(args: SendArgs) -> Result<()> {
     if io::stderr().is_terminal()
         && let Ok(status) = client.get_status()
     {
-        eprintln!("Outbox: {}.", describe_queue(&status));
+        print_remark(format!("Outbox: {}.", describe_queue(&status)));
     }
     let Some(awaited_state) = args.wait else { return Ok(()) };
     let spinner = start_spinner("");
@@ -91,7 +91,10 @@ fn read_message_text(client: &LocalClient, args: &SendArgs) -> Result<String> {
         // A wrong name must fail before the user types a long text.
         let names = std::iter::once(&args.recipient).chain(&args.also);
         let names = names.map(|name| Ok(client.resolve_contact(name)?.name)).collect::<Result<Vec<_>>>()?;
-        eprintln!("Type the message to {}, and then press Ctrl+D on an empty line.", escape_line(&names.join(", ")));
+        print_remark(format!(
+            "Type the message to {}, and then press Ctrl+D on an empty line.",
+            escape_line(&names.join(", "))
+        ));
     }
     read_text(io::stdin())
 }

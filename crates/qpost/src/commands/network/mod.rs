@@ -21,7 +21,7 @@ use qpost_runtime::{Clock, Environment, MemoryDisk};
 pub use self::arguments::NetworkCommand;
 use self::arguments::{FoundArgs, SigningArgs, TargetArgs, convert_days};
 use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, read_passphrase};
-use crate::output::{print_line, start_spinner};
+use crate::output::{print_line, print_remark, start_spinner};
 
 const SECRET_REMARK: &str = "Whoever holds an invitation can use it, so send it over a private channel.";
 const ORDER_REMARK: &str = "The order takes effect only after `qpost network submit`.";
@@ -181,7 +181,7 @@ fn write_signed(args: &SigningArgs, sign: impl FnOnce(&mut Organizer) -> Result<
         Some(output) => output.commit_content(&format!("{}\n", content.trim_end()))?,
         None => print_line(content.trim_end())?,
     }
-    eprintln!("{remark}");
+    print_remark(remark);
     Ok(())
 }
 
@@ -211,6 +211,6 @@ fn load_admissions(arguments: &[String]) -> Result<Vec<ServerAdmission>> {
 fn warn_of_operator_limit(organizer: &Organizer) {
     let registry = organizer.get_registry();
     if let (Some(_), Err(error)) = (&registry.parameters, registry.check_operator_limits()) {
-        eprintln!("warning: {error}");
+        print_remark(format!("warning: {error}"));
     }
 }
