@@ -186,7 +186,7 @@ pub(super) fn record_view(
         create_recorder: Some(Box::new(move |server, environment| {
             Arc::new(Recorder { run: recorder_run.clone(), server, environment, inputs: Mutex::default() })
         })),
-        tags: Arc::default(),
+        ..Instrumentation::default()
     });
     let dispatch = create_server_log_dispatch(move |server, line| {
         if let Some(run) = log_run.upgrade().filter(|run| run.coalition_servers.contains(&server)) {
