@@ -76,16 +76,16 @@ impl Traffic {
     fn add_product(&mut self, step: Step, shape: [usize; 3], term_count: usize, lanes: usize) {
         let factor = self.get_layout([CHALLENGE_COUNT, term_count, shape[2]], self.lanes.product);
         self.add_dealings(step, Layout::new(shape, factor.lanes, 2 * factor.degree), lanes, 0);
-        for source in [factor, factor, self.get_layout([CHALLENGE_COUNT, self.live_count, shape[1]], lanes)] {
+        for source in [factor, factor, self.get_layout([CHALLENGE_COUNT, 1, shape[1]], lanes)] {
             self.add_transposition(Step::ProductCheck, source, self.lanes.check);
         }
     }
 
     fn add_product_check(&mut self) {
         let lanes = self.lanes.check;
-        let sums = self.get_layout([CHALLENGE_COUNT, self.live_count, lanes], lanes);
+        let sums = self.get_layout([CHALLENGE_COUNT, 1, lanes], lanes);
         self.add_transposition(Step::ProductCheck, Layout { degree: 2 * sums.degree, ..sums }, lanes);
-        self.add_opening(Step::ProductErrors, CHALLENGE_COUNT * self.live_count.div_ceil(lanes));
+        self.add_opening(Step::ProductErrors, CHALLENGE_COUNT);
         (self.layer_count, self.opening_count) = (self.layer_count + 2, self.opening_count + 1);
     }
 
@@ -123,18 +123,20 @@ impl Traffic {
 
         let delivery = Delivery::choose(client_capacity, grid.get_slot_count(), lanes);
         let ((high_count, low_count), area) = (delivery.get_rectangle_counts(), delivery.get_lanes());
-        for shape in
-            [[BODY_ELEMENTS, block_count, block_size], [(high_count + low_count) * block_count, area, block_size]]
-        {
-            self.add_product(Step::SecondStage, shape, block_count, lanes.product);
-        }
+        self.add_product(Step::SecondStage, [BODY_ELEMENTS, block_count, block_size], block_count, lanes.body);
+        self.add_product(
+            Step::SecondStage,
+            [(high_count + low_count) * block_count, area, block_size],
+            block_count,
+            area,
+        );
         let previous = self.get_layout([high_count * low_count, area, MAILBOX_ELEMENTS], lanes.mailbox);
         self.add_transposition(Step::SecondStage, previous, area);
         let shape = [high_count * low_count, MAILBOX_ELEMENTS, area];
         self.add_product(Step::Mailboxes, shape, grid.get_slot_count() + 1, lanes.mailbox);
         self.add_product_check();
 
-        let bodies = self.get_layout([BODY_ELEMENTS, block_size, block_count], lanes.product);
+        let bodies = self.get_layout([BODY_ELEMENTS, block_size, block_count], lanes.body);
         let bodies = BodyLayout::from_tensor_layout(bodies);
         let receiver_count = bodies.count_first_senders(self.live_count, self.threshold) - 1;
         self.add_shares(Step::Rows, bodies.get_message_elements(code) * receiver_count);

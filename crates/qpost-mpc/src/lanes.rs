@@ -12,6 +12,8 @@ pub struct Lanes {
     pub product: usize,
     /// Those of the factors of a product that syndromes check.
     pub check: usize,
+    /// Those of the stored bodies.
+    pub body: usize,
     /// Those of the stored mailboxes.
     pub mailbox: usize,
 }
@@ -44,6 +46,7 @@ impl Lanes {
         Self {
             product: stored.min(divide_surplus(2 * threshold)),
             check: divide_surplus(3 * threshold),
+            body: stored,
             mailbox: balance_lanes(MAILBOX_ELEMENTS, mailbox),
         }
     }
@@ -73,7 +76,7 @@ mod tests {
 
     #[test]
     fn reference_network_has_the_documented_lanes() {
-        assert_eq!(Lanes::choose(500, 500, 100), Lanes { product: 75, check: 25, mailbox: 57 });
+        assert_eq!(Lanes::choose(500, 500, 100), Lanes { product: 75, check: 25, body: 75, mailbox: 57 });
     }
 
     #[test]
@@ -93,7 +96,7 @@ mod tests {
             assert_eq!(lanes, Lanes::choose(member_count, live_count, threshold));
             let quorums = [
                 lanes.get_product_quorum(threshold),
-                get_commit_quorum(member_count, threshold, lanes.product, lanes.mailbox),
+                get_commit_quorum(member_count, threshold, lanes.body, lanes.mailbox),
             ];
             assert!(quorums.iter().all(|&quorum| quorum < live_count), "{member_count} members: {quorums:?}");
         }

@@ -120,10 +120,9 @@ impl<C: Channel> Session<C> {
         &self.trace
     }
 
-    /// Declares that a later product has a factor from another session, which only `holders` hold. Layers then wait for
-    /// a quorum of those.
-    pub(crate) fn require_holders(&mut self, holders: &ServerSet) {
-        self.complete_holders = self.complete_holders.intersection(holders);
+    /// Makes the following layers wait until `count` servers have received all of them.
+    pub(crate) fn set_receiver_quorum(&mut self, count: usize) {
+        (self.config.quorum, self.complete_holders) = (count, self.config.participants.clone());
     }
 
     /// Accuses `servers`, and bars them from dealing. All servers with this transcript must pass the same ones.

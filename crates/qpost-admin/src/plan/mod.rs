@@ -126,7 +126,7 @@ impl Quorums {
         Self {
             input: get_reshare_quorum(scheme.input_lanes),
             product: lanes.get_product_quorum(threshold),
-            holders: get_commit_quorum(server_count, threshold, lanes.product, lanes.mailbox),
+            holders: get_commit_quorum(server_count, threshold, lanes.body, lanes.mailbox),
             mailboxes: get_reshare_quorum(Lanes::choose(server_count, server_count, threshold).mailbox),
             poll: scheme.get_reply_quorum(false),
             round: get_round_quorum(server_count, threshold),

@@ -10,10 +10,10 @@ use qpost_field::{Fp, Matrix, Prf, add_scaled, compute_interpolation_matrix, dot
 use qpost_protocol::ServerSet;
 
 use super::factors::{Factors, Weights, multiply_pairs};
-use crate::coin::CHALLENGE_COUNT;
-use crate::layer::{Dealings, Request, Shared, open, run_layer, run_requests};
+use crate::coin::{CHALLENGE_COUNT, draw_challenges};
+use crate::layer::{Dealings, Request, Shared, open, run_requests};
 use crate::session::get_server_points;
-use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
+use crate::{Channel, Layout, MpcError, OpenedTensor, Session, Step, Tensor};
 
 /// The compressed statement that the dealers of one product have dealt their shares.
 pub(super) struct Claim {
@@ -56,13 +56,6 @@ impl Claim {
         Self { dealers, factors, dealt_sums, row_weights: challenges.into_iter().map(|weights| weights.rows).collect() }
     }
 
-    /// Requests a, b, and the dealt sums as `[challenge, j; server]`, with one column for each of `servers`.
-    fn create_requests(&self, servers: &ServerSet, lanes: usize) -> [Request; 3] {
-        let [left, right] = self.factors.clone();
-        let dealt_sums = self.dealt_sums.as_ref().map(|sums| self.spread_rows(sums, servers));
-        [left, right, dealt_sums].map(|source| Request::transpose(source, lanes))
-    }
-
     /// Turns one row for each dealer into one for each of `servers`. Those of the other servers are zero.
     fn spread_rows(&self, tensor: &Tensor, servers: &ServerSet) -> Tensor {
         let dealers = Vec::from_iter(self.dealers.iter());
@@ -94,7 +87,7 @@ impl Claim {
         sums
     }
 
-    /// Turns the dealt sums `[challenge, j; server]` into their negated weighted sum, `[challenge, 1; server]`.
+    /// Turns the dealt sums `[challenge, j; group]` into their negated weighted sum, `[challenge, 1; group]`.
     fn combine_rows(&self, sums: &Tensor) -> Tensor {
         Tensor::from_fn(Layout { row_count: 1, ..sums.get_layout() }, |tile, challenge, _| {
             -dot_product(&self.row_weights[challenge], sums.get_plane(tile, challenge))
@@ -128,8 +121,27 @@ fn add_tensors(terms: impl IntoIterator<Item = Shared>) -> Shared {
     })
 }
 
-/// Returns and accuses the dealers for which one of `claims` is false. It takes two layers and an opening, and needs the
-/// product quorum of `lanes`.
+/// Opens `[challenge, 1; group]`: the errors of `dealers`, whose rows `group_rows` combines linearly.
+async fn open_errors<C: Channel>(
+    session: &mut Session<C>,
+    (claims, dealers, expected_sums): (&[Claim], &ServerSet, &Shared),
+    lanes: usize,
+    group_rows: impl Fn(Tensor) -> Tensor,
+) -> Result<OpenedTensor, MpcError> {
+    let dealt_sums = claims.iter().map(|claim| claim.dealt_sums.as_ref().map(|sums| claim.spread_rows(sums, dealers)));
+    let sources = dealt_sums.chain([expected_sums.clone()]);
+    let requests = sources.map(|source| Request::transpose(source.map(&group_rows), lanes)).collect();
+    let mut results = run_requests(session, Step::ProductCheck, requests).await?.results;
+    let expected = results.pop().map(|sums| sums.map(|sums| sums.sum_rows()));
+    let dealt = results.into_iter().zip(claims).map(|(sums, claim)| sums.map(|sums| claim.combine_rows(&sums)));
+    let errors = add_tensors(dealt.chain(expected));
+    let [opened] = open(session, Step::ProductErrors, [&errors]).await?;
+    Ok(opened)
+}
+
+/// Returns and accuses the dealers for which one of `claims` is false. It needs the product quorum of `lanes`.
+///
+/// Two layers and an opening test a random combination of the dealers. If that fails, a third tests each by itself.
 pub(super) async fn find_wrong_dealers<C: Channel>(
     session: &mut Session<C>,
     claims: Vec<Claim>,
@@ -139,21 +151,25 @@ pub(super) async fn find_wrong_dealers<C: Channel>(
     if claims.is_empty() {
         return Ok(dealers);
     }
-    let requests = claims.iter().flat_map(|claim| claim.create_requests(&dealers, lanes)).collect();
+    let factors = claims.iter().flat_map(|claim| claim.factors.clone());
+    let requests = factors.map(|factor| Request::transpose(factor, lanes)).collect();
     let layer = run_requests(session, Step::ProductCheck, requests).await?;
-    let (mut expected_sums, mut differences) = (Vec::new(), Vec::new());
-    for (claim, (dealings, results)) in claims.iter().zip(layer.dealings.chunks(3).zip(layer.results.chunks(3))) {
-        expected_sums.push(dealings[0].as_ref().zip(dealings[1].as_ref()).map(|(left, right)| {
-            let sums = claim.compute_expected_sums([left, right], results[0].get_layout());
-            claim.spread_rows(&sums, &dealers)
-        }));
-        differences.push(results[2].as_ref().map(|sums| claim.combine_rows(sums)));
+    let expected_sums = add_tensors(claims.iter().zip((0..).step_by(2)).map(|(claim, index): (&Claim, usize)| {
+        layer.dealings[index].as_ref().zip(layer.dealings[index + 1].as_ref()).map(|(left, right)| {
+            claim.spread_rows(&claim.compute_expected_sums([left, right], layer.results[index].get_layout()), &dealers)
+        })
+    }));
+    let weights = draw_challenges(&mut { layer }.coin.create_stream("dealers"), dealers.len());
+    let combine_dealers = |sums: Tensor| {
+        Tensor::from_fn(Layout { row_count: 1, ..sums.get_layout() }, |tile, challenge, _| {
+            dot_product(weights.row(challenge), sums.get_plane(tile, challenge))
+        })
+    };
+    let sums = (&claims[..], &dealers, &expected_sums);
+    if open_errors(session, sums, 1, combine_dealers).await?.is_zero() {
+        return Ok(ServerSet::default());
     }
-    drop((layer, claims));
-    let [expected] =
-        run_layer(session, Step::ProductCheck, [Request::transpose(add_tensors(expected_sums), lanes)]).await?;
-    differences.push(expected.map(|sums| sums.sum_rows()));
-    let [opened] = open(session, Step::ProductErrors, [&add_tensors(differences)]).await?;
+    let opened = open_errors(session, sums, lanes, |sums| sums).await?;
     let is_wrong = |column| (0..CHALLENGE_COUNT).any(|challenge| opened.get_value(challenge, 0, column) != Fp::ZERO);
     let wrong_dealers = dealers.iter().zip(0..).filter(|&(_, column)| is_wrong(column)).map(|(id, _)| id).collect();
     session.convict_servers(&wrong_dealers);

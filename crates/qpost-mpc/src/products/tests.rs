@@ -16,7 +16,7 @@ use crate::memory::{Action, MemoryNetwork, reconstruct_elements, share_tensor};
 use crate::{Layout, Tensor};
 
 const THRESHOLD: usize = 6;
-const LANES: Lanes = Lanes { product: 4, check: 2, mailbox: 4 };
+const LANES: Lanes = Lanes { product: 4, check: 2, body: 4, mailbox: 4 };
 const SHAPE: [usize; 3] = [2, 5, 7];
 
 fn create_servers(ids: impl IntoIterator<Item = u16>) -> ServerSet {

@@ -139,8 +139,11 @@ mod tests {
         for (client_count, max_lanes) in
             [1, 2, 17, 300, 5000].into_iter().flat_map(|count| [1, 2, 9, 75].map(|lanes| (count, lanes)))
         {
-            let delivery =
-                Delivery::choose(client_count, 256, Lanes { product: max_lanes, check: 1, mailbox: max_lanes });
+            let delivery = Delivery::choose(
+                client_count,
+                256,
+                Lanes { product: max_lanes, check: 1, body: max_lanes, mailbox: max_lanes },
+            );
             let (high_count, low_count) = delivery.get_rectangle_counts();
             assert!(delivery.get_lanes() <= max_lanes);
             for client in 0..client_count {

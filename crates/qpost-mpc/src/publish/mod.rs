@@ -5,10 +5,10 @@ mod mailbox;
 mod rows;
 
 use qpost_field::{Elements, Fp};
-use qpost_protocol::Digest;
 use qpost_protocol::index::STAMP_INDEX;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout};
 use qpost_protocol::position::Position;
+use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::deliver::Delivery;
@@ -18,7 +18,7 @@ pub use self::rows::{BodyLayout, RowEncoder, decode_rows};
 use crate::error::require_argument;
 use crate::layer::{Shared, take_array};
 use crate::products::{Factors, ProductChecks};
-use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor};
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes, get_commit_quorum};
 
 /// Where the cells of a round go. Everything but the shares is the same on all participants.
 pub struct Destination {
@@ -38,6 +38,8 @@ pub struct RoundOutput {
     pub body_layout: BodyLayout,
     /// The layout of the updated mailboxes.
     pub mailbox_layout: MailboxLayout,
+    /// The servers that may hold shares.
+    pub holders: ServerSet,
     /// This server's shares, or `None` if it was too late to receive them.
     pub shares: Option<RoundShares>,
     /// The hash of the attempt's dealer sets, coins and opened values.
@@ -77,6 +79,11 @@ pub(crate) async fn run_second_stage<C: Channel>(
     session.extend_transcript(&("deliver", previous, client_capacity, first_row, stamp));
     let Layout { row_count: block_size, column_count: block_count, .. } = cells.get_layout();
     let delivery = Delivery::choose(client_capacity, block_size * block_count, lanes);
+    // A server stores the round only if it receives both of the next two layers.
+    let (body_lanes, session_quorum) = (balance_lanes(block_size, lanes.body), session.config.quorum);
+    let commit_quorum =
+        get_commit_quorum(session.config.member_count, session.config.threshold, body_lanes, lanes.mailbox);
+    session.set_receiver_quorum(commit_quorum.max(session_quorum));
 
     let sources = cells.zip(permutations);
     let bodies = sources.as_ref().map(|(cells, permutations)| {
@@ -88,7 +95,7 @@ pub(crate) async fn run_second_stage<C: Channel>(
         right,
         addend: None,
     });
-    let products = vec![(bodies, lanes.fit_columns(block_size)), (digits, delivery.get_lanes())];
+    let products = vec![(bodies, body_lanes), (digits, delivery.get_lanes())];
     let requests = Vec::from_iter(mailboxes.map(|mailboxes| delivery.request_previous(mailboxes)));
     let mut results = checks.run_layer(session, Step::SecondStage, products, requests).await?;
     let bodies = results.remove(0);
@@ -102,16 +109,18 @@ pub(crate) async fn run_second_stage<C: Channel>(
     });
     let [mailboxes] =
         take_array(&mut checks.run_layer(session, Step::Mailboxes, vec![(factors, lanes.mailbox)], Vec::new()).await?);
+    session.set_receiver_quorum(session_quorum);
     checks.verify_all(session).await?;
 
     let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout());
     let Layout { lanes, degree, .. } = mailboxes.get_layout();
+    let holders = bodies.get_holders().intersection(mailboxes.get_holders());
     let shares = bodies.zip(mailboxes).into_held().map(|(bodies, mailboxes)| RoundShares {
         bodies: apply_stamp(bodies, stamp).into_elements(),
         mailboxes: delivery.extract_mailboxes(&mailboxes),
     });
     let mailbox_layout = MailboxLayout { client_count: client_capacity, lanes, degree };
-    Ok(RoundOutput { body_layout, mailbox_layout, shares, transcript: session.get_transcript() })
+    Ok(RoundOutput { body_layout, mailbox_layout, holders, shares, transcript: session.get_transcript() })
 }
 
 /// Overwrites one element of `bodies`, `[w, j; m]`. A constant polynomial shares `stamp` in every lane.

@@ -68,7 +68,6 @@ async fn run_shuffle<C: Channel>(
         Some(preparation) => {
             let is_usable = preparation.id.is_usable(submission_count, client_capacity, threshold);
             require_argument(is_usable, "preparation must be usable for these submissions")?;
-            session.require_holders(&preparation.holders);
             (preparation.id.get_grid(), preparation.into_permutations())
         }
         None => {

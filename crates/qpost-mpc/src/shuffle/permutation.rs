@@ -130,7 +130,7 @@ mod tests {
         for _ in 0..50 {
             let protocol = async |session: &mut Session<_>| {
                 let [_, second] =
-                    generate_permutations(session, grid, Lanes { product: 2, check: 1, mailbox: 1 }).await?;
+                    generate_permutations(session, grid, Lanes { product: 2, check: 1, body: 1, mailbox: 1 }).await?;
                 open(session, Step::PowerSums, [&second]).await
             };
             let mut results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;

@@ -68,7 +68,7 @@ async fn follows_changes_of_membership_lanes_threshold_and_capacity() {
     for (round, (lanes, threshold, capacity)) in (0..).zip([(3, 4, 30), (1, 4, 30), (3, 4, 55), (2, 5, 55), (4, 4, 70)])
     {
         world.servers = create_servers(5 * round..5 * round + 20);
-        world.lanes = Lanes { product: lanes, check: lanes.min(2), mailbox: lanes };
+        world.lanes = Lanes { product: lanes, check: lanes.min(2), body: lanes, mailbox: lanes };
         (world.threshold, world.parameters.client_capacity) = (threshold, capacity);
         world.run_round(20, 12).await;
     }
@@ -90,7 +90,8 @@ async fn completes_a_round_that_the_first_release_sealed_with_the_same_rows_each
     });
     let (create_destination, mut all_bodies) = (world.build_destination_factory(), Vec::new());
     for (servers, lanes) in [(0..20, 3), (3..21, 1)] {
-        let (servers, lanes) = (create_servers(servers), Lanes { product: lanes, check: 1, mailbox: lanes });
+        let (servers, lanes) =
+            (create_servers(servers), Lanes { product: lanes, check: 1, body: lanes, mailbox: lanes });
         let results = world.network.run_attempt(&servers, get_server(3), 4, async |session| {
             let own_id = session.get_config().own_id;
             let shares = cell_shares.get(&own_id).map(|cells| {

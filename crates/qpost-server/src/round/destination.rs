@@ -1,6 +1,6 @@
 //! The mailboxes and the rows to which an attempt delivers, and the action that records its result.
 
-use qpost_mpc::{Destination, Lanes, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares, get_commit_quorum};
+use qpost_mpc::{Destination, Lanes, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::index::encode_stamp;
 use qpost_protocol::parameters::get_dealer_quorum;
@@ -13,15 +13,20 @@ use crate::ledger::{Action, ActionKind, LedgerState, RoundResult};
 /// The action of a finished attempt, and this server's shares unless it was too late to receive them.
 pub type AttemptResult = (Action, Option<RoundShares>);
 
-/// Returns a session whose layers keep the holders that a commit needs, and its lanes.
+/// Returns the session and its lanes. Those of its products never depend on earlier failures.
+///
+/// Byzantine servers can take part and then announce nothing. So after two failures, the results get so few lanes that
+/// a round quorum commits them.
 pub fn start_session<'a, Inputs: Serialize>(
     attempt: &'a Attempt<'_>,
     manifest: &Manifest<Inputs>,
 ) -> (AttemptSession<'a>, Lanes) {
     let (member_count, threshold) = (attempt.state.members.len(), attempt.state.threshold);
-    let lanes = Lanes::choose(member_count, manifest.participants.len(), threshold);
-    let holder_count = get_commit_quorum(member_count, threshold, lanes.product, lanes.mailbox);
-    (attempt.start_session(manifest, holder_count), lanes)
+    let holder_count =
+        if attempt.id.index < 2 { manifest.participants.len() } else { attempt.state.get_round_quorum() };
+    let [lanes, Lanes { body, mailbox, .. }] =
+        [manifest.participants.len(), holder_count].map(|count| Lanes::choose(member_count, count, threshold));
+    (attempt.start_session(manifest, attempt.state.get_round_quorum()), Lanes { body, mailbox, ..lanes })
 }
 
 /// Fails unless `holders` can reshare `shares`, which have `degree`.
@@ -57,10 +62,14 @@ pub fn build_result(
     attempt: &Attempt<'_>,
     participants: ServerSet,
     (round, accepted, rejected): (Round, SubmissionSet, SubmissionSet),
-    RoundOutput { body_layout, mailbox_layout, shares, transcript }: RoundOutput,
-) -> AttemptResult {
+    RoundOutput { body_layout, mailbox_layout, holders, shares, transcript }: RoundOutput,
+) -> Result<AttemptResult, AttemptError> {
     let (coin, attempt_count) = (hash_value("round coin", &transcript), u32::from(attempt.id.index) + 1);
     let kind = ActionKind::Round(RoundResult { round, accepted, rejected, coin, body_layout, mailbox_layout });
     let lanes = body_layout.lanes.max(mailbox_layout.lanes);
-    (Action { stage: attempt.id.stage, participants, lanes, transcript, attempt_count, kind }, shares)
+    let action = Action { stage: attempt.id.stage, participants, lanes, transcript, attempt_count, kind };
+    match attempt.state.find_commit_quorum(&action).filter(|&quorum| holders.len() < quorum) {
+        Some(quorum) => Err(AttemptError::TooFewHolders { shares: "results", holder_count: holders.len(), quorum }),
+        None => Ok((action, shares)),
+    }
 }

@@ -97,5 +97,5 @@ pub async fn run_shuffle(
     let comparisons = compare_submissions(attempt, submissions, &report.submissions);
     let (output, rejections) = attempt.run_with_comparison::<Report, _>(manifest.leader, comparisons, shuffle).await?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
-    Ok(build_result(attempt, manifest.participants, (round, accepted, rejected), output))
+    build_result(attempt, manifest.participants, (round, accepted, rejected), output)
 }

@@ -76,7 +76,13 @@ fn run_bad_epoch(malformation: Malformation, crashed_count: usize) -> Fleet {
     fleet.run_rounds(31 - fleet.get_status(0).round as u32);
     fleet.crash_servers(10 - crashed_count..10);
     fleet.run_rounds(10);
-    assert_eq!(count_link_keys(&fleet, 0), [1]);
+    assert_eq!(
+        count_link_keys(&fleet, 0),
+        [1],
+        "{crashed_count} {:?} {:?}",
+        fleet.simulation.get_elapsed(),
+        (fleet.get_status(0).epoch, &fleet.servers[0].log.lock().commits)
+    );
     let first_key = blake3::Hash::from_bytes(fleet.network.genesis.value.servers[0].keys.value.first_epoch_key.0);
     assert!(list_files(&fleet, 0, &format!("epoch-keys/{first_key}")).is_empty());
     fleet

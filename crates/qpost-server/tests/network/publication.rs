@@ -38,6 +38,15 @@ fn saved_cell_survives_a_fifth_that_withholds_it_and_further_departures() {
 }
 
 #[test]
+fn round_commits_although_a_fifth_announces_nothing_and_a_tenth_is_down() {
+    let mut fleet = Fleet::start_network(4, 20, ParameterChanges::default());
+    withhold_steps(&fleet, 0..4, &["ledger"]);
+    save_message_and_leave(&mut fleet);
+    fleet.crash_servers(4..6);
+    fleet.assert_all_read(5);
+}
+
+#[test]
 fn rows_arrive_after_every_server_has_crashed_between_the_commit_and_their_exchange() {
     let mut fleet = Fleet::start_network(2, 10, ParameterChanges::default());
     save_message_and_leave(&mut fleet);

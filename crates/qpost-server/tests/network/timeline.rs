@@ -48,7 +48,7 @@ fn permutations_and_polls_are_outside_the_time_before_the_commit() {
         let [critical_steps, other_steps] = record_round(&mut fleet);
         assert!(count_step(&critical_steps, "validation") > 0, "{critical_steps:?}");
         assert_eq!(count_step(&critical_steps, "poll_selectors"), 0);
-        for step in ["powers", "permutations", "poll_value_check"] {
+        for step in ["powers", "power_sums", "poll_value_check"] {
             assert_eq!(count_step(&critical_steps, step), 0, "step {step}");
             assert!(count_step(&other_steps, step) > 0, "step {step}");
         }
