@@ -145,9 +145,12 @@ async fn run_stage(rounds: &Rounds, first_attempt: AttemptId) -> Result<(), Serv
     loop {
         let start = async {
             rounds.context.sleep_until_round_time(earliest.round, 1.0).await;
-            if earliest.index == 0 && rounds.context.get_view().state.sealed.is_none() {
+            let (view, round) =
+                (rounds.context.get_view(), earliest.round.max(rounds.context.get_round().saturating_sub(1)));
+            if earliest.index == 0 && view.state.sealed.is_none() {
                 // Finishing a preparation takes less time than starting again.
-                _ = timeout(rounds.context.timeouts.step, rounds.preparation.wait_for_result(earliest.round)).await;
+                let preparation = rounds.preparation.wait_for_result(round, view.state.get_last_sealed_round());
+                _ = timeout(2 * rounds.context.timeouts.step, preparation).await;
             }
         };
         let id = tokio::select! {

@@ -1,6 +1,7 @@
 //! Keeps each preparation for the attempts that precede one commit.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use qpost_mpc::Preparation;
 use qpost_protocol::Round;
@@ -8,6 +9,10 @@ use tokio::sync::watch;
 
 /// The rounds after its own in which a preparation can be used.
 const MAX_AGE_ROUNDS: Round = 2;
+
+fn get_usable_rounds(round: Round) -> RangeInclusive<Round> {
+    round.saturating_sub(MAX_AGE_ROUNDS)..=round
+}
 
 struct SlotState<T> {
     /// The round whose preparation is in progress.
@@ -37,9 +42,13 @@ impl<T: Clone> PreparationSlot<T> {
         self.0.send_modify(|state| state.results.extend(state.running_round.take().zip(result)));
     }
 
-    /// Waits while the preparation of `round` is in progress.
-    pub async fn wait_for_result(&self, round: Round) {
-        _ = self.0.subscribe().wait_for(|state| state.running_round != Some(round)).await;
+    /// Waits while the only preparation that a shuffle of `round` could use is in progress.
+    pub async fn wait_for_result(&self, round: Round, committed_round: Option<Round>) {
+        let is_usable =
+            |&prepared: &Round| Some(prepared) > committed_round && get_usable_rounds(round).contains(&prepared);
+        let is_ready =
+            |state: &SlotState<T>| state.results.keys().any(is_usable) || !state.running_round.iter().any(is_usable);
+        _ = self.0.subscribe().wait_for(is_ready).await;
     }
 
     /// Cancels a preparation of `round` or an earlier round, and returns the latest that no commit can have used.
@@ -51,7 +60,7 @@ impl<T: Clone> PreparationSlot<T> {
             state.results.retain(|&prepared_round, _| Some(prepared_round) > committed_round);
         });
         let state = self.0.borrow();
-        state.results.range(round.saturating_sub(MAX_AGE_ROUNDS)..=round).next_back().map(|(_, result)| result.clone())
+        state.results.range(get_usable_rounds(round)).next_back().map(|(_, result)| result.clone())
     }
 
     /// Waits until the shuffle of `round` or a later round has started.

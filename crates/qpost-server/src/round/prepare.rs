@@ -59,7 +59,6 @@ async fn run_preparation(rounds: &Rounds, id: AttemptId) -> Option<Preparation> 
         biased;
         () = rounds.preparation.wait_for_shuffle(round) => Err(AttemptError::Superseded),
         result = attempt.run_work(compute_preparation(&attempt)) => result,
-        () = rounds.context.sleep_until_round_time(round + 1, START_FRACTION) => Err(AttemptError::Timeout("the preparation")),
     };
     let preparation = result.inspect_err(|error| tracing::warn!(round, %error, "preparation aborted")).ok()?;
     tracing::debug!(round, millis_after_deadline = rounds.context.get_millis_after_deadline(round), "shuffle prepared");

@@ -8,7 +8,7 @@ use qpost_protocol::ClientId;
 use qpost_runtime::Disk;
 
 use crate::crafted_client::{Malformation, run_crafted_client};
-use crate::fleet::{Fleet, FleetOptions};
+use crate::fleet::{Fleet, FleetOptions, ROUND};
 
 fn list_files(fleet: &Fleet, server: usize, directory: &str) -> Vec<String> {
     fleet.simulation.get_disk(fleet.servers[server].host).list_files(directory).unwrap()
@@ -72,17 +72,10 @@ fn run_bad_epoch(malformation: Malformation, crashed_count: usize) -> Fleet {
     let run_client =
         move |environment| run_crafted_client(environment, ClientId(2), bootstrap.clone(), malformation.clone());
     fleet.simulation.start_program(host, run_client);
-    fleet.run_rounds(20);
-    fleet.run_rounds(31 - fleet.get_status(0).round as u32);
+    fleet.simulation.run_for(31 * ROUND - fleet.simulation.get_elapsed()).unwrap();
     fleet.crash_servers(10 - crashed_count..10);
     fleet.run_rounds(10);
-    assert_eq!(
-        count_link_keys(&fleet, 0),
-        [1],
-        "{crashed_count} {:?} {:?}",
-        fleet.simulation.get_elapsed(),
-        (fleet.get_status(0).epoch, &fleet.servers[0].log.lock().commits)
-    );
+    assert_eq!(count_link_keys(&fleet, 0), [1]);
     let first_key = blake3::Hash::from_bytes(fleet.network.genesis.value.servers[0].keys.value.first_epoch_key.0);
     assert!(list_files(&fleet, 0, &format!("epoch-keys/{first_key}")).is_empty());
     fleet

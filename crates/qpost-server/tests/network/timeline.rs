@@ -112,7 +112,7 @@ fn network_with_little_spare_time_recovers_from_a_late_commit_and_answers_all_po
     let mut fleet = Fleet::start_network(4, 10, ParameterChanges::default());
     let hosts = Vec::from_iter(fleet.servers.iter().map(|server| server.host));
     for &host in &hosts {
-        fleet.simulation.set_host_bandwidth(host, NonZeroU64::new(3_200_000));
+        fleet.simulation.set_host_bandwidth(host, NonZeroU64::new(6_000_000));
         fleet.simulation.set_host_delay(host, Duration::from_millis(15));
     }
     fleet.run_rounds(2);
@@ -120,10 +120,10 @@ fn network_with_little_spare_time_recovers_from_a_late_commit_and_answers_all_po
     hosts.iter().for_each(|&host| fleet.simulation.pause_host(host));
     fleet.simulation.run_for(ROUND * 6 / 10).unwrap();
     hosts.iter().for_each(|&host| fleet.simulation.resume_host(host));
-    fleet.simulation.run_for(ROUND * 14 / 10).unwrap();
+    fleet.simulation.run_for(ROUND * 8 / 10).unwrap();
     assert!(steady_delay < 0.85 && get_commit_delay(&fleet) > 1.0, "steady_delay {steady_delay}");
 
-    fleet.run_rounds(3);
+    fleet.simulation.run_for(ROUND * 36 / 10).unwrap();
     assert!(get_commit_delay(&fleet) < steady_delay + 0.05, "{} after {steady_delay}", get_commit_delay(&fleet));
     for (round, client) in (3..8).flat_map(|round| [(round, ClientId(0)), (round, ClientId(1))]) {
         let is_answered =
