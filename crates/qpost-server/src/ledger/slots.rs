@@ -41,13 +41,18 @@ impl LedgerState {
     }
 
     /// Checks the limits on putting `server` in its slot. Replacing a working member discards its shares, so that
-    /// waits while it would leave under 80% of the members usable.
-    pub(super) fn check_slot_assignment(&self, server: &ServerAdmission) -> Result<(), Refusal> {
+    /// waits while it would leave under 80% of the members usable. A slot changes at most once per round.
+    pub(super) fn check_slot_assignment(
+        &self,
+        server: &ServerAdmission,
+        announcement_round: Round,
+    ) -> Result<(), Refusal> {
         let Some(member) = self.members.get(&server.get_id()) else { return self.check_join(server) };
         let is_usable = |member: &&Member| member.is_active() && !member.is_current_key_lost;
         let remaining_count = self.members.values().filter(is_usable).count().saturating_sub(1);
         let is_tolerable = !is_usable(&member) || 5 * remaining_count >= 4 * self.members.len();
-        require_condition(*member.admission != *server && is_tolerable, Refusal::Rejected)
+        let is_new = *member.admission != *server && Some(announcement_round) > member.announcement_round;
+        require_condition(is_new && is_tolerable, Refusal::Rejected)
     }
 
     pub(super) fn assign_slot(&mut self, server: &ServerAdmission, assignment: &SlotAssignment) {

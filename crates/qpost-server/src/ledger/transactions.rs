@@ -87,7 +87,7 @@ impl LedgerState {
                 let (server, delegation) = &**slot;
                 self.check_server_admission(server, Some(delegation), round)?;
                 require_condition(self.is_upgraded() && is_recent(announcement.value.round), Refusal::Rejected)?;
-                self.check_slot_assignment(server)
+                self.check_slot_assignment(server, announcement.value.round)
             }
             Transaction::JoinClient(client) => {
                 self.check_client_admission(client, round)?;

@@ -29,6 +29,7 @@ fn create_assignment(slot: u16, key_id: u16, unix_millis: u64, round: Round) -> 
 }
 
 fn assign_slot(state: &mut LedgerState, slot: u16, key_id: u16, unix_millis: u64) -> Result<(), InvalidBlock> {
+    state.round += 1;
     state.try_transaction(create_assignment(slot, key_id, unix_millis, state.round))
 }
 
@@ -55,6 +56,7 @@ fn slot_holds_only_its_latest_server_and_replacements_do_not_grow_the_state() {
     };
     let sizes = Vec::from_iter((200..260).map(&mut measure_bytes));
     assert_eq!((state.members.len(), sizes[59]), (11, sizes[0]));
+    assert_eq!(state.try_transaction(create_assignment(10, 300, 300, state.round)), Err(Refusal::Rejected.into()));
     assert_eq!(assign_slot(&mut state, 10, 258, 258), Err(Refusal::SlotReassigned.into()));
     assert_eq!(assign_slot(&mut state, 10, 300, 3_600_000), Err(Refusal::AssignmentInFuture.into()));
     assert_eq!(assign_slot(&mut state, 3, 300, 300), Err(Refusal::InvitationUsed.into()));
@@ -92,7 +94,7 @@ fn working_member_is_not_replaced_while_a_fifth_are_inactive() {
 fn pooled_transaction_of_a_replaced_server_is_dropped() {
     let (mut state, mut proposals) = (create_genesis_state(10), Proposals::default());
     assign_slot(&mut state, 10, 10, 1).unwrap();
-    proposals.add_transaction(Transaction::AnnounceKey(create_announcement(10, 1)), &state);
+    proposals.add_transaction(Transaction::AnnounceKey(create_announcement(10, 3)), &state);
     for expected_count in [1, 0] {
         proposals.remove_obsolete(&state);
         assert_eq!(proposals.iter_transactions().count(), expected_count);
