@@ -7,7 +7,7 @@ At 10% churn an hour, 500 servers need 1,200 invitations a day from an offline k
 |---|---|
 | Wider identifiers | Rejected on paper: it changes every signed grant and stored set, and the list of departed servers still grows. |
 | The ledger assigns and recycles identifiers | Rejected on paper: a server needs its identifier before it joins, admissions no longer verify themselves, and "at most N live" needs a rule for which server to evict. |
-| **N fixed slots, of which the latest assignment counts** | N holds by construction. Admissions keep their format. In the ledger's test, the state has the same size after 60 replacements as after one. |
+| **N fixed slots, of which the latest assignment counts** | N holds by construction. Admissions keep their format. In the ledger's test, the records of servers have the same size after 60 replacements as after one. |
 
 To order a slot's assignments, a counter or the predecessor's key would need state that is lost together with the server. The
 time of signing needs none. The ledger refuses a time in the future, which would block the slot.

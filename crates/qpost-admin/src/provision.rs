@@ -2,6 +2,7 @@
 //!
 //! That party generates every private key, so the result offers no privacy against it.
 
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -255,7 +256,7 @@ fn provision_hosts(
     })?;
 
     let endpoints: Vec<_> = server_admissions.iter().map(|admission| admission.keys.value.endpoint.clone()).collect();
-    let names: Vec<String> = (0..clients.len()).map(format_client_name).collect();
+    let names = Vec::from_iter((0..clients.len()).map(|index| (format_client_name(index), NonZeroU8::MIN)));
     let invitations = organizer.issue_client_invitations(&names, INVITATION_LIFETIME)?;
     let client_admissions = map_in_parallel(clients.len(), thread_count, |index| {
         let environment = apply_seed(&clients[index], seed, "client", index);

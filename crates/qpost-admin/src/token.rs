@@ -34,6 +34,16 @@ pub trait Token: Serialize + DeserializeOwned {
     /// The version of the format that this release writes.
     const VERSION: u8 = RELEASED_VERSION;
 
+    /// Returns the record of [`Self::VERSION`].
+    fn encode_current(&self) -> Vec<u8> {
+        encode_record(Self::VERSION, self)
+    }
+
+    /// Decodes a record of [`Self::VERSION`].
+    fn decode_current(record: &[u8]) -> Result<Self, DecodeError> {
+        decode_record(Self::VERSION, record)
+    }
+
     /// Decodes a record of 0.1.0.
     fn decode_released(record: &[u8]) -> Result<Self, DecodeError> {
         decode_record(RELEASED_VERSION, record)
@@ -42,6 +52,15 @@ pub trait Token: Serialize + DeserializeOwned {
 
 impl Token for Invitation<ClientId> {
     const KIND: &'static str = "client-invitation";
+    const VERSION: u8 = 3;
+
+    fn encode_current(&self) -> Vec<u8> {
+        encode_record(Self::VERSION, &(self, &self.extra_grants))
+    }
+
+    fn decode_current(record: &[u8]) -> Result<Self, DecodeError> {
+        decode_record(Self::VERSION, record).map(|(invitation, extra_grants)| Self { extra_grants, ..invitation })
+    }
 }
 
 impl Token for Invitation<ServerId> {
@@ -93,7 +112,7 @@ impl Token for Endpoint {
 
 /// Returns the token of `value`.
 pub fn encode_token<T: Token>(value: &T) -> String {
-    format!("{PREFIX}{}:{}", T::KIND, BASE64URL_NOPAD.encode(&encode_record(T::VERSION, value)))
+    format!("{PREFIX}{}:{}", T::KIND, BASE64URL_NOPAD.encode(&value.encode_current()))
 }
 
 /// Parses the token of `T` in `text`, which may be an email or a spreadsheet row. Whitespace, byte order marks and the
@@ -177,7 +196,7 @@ fn parse_exact_token<T: Token>(text: &str) -> Result<T, String> {
     let result = if record.first() == Some(&RELEASED_VERSION) {
         T::decode_released(&record)
     } else {
-        decode_record(T::VERSION, &record)
+        T::decode_current(&record)
     };
     result.map_err(|cause| format!("cannot decode the {kind} token: {cause}"))
 }

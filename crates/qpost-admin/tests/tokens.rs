@@ -7,7 +7,6 @@ use std::time::Duration;
 use data_encoding::BASE64URL_NOPAD;
 use qpost_admin::{ProvisionOptions, ServerHost, Token, decode_token, encode_token, provision_network};
 use qpost_protocol::admission::{Endpoint, Genesis, Invitation, ServerAdmission};
-use qpost_protocol::codec::encode;
 use qpost_protocol::keys::{Secret, Signed};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Rng;
@@ -27,11 +26,13 @@ fn create_token<T: Token>(content: &[u8]) -> String {
 
 /// Decodes mutations of `value` as several kinds of token.
 fn decode_mutations<T: Token>(value: &T, rng: &mut Rng) {
-    assert_eq!(create_token::<T>(&encode(value)), encode_token(value));
+    let record = value.encode_current();
+    let original = &record[1..record.len() - 8];
+    assert_eq!(create_token::<T>(original), encode_token(value));
     ALLOCATOR.take_max_allocation_bytes();
     let mut decoded_count = 0;
     for _ in 0..500 {
-        let mut content = encode(value);
+        let mut content = original.to_vec();
         mutate_bytes(rng, &mut content);
         macro_rules! decode_as {
             ($($kind:ty),*) => {$(
@@ -69,6 +70,7 @@ fn mutated_tokens_cause_no_panic_or_large_allocation() {
         invitation_seed: Secret::from_bytes([1; 32]),
         min_threshold: 2,
         checkpoint: None,
+        extra_grants: Vec::new(),
         bootstrap: vec![endpoint.clone()],
     };
     decode_mutations(&genesis, &mut rng);
@@ -82,4 +84,12 @@ fn order_of_0_1_0_is_still_authentic() {
     let file: qpost_admin::OrderFile = decode_token(include_str!("released/order.txt")).unwrap();
     assert_eq!(file.orders[0].value, qpost_protocol::admission::Order::RevokeClient(ClientId(1)));
     assert!(file.orders[0].is_authentic(file.network));
+}
+
+#[test]
+fn invitation_of_0_1_0_has_one_mailbox() {
+    let invitation: Invitation<ClientId> = decode_token(include_str!("released/invitation.txt")).unwrap();
+    assert!(
+        invitation.grant.is_signed_by(invitation.network, &invitation.network) && invitation.extra_grants.is_empty()
+    );
 }

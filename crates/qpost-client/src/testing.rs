@@ -38,6 +38,7 @@ where
     let grant = Grant { id, name, invitation_key, expiry_unix_millis: u64::MAX };
     let grant = get_organizer_key().sign_value(get_network(), grant);
     Invitation {
+        extra_grants: Vec::new(),
         network: get_network(),
         grant,
         invitation_seed,

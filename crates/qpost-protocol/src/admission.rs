@@ -61,6 +61,10 @@ pub struct Invitation<Id> {
     pub checkpoint: Option<Checkpoint>,
     /// Servers to contact first. It is empty before the network is founded.
     pub bootstrap: Vec<Endpoint>,
+    /// The grants of a client's further mailboxes. They follow `grant` in identifier, and have its name and one-time key.
+    /// A token carries them after the other fields.
+    #[serde(skip, default = "Vec::new")]
+    pub extra_grants: Vec<Signed<Grant<Id>>>,
 }
 
 impl<Id: Clone> Invitation<Id> {

@@ -14,6 +14,7 @@ mod storage;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use qpost_client::{ClientError, Passphrase, PassphraseSource};
@@ -130,18 +131,33 @@ impl Organizer {
         lifetime: Duration,
     ) -> Result<Vec<Invitation<ClientId>>, AdminError> {
         self.registry.get_parameters()?;
-        self.issue_client_invitations(names, lifetime)
+        self.issue_client_invitations(
+            &Vec::from_iter(names.iter().map(|name| (name.clone(), NonZeroU8::MIN))),
+            lifetime,
+        )
     }
 
-    /// Invites clients, also before founding, when their invitations have no bootstrap list.
-    pub(crate) fn issue_client_invitations(
+    /// Invites each pair of a name and a number of mailboxes, which get consecutive identifiers. Before founding, the
+    /// invitations have no bootstrap list.
+    pub fn issue_client_invitations(
         &mut self,
-        names: &[String],
+        clients: &[(String, NonZeroU8)],
         lifetime: Duration,
     ) -> Result<Vec<Invitation<ClientId>>, AdminError> {
         let expiry = self.compute_expiry(lifetime);
-        let ids = self.update_registry(|registry| registry.add_clients(names, expiry))?;
-        Ok(self.sign_invitations(&ids, &self.registry.clients))
+        let ids = self.update_registry(|registry| registry.add_clients(clients, expiry))?;
+        Ok(self.sign_client_invitations(&ids))
+    }
+
+    /// Signs the invitations of the clients whose first mailboxes are `ids`.
+    fn sign_client_invitations(&self, ids: &[ClientId]) -> Vec<Invitation<ClientId>> {
+        let mut invitations = self.sign_invitations(ids, &self.registry.clients);
+        for Invitation { network, grant, extra_grants, .. } in &mut invitations {
+            let extra_ids = self.registry.find_mailboxes(grant.value.id).skip(1).filter_map(ClientId::from_index);
+            extra_grants
+                .extend(extra_ids.map(|id| self.signing_key.sign_value(*network, Grant { id, ..grant.value.clone() })));
+        }
+        invitations
     }
 
     /// Signs another invitation for a server that has lost its own or let it expire.
@@ -154,8 +170,13 @@ impl Organizer {
     /// Signs another invitation for a client that has lost its own or let it expire.
     pub fn reissue_client(&mut self, id: ClientId, lifetime: Duration) -> Result<Invitation<ClientId>, AdminError> {
         let expiry = self.compute_expiry(lifetime);
-        self.update_registry(|registry| renew_invitee(registry.get_client_mut(id)?, expiry))?;
-        Ok(self.sign_invitations(&[id], &self.registry.clients).remove(0))
+        let first_id = self.update_registry(|registry| {
+            registry.get_client_mut(id)?;
+            let mailboxes = registry.find_mailboxes(id);
+            registry.clients[mailboxes.clone()].iter_mut().try_for_each(|client| renew_invitee(client, expiry))?;
+            Ok(ClientId(mailboxes.start as u32))
+        })?;
+        Ok(self.sign_client_invitations(&[first_id]).remove(0))
     }
 
     /// Verifies and records the admissions of servers that have joined. From then on they appear in
@@ -250,6 +271,7 @@ impl Organizer {
                 min_threshold: self.get_min_threshold(),
                 checkpoint: self.registry.membership.get_checkpoint(),
                 bootstrap: sample_bootstrap(&endpoints, &mut rng),
+                extra_grants: Vec::new(),
             }
         };
         ids.iter().map(sign_invitation).collect()

@@ -47,8 +47,15 @@ impl OperatorGrant {
             AdminError::InvalidInput(format!("the operator grant has the slots {}; {cause}", self.describe_slots()))
         })?;
         let Self { network, permit, operator_seed, min_threshold, checkpoint, bootstrap, .. } = self.clone();
-        let invitation =
-            Invitation { network, grant, invitation_seed: operator_seed, min_threshold, checkpoint, bootstrap };
+        let invitation = Invitation {
+            network,
+            grant,
+            invitation_seed: operator_seed,
+            min_threshold,
+            checkpoint,
+            bootstrap,
+            extra_grants: Vec::new(),
+        };
         Ok(SlotInvitation { invitation, permit })
     }
 }

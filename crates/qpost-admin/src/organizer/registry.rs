@@ -1,6 +1,7 @@
 //! The organizer's record of invitations, and the rules for new ones.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU8;
 use std::ops::Range;
 
 use qpost_protocol::admission::{Endpoint, Order};
@@ -172,26 +173,27 @@ impl Registry {
         Ok(())
     }
 
-    /// Adds clients. The name of a revoked client may be used again, but its mailbox may not.
+    /// Adds pairs of a name and a mailbox count, and returns the first identifier of each.
+    /// The name of a revoked client may be used again, but its mailbox may not.
     pub(super) fn add_clients(
         &mut self,
-        names: &[String],
+        clients: &[(String, NonZeroU8)],
         expiry_unix_millis: u64,
     ) -> Result<Vec<ClientId>, AdminError> {
         let capacity = self.parameters.as_ref().map_or(u32::MAX as usize, |parameters| parameters.client_capacity);
         let free_count = capacity.saturating_sub(self.clients.len());
-        if names.len() > free_count {
+        let total_count: usize = clients.iter().map(|(_, mailbox_count)| usize::from(mailbox_count.get())).sum();
+        if total_count > free_count {
             return Err(AdminError::InvalidState(format!(
-                "cannot invite {} clients: only {free_count} of the network's {capacity} mailboxes are free; \
-                 add more with `qpost network set-parameters --client-capacity`",
-                names.len()
+                "cannot assign {total_count} mailboxes: only {free_count} of the network's {capacity} mailboxes are free; \
+                 add more with `qpost network set-parameters --client-capacity`"
             )));
         }
         let mut index: NameIndex = self.clients.iter().map(|client| &client.name).collect();
         let active_clients = self.clients.iter().filter(|client| client.is_active());
         let mut active_keys: BTreeSet<String> = active_clients.map(|client| compute_name_key(&client.name)).collect();
-        let mut ids = Vec::with_capacity(names.len());
-        for name in names {
+        let mut ids = Vec::with_capacity(clients.len());
+        for (name, mailbox_count) in clients {
             let name = normalize_name(name).map_err(AdminError::InvalidInput)?;
             index.find_name(&name).map_err(AdminError::InvalidInput)?;
             index.insert_name(&name);
@@ -199,7 +201,8 @@ impl Registry {
                 return Err(AdminError::InvalidInput(format!("a client named {name:?} is already invited")));
             }
             ids.push(ClientId(self.clients.len() as u32));
-            self.clients.push(Invitee::new(name, expiry_unix_millis));
+            self.clients
+                .extend(std::iter::repeat_n(Invitee::new(name, expiry_unix_millis), mailbox_count.get().into()));
         }
         Ok(ids)
     }

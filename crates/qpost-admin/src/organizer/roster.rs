@@ -1,6 +1,7 @@
 //! Invitations for the clients or operators in a sheet. Importing a sheet again adds only what is new in it.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use super::name::{NameIndex, compute_name_key, normalize_name};
@@ -73,11 +74,25 @@ impl Organizer {
         let (rows, known) =
             (list_named_rows(sheet, &self.registry.clients)?, ActiveInvitees::new(&self.registry.clients));
         let revoked_names = known.list_revoked_names(&rows);
-        let (names, rows): (Vec<_>, Vec<_>) =
-            rows.into_iter().filter(|(name, _)| known.find_invitees(name).is_none()).unzip();
-        let invitations = self.invite_clients(&names, lifetime)?;
+        let count_index = sheet.find_column("mailboxes").ok();
+        let parse_row = |(name, row)| {
+            let cell = count_index.map_or(Ok(""), |index| sheet.get_cell(row, index))?;
+            let count = if cell.is_empty() { Some(1) } else { parse_count(cell) };
+            let count = count.and_then(|count| NonZeroU8::new(count.try_into().ok()?));
+            let cause = || format!("mailboxes must be a whole number from 1 to {}, but is {cell:?}", u8::MAX);
+            count.map(|count| ((name, count), row)).ok_or_else(|| sheet.create_error(row, cause()))
+        };
+        let new_rows = rows.into_iter().filter(|(name, _)| known.find_invitees(name).is_none());
+        let (clients, rows): (Vec<_>, Vec<_>) = new_rows.map(parse_row).collect::<Result<_, _>>()?;
+        self.registry.get_parameters()?;
+        let invitations = self.issue_client_invitations(&clients, lifetime)?;
         let output = sheet.format_rows("invitation", rows.into_iter().zip(invitations.iter().map(encode_token)));
-        Ok(RosterImport { output, new_count: names.len(), known_count: sheet.rows.len() - names.len(), revoked_names })
+        Ok(RosterImport {
+            output,
+            new_count: clients.len(),
+            known_count: sheet.rows.len() - clients.len(),
+            revoked_names,
+        })
     }
 
     /// Signs a grant for each operator in `sheet` that is new, or has fewer slots than the column `servers` states.

@@ -208,6 +208,22 @@ fn operator_keeps_its_key_as_it_grows_and_loses_it_when_revoked() {
 }
 
 #[test]
+fn mailboxes_of_one_client_are_reissued_and_revoked_together() {
+    let mut organizer = create_founded_organizer();
+    let mut import_rows = |rows| {
+        organizer
+            .import_clients(&Sheet::parse_text("file", &format!("name,mailboxes\n{rows}"), "name").unwrap(), LIFETIME)
+    };
+    assert_error(import_rows("desk,4"), "only 3 of");
+    assert_error(import_rows("desk,256"), "line 2: mailboxes must be");
+    import_rows("desk,2\nana,").unwrap();
+    let token = crate::encode_token(&organizer.reissue_client(ClientId(1), 2 * LIFETIME).unwrap());
+    let Invitation::<ClientId> { grant, extra_grants, .. } = crate::decode_token(&token).unwrap();
+    assert!(extra_grants.into_iter().map(|grant| grant.value).eq([Grant { id: ClientId(1), ..grant.value }]));
+    assert_eq!(organizer.revoke_client(ClientId(1)).unwrap().orders.len(), 2);
+}
+
+#[test]
 fn mutated_files_cause_no_panic() {
     let mut original = create_founded_organizer();
     original.invite_clients(&split_names("ana"), LIFETIME).unwrap();

@@ -188,6 +188,8 @@ fn operator_replaces_a_running_server_and_changes_its_address() {
         .unwrap();
     fleet.restart_server(11);
     fleet.wait_until_serving(11, 3);
+    // The change waits for the round after the latest key announcement.
+    fleet.run_rounds(1);
     let admissions = crate::organizer::query_members(&mut fleet).admissions;
     assert_eq!(admissions.servers[10].endpoint.as_ref().unwrap().address, "server11:7500");
     fleet.assert_all_read(5);

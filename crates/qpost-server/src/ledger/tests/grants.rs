@@ -52,7 +52,7 @@ fn slot_holds_only_its_latest_server_and_replacements_do_not_grow_the_state() {
     let mut state = create_genesis_state(10);
     let mut measure_bytes = |key_id| {
         assign_slot(&mut state, 10, key_id, key_id.into()).unwrap();
-        encode(&(&state, &state.extension)).len()
+        encode(&(&state.members, &state.departed_servers, &state.extension)).len()
     };
     let sizes = Vec::from_iter((200..260).map(&mut measure_bytes));
     assert_eq!((state.members.len(), sizes[59]), (11, sizes[0]));

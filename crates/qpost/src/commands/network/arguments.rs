@@ -1,5 +1,6 @@
 //! The arguments of `qpost network`.
 
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -78,6 +79,9 @@ pub enum NetworkCommand {
         /// The name under which others address the client
         #[arg(long)]
         name: String,
+        /// The client's mailboxes; each multiplies its reading rate and its traffic
+        #[arg(long, value_name = "M", default_value = "1")]
+        mailboxes: NonZeroU8,
     },
     /// Invite every new client in a CSV file, or none if a row is invalid
     InviteClients {

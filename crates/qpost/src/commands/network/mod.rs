@@ -62,10 +62,14 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
                 organizer.get_registry().list_endpoints().len()
             ))
         }
-        NetworkCommand::InviteClient { invitation, name } => write_signed(&invitation.signing, |organizer| {
-            let signed = organizer.invite_clients(&[name], invitation.get_lifetime())?.remove(0);
-            Ok((encode_token(&signed), format!("Invited {}. {SECRET_REMARK}", signed.grant.value.name)))
-        }),
+        NetworkCommand::InviteClient { invitation, name, mailboxes } => {
+            write_signed(&invitation.signing, |organizer| {
+                organizer.get_registry().get_parameters()?;
+                let signed =
+                    organizer.issue_client_invitations(&[(name, mailboxes)], invitation.get_lifetime())?.remove(0);
+                Ok((encode_token(&signed), format!("Invited {}. {SECRET_REMARK}", signed.grant.value.name)))
+            })
+        }
         NetworkCommand::InviteClients { invitation, sheet, column } => write_signed(&invitation.signing, |organizer| {
             let (sheet, _spinner) =
                 (Sheet::read_file(&sheet.csv, &column, &sheet.encoding)?, start_spinner("Signing invitations"));
