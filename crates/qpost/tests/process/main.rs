@@ -8,6 +8,7 @@ mod mail;
 mod operations;
 mod operators;
 mod protection;
+mod reading;
 mod restart;
 mod stored_formats;
 mod support;
