@@ -30,6 +30,8 @@ against a model of 5,000 online clients, unless they are marked as calculated.
   burst of 400 took 114 rounds with the long profile. With a limit of 4.5 million they take 3 and 86.
 - **A short pass after two unanswered long fetches.** Ordinary losses triggered it. If 20% of the gateways drop replies, 30
   cells took a mean of 15.4 rounds and a p99 of 31. After three they take 14.6 and 24.
+- **Closing a gateway's connection after its last reply.** The test of identical traffic failed on the time of that close.
+  On a device with one core, the work on a reply could also delay it. It is now closed at the start of the third round.
 - **An absence measured in rounds alone.** After an outage of the network, every client would have owed long windows at
   once. It now needs rows too. This was found on paper, and has a test.
 
@@ -46,6 +48,9 @@ The old `read_latency` exempted any recipient with over 6 waiting cells, and thr
 The new deadline was derived and committed before the new read path had run once. Receipts take polls but were not in the
 history. Allowing for every receipt that might be waiting would have tripled the limit of a single cell, so `traffic` entries
 now count the receipts that did arrive.
+
+Its first 150 random seeds found one real fault. When a joining server raised the threshold, servers dropped every fetch until
+the next epoch, and nobody read for 3 rounds.
 
 Seed 149 was allowed to lose a message whose sender had been restored. Its recipient had 11 cells in one row, and the old
 polls drew their columns at random, so the last cell could wait longer than the faults left of a retention of 10 rounds. With that

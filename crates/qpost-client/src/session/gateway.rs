@@ -22,6 +22,7 @@ const CANDIDATE_DELAY: f64 = 0.125;
 const MAX_REPLIES: usize = 3;
 
 /// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the worker.
+/// Dropping it closes the connection.
 pub struct GatewayConnection {
     epoch: u64,
     frame_sender: Option<oneshot::Sender<Vec<u8>>>,
@@ -90,23 +91,23 @@ async fn exchange_fetch(
         }
     };
     sender.send_frame(&frame).await.ok()?;
-    let (mut has_polls, mut has_new_mailbox) = (false, false);
+    let mut has_polls = false;
     for _ in 0..MAX_REPLIES {
-        match decode(&receiver.receive_frame(MAX_RESPONSE_BYTES).await.ok()?).ok()? {
+        let Ok(Ok(response)) = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map(|frame| decode(&frame)) else {
+            break;
+        };
+        match response {
             Response::Polls { round, reply } if round == id.round && !has_polls => {
                 has_polls = true;
                 jobs.send(Job::OpenPolls { id, reply }).ok()?;
             }
             Response::Mailbox { round, reply } if round == id.round => {
-                has_new_mailbox |= reply.format.commit_round >= round;
                 jobs.send(Job::OpenMailbox { id, reply }).ok()?;
             }
             Response::Refused(refusal) => tracing::debug!(%refusal, "fetch refused"),
             _ => {}
         }
-        if has_polls && has_new_mailbox {
-            break;
-        }
     }
-    Some(())
+    // The round loop closes the connection at a public time. Closing it now would show how busy the replies keep the device.
+    std::future::pending().await
 }
