@@ -3,17 +3,17 @@
 use std::ops::Range;
 
 use qpost_protocol::parameters::{CommitteeSizes, get_threshold};
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, index};
 use rand::{Rng, RngExt};
 
 use super::resize::draw_resize;
-use crate::workload::{Action, DiskState, Event, PHASES, Partition, Workload};
+use crate::workload::{Action, DiskState, Event, Header, PHASES, Partition, Stall, Workload};
 
 /// The longest fault, and the longest interval between the starts of two faults.
 const MAX_FAULT_ROUNDS: f64 = 3.0;
 const CLIENT_CRASH_PROBABILITY: f64 = 0.2;
 const CLIENT_RESTORE_PROBABILITY: f64 = 0.1;
-/// The probability of each of joins, short epochs and short retention in a run.
+/// The probability of each of joins, short epochs, short retention, packet loss, stalls and disconnected pairs in a run.
 const FEATURE_PROBABILITY: f64 = 0.4;
 const EPOCH_ROUNDS: Range<u64> = 3..9;
 /// Three retention periods, after which a message expires, outlast every absence and outage.
@@ -56,13 +56,23 @@ pub enum Fault {
     ShortRetention,
     /// Server clocks are off by up to 2% of a round, and client clocks by up to 3 minutes.
     ClockSkew,
+    /// Servers lose up to 2% of their packets.
+    PacketLoss,
+    /// Up to 20% of the servers stop repeatedly, for up to a fortieth of a round.
+    Stall,
+    /// 1% of the pairs of servers, and at least one, cannot connect.
+    Disconnection,
 }
 
 impl Fault {
+    /// The faults that can last for most of a run.
+    const LASTING: [Self; 3] = [Self::PacketLoss, Self::Stall, Self::Disconnection];
+
     /// Returns whether the fault is drawn repeatedly, with a start and an end.
     fn is_interval(self) -> bool {
         use Fault::{ClientCrash, ClientRestore, ClockSkew, Join, Resize, ShortEpochs, ShortRetention};
         !matches!(self, Join | Resize | ClientCrash | ClientRestore | ShortEpochs | ShortRetention | ClockSkew)
+            && !Self::LASTING.contains(&self)
     }
 }
 
@@ -168,6 +178,30 @@ impl<R: Rng> Schedule<'_, R> {
     }
 }
 
+/// Returns the start and the end of one of [`Fault::LASTING`].
+fn draw_lasting_fault(fault: Fault, header: &Header, round_millis: u64, rng: &mut impl Rng) -> [Event; 2] {
+    let server_count = header.servers;
+    let (start_action, end_action) = match fault {
+        Fault::PacketLoss => {
+            (Action::NetworkLoss { per_mille: rng.random_range(1..=20) }, Action::NetworkLoss { per_mille: 0 })
+        }
+        Fault::Stall => {
+            let (count, stop_millis) =
+                (rng.random_range(1..=get_threshold(server_count)), rng.random_range(1..=round_millis / 40));
+            let period_millis = rng.random_range(stop_millis + 10..=20 * stop_millis);
+            let stall = Stall { servers: (0..server_count).sample(rng, count), stop_millis, period_millis };
+            (Action::NetworkStall(stall), Action::NetworkStall(Stall::default()))
+        }
+        _ => {
+            let pair_count = (server_count * (server_count - 1) / 2).div_ceil(100);
+            let pairs = (0..pair_count).filter_map(|_| index::sample_array(rng, server_count)).collect();
+            (Action::NetworkDisconnect { pairs }, Action::NetworkDisconnect { pairs: Vec::new() })
+        }
+    };
+    let end_time = header.rounds as f64;
+    [Event::from_time(rng.random_range(0.0..end_time / 2.0), start_action), Event::from_time(end_time, end_action)]
+}
+
 /// Adds faults of the kinds `faults`, which may overlap. All but departures end with `workload`. Apart from
 /// full crashes, at most 20% of the founding size is down at once, and no more disks are lost in total than
 /// one entry committee tolerates.
@@ -216,6 +250,11 @@ pub(super) fn add_faults(workload: &mut Workload, faults: &[Fault], round_millis
     if faults.contains(&Fault::Resize) && workload.count_servers() == workload.header.servers && rng.random() {
         workload.insert_events(draw_resize(&workload.header, rng));
     }
+    for fault in Fault::LASTING {
+        if faults.contains(&fault) && rng.random_bool(FEATURE_PROBABILITY) {
+            workload.insert_events(draw_lasting_fault(fault, &workload.header, round_millis, rng));
+        }
+    }
 }
 
 #[cfg(test)]
@@ -245,6 +284,9 @@ mod tests {
                     Action::Send { .. }
                     | Action::ServerJoin { .. }
                     | Action::ClientBackup { .. }
+                    | Action::NetworkLoss { .. }
+                    | Action::NetworkStall(_)
+                    | Action::NetworkDisconnect { .. }
                     | Action::NetworkOrder { .. } => {}
                     Action::ServerRestart { disk, .. } => {
                         disk_loss_count += usize::from(disk != DiskState::Keep);
