@@ -1,5 +1,8 @@
 # Choosing the columns of polls
 
+Columns are now public, because a sender can find its own cells and so learns the columns that their recipient must poll.
+`window-schedule.md` has what replaced this design.
+
 ## Problem
 
 A fetch has 6 polls, and the servers see their columns. An idle client draws them at random. A client with mail must be

@@ -82,3 +82,10 @@ fn fetches_are_narrow_only_while_most_gateways_ask_for_it() {
         assert_eq!((0..100).filter(is_narrow_after_vote).count(), expected_count);
     }
 }
+
+#[test]
+fn absence_with_more_rows_than_one_window_holds_is_read_in_parts() {
+    let mut model = Model::start_online(1, 4 * ROWS_PER_ROUND, 3);
+    model.publish_rounds(RETENTION_ROUNDS - 200, 30, 0);
+    assert!(model.drain_backlog(0) <= 128 && model.unread.is_empty());
+}

@@ -95,3 +95,22 @@ fn gateways_that_alter_replies_only_delay_mail() {
     network.run_rounds(5.0);
     assert_eq!((network.get_status(1).mailbox, network.list_texts(1).len()), (MailboxHealth::Ok, 1));
 }
+
+#[test]
+fn idle_client_fills_no_mailbox_and_its_own_keys_recognize_none_of_its_dummies() {
+    let mut network = Network::new(1);
+    network.run_rounds(10.0);
+    network.queue_message(0, 0, "control");
+    network.run_rounds(1.5);
+    let (secret, contact) = network
+        .call_client(0, async |client| {
+            let contact = client.context.open_directory()?.find_by_id(ClientId(0))?;
+            Ok((client.context.identity.derive_message_secret(), contact.unwrap()))
+        })
+        .unwrap();
+    let (servers, tag_key) = (network.servers.lock(), secret.derive_incoming_tag_key(&contact));
+    let is_recognized = |body: &&Vec<_>| {
+        secret.decrypt_body(body).is_some() || (0..12).any(|round| body[0] == tag_key.compute_tag(round))
+    };
+    assert_eq!((servers.rows.iter().flatten().filter(is_recognized).count(), servers.kept_cells.len()), (1, 1));
+}

@@ -354,11 +354,14 @@ impl Servers {
             let cell = self.reconstruct_cell(id, &self.epochs[epoch as usize], &shares);
             let cell = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::LoseSubmissions));
             self.outcomes.insert(id, if cell.is_some() { Outcome::Delivered } else { Outcome::Lost });
-            let Some(cell) = cell.filter(|cell| cell[CellLayout::FLAG_INDEX] == Fp::ONE) else { continue };
-            let [(high, _), (low, _)] =
-                [CellLayout::HIGH_DIGIT_INDEX, layout.get_low_digit_index()].map(|start| find_digit(&cell[start..]));
+            let Some(cell) = cell else { continue };
             let column = (id.client.0 as usize + 5 * row as usize) % COLUMN_COUNT;
             bodies[column] = cell[..BODY_ELEMENTS].to_vec();
+            if cell[CellLayout::FLAG_INDEX] != Fp::ONE {
+                continue;
+            }
+            let [(high, _), (low, _)] =
+                [CellLayout::HIGH_DIGIT_INDEX, layout.get_low_digit_index()].map(|start| find_digit(&cell[start..]));
             let recipient = ClientId(qpost_protocol::cell::join_digits(high, low) as u32);
             self.kept_cells.push((id, recipient));
             self.mailboxes.entry(recipient).or_default().push(Position { row, column }.to_element());
