@@ -5,7 +5,7 @@
 A real poll named its cell's column, and retries depended on what a reply held. Both told a server about the mail. With
 public columns and windows, the client can no longer ask for the rows that it needs, so a schedule that sees no mail must
 cover them anyway. A window that is too short lets mail expire, and a long one is expensive: a fetch of all rows costs as
-much as a scan of 400 short ones. `docs/protocol/schedule.md` has the result and its figures.
+much as a scan of 500 short ones. `docs/protocol/schedule.md` has the result and its figures.
 
 All numbers below come from `cargo test -p qpost-client --lib polling::tests -- --nocapture`, which runs the real code
 against a model of 5,000 online clients, unless they are marked as calculated.
@@ -18,7 +18,7 @@ against a model of 5,000 online clients, unless they are marked as calculated.
 | Several mailboxes | One backlog, which every mailbox's fetch polls. 600 cells take 12.0 rounds, and 5,000 take 77. | A backlog for each. The fullest of 144 queues then decides: a calculated 22 and 104 rounds. |
 | Windows of such a client | 64 passes for every row, which read all that its mailboxes can hold. | All rows in every fetch. 300 such mailboxes would ask for a calculated 3.5 times the budget. |
 | The half after a lost reply | The same half again, so a loss costs every cell 1 round. It depends only on whether a reply arrived, which the gateway knows. | Strict alternation, where it costs half of the cells 2 rounds. One loss could then make a single cell take 5. |
-| Ordinary passes | 12, the most that fit a short window of 11,000 rows. | 16, which would make every window long. |
+| Ordinary passes | 12, of which 10 fit a short window when all are online. A burst of 60 takes a mean of 20 rounds with 12, and 43 with 10. | 16, which would make every window long. |
 | Sweeps | All rows, in one pass of 97. With the editors they use up to 75% of the budget. | A geometric series of windows. A selector grows with the square root of the rows, so full windows give the most passes per byte. |
 | Small networks | At least 4,096 rows in every window. | All rows throughout: 50 clients on 10 servers store a calculated 11 GB in 30 days, which each server would read in every round. |
 | Matches of an index search | Polled at once. | Withheld until the search ends, which only secret columns required. |
@@ -37,7 +37,7 @@ against a model of 5,000 online clients, unless they are marked as calculated.
 
 ## What is still slow
 
-- An online client with one mailbox reads a burst of 400 in 6,214 rounds, because only sweeps reach most of it.
+- An online client with one mailbox reads a burst of 400 in 6,602 rounds, because only sweeps reach most of it.
 - After an overflow, 5,000 cells of one day take 6,889 rounds. Index pages list dummies too.
 - If 2,200 clients return at once after 3 days, the budget is exhausted for 2,358 rounds. Each owes 64 passes, although
   most need 5. A smaller debt would strand the few with much mail, and a client cannot say which kind it is.
