@@ -362,7 +362,9 @@ async fn start_tasks(
     spawn_pipeline!(|rounds| run_rounds(&rounds));
     spawn_after_upgrade!(|rounds| run_row_sender(&rounds));
     spawn_after_upgrade!(|rounds| run_row_receiver(&rounds));
-    spawn_after_upgrade!(|rounds| run_repair_updates(&rounds, repair_view_sender));
+    spawn_after_upgrade!(|rounds, monitoring| run_repair_updates(&rounds, repair_view_sender, || report_status(
+        &monitoring
+    )));
     spawn_task!(|context| run_accusations(&context, &evidence));
     spawn_pipeline!(|polls| run_polls(&polls, fetch_sender, repair_view));
     spawn_after_upgrade!(|polls| run_mailbox_reads(&polls, mailboxes, fetches));

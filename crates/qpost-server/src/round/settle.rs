@@ -64,11 +64,17 @@ async fn store_commit(rounds: &Rounds, state: &LedgerState) -> Result<Option<Com
 pub async fn run_repair_updates(
     rounds: &Rounds,
     repair_view: watch::Sender<RepairView>,
+    report_status: impl Fn(),
 ) -> Result<Infallible, ServerError> {
     loop {
         let view = rounds.context.get_view();
         _ = timeout(rounds.context.timeouts.step, wait_for_rows(rounds, &view.state)).await;
-        repair_view.send_if_modified(|current| std::mem::replace(current, view.state.build_repair_view()) != *current);
+        if repair_view
+            .send_if_modified(|current| std::mem::replace(current, view.state.build_repair_view()) != *current)
+        {
+            // The status at the commit counted the new rows as missing.
+            report_status();
+        }
         rounds.context.ledger.wait_for_block(view.state.height).await;
     }
 }
