@@ -4,12 +4,15 @@ use qpost_protocol::codec::PROTOCOL_VERSION;
 use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
 use serde::Serialize;
 
-use super::health::{NetworkHealth, NetworkTotals, RoundOutcome, ServerState};
+use super::health::{NetworkHealth, NetworkTotals, RoundOutcome};
+use super::servers::ServerState;
 
 /// The age of the latest commit above which the network counts as stalled. A healthy one has 1 or 2.
 const STALLED_ROUNDS: u64 = 4;
 /// The latest rounds in which aborts are counted.
 const ABORT_WINDOW_ROUNDS: usize = 20;
+/// Churn keeps a few servers of a large network failing, so a warning needs more than one member in this many.
+const CHURN_DIVISOR: usize = 50;
 const EXPIRY_WARNING_DAYS: u64 = 14;
 const DAY_MILLIS: u64 = 24 * 3600 * 1000;
 
@@ -61,10 +64,32 @@ fn find_shrinkage_alert(health: &NetworkHealth) -> Option<Alert> {
     })
 }
 
+fn count_idle_rounds(health: &NetworkHealth, totals: &NetworkTotals) -> u64 {
+    health.round.saturating_sub(totals.last_committed_round.unwrap_or(0))
+}
+
+pub(super) fn is_stalled(health: &NetworkHealth, totals: &NetworkTotals) -> bool {
+    count_idle_rounds(health, totals) > STALLED_ROUNDS
+}
+
+/// Counts the servers that stopped within a day, less those that the history shows to have been replaced.
+fn count_lost_servers(health: &NetworkHealth, member_count: usize) -> usize {
+    let first_round = health.round.saturating_sub(DAY_MILLIS / health.round_millis.max(1));
+    let count_departures = |last_round| {
+        let rounds = health.servers.iter().filter_map(|server| server.departure_round);
+        rounds.filter(|round| (first_round..=last_round).contains(round)).count()
+    };
+    let sizes = health.surveys.iter().filter_map(|survey| Some((survey.round, survey.member_count?)));
+    let initial_size = sizes.clone().next().map(|(round, size)| size.saturating_add(count_departures(round)));
+    let peak_size = sizes.map(|(_, size)| size).chain(initial_size).max().unwrap_or(0);
+    peak_size.saturating_sub(member_count).min(count_departures(u64::MAX))
+}
+
 fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Severity, String, &'static str)> {
-    let NetworkTotals { live_count, member_count, quorum, dropbox_bytes, storage_budget_bytes, .. } = *totals;
+    let NetworkTotals { member_count, quorum, .. } = *totals;
+    let live_count = health.count_available_servers(totals);
     let mut alerts = Vec::new();
-    match live_count.checked_sub(quorum) {
+    match health.spare_count {
         None => alerts.push((
             Severity::Critical,
             format!("{live_count} servers are live, but a round needs {quorum}"),
@@ -77,22 +102,37 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
         )),
         Some(_) => {}
     }
-    let idle_rounds = health.round.saturating_sub(totals.last_committed_round.unwrap_or(0));
+    let unreachable_count = health.count_servers(|state| matches!(state, ServerState::Unreachable(_)));
+    if unreachable_count > member_count / CHURN_DIVISOR {
+        let condition = format!("no answer came from {unreachable_count} of the {member_count} members");
+        alerts.push((Severity::Warning, condition, "ask their operators, listed below, to run `qpost server status`"));
+    }
+    let lost_count = count_lost_servers(health, member_count);
+    if lost_count > member_count / CHURN_DIVISOR {
+        let plural = if lost_count == 1 { "" } else { "s" };
+        let condition = format!("the network has lost {lost_count} server{plural} within a day");
+        alerts.push((Severity::Warning, condition, "ask their operators, listed below, to restart or replace them"));
+    }
+    let idle_rounds = count_idle_rounds(health, totals);
     let recent_rounds = &health.rounds[health.rounds.len().saturating_sub(ABORT_WINDOW_ROUNDS)..];
     let abort_count = recent_rounds.iter().filter(|round| round.outcome == RoundOutcome::Aborted).count();
     let action = "ask a few volunteers for the output of `qpost server status`";
-    if idle_rounds > STALLED_ROUNDS {
+    if is_stalled(health, totals) {
         alerts.push((Severity::Critical, format!("no round has committed for {idle_rounds} rounds"), action));
     } else if abort_count > ABORT_WINDOW_ROUNDS / 10 {
         let condition = format!("{abort_count} of the last {} rounds aborted", recent_rounds.len());
         alerts.push((Severity::Warning, condition, action));
     }
-    let action = "raise --storage-budget-bytes or lower --retention-rounds with `qpost network set-parameters`";
-    match u128::from(dropbox_bytes) * 100 / u128::from(storage_budget_bytes.max(1)) {
-        100.. => alerts.push((Severity::Critical, "the dropbox is full, so submissions are refused".into(), action)),
-        percent @ 80.. => {
-            alerts.push((Severity::Warning, format!("the dropbox uses {percent}% of its budget"), action))
+    let action = "raise --storage-budget-bytes with `qpost network set-parameters`";
+    match totals.required_budget_percent {
+        _ if totals.is_storage_full() => {
+            alerts.push((Severity::Critical, "storage is full, so new mail is refused".into(), action))
         }
+        percent @ 80.. => alerts.push((
+            Severity::Warning,
+            format!("the minimum retention needs {percent}% of the storage budget"),
+            action,
+        )),
         _ => {}
     }
     alerts
@@ -106,7 +146,7 @@ pub(super) fn list_alerts(health: &NetworkHealth, expiry_unix_millis: u64) -> Ve
             format!(
                 "{} of {} servers answered, but reliable figures need {}",
                 health.report_count,
-                health.servers.len(),
+                health.count_servers(|state| !state.has_left()),
                 health.threshold.saturating_mul(2).saturating_add(1)
             ),
             "check this machine's connection; if it works, the network is below its quorum",
@@ -118,14 +158,12 @@ pub(super) fn list_alerts(health: &NetworkHealth, expiry_unix_millis: u64) -> Ve
             "check this machine's clock; if too many servers have lost their disks, see `qpost network restart`";
         alerts.push((Severity::Critical, condition, action));
     }
-    let count_servers =
-        |predicate: fn(&ServerState) -> bool| health.servers.iter().filter(|server| predicate(&server.state)).count();
-    let total = health.servers.len();
-    if let count @ 1.. = count_servers(|state| matches!(state, ServerState::OtherVersion(_))) {
+    let total = health.count_servers(|state| !state.has_left());
+    if let count @ 1.. = health.count_servers(|state| matches!(state, ServerState::OtherVersion(_))) {
         let condition = format!("{count} of {total} servers use another protocol version than {PROTOCOL_VERSION}");
         alerts.push((Severity::Warning, condition, "have all volunteers and this machine install the same release"));
     }
-    if let count @ 1.. = count_servers(|state| matches!(state, ServerState::ClockOffset(_))) {
+    if let count @ 1.. = health.count_servers(|state| matches!(state, ServerState::ClockOffset(_))) {
         let condition = format!("{count} of {total} servers have a wrong clock");
         alerts.push((Severity::Warning, condition, "ask their volunteers to enable NTP"));
     }

@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::epoch::KeyHolder;
-use qpost_protocol::inquiry::{CommitRecord, HISTORY_ROUNDS, HealthReport};
-use qpost_protocol::{Round, ServerId};
-use serde::Serialize;
+use qpost_protocol::Round;
+use qpost_protocol::inquiry::{AdmissionList, CommitRecord, HISTORY_ROUNDS, HealthReport};
+use serde::{Deserialize, Serialize};
 
 use super::alerts::{Alert, list_alerts};
+use super::history::{History, SurveyRecord};
+use super::servers::{ServerHealth, ServerState, list_servers};
 use super::survey::{Answer, Survey};
-use crate::volunteer::get_clock_tolerance_millis;
 
 /// The rounds from a round's start until it is overdue: its own, and two for the computation.
 const OVERDUE_ROUNDS: Round = 3;
@@ -30,12 +30,23 @@ pub struct NetworkTotals {
     pub last_committed_round: Option<Round>,
     /// The size of the dropbox on each server.
     pub dropbox_bytes: u64,
-    /// The size at which the network refuses submissions.
+    /// The limit of `dropbox_bytes`.
     pub storage_budget_bytes: u64,
+    /// The rounds for which new mail is kept at the current rate.
+    pub retention_rounds: u64,
+    /// The percentage of the budget that the minimum retention needs.
+    pub required_budget_percent: u64,
+}
+
+impl NetworkTotals {
+    /// Returns whether the servers refuse submissions for lack of storage.
+    pub(super) fn is_storage_full(&self) -> bool {
+        self.required_budget_percent >= 100
+    }
 }
 
 /// What became of a round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum RoundOutcome {
     /// The ledger committed it.
@@ -61,49 +72,6 @@ pub struct RoundHealth {
     pub outcome: RoundOutcome,
 }
 
-/// The most important fact about one server, by its own report.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "state", content = "detail", rename_all = "snake_case")]
-pub enum ServerState {
-    /// Nothing is wrong.
-    Healthy,
-    /// It sent no valid report, for this reason.
-    Unreachable(String),
-    /// It uses this protocol version.
-    OtherVersion(u16),
-    /// Its clock is this many milliseconds ahead of the median.
-    ClockOffset(i64),
-    /// It is catching up with the ledger.
-    CatchingUp,
-    /// It lacks this many dropbox rows.
-    Repairing(u64),
-}
-
-impl std::fmt::Display for ServerState {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Healthy => write!(formatter, "healthy"),
-            Self::Unreachable(cause) => write!(formatter, "unreachable: {}", cause.escape_debug()),
-            Self::OtherVersion(version) => write!(formatter, "uses protocol version {version}"),
-            Self::ClockOffset(millis) => write!(formatter, "clock offset {:+.1} s", *millis as f64 / 1000.0),
-            Self::CatchingUp => write!(formatter, "catching up with the ledger"),
-            Self::Repairing(row_count) => write!(formatter, "repairing {row_count} dropbox rows"),
-        }
-    }
-}
-
-/// One server of the current epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct ServerHealth {
-    /// The server.
-    pub id: ServerId,
-    /// The address that its volunteer chose. It may hold any character.
-    pub address: String,
-    /// Its state.
-    #[serde(flatten)]
-    pub state: ServerState,
-}
-
 /// The state of a network. Nothing in it depends on a sender or a recipient.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct NetworkHealth {
@@ -119,13 +87,19 @@ pub struct NetworkHealth {
     pub is_certificate_expired: bool,
     /// t, its privacy threshold.
     pub threshold: usize,
+    /// The servers of that epoch, which were asked.
+    pub holder_count: usize,
     /// The servers that sent a report.
     pub report_count: usize,
     /// The network's figures, or `None` with at most 2t reports, since a coalition could then choose them.
     pub totals: Option<NetworkTotals>,
     /// The recent rounds, in ascending order.
     pub rounds: Vec<RoundHealth>,
-    /// The servers of the epoch.
+    /// The recent surveys, in ascending order.
+    pub surveys: Vec<SurveyRecord>,
+    /// The further servers that may fail before rounds stop, or `None` if too few are available.
+    pub spare_count: Option<usize>,
+    /// Every server that is or was a member.
     pub servers: Vec<ServerHealth>,
     /// What needs the organizer's attention, most severe first.
     pub alerts: Vec<Alert>,
@@ -146,6 +120,8 @@ fn compute_totals(reports: &[&HealthReport]) -> Option<NetworkTotals> {
         last_committed_round: find_median(reports.iter().map(|report| report.last_committed_round))?,
         dropbox_bytes: find_median(reports.iter().map(|report| report.dropbox_bytes))?,
         storage_budget_bytes: find_median(reports.iter().map(|report| report.storage_budget_bytes))?,
+        retention_rounds: find_median(reports.iter().map(|report| report.retention_rounds))?,
+        required_budget_percent: find_median(reports.iter().map(|report| report.required_budget_percent))?,
     })
 }
 
@@ -174,25 +150,14 @@ fn list_rounds(reports: &[&HealthReport], current_round: Round, threshold: usize
     rounds.filter_map(|round| Some(RoundHealth { round, outcome: find_outcome(round)? })).collect()
 }
 
-fn classify_answer(answer: &Answer, median_offset_millis: i64, round_millis: u64) -> ServerState {
-    match answer {
-        Answer::Failure(cause) => ServerState::Unreachable(cause.clone()),
-        Answer::OtherVersion(version) => ServerState::OtherVersion(*version),
-        Answer::Report { report, clock_offset_millis } => {
-            match clock_offset_millis.saturating_sub(median_offset_millis) {
-                offset if offset.unsigned_abs() > get_clock_tolerance_millis(round_millis) => {
-                    ServerState::ClockOffset(offset)
-                }
-                _ if !report.is_caught_up => ServerState::CatchingUp,
-                _ if report.missing_row_count > 0 => ServerState::Repairing(report.missing_row_count),
-                _ => ServerState::Healthy,
-            }
-        }
-    }
-}
-
 impl NetworkHealth {
-    pub(super) fn from_survey(survey: &Survey, unix_millis: u64, expiry_unix_millis: u64) -> Self {
+    pub(super) fn from_survey(
+        survey: &Survey,
+        admissions: &AdmissionList,
+        history: &mut History,
+        unix_millis: u64,
+        expiry_unix_millis: u64,
+    ) -> Self {
         let epoch = &survey.epoch;
         let (parameters, threshold) = (&epoch.parameters.value, epoch.threshold);
         let (reports, offsets): (Vec<&HealthReport>, Vec<i64>) = (survey.answers.iter())
@@ -204,11 +169,6 @@ impl NetworkHealth {
         let has_honest_majority = reports.len() > threshold.saturating_mul(2);
         let offset_millis = find_median(offsets.into_iter()).filter(|_| has_honest_majority).unwrap_or(0);
         let round = parameters.get_round_at(unix_millis.saturating_add_signed(offset_millis));
-        let describe_server = |(holder, answer): (&KeyHolder, _)| ServerHealth {
-            id: holder.id,
-            address: holder.endpoint.address.clone(),
-            state: classify_answer(answer, offset_millis, parameters.round_millis),
-        };
         let mut health = Self {
             unix_millis,
             round,
@@ -216,12 +176,18 @@ impl NetworkHealth {
             epoch: epoch.number,
             is_certificate_expired: survey.is_certificate_expired,
             threshold,
+            holder_count: epoch.holders.len(),
             report_count: reports.len(),
             totals: compute_totals(&reports).filter(|_| has_honest_majority),
             rounds: list_rounds(&reports, round, threshold),
-            servers: epoch.holders.iter().zip(&survey.answers).map(describe_server).collect(),
+            surveys: Vec::new(),
+            spare_count: None,
+            servers: list_servers(survey, admissions, offset_millis),
             alerts: Vec::new(),
         };
+        health.spare_count =
+            health.totals.as_ref().and_then(|totals| health.count_available_servers(totals).checked_sub(totals.quorum));
+        history.merge_health(&mut health);
         health.alerts = list_alerts(&health, expiry_unix_millis);
         health
     }
@@ -237,39 +203,14 @@ impl NetworkHealth {
         durations
     }
 
-    /// Returns the main figures as pairs of a label and a value.
-    pub fn describe_figures(&self) -> Vec<(&'static str, String)> {
-        let mut figures = Vec::new();
-        if let Some(totals) = &self.totals {
-            let NetworkTotals { live_count, member_count, quorum, dropbox_bytes, storage_budget_bytes, .. } = *totals;
-            let (used, budget) =
-                (indicatif::DecimalBytes(dropbox_bytes), indicatif::DecimalBytes(storage_budget_bytes));
-            let commit = totals.last_committed_round.map_or("none".into(), |round| round.to_string());
-            figures.extend([
-                ("live servers", format!("{live_count} of {member_count}; a round needs {quorum}")),
-                ("round", format!("{} in epoch {}; last committed: {commit}", self.round, self.epoch)),
-                ("storage per server", format!("{used} of {budget}")),
-            ]);
-        }
-        figures.push(("privacy threshold", format!("any {} servers learn nothing", self.threshold)));
-        let durations = self.list_durations_millis();
-        if !self.rounds.is_empty() {
-            figures.push(("recent rounds", format!("{} of {} committed", durations.len(), self.rounds.len())));
-        }
-        if let (Some(&median), Some(&max)) = (durations.get(durations.len() / 2), durations.last()) {
-            let (median, max) = (median as f64 / 1000.0, max as f64 / 1000.0);
-            figures.push(("deadline to commit", format!("median {median:.2} s, maximum {max:.2} s")));
-        }
-        figures.push(("reports", format!("from {} of the epoch's {} servers", self.report_count, self.servers.len())));
-        figures
+    /// Returns the number of servers whose state satisfies `predicate`.
+    pub(super) fn count_servers(&self, predicate: fn(&ServerState) -> bool) -> usize {
+        self.servers.iter().filter(|server| predicate(&server.state)).count()
     }
 
-    /// Returns one sentence that states whether mail is delivered.
-    pub fn describe_verdict(&self) -> &'static str {
-        match (&self.totals, self.alerts.iter().any(|alert| alert.severity == super::Severity::Critical)) {
-            (None, _) => "The state of the network is unknown.",
-            (Some(_), true) => "The network is not delivering mail.",
-            (Some(_), false) => "The network is delivering mail.",
-        }
+    /// Returns the members that are connected to their peers, and that have not failed this survey. Peers notice a
+    /// failure only after a timeout.
+    pub(super) fn count_available_servers(&self, totals: &NetworkTotals) -> usize {
+        totals.live_count.min(totals.member_count.saturating_sub(self.count_servers(ServerState::is_unavailable)))
     }
 }

@@ -3,10 +3,13 @@
 mod admissions;
 mod alerts;
 mod credential;
+mod description;
 mod health;
+mod history;
 mod membership;
 mod page;
 mod plot;
+mod servers;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -21,9 +24,12 @@ pub(crate) use self::admissions::query_admissions;
 use self::admissions::update_admissions;
 pub use self::alerts::{Alert, Severity};
 pub use self::credential::MonitorCredential;
-pub use self::health::{NetworkHealth, NetworkTotals, RoundHealth, RoundOutcome, ServerHealth, ServerState};
+pub use self::health::{NetworkHealth, NetworkTotals, RoundHealth, RoundOutcome};
+use self::history::History;
+pub use self::history::SurveyRecord;
 pub use self::membership::Membership;
 pub use self::page::StatusPage;
+pub use self::servers::{ServerHealth, ServerState};
 pub(crate) use self::survey::{Answer, survey_servers};
 use crate::error::AdminError;
 use crate::files::OutputFile;
@@ -36,6 +42,8 @@ pub struct Monitor {
     members_path: Option<PathBuf>,
     /// The latest list that more than t servers have reported.
     admissions: AdmissionList,
+    history: History,
+    history_path: Option<PathBuf>,
 }
 
 impl Monitor {
@@ -47,7 +55,12 @@ impl Monitor {
     ) -> Result<Self, AdminError> {
         let stored_path = members_path.as_ref().filter(|path| path.exists());
         let admissions = stored_path.map(|path| credential.load_membership(path)).transpose()?.unwrap_or_default();
-        Ok(Self { environment, credential, members_path, admissions })
+        Ok(Self { environment, credential, members_path, admissions, history: History::default(), history_path: None })
+    }
+
+    /// Keeps the history and the page's address in the file `path`, which is read if it exists.
+    pub fn with_history_file(self, path: PathBuf) -> Result<Self, AdminError> {
+        Ok(Self { history: History::load_file(&path, self.credential.network)?, history_path: Some(path), ..self })
     }
 
     /// Asks every server of the current epoch for its report. It fails if no membership is known.
@@ -56,11 +69,23 @@ impl Monitor {
         let unix_millis = self.environment.clock.get_unix_millis();
         let survey = survey_servers(&self.environment, &mut self.credential).await?;
         update_admissions(&self.environment, &self.credential, &survey, &mut self.admissions).await;
+        let expiry_unix_millis = self.credential.permit.value.expiry_unix_millis;
+        let mut health =
+            NetworkHealth::from_survey(&survey, &self.admissions, &mut self.history, unix_millis, expiry_unix_millis);
+        // A full disk on this machine must not hide the network's state.
+        if let Err(error) = self.store_files() {
+            let action = "make the file writable, or name another with --members".to_owned();
+            health.alerts.push(Alert { severity: Severity::Warning, condition: error.to_string(), action });
+        }
+        Ok(health)
+    }
+
+    fn store_files(&self) -> Result<(), AdminError> {
         let membership = &self.credential.membership;
         if let Some(path) = self.members_path.as_ref().filter(|_| membership.is_complete()) {
             let file = MembersFile { proof: membership.build_proof(), admissions: self.admissions.clone() };
             OutputFile::create_replacement(path)?.commit_content(&format!("{}\n", encode_token(&file)))?;
         }
-        Ok(NetworkHealth::from_survey(&survey, unix_millis, self.credential.permit.value.expiry_unix_millis))
+        self.history_path.as_ref().map_or(Ok(()), |path| self.history.store_file(path, self.credential.network))
     }
 }

@@ -1,4 +1,4 @@
-//! The status page. It is rendered here, and has no script and no outside resource.
+//! The status page. It is rendered here, and loads no outside resource.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -15,15 +15,19 @@ use qpost_protocol::keys::Secret;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
-use super::health::{NetworkHealth, ServerHealth, ServerState};
+use super::health::NetworkHealth;
+use super::history::PageAddress;
+use super::servers::ServerState;
 use super::{Monitor, plot};
 use crate::error::{AdminError, IoContext};
 
 /// The bounds of the time between surveys, which is otherwise one round.
 const SURVEY_INTERVALS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
-const RELOAD_SECONDS: u32 = 15;
 const HEADERS: [(header::HeaderName, &str); 3] = [
-    (header::CONTENT_SECURITY_POLICY, "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'"),
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; frame-ancestors 'none'",
+    ),
     (header::CACHE_CONTROL, "no-store"),
     (header::REFERRER_POLICY, "no-referrer"),
 ];
@@ -37,12 +41,20 @@ pub struct StatusPage {
 }
 
 impl StatusPage {
-    /// Listens on `port` of 127.0.0.1, or on a free port if it is 0, and runs the first survey.
+    /// Listens on `port` of 127.0.0.1, and runs the first survey. Port 0 selects that of the history, or else a free one.
     pub async fn start_listening(mut monitor: Monitor, port: u16) -> Result<Self, AdminError> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
+        let PageAddress { port: previous_port, token } = monitor.history.page_address.take().unwrap_or_else(|| {
+            let secret = Secret::generate(&mut monitor.environment.entropy.create_rng());
+            PageAddress { port, token: HEXLOWER.encode(&secret.expose_bytes()[..16]) }
+        });
+        let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        let listener = match bind_port(if port == 0 { previous_port } else { port }).await {
+            Err(_) if port == 0 => bind_port(0).await,
+            result => result,
+        };
         let listener = listener.with_operation(format!("listen on 127.0.0.1:{port}"))?;
-        let token =
-            HEXLOWER.encode(&Secret::generate(&mut monitor.environment.entropy.create_rng()).expose_bytes()[..16]);
+        let port = listener.local_addr().with_operation("read the page's address")?.port();
+        monitor.history.page_address = Some(PageAddress { port, token: token.clone() });
         Ok(Self { health: monitor.query_health().await?, monitor, listener, token })
     }
 
@@ -64,6 +76,8 @@ impl StatusPage {
             }
             (HEADERS, Html(render_page(&receiver.borrow(), clock.get_unix_millis()))).into_response()
         };
+        let script = ([(header::CONTENT_TYPE, "text/javascript")], include_str!("page.js"));
+        let router = Router::new().route("/page.js", get(script)).route("/{token}", get(handler));
         let run_surveys = async {
             loop {
                 tokio::time::sleep(interval).await;
@@ -72,9 +86,7 @@ impl StatusPage {
         };
         tokio::select! {
             biased;
-            result = axum::serve(listener, Router::new().route("/{token}", get(handler))) => {
-                result.with_operation("serve the status page")
-            }
+            result = axum::serve(listener, router) => result.with_operation("serve the status page"),
             never = run_surveys => never,
         }
     }
@@ -87,15 +99,21 @@ pub(super) fn render_page(result: &Result<NetworkHealth, String>, unix_millis: u
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="refresh" content=(RELOAD_SECONDS);
-                title { "qpost network status" }
+                title {
+                    @if let Some(alert) = result.iter().find_map(|health| health.alerts.first()) {
+                        "(" (alert.severity.get_label()) ") "
+                    }
+                    "qpost network status"
+                }
+                script type="module" src="/page.js" {}
                 style { (PreEscaped(include_str!("page.css"))) }
             }
             body {
-                main {
+                p #stale role="alert" { "This page is out of date, because `qpost network status-page` does not answer." }
+                main data-keyed {
                     @match result {
                         Ok(health) => (render_health(health, unix_millis)),
-                        Err(error) => section.critical { h1 { "The survey failed." } p { (error) } },
+                        Err(error) => section #failure .critical { h1 { "The survey failed." } p { (error) } },
                     }
                 }
             }
@@ -105,26 +123,25 @@ pub(super) fn render_page(result: &Result<NetworkHealth, String>, unix_millis: u
 }
 
 fn render_health(health: &NetworkHealth, unix_millis: u64) -> Markup {
-    let (healthy_servers, other_servers): (Vec<_>, Vec<_>) =
-        health.servers.iter().partition(|server| server.state == ServerState::Healthy);
     html! {
-        section class=(health.alerts.first().map_or("healthy", |alert| alert.severity.get_label())) {
+        section #verdict class=(health.alerts.first().map_or("healthy", |alert| alert.severity.get_label())) {
             h1 { (health.describe_verdict()) }
-            p.note { "Surveyed " (unix_millis.saturating_sub(health.unix_millis) / 1000) " s before this page loaded." }
+            p.note { "Surveyed " (unix_millis.saturating_sub(health.unix_millis) / 1000) " s ago." }
         }
-        @for alert in &health.alerts {
-            section class=(alert.severity.get_label()) {
+        @for (index, alert) in health.alerts.iter().enumerate() {
+            section id={ "alert-" (index) } class=(alert.severity.get_label()) {
                 p { strong { (alert.severity.get_label()) ": " (alert.condition) } }
                 p.note { "Action: " (alert.action) }
             }
         }
-        dl { @for (label, value) in health.describe_figures() { div { dt { (label) } dd { (value) } } } }
-        div.plots {
+        dl #figures { @for (label, value) in health.describe_figures() { div { dt { (label) } dd { (value) } } } }
+        div #plots .plots {
             section {
                 h2 { "Seconds from deadline to commit" }
                 (render_plot(plot::draw_round_times(health)))
                 p.note.legend {
                     span.committed { "committed" } " " span.retried { "after a retry" } " " span.failure { "aborted" }
+                    " " span.outage { "outage" }
                 }
             }
             section {
@@ -132,14 +149,11 @@ fn render_health(health: &NetworkHealth, unix_millis: u64) -> Markup {
                 (render_plot(plot::draw_live_servers(health)))
                 p.note.legend {
                     span.committed { "took part" } " " span.failure { "quorum" } " " span { "privacy threshold" }
+                    " " span.outage { "outage" }
                 }
             }
         }
-        section {
-            h2 { "Servers" }
-            @if !other_servers.is_empty() { (render_servers(&other_servers)) }
-            details { summary { (healthy_servers.len()) " healthy servers" } (render_servers(&healthy_servers)) }
-        }
+        (render_servers(health))
     }
 }
 
@@ -151,12 +165,30 @@ fn render_plot(svg: Result<String, impl std::fmt::Display>) -> Markup {
     }
 }
 
-fn render_servers(servers: &[&ServerHealth]) -> Markup {
+fn render_servers(health: &NetworkHealth) -> Markup {
+    let (servers, omitted_count) = health.list_servers_by_urgency();
     html! {
-        table {
-            tr { th { "id" } th { "address" } th { "state" } }
-            @for server in servers {
-                tr { td { (server.id) } td { (server.address.escape_debug()) } td { (server.state) } }
+        section #servers data-keyed {
+            h2 #servers-title { "Servers" }
+            table #servers-table data-keyed {
+                thead #servers-head {
+                    tr { th { "id" } th { "operator" } th { "address" } th { "state" } th { "last seen" } }
+                }
+                tbody #servers-body data-keyed {
+                    @for server in servers {
+                        @let has_failed = server.state.is_unavailable() || server.state == ServerState::Stopped;
+                        tr.failed[has_failed] id={ "server-" (server.id) } {
+                            td { (server.id) }
+                            td { bdi { (server.operator.as_deref().unwrap_or("unknown")) } }
+                            td { (server.address.escape_debug()) }
+                            td { (server.state) }
+                            td { (health.describe_last_seen(server)) }
+                        }
+                    }
+                }
+            }
+            @if omitted_count > 0 {
+                p #omitted .note { "`qpost network status --json` also lists " (omitted_count) " servers that left earlier." }
             }
         }
     }

@@ -1,5 +1,7 @@
 //! The monitor and the submission of orders, against mock servers on loopback.
 
+mod status;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -217,7 +219,8 @@ async fn expired_certificate_raises_an_alert() {
             panic!("expected a credential")
         };
         let survey = super::survey::survey_servers(&create_memory_environment(), &mut credential).await.unwrap();
-        let alerts = NetworkHealth::from_survey(&survey, 0, u64::MAX).alerts;
+        let alerts =
+            NetworkHealth::from_survey(&survey, &Default::default(), &mut History::default(), 0, u64::MAX).alerts;
         assert_eq!(alerts.iter().any(|alert| alert.condition.contains("certificate of epoch 7")), is_expired);
     }
 }
@@ -289,7 +292,13 @@ fn summarize_reports(membership: &Epoch, reports: &[HealthReport]) -> NetworkHea
         None => Answer::Failure("<script>".into()),
     });
     let survey = Survey { epoch: membership.clone(), is_certificate_expired: false, answers: answers.collect() };
-    NetworkHealth::from_survey(&survey, CURRENT_ROUND * ROUND_MILLIS, u64::MAX)
+    NetworkHealth::from_survey(
+        &survey,
+        &Default::default(),
+        &mut History::default(),
+        CURRENT_ROUND * ROUND_MILLIS,
+        u64::MAX,
+    )
 }
 
 #[test]
@@ -319,8 +328,12 @@ fn each_fault_gives_its_alert() {
     assert_alert(|report| report.connected_count = 8, Severity::Warning, "if 2 more");
     assert_alert(|report| report.last_committed_round = Some(41), Severity::Critical, "for 9 rounds");
     assert_alert(|report| report.commits.drain(..3).for_each(drop), Severity::Warning, "4 of the last 9 rounds");
-    assert_alert(|report| report.dropbox_bytes = 85, Severity::Warning, "85%");
-    assert_alert(|report| report.dropbox_bytes = 100, Severity::Critical, "full");
+    assert_alert(|report| report.required_budget_percent = 85, Severity::Warning, "85%");
+    assert_alert(|report| report.required_budget_percent = 100, Severity::Critical, "full");
+    for (required_budget_percent, expected) in [(50, "is delivering mail."), (100, "delivers saved mail")] {
+        let report = HealthReport { dropbox_bytes: 100, required_budget_percent, ..create_report() };
+        assert!(summarize_reports(&membership, &vec![report; 10]).describe_verdict().contains(expected));
+    }
 
     let health = summarize_reports(&membership, &vec![create_report(); 4]);
     assert_eq!((health.describe_verdict(), &health.totals), ("The state of the network is unknown.", &None));
@@ -333,7 +346,7 @@ fn page_escapes_what_servers_send_and_loads_nothing() {
     let page = render_page(&Ok(summarize_reports(&membership, &vec![create_report(); 9])), 0);
     assert!(page.contains("&lt;img src=x&gt;") && page.contains("&lt;script&gt;") && page.contains("8 of 9 committed"));
     assert_eq!(page.matches("<svg").count(), 2);
-    assert!(["<script", "<img", "<link", "href=", "url("].iter().all(|markup| !page.contains(markup)));
+    assert!(["<script>", "<img", "<link", "href=", "url("].iter().all(|markup| !page.contains(markup)));
 }
 
 #[test]

@@ -55,7 +55,7 @@ export class Localnet {
     const daemon = spawn(PROGRAM, command.split(" "), {
       cwd: this.directory,
       env: ENVIRONMENT,
-      stdio: "ignore",
+      stdio: ["ignore", "pipe", "ignore"],
     });
     this.#daemons.push(daemon);
     return daemon;

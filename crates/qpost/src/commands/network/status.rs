@@ -1,7 +1,9 @@
 //! `qpost network status` and `qpost network status-page`.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
-use qpost_admin::monitor::{Monitor, NetworkHealth, RoundOutcome, ServerState, StatusPage};
+use qpost_admin::monitor::{Monitor, NetworkHealth, RoundOutcome, ServerHealth, ServerState, StatusPage};
 use qpost_admin::{listen_for_shutdown, load_token};
 
 use super::arguments::MonitorArgs;
@@ -13,19 +15,25 @@ const SURVEY_MESSAGE: &str = "Asking the servers";
 /// The latest rounds that the text output lists.
 const LISTED_ROUNDS: usize = 10;
 
-fn open_monitor(args: MonitorArgs) -> Result<Monitor> {
-    Ok(Monitor::open(create_diskless_environment(), load_token(&args.credential)?, args.members)?)
+/// The history is kept beside the members file. Without one, a page keeps it beside the credential's file.
+fn open_monitor(args: MonitorArgs, is_page: bool) -> Result<Monitor> {
+    let credential_path = Some(PathBuf::from(&args.credential)).filter(|path| is_page && path.is_file());
+    let monitor = Monitor::open(create_diskless_environment(), load_token(&args.credential)?, args.members.clone())?;
+    match args.members.or(credential_path) {
+        Some(path) => Ok(monitor.with_history_file(path.with_added_extension("history"))?),
+        None => Ok(monitor),
+    }
 }
 
 pub fn print_status(args: MonitorArgs, json: bool) -> Result<()> {
-    let (mut monitor, spinner) = (open_monitor(args)?, start_spinner(SURVEY_MESSAGE));
+    let (mut monitor, spinner) = (open_monitor(args, false)?, start_spinner(SURVEY_MESSAGE));
     let health = run_interruptibly(monitor.query_health())?;
     drop(spinner);
     if json { print_json(&health) } else { print_health(&health) }
 }
 
 pub fn serve_status_page(args: MonitorArgs, port: u16) -> Result<()> {
-    let (monitor, spinner) = (open_monitor(args)?, start_spinner(SURVEY_MESSAGE));
+    let (monitor, spinner) = (open_monitor(args, true)?, start_spinner(SURVEY_MESSAGE));
     let serve_page = async {
         let page = StatusPage::start_listening(monitor, port).await?;
         drop(spinner);
@@ -60,11 +68,21 @@ fn print_health(health: &NetworkHealth) -> Result<()> {
         };
         print_line(format!("{:10}  {outcome}", round.round))?;
     }
-    let mut servers = health.servers.iter().filter(|server| server.state != ServerState::Healthy).peekable();
-    if servers.peek().is_some() {
+    let (mut servers, omitted_count) = health.list_servers_by_urgency();
+    servers.retain(|server| !matches!(server.state, ServerState::Healthy | ServerState::Retired));
+    if !servers.is_empty() {
         print_line("")?;
     }
-    servers.try_for_each(|server| {
-        print_line(format!("  server {} ({}) {}", server.id, server.address.escape_debug(), server.state))
-    })
+    for server @ ServerHealth { id, address, state, .. } in servers {
+        let (operator, last_seen) =
+            (server.operator.as_deref().unwrap_or("unknown"), health.describe_last_seen(server));
+        print_line(format!(
+            "  server {id} of {operator:?} ({}) {state}; last seen: {last_seen}",
+            address.escape_debug()
+        ))?;
+    }
+    if omitted_count > 0 {
+        print_line(format!("  --json also lists {omitted_count} servers that left earlier"))?;
+    }
+    Ok(())
 }

@@ -1,0 +1,92 @@
+//! What the monitor remembers between surveys. Servers keep their own history only in memory, and have none of an outage.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use qpost_protocol::keys::NetworkId;
+use qpost_protocol::{Round, ServerId};
+use serde::{Deserialize, Serialize};
+
+use super::health::{NetworkHealth, RoundHealth, RoundOutcome};
+use crate::error::AdminError;
+use crate::files::{OutputFile, read_optional_file};
+
+const FORMAT_VERSION: u8 = 1;
+/// One day at rounds of a minute.
+const KEPT_ROUNDS: Round = 1440;
+
+/// The result of one survey.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyRecord {
+    /// The round in which it began.
+    pub round: Round,
+    /// The servers that sent a report.
+    pub report_count: usize,
+    /// The size of the membership, if enough servers answered.
+    pub member_count: Option<usize>,
+    /// Whether fewer servers were available than a round needs.
+    pub is_outage: bool,
+}
+
+/// The port and the secret path of the status page.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PageAddress {
+    pub port: u16,
+    pub token: String,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct History {
+    pub page_address: Option<PageAddress>,
+    outcomes: BTreeMap<Round, RoundOutcome>,
+    surveys: BTreeMap<Round, SurveyRecord>,
+    last_seen_unix_millis: BTreeMap<ServerId, u64>,
+}
+
+impl History {
+    /// An absent file, or one of another network, gives an empty history.
+    pub fn load_file(path: &Path, network: NetworkId) -> Result<Self, AdminError> {
+        let Some(text) = read_optional_file(path)? else { return Ok(Self::default()) };
+        let cause = match serde_json::from_str::<(u8, NetworkId, Self)>(&text) {
+            Ok((FORMAT_VERSION, id, history)) => return Ok(if id == network { history } else { Self::default() }),
+            Ok((version, ..)) => format!("its format version is {version}, not {FORMAT_VERSION}"),
+            Err(error) => error.to_string(),
+        };
+        Err(AdminError::InvalidInput(format!(
+            "cannot read {}: {cause}; remove it to start a new history",
+            path.display()
+        )))
+    }
+
+    pub fn store_file(&self, path: &Path, network: NetworkId) -> Result<(), AdminError> {
+        let text = serde_json::to_string(&(FORMAT_VERSION, network, self)).expect("every map key is a number");
+        OutputFile::create_replacement(path)?.commit_content(&text)
+    }
+
+    /// Records the survey of `health`, and adds the earlier surveys to `health`.
+    pub fn merge_health(&mut self, health: &mut NetworkHealth) {
+        let record = SurveyRecord {
+            round: health.round,
+            report_count: health.report_count,
+            member_count: health.totals.as_ref().map(|totals| totals.member_count),
+            is_outage: health.spare_count.is_none(),
+        };
+        // The worst survey of a round is kept.
+        let stored = self.surveys.entry(record.round).or_insert(record);
+        *stored = std::cmp::min_by_key(record, *stored, |record| record.report_count);
+        self.outcomes.extend(health.rounds.iter().map(|round| (round.round, round.outcome)));
+        let kept_rounds = health.round.saturating_sub(KEPT_ROUNDS)..=health.round;
+        self.surveys.retain(|round, _| round.abs_diff(health.round) <= KEPT_ROUNDS);
+        self.outcomes.retain(|round, _| round.abs_diff(health.round) <= KEPT_ROUNDS);
+
+        health.surveys = self.surveys.range(kept_rounds.clone()).map(|(_, &record)| record).collect();
+        health.rounds =
+            self.outcomes.range(kept_rounds).map(|(&round, &outcome)| RoundHealth { round, outcome }).collect();
+        for server in &mut health.servers {
+            if server.state.has_answered() {
+                self.last_seen_unix_millis.insert(server.id, health.unix_millis);
+            }
+            server.last_seen_unix_millis = self.last_seen_unix_millis.get(&server.id).copied();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Stopped servers, the history, and the mock network of the browser test.
+
+use qpost_protocol::inquiry::{AdmissionList, AdmittedServer};
+
+use super::*;
+
+/// Returns a list in which the servers from `member_count` on left in `departure_round`.
+fn list_admissions(fleet: &Fleet, member_count: u16, departure_round: u64) -> AdmissionList {
+    let admit_server = |(&id, server): (&u16, &MockServer)| AdmittedServer {
+        grant: server.admission.grant.clone(),
+        endpoint: Some(server.admission.keys.value.endpoint.clone()),
+        is_member: id < member_count,
+        departure_round: (id >= member_count).then_some(departure_round),
+    };
+    AdmissionList { servers: fleet.servers.iter().map(admit_server).collect(), ..Default::default() }
+}
+
+#[test]
+fn unreachable_servers_count_at_once_although_their_peers_still_report_them() {
+    let membership = create_membership();
+    let summarize = |report_count| summarize_reports(&membership, &vec![create_report(); report_count]);
+    assert_eq!([10, 9, 6].map(|count| summarize(count).spare_count), [Some(3), Some(2), None]);
+    assert!(summarize(9).alerts[0].condition.contains("1 of the 10 members"));
+    assert_eq!(summarize(6).alerts[0].severity, Severity::Critical);
+}
+
+#[tokio::test]
+async fn stopped_servers_are_listed_and_raise_an_alert_unless_they_were_replaced() {
+    let fleet = Fleet::create_fleet(13).await;
+    let answers = vec![Answer::Report { report: create_report(), clock_offset_millis: 0 }; 10];
+    let survey = Survey { epoch: fleet.create_epoch(0, 0..10), is_certificate_expired: false, answers };
+    let admissions = list_admissions(&fleet, 10, CURRENT_ROUND);
+    let summarize = |history: &mut History, round| {
+        NetworkHealth::from_survey(&survey, &admissions, history, round * ROUND_MILLIS, u64::MAX)
+    };
+    let health = summarize(&mut History::default(), CURRENT_ROUND);
+    assert!(matches!(&health.alerts[..], [alert] if alert.condition.contains("lost 3 servers")), "{:?}", health.alerts);
+    let server = &health.servers[12];
+    assert_eq!((server.operator.as_deref(), &server.state), (Some("operator 12"), &ServerState::Stopped));
+
+    // The membership had the same size before the departures.
+    let mut history = History::default();
+    summarize(&mut history, CURRENT_ROUND - 1);
+    assert_eq!(summarize(&mut history, CURRENT_ROUND).alerts, []);
+}
+
+#[test]
+fn damaged_history_is_named() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), "[1,").unwrap();
+    let network = Organizer::create(&create_memory_environment()).unwrap().get_network();
+    let error = History::load_file(file.path(), network).err().unwrap().to_string();
+    assert!(error.contains(file.path().to_str().unwrap()) && error.contains("remove it"), "{error}");
+}
+
+/// Writes a credential to `CREDENTIAL_PATH`, and answers for a network of 500 servers until that file is removed.
+/// 8 members do not answer, and 12 further servers have stopped.
+#[tokio::test]
+#[ignore = "serves the browser test"]
+async fn serve_500_mock_servers() {
+    let mut fleet = Fleet::create_fleet(512).await;
+    let (proof, round) = (fleet.prove_epochs(&[(7, 0..500)], 7), fleet.round);
+    let admissions = list_admissions(&fleet, 500, round - 30);
+    let create_commit =
+        |round| CommitRecord { round, duration_millis: 9000 + round % 7 * 500, attempt_count: 1, live_count: 492 };
+    let report = HealthReport {
+        member_count: 500,
+        connected_count: 500,
+        quorum: 382,
+        last_committed_round: Some(round - 1),
+        first_observed_round: None,
+        commits: (round - 100..round).map(create_commit).collect(),
+        admissions_digest: admissions.compute_digest(),
+        ..create_report()
+    };
+    let state = Arc::new((report, proof, admissions));
+    for MockServer { mesh, mut guests, .. } in std::mem::take(&mut fleet.servers).into_values().take(492) {
+        let state = state.clone();
+        tokio::spawn(async move {
+            let (_mesh, (report, proof, admissions)) = (mesh, &*state);
+            while let Some(guest) = guests.recv().await {
+                let report = HealthReport {
+                    unix_millis: qpost_runtime::Clock::from_system().get_unix_millis(),
+                    ..report.clone()
+                };
+                let answer = match decode(&guest.hello).unwrap() {
+                    Hello::Inquiry(Inquiry::Monitor { known_height, .. }) => {
+                        encode(&MonitorAnswer::Ok((report, known_height.is_none().then(|| proof.clone()))))
+                    }
+                    _ => encode(admissions),
+                };
+                _ = guest.connection.split().0.send_frame(&answer).await;
+            }
+        });
+    }
+    let path = std::path::PathBuf::from(std::env::var("CREDENTIAL_PATH").unwrap());
+    OutputFile::create(&path)
+        .unwrap()
+        .commit_content(&encode_token(&fleet.organizer.authorize_monitor(LIFETIME)))
+        .unwrap();
+    while path.exists() {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
