@@ -81,6 +81,15 @@ export function formatCount(count, noun) {
   return `${count} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/** @param {number} millis */
+export function formatDuration(millis) {
+  const seconds = Math.ceil(millis / 1000);
+  if (seconds < 60) return formatCount(seconds, "second");
+  if (seconds < 2 * 3600) return formatCount(Math.ceil(seconds / 60), "minute");
+  const hours = Math.round(seconds / 3600);
+  return hours < 48 ? formatCount(hours, "hour") : formatCount(Math.floor(hours / 24), "day");
+}
+
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 const DATE_FORMAT = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
 const FULL_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });

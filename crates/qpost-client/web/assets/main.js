@@ -7,7 +7,7 @@ import { formatCount, getElement, getTypedElement, setText, showDialog } from ".
 import { changeDraft, listUnsavedDrafts, loadDraft, saveDrafts } from "./drafts.js";
 import { focusEntry, listenToList, renderList } from "./list.js";
 import * as session from "./session.js";
-import { renderFailure, renderStatus } from "./status.js";
+import { chooseProfile, renderFailure, renderStatus } from "./status.js";
 import { Thread } from "./thread.js";
 
 const REFRESH_MILLIS = 1000;
@@ -287,6 +287,7 @@ getElement("messages").addEventListener("click", ({ target }) => {
 });
 getElement("history").addEventListener("scroll", () => thread?.recordSeenMessages());
 getElement("own-contact").addEventListener("click", () => compareFingerprints(ownId).catch(reportError));
+getElement("show-profile").addEventListener("click", () => chooseProfile().catch(reportError));
 window.addEventListener("hashchange", startSession);
 
 await startSession();

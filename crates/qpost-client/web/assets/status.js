@@ -1,6 +1,7 @@
 // The connection: whether it is safe to go offline, the countdown, the catch-up progress and the data used.
 
-import { formatCount, getElement, getTypedElement, setText } from "./dom.js";
+import { setReadingProfile } from "./api.js";
+import { formatCount, formatDuration, getElement, getTypedElement, setText, showDialog } from "./dom.js";
 
 /** The cells that a client fetches in one round. */
 const FETCH_CELLS = 6;
@@ -24,6 +25,7 @@ export function renderStatus(status) {
   setText("offline-advice", describeQueue(status));
   const heldText = `${formatCount(heldCount, "message")} held for a revoked or blocked contact`;
   setText("held-messages", heldCount > 0 ? heldText : "");
+  setText("show-profile", `Reading profile: ${status.reading_profile}`);
   setText("data-usage", `${(status.data_usage.last_day_bytes / 1e6).toFixed(1)} MB used in the last 24 hours`);
   const mailProblem =
     MAILBOX_PROBLEMS[mailbox] ?? describeMissedCells(status.expired_cell_count + status.undecryptable_cell_count);
@@ -36,10 +38,35 @@ export function renderStatus(status) {
   const roundCapacity = FETCH_CELLS * status.cells_per_round;
   peakPendingCount = pendingCount === 0 ? 0 : Math.max(peakPendingCount, pendingCount);
   getElement("catch-up").hidden = peakPendingCount <= roundCapacity || status.is_revoked;
+  setText("forecast", describeForecast(status, !getElement("catch-up").hidden));
   const duration = formatCount(Math.ceil(pendingCount / roundCapacity), "round");
-  setText("catch-up-text", `Fetching mail: ${formatCount(pendingCount, "part")} left, about ${duration}`);
+  setText("catch-up-text", `Fetching mail: ${formatCount(pendingCount, "part")} left, at least ${duration}`);
   const progress = getTypedElement("catch-up-progress", HTMLProgressElement);
   progress.value = peakPendingCount === 0 ? 0 : 1 - pendingCount / peakPendingCount;
+}
+
+/**
+ * @param {import("./api.js").Status} status
+ * @param {boolean} hasBacklog
+ */
+function describeForecast({ forecast, reading_profile: profile }, hasBacklog) {
+  const isSlow = Boolean(forecast?.old_cell_count) && profile === "standard";
+  if (!forecast?.expiry_unix_millis || !(hasBacklog || isSlow)) return "";
+  const millis = forecast.expiry_unix_millis - Date.now();
+  const expiry = millis > 0 ? `expires in about ${formatDuration(millis)}` : "has probably expired";
+  const advice = isSlow
+    ? ` The standard profile fetches ${formatCount(forecast.old_cell_count, "old part")} slowly.`
+    : "";
+  return `The oldest waiting part ${expiry}.${advice}`;
+}
+
+/** Shows what the reading profiles do and reveal, and records the user's choice. */
+export async function chooseProfile() {
+  const seconds = latestStatus?.forecast?.retention_seconds;
+  setText("retention", seconds ? `The network keeps unread mail for about ${formatDuration(1000 * seconds)}.` : "");
+  for (const name of ["standard", "long"]) getElement(`use-${name}`).hidden = latestStatus?.reading_profile === name;
+  const profile = await showDialog("profile");
+  if (profile) renderStatus(await setReadingProfile(profile));
 }
 
 /** @param {import("./api.js").Status} status */
@@ -56,8 +83,7 @@ function describeQueue({ is_revoked: isRevoked, unsent_message_count: count, net
 export function describeSendDuration(addedCellCount) {
   if (!latestStatus?.round_millis) return "";
   const roundCount = Math.ceil((latestStatus.queued_cell_count + addedCellCount) / latestStatus.cells_per_round);
-  const seconds = Math.ceil((Math.max(roundCount, 1) * latestStatus.round_millis) / 1000);
-  return ` for about ${seconds < 60 ? formatCount(seconds, "second") : formatCount(Math.ceil(seconds / 60), "minute")}`;
+  return ` for about ${formatDuration(Math.max(roundCount, 1) * latestStatus.round_millis)}`;
 }
 
 /** @param {string} problem Why the status is unknown. */

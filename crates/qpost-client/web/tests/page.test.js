@@ -185,19 +185,31 @@ test("a deleted conversation leaves the page and the inbox", async () => {
 
 test("a backlog shows its progress", async () => {
   let pendingCount = 1;
+  const forecast = { retention_seconds: 86400, expiry_unix_millis: Date.now() + 5 * 3600_000, old_cell_count: 0 };
   await editor.route("**/v1/status", async (route) => {
     const status = await (await route.fetch()).json();
-    await route.fulfill({ json: { ...status, pending_poll_count: pendingCount, name: "Modified" } });
+    await route.fulfill({ json: { ...status, pending_poll_count: pendingCount, forecast, name: "Modified" } });
   });
   await editor.getByText("Modified").waitFor();
   assert.ok(await editor.getByText("Fetching mail").isHidden());
   pendingCount = 40;
-  await editor.getByText("40 parts left, about 7 rounds").waitFor();
+  await editor.getByText("40 parts left, at least 7 rounds").waitFor();
   pendingCount = 10;
-  await editor.getByText("10 parts left, about 2 rounds").waitFor();
+  await editor.getByText("10 parts left, at least 2 rounds").waitFor();
   assert.equal(await editor.getByRole("progressbar").getAttribute("value"), "0.75");
+  forecast.old_cell_count = 4;
+  await editor.getByText("expires in about 5 hours. The standard profile fetches 4 old parts slowly").waitFor();
   await checkView(editor, "catch-up");
   await editor.unrouteAll({ behavior: "wait" });
+});
+
+test("the reading profile changes after its disclosure is shown", async () => {
+  await editor.getByRole("button", { name: "Reading profile: standard" }).click();
+  await editor.getByText("Every server sees a client's profile").waitFor();
+  await checkView(editor, "profile");
+  await editor.getByRole("button", { name: "Use the long profile" }).click();
+  await editor.getByRole("button", { name: "Reading profile: long" }).waitFor();
+  assert.match(await network.runQpost("client profile --dir kiona"), /^long/);
 });
 
 test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);
