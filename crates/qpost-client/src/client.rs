@@ -65,13 +65,15 @@ impl Context {
             self.store.read(|records| Ok((records.get_single(USAGE)?, records.get(ROUND_MILLIS, SINGLE_KEY)?)))?;
         let network = self.network_status.lock().clone();
         let problem = network.as_ref().and_then(|network| network.problem.as_deref());
+        let unsent_message_count = counters.unsent_count.saturating_sub(queue.held_message_count);
         Ok(ClientStatus {
             name: self.identity.admission.grant.value.name.clone(),
             id: self.identity.get_id(),
             proxy_address: self.store.read(|records| records.get_single(PROXY_ADDRESS))?,
             inbox_count: counters.inbox_count,
             outbox_count: counters.outbox_count,
-            unsent_message_count: counters.unsent_count.saturating_sub(queue.held_message_count),
+            unsent_message_count,
+            undelivered_message_count: unsent_message_count + queue.saved_message_count,
             held_message_count: queue.held_message_count,
             queued_cell_count: queue.cell_count,
             cells_per_round: 1,

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ReadingProfile;
 
+/// The rounds from a submission to the mailbox reply that confirms its delivery.
+const DELIVERY_ROUNDS: u64 = 2;
+
 /// The progress of a sent message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -16,9 +19,9 @@ pub enum MessageState {
     Queued,
     /// A cell is not saved yet, and an earlier submission failed or passed retention.
     Resending,
-    /// Every cell has its threshold of acknowledgements. The sender may go offline.
+    /// Every cell has its threshold of acknowledgements.
     Saved,
-    /// Every cell is in a committed round.
+    /// Every cell is in a committed round. The sender may go offline.
     Delivered,
     /// The recipient's client has sent a receipt.
     Read,
@@ -222,8 +225,10 @@ pub struct ClientStatus {
     pub inbox_count: u64,
     /// The number of messages in the outbox.
     pub outbox_count: u64,
-    /// The messages in state `queued` or `resending` that are not held. At 0 it is safe to go offline.
+    /// The messages in state `queued` or `resending` that are not held.
     pub unsent_message_count: u64,
+    /// Those, and the messages in state `saved`, which a captured committee can drop. At 0 it is safe to go offline.
+    pub undelivered_message_count: u64,
     /// The messages that are not sent, because their recipients are revoked, replaced or blocked.
     pub held_message_count: u64,
     /// The cells that wait to be submitted, without those of held messages.
@@ -255,9 +260,9 @@ pub struct ClientStatus {
 }
 
 impl ClientStatus {
-    /// Returns the time until every queued cell is saved if no round fails. It includes the wait for the next round.
+    /// Returns the time until every queued cell is delivered if no round fails. It includes the wait for the next round.
     pub fn estimate_send_duration(&self) -> Option<Duration> {
-        let round_count = self.queued_cell_count.div_ceil(self.cells_per_round.max(1)).max(1);
+        let round_count = self.queued_cell_count.div_ceil(self.cells_per_round.max(1)) + DELIVERY_ROUNDS;
         Some(Duration::from_millis(self.round_millis?.saturating_mul(round_count)))
     }
 

@@ -126,6 +126,8 @@ const DRAFTS: Table<Erasable<String>> = Table::new(41);
 pub const USAGE: Table<UsageLog> = Table::new(42);
 /// The duration of the latest round, for estimates while the client is stopped.
 pub const ROUND_MILLIS: Table<u64> = Table::new(43);
+/// By outbox identifier, for each message in state `saved`.
+const SAVED_MESSAGES: Table<()> = Table::new(44);
 
 /// The tables, within one transaction.
 pub struct Records<Raw> {

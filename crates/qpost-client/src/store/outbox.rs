@@ -9,7 +9,7 @@ use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
 use super::agenda::Task;
-use super::{OUTBOX, RawKey, Records};
+use super::{ALL_KEYS, OUTBOX, RawKey, Records, SAVED_MESSAGES};
 use crate::conversation::{Progress, count_fragments};
 use crate::directory::Directory;
 use crate::error::{ClientError, Result};
@@ -26,12 +26,13 @@ pub struct OutboxRecord {
     pub queued_unix_millis: u64,
 }
 
-/// What waits to be submitted.
+/// What waits to be delivered.
 #[derive(Default)]
 pub struct QueueSize {
     /// Without those of held messages.
     pub cell_count: u64,
     pub held_message_count: u64,
+    pub saved_message_count: u64,
 }
 
 /// For each peer that a listing has met: whether its mail is held, and the progress by outbox identifier.
@@ -80,7 +81,8 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     }
 
     pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
-        let mut size = QueueSize::default();
+        let saved_message_count = self.list_values(SAVED_MESSAGES, ALL_KEYS, usize::MAX)?.len() as u64;
+        let mut size = QueueSize { saved_message_count, ..QueueSize::default() };
         for id in self.list_due_peers(Task::SendFragment, u64::MAX, usize::MAX)? {
             let peer = self.get_peer(id)?;
             let outgoing = &peer.conversation.outgoing;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::agenda::Task;
 use super::outbox::OutboxRecord;
 use super::timeline::MessageReference;
-use super::{COUNTERS, DRAFTS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SINGLE_KEY, Transaction};
+use super::{COUNTERS, DRAFTS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SAVED_MESSAGES, SINGLE_KEY, Transaction};
 use crate::conversation::{CellResult, FragmentIndex, Frame, Transition};
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
@@ -84,6 +84,7 @@ impl Transaction<'_> {
             counters.unsent_count = counters.unsent_count.saturating_sub(was_unsent.into());
         })?;
         self.remove(OUTBOX, (id, 0, 0))?;
+        self.remove(SAVED_MESSAGES, (id, 0, 0))?;
         self.remove(OUTBOX_TEXTS, (id, 0, 0))
     }
 
@@ -183,6 +184,10 @@ impl Transaction<'_> {
                 counters.unsent_count =
                     (counters.unsent_count + u64::from(state.is_unsent())).saturating_sub(was_unsent.into());
             })?;
+            match state {
+                MessageState::Saved => self.insert(SAVED_MESSAGES, (id, 0, 0), &())?,
+                _ => self.remove(SAVED_MESSAGES, (id, 0, 0))?,
+            }
             let submissions = rounds.into_iter().map(|round| SubmissionId { round, client: own_id }).collect();
             self.events.push(match state {
                 MessageState::Queued | MessageState::Resending => Event::Resend { id },

@@ -37,7 +37,7 @@ import { sendRequest } from "./session.js";
  * @property {string} name
  * @property {number} inbox_count
  * @property {number} outbox_count
- * @property {number} unsent_message_count
+ * @property {number} undelivered_message_count
  * @property {number} held_message_count
  * @property {number} queued_cell_count
  * @property {number} cells_per_round

@@ -4,10 +4,10 @@ import { createElement, createTime, formatCount } from "./dom.js";
 
 /** @type {Record<import("./api.js").MessageState | "held" | "unconfirmed", [label: string, explanation: string]>} */
 const STATES = {
-  queued: ["Queued", "Only on this device. Stay online until it is saved."],
-  resending: ["Resending", "It must be sent again. Stay online until it is saved."],
+  queued: ["Queued", "Only on this device. Stay online until it is delivered."],
+  resending: ["Resending", "It must be sent again. Stay online until it is delivered."],
   held: ["Held, not sent", "The recipient is revoked or blocked."],
-  saved: ["Saved", "The servers have it."],
+  saved: ["Saved", "Some servers have it. Stay online until it is delivered."],
   delivered: ["Delivered", "It is in the recipient's mailbox."],
   unconfirmed: ["Delivered, never confirmed", "The recipient is away, or has not accepted you."],
   read: ["On their device", "The recipient's device has fetched it. You are not told whether anybody has opened it."],

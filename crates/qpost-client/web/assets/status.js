@@ -5,6 +5,8 @@ import { formatCount, formatDuration, getElement, getTypedElement, setText, show
 
 /** The cells that a client fetches in one round. */
 const FETCH_CELLS = 6;
+/** The rounds from a submission to the confirmation of its delivery. */
+const DELIVERY_ROUNDS = 2;
 
 /** @type {Record<string, string>} */
 const MAILBOX_PROBLEMS = {
@@ -21,7 +23,7 @@ let latestStatus;
 export function renderStatus(status) {
   latestStatus = status;
   const { pending_poll_count: pendingCount, held_message_count: heldCount, mailbox, network } = status;
-  getElement("status").dataset.isSafe = String(status.unsent_message_count === 0 && !status.is_revoked);
+  getElement("status").dataset.isSafe = String(status.undelivered_message_count === 0 && !status.is_revoked);
   setText("offline-advice", describeQueue(status));
   const heldText = `${formatCount(heldCount, "message")} held for a revoked or blocked contact`;
   setText("held-messages", heldCount > 0 ? heldText : "");
@@ -70,10 +72,10 @@ export async function chooseProfile() {
 }
 
 /** @param {import("./api.js").Status} status */
-function describeQueue({ is_revoked: isRevoked, unsent_message_count: count, network }) {
+function describeQueue({ is_revoked: isRevoked, undelivered_message_count: count, network }) {
   if (isRevoked) return "The organizer has revoked this device";
   if (count === 0) return "Safe to go offline";
-  return `Stay online${network?.problem ? "" : describeSendDuration(0)}: ${formatCount(count, "message")} not saved yet`;
+  return `Stay online${network?.problem ? "" : describeSendDuration(0)}: ${formatCount(count, "message")} not delivered yet`;
 }
 
 /**
@@ -83,7 +85,7 @@ function describeQueue({ is_revoked: isRevoked, unsent_message_count: count, net
 export function describeSendDuration(addedCellCount) {
   if (!latestStatus?.round_millis) return "";
   const roundCount = Math.ceil((latestStatus.queued_cell_count + addedCellCount) / latestStatus.cells_per_round);
-  return ` for about ${formatDuration(Math.max(roundCount, 1) * latestStatus.round_millis)}`;
+  return ` for about ${formatDuration((roundCount + DELIVERY_ROUNDS) * latestStatus.round_millis)}`;
 }
 
 /** @param {string} problem Why the status is unknown. */

@@ -101,7 +101,7 @@ test("a draft survives a reload, and one text goes to several recipients", async
   await page.getByRole("button", { name: "Łukasz" }).waitFor();
   await checkView(page, "add-recipient");
   await clickButton("Łukasz");
-  await page.getByText("2 parts. After sending, stay online for about 4 seconds.").waitFor();
+  await page.getByText("2 parts. After sending, stay online for about 8 seconds.").waitFor();
   await checkView(page, "two-recipients");
   await clickButton("Send");
   for (const directory of ["ana", "lukasz"]) {
@@ -156,7 +156,7 @@ test("a long text shows its progress, lets another recipient pass, and can be ca
   await page.getByText(/16 parts. After sending, stay online for about 3\d seconds/).waitFor();
   await clickButton("Send");
   await page.getByText(/[1-9] of 16 parts saved/).waitFor();
-  await page.getByText(/Stay online for about \d+ seconds: 1 message not saved yet/).waitFor();
+  await page.getByText(/Stay online for about \d+ seconds: 1 message not delivered yet/).waitFor();
   await network.runQpost("send --dir kiona Łukasz Urgent --wait saved --timeout 90");
   await checkView(page, "progress");
   await clickButton("Cancel sending");

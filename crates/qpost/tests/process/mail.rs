@@ -81,7 +81,7 @@ fn messages_are_copied_cancelled_searched_blocked_and_held() {
 
     run_qpost(root, "localnet stop --dir net --client client0");
     run_qpost(root, &format!("send {sender} client2 sensitive --also client1"));
-    assert!(run_qpost(root, &format!("outbox {sender}")).contains("`qpost client run` for about 2 seconds"));
+    assert!(run_qpost(root, &format!("outbox {sender}")).contains("`qpost client run` for about 4 seconds"));
     assert!(run_qpost(root, &format!("cancel {sender} 6")).contains("will not arrive"));
     run_qpost(root, &format!("contacts {sender} client2 --block"));
     run_qpost(root, "network revoke --dir net/organizer --client client2 --output order");

@@ -123,3 +123,21 @@ fn draft_survives_a_backup_and_ends_when_it_is_sent_or_deleted() {
     assert!(alice.update(|records| records.decrypt_record(&old_record)).is_none());
     assert!(run_call(alice.client.list_conversations()).is_empty());
 }
+
+#[test]
+fn saved_message_counts_as_undelivered_until_its_delivery_or_deletion() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let count_undelivered = || run_call(alice.client.get_status()).undelivered_message_count;
+    alice.queue_message(&bob, "first");
+    let directory = alice.client.context.open_directory().unwrap();
+    let (.., cargo) = alice.update(|records| records.take_frame(&alice.secret, &directory, 0, 0)).unwrap();
+    let submission = qpost_protocol::SubmissionId { round: 0, client: alice.contact.id };
+    for (result, expected_count) in [(CellResult::Saved, 1), (CellResult::Delivered, 0)] {
+        alice.update(|records| records.record_result(submission, &cargo, result));
+        assert_eq!(count_undelivered(), expected_count);
+    }
+    alice.queue_message(&bob, "second");
+    alice.submit_cell(1, CellResult::Saved);
+    alice.delete_conversation(&bob);
+    assert_eq!(count_undelivered(), 0);
+}

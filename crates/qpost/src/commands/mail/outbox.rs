@@ -74,13 +74,13 @@ pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
 pub fn describe_queue(status: &ClientStatus) -> String {
     let duration = status.estimate_send_duration().map(|duration| format!(" for about {}", HumanDuration(duration)));
     let action = if status.network.is_some() { "stay online" } else { "run `qpost client run`" };
-    let advice = match status.unsent_message_count {
+    let advice = match status.undelivered_message_count {
         _ if status.is_revoked => {
             return "this device is revoked and sends nothing; ask the organizer for a new invitation".to_owned();
         }
         0 if status.held_message_count > 0 => "it is safe to go offline".to_owned(),
-        0 => "all saved, so it is safe to go offline".to_owned(),
-        count => format!("{count} not saved yet, so {action}{}", duration.unwrap_or_default()),
+        0 => "all delivered, so it is safe to go offline".to_owned(),
+        count => format!("{count} not delivered yet, so {action}{}", duration.unwrap_or_default()),
     };
     match status.held_message_count {
         0 => advice,

@@ -41,9 +41,9 @@ pub struct SendArgs {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum AwaitedState {
-    /// The entry committee has saved it, so the sender may go offline
+    /// The entry committee has saved it
     Saved,
-    /// It is in the recipient's mailbox
+    /// It is in the recipient's mailbox, so the sender may go offline
     Delivered,
     /// The recipient's client has sent a receipt, which it does only once its user has accepted you
     Read,
