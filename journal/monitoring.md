@@ -32,3 +32,14 @@ and takes part in rounds, while its clients fail. Client connections are no evid
 assign a server none. So each member dials two others per round, at distances that all members derive from the round.
 Every member is then dialed exactly twice. With 20% of the members down, ten consecutive misses have a probability of
 1e-7. The same connection returns the peer's clock, or fails with the version mismatch.
+
+## Failures that the page hid
+
+| symptom | cause | change |
+|---|---|---|
+| Green with "17 of 17" after 3 servers stopped | The list was the epoch's. | It is the ledger's list of admissions. A net loss within a day raises a warning. |
+| Green for 40 s with 8 unreachable servers | The live count was the peers' connection count, which falls only after a timeout. | A member that fails the survey counts as failed at once. |
+| A total outage left no trace | The history was in the servers' memory. | The monitor keeps its own, with every survey. |
+
+A warning for any failed server was rejected: at 10% churn an hour, a network of 500 would never be green. The bound is 2% of the
+members, which is any server below 50. An outage while no monitor runs still shows only as rounds without a record.
