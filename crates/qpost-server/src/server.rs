@@ -94,7 +94,8 @@ impl Instance {
         let last_round = entry.store.list_shares().iter().map(|(id, _)| id.round).max();
         loop {
             let state = &context.get_view().state;
-            let is_settled = state.sealed.is_none() && state.get_last_sealed_round() >= last_round;
+            let is_settled =
+                state.sealed.is_none() && state.get_last_sealed_round() >= last_round && rounds.has_rows(state);
             let is_idle = !rounds.driver.inbox.is_active() && !polls.driver.inbox.is_active();
             // A gateway also needs this interval to relay the last replies.
             tokio::time::sleep(context.timeouts.grace).await;

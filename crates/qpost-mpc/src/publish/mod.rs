@@ -40,6 +40,8 @@ pub struct RoundOutput {
     pub mailbox_layout: MailboxLayout,
     /// The servers that may hold shares.
     pub holders: ServerSet,
+    /// The holders that send shares of the rows unasked. Light servers do only if the others are too few.
+    pub row_senders: ServerSet,
     /// This server's shares, or `None` if it was too late to receive them.
     pub shares: Option<RoundShares>,
     /// The hash of the attempt's dealer sets, coins and opened values.
@@ -115,12 +117,16 @@ pub(crate) async fn run_second_stage<C: Channel>(
     let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout());
     let Layout { lanes, degree, .. } = mailboxes.get_layout();
     let holders = bodies.get_holders().intersection(mailboxes.get_holders());
+    let mut row_senders = holders.difference(&session.config.light_servers);
+    if row_senders.len() < body_layout.count_first_senders(holders.len(), session.config.threshold) {
+        row_senders = holders.clone();
+    }
     let shares = bodies.zip(mailboxes).into_held().map(|(bodies, mailboxes)| RoundShares {
         bodies: apply_stamp(bodies, stamp).into_elements(),
         mailboxes: delivery.extract_mailboxes(&mailboxes),
     });
     let mailbox_layout = MailboxLayout { client_count: client_capacity, lanes, degree };
-    Ok(RoundOutput { body_layout, mailbox_layout, holders, shares, transcript: session.get_transcript() })
+    Ok(RoundOutput { body_layout, mailbox_layout, holders, row_senders, shares, transcript: session.get_transcript() })
 }
 
 /// Overwrites one element of `bodies`, `[w, j; m]`. A constant polynomial shares `stamp` in every lane.

@@ -97,6 +97,8 @@ pub struct RoundResult {
     pub coin: Digest,
     /// The shape of the shuffled bodies, which become the next rows of the dropbox.
     pub body_layout: BodyLayout,
+    /// The holders of the bodies that send shares of the rows unasked.
+    pub row_senders: ServerSet,
     /// The shape of the mailbox shares.
     pub mailbox_layout: MailboxLayout,
 }

@@ -76,6 +76,7 @@ impl LedgerState {
             Commit { added_row_count: result.body_layout.get_row_count(), mailbox_layout: result.mailbox_layout };
         self.apply_commit(action, &commit, result.round, result.accepted.clone(), 1);
         self.extension.body_layout = Some(result.body_layout);
+        self.extension.row_senders = result.row_senders.clone();
     }
 
     fn apply_seal(&mut self, action: &Action, seal: &Seal) {

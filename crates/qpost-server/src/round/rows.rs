@@ -38,10 +38,13 @@ struct RowMessage {
     shares: Option<Elements>,
 }
 
+/// One sender's shares, by stage and code.
+type SenderShares = BTreeMap<(u64, Code), Elements>;
+
 /// The messages of the latest commit, and those of the next one that arrive before its block.
 #[derive(Default)]
 pub struct RowInbox {
-    shares: Mutex<BTreeMap<ServerId, BTreeMap<(u64, Code), Elements>>>,
+    shares: Mutex<BTreeMap<ServerId, SenderShares>>,
     shares_added: Notify,
     /// The stage, code and sender of each unanswered request.
     requests: Mutex<BTreeSet<(u64, Code, ServerId)>>,
@@ -90,11 +93,11 @@ impl RowInbox {
     }
 }
 
-/// Returns the members to which `sender` sends its shares unasked. Each has another run of the participants.
+/// Returns the members to which `sender` sends its shares unasked. Each has another run of the senders.
 fn list_first_receivers(state: &LedgerState, sender: ServerId) -> Vec<ServerId> {
-    let Some((CommittedRound { participants, .. }, layout)) = state.find_committed_bodies() else { return Vec::new() };
-    let Some(sender_index) = participants.iter().position(|id| id == sender) else { return Vec::new() };
-    let (count, member_count) = (participants.len(), state.members.len());
+    let Some((_, layout)) = state.find_committed_bodies() else { return Vec::new() };
+    let Some(sender_index) = state.extension.row_senders.iter().position(|id| id == sender) else { return Vec::new() };
+    let (count, member_count) = (state.extension.row_senders.len(), state.members.len());
     let sender_count = layout.count_first_senders(count, state.threshold);
     let is_assigned = |index: usize| (sender_index + count - index * count / member_count) % count < sender_count;
     state.members.keys().zip(0..).filter(|&(_, index)| is_assigned(index)).map(|(&id, _)| id).collect()
@@ -223,4 +226,11 @@ pub async fn run_row_receiver(rounds: &Rounds) -> Result<Infallible, ServerError
 /// Waits until this server has the rows of the latest commit of `state`.
 pub async fn wait_for_rows(rounds: &Rounds, state: &LedgerState) {
     _ = rounds.received_row_count.subscribe().wait_for(|&row_count| row_count >= state.rows.end).await;
+}
+
+impl Rounds {
+    /// Returns whether this server has the rows of the latest commit of `state`.
+    pub fn has_rows(&self, state: &LedgerState) -> bool {
+        *self.received_row_count.borrow() >= state.rows.end
+    }
 }
