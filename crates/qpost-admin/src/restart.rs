@@ -241,7 +241,7 @@ mod tests {
             id: StateId { height: 9, digest: [0; 32] },
             stage: 5,
             threshold: 100,
-            code_lanes: 32,
+            code_lanes: 72,
             members: (0..500).map(|id| (ServerId(id), endpoint.clone())).collect(),
             rows: 10..90,
             latest_row_count: 0,
@@ -283,8 +283,8 @@ mod tests {
             (235, (false, false, 10..10)),
             (234, (true, false, 10..10)),
             (210, (true, true, 10..10)),
-            (92, (true, true, 10..10)),
-            (91, (true, true, 10..50)),
+            (132, (true, true, 10..10)),
+            (131, (true, true, 10..50)),
         ] {
             let plan = plan_restart(&create_survey(300, holder_count), Some(60)).unwrap();
             assert_eq!((plan.is_sealed_round_voided, plan.are_mailboxes_reset, plan.discarded_rows), expected);
@@ -296,7 +296,7 @@ mod tests {
 
         #[test]
         fn one_false_report_discards_no_row(ranges in prop::collection::vec((0..100u64, 0..100u64), 0..400)) {
-            let mut survey = create_survey(300, 93);
+            let mut survey = create_survey(300, 133);
             survey.holdings.get_mut(&ServerId(0)).unwrap().missing_rows = ranges.iter().map(|&(a, b)| a..b).collect();
             prop_assert!(plan_restart(&survey, Some(60)).unwrap().discarded_rows.is_empty());
         }
