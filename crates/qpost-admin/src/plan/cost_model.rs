@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::cost::{Traffic, predict_row_count};
+use qpost_mpc::poll::get_expansion_lanes;
 use qpost_mpc::{Lanes, Layout, Step, add_slot_margin, balance_lanes};
 use qpost_protocol::parameters::{
-    BODY_ELEMENTS, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, get_dealer_quorum, get_degree, get_lanes,
+    BODY_ELEMENTS, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, get_dealer_quorum, get_degree,
 };
 use qpost_protocol::poll::NONCE_ELEMENTS;
 use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme};
@@ -85,10 +86,12 @@ fn add_fetches(traffic: &mut Traffic, scheme: FetchScheme, window: Window, count
     let mut add_sharings =
         |step, count, degree| traffic.add_transposition(step, Layout::new([count, 1, 1], 1, degree), 1);
     if scheme.is_long(window) {
-        let fetch_lanes = balance_lanes(count, get_lanes(scheme.holder_count * 5 / 6, scheme.threshold));
-        let (fetch_tile_count, degree) = (count.div_ceil(fetch_lanes), get_degree(scheme.threshold, fetch_lanes));
-        add_sharings(Step::PollSelectors, fetch_tile_count * scheme.get_input_rows(window), scheme.get_input_degree());
-        add_sharings(Step::PollProducts, FETCH_CELLS * fetch_tile_count * tile_count / count.max(1), 2 * degree);
+        // Each fetch has one lane of the digits and of their products.
+        let fetch_lanes = balance_lanes(count, get_expansion_lanes(&scheme, scheme.holder_count));
+        let fetch_tiles = count.div_ceil(fetch_lanes);
+        let product_count = FETCH_CELLS * tile_count / count.max(1) * fetch_tiles;
+        add_sharings(Step::PollSelectors, fetch_tiles * scheme.get_input_rows(window), scheme.get_input_degree());
+        add_sharings(Step::PollProducts, product_count, 2 * (scheme.threshold + fetch_lanes - 1));
         add_sharings(Step::PollLongSelectors, batches.len() * tile_count, scheme.get_input_degree());
     } else {
         // Two clients' selectors form one sharing, which needs t + 2 `lanes` dealers.

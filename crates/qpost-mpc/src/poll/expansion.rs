@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use qpost_field::Fp;
 use qpost_protocol::parameters::{FETCH_CELLS, get_lanes};
-use qpost_protocol::poll::LONG_POLL_ELEMENTS;
+use qpost_protocol::poll::{FetchScheme, LONG_POLL_ELEMENTS};
 use qpost_protocol::window::multiply_digits;
 
 use super::inputs::Transposition;
@@ -15,6 +15,12 @@ use super::plan::PollPlan;
 use super::selectors::SelectorTile;
 use crate::layer::{Request, Shared};
 use crate::{Layout, Tensor, balance_lanes};
+
+/// Returns the most long fetches in one sharing. Their product needs at most 75% of the key holders, and 90% of the
+/// participants.
+pub fn get_expansion_lanes(scheme: &FetchScheme, participant_count: usize) -> usize {
+    get_lanes(participant_count.min(scheme.holder_count * 5 / 6), scheme.threshold)
+}
 
 /// The long fetches of one input group.
 pub(super) struct Expansion {
@@ -33,8 +39,7 @@ impl Expansion {
         let get_length = |&(_, fetch): &(usize, usize)| plan.fetches[fetch].get_selector_length();
         inputs.sort_by_key(|input| Reverse(get_length(input)));
         let scheme = plan.fetches[inputs.first()?.1].scheme;
-        // The product then needs at most 75% of the key holders, and 90% of the participants.
-        let max_lanes = get_lanes(participant_count.min(scheme.holder_count * 5 / 6), scheme.threshold);
+        let max_lanes = get_expansion_lanes(&scheme, participant_count);
         let (lanes, mut planes) = (balance_lanes(inputs.len(), max_lanes), Vec::new());
         for (fetch_tile, inputs) in inputs.chunks(lanes).enumerate() {
             for element_tile in 0..get_length(&inputs[0]).div_ceil(scheme.input_lanes) {

@@ -19,6 +19,7 @@ mod selectors;
 #[cfg(test)]
 mod tests;
 
+pub use expansion::get_expansion_lanes;
 pub use plan::{PlannedFetch, PollPlan};
 pub use scan::{RowSource, scan_windows};
 pub use selectors::{FetchInputs, SelectorShares, UnendorsedSelectors, endorse_selectors, share_selectors};
