@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use qpost_protocol::SubmissionId;
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::get_product_quorum;
+use qpost_protocol::parameters::{get_dealer_quorum, get_product_quorum};
 use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, select_deferred_fetches};
 use serde::Serialize;
 
@@ -47,8 +47,6 @@ pub struct PollPlan {
 
 impl PollPlan {
     /// Keeps those of `fetches` that suit `code` and the session, and fit `long_budget`.
-    ///
-    /// Under another threshold or code than the client's, a reply would not have the degree that its pad syndromes assume.
     pub fn new(
         config: &SessionConfig,
         code: Code,
@@ -58,7 +56,8 @@ impl PollPlan {
     ) -> Self {
         let can_multiply = config.participants.len() >= get_product_quorum(config.threshold, 1);
         fetches.retain(|fetch| {
-            (fetch.scheme.threshold, fetch.scheme.code) == (config.threshold, code)
+            fetch.scheme.code == code
+                && get_dealer_quorum(config.threshold, fetch.scheme.get_input_degree()) <= config.participants.len()
                 && fetch.header.window.is_valid()
                 && (can_multiply || !fetch.is_long())
         });

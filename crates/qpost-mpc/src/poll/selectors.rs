@@ -34,7 +34,7 @@ pub struct SelectorShares {
 /// Selector shares that must not be used before [`endorse_selectors`].
 pub struct UnendorsedSelectors(SelectorShares);
 
-/// The fetches whose clients' sharings have the same lanes.
+/// The fetches whose clients' sharings have the same lanes and degree.
 struct InputGroup {
     /// The packing of a client's sharing.
     layout: Layout,
@@ -179,14 +179,15 @@ pub async fn share_selectors<C: Channel>(
     session.abort_on_error(require_argument(inputs.shares.len() == plan.fetches.len(), message))?;
     session.extend_transcript(plan);
     let mut selectors = SelectorShares { fetches: vec![Vec::new(); plan.fetches.len()] };
-    let mut fetches_by_lanes: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let mut fetches_by_packing: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (index, (fetch, share)) in plan.fetches.iter().zip(&mut inputs.shares).enumerate() {
         share.take_if(|share| PlannedFetch::from_context(&share.context) != *fetch);
-        fetches_by_lanes.entry(fetch.scheme.input_lanes).or_default().push(index);
+        fetches_by_packing.entry((fetch.scheme.input_lanes, fetch.scheme.threshold)).or_default().push(index);
     }
     let participant_count = session.config.participants.len();
-    let groups =
-        Vec::from_iter(fetches_by_lanes.into_values().map(|fetches| InputGroup::new(plan, fetches, participant_count)));
+    let groups = Vec::from_iter(
+        fetches_by_packing.into_values().map(|fetches| InputGroup::new(plan, fetches, participant_count)),
+    );
     if groups.is_empty() {
         return Ok(UnendorsedSelectors(selectors));
     }

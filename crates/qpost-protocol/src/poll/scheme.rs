@@ -127,7 +127,12 @@ impl FetchScheme {
 
     /// Returns the shares that determine a reply: one more than its degree.
     pub fn get_reply_quorum(&self, is_narrow: bool) -> usize {
-        self.get_batch_quorum(self.get_batch_columns(is_narrow))
+        self.get_threshold_quorum(self.threshold, is_narrow)
+    }
+
+    /// Returns the [reply quorum](Self::get_reply_quorum) if the servers reshare the selectors with `threshold`.
+    pub fn get_threshold_quorum(&self, threshold: usize, is_narrow: bool) -> usize {
+        Self { threshold, ..*self }.get_batch_quorum(self.get_batch_columns(is_narrow))
     }
 
     /// Returns the length of a server's share of a reply: one element for each batch and codeword of a group.

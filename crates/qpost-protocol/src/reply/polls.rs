@@ -71,6 +71,9 @@ impl PollOutcome {
 pub struct PollReply {
     /// The gateway's report.
     pub outcome: PollOutcome,
+    /// The servers' privacy threshold. After a change it differs from that of the client's epoch.
+    #[serde(with = "postcard::fixint::le")]
+    pub threshold: u16,
     /// One bit for each key holder, which is set if its share was interpolated.
     pub holder_bits: Vec<u8>,
     /// The padded cells in stored order, or zeros unless they were decoded.
@@ -87,16 +90,16 @@ pub enum Polled {
     IndexPage(Vec<IndexEntry>),
 }
 
-pub(super) fn encode_pad_label(context: &FetchContext) -> Vec<u8> {
-    encode(&("poll pad", context))
+pub(super) fn encode_pad_label(context: &FetchContext, threshold: usize) -> Vec<u8> {
+    encode(&("poll pad", context, threshold))
 }
 
-/// Adds this server's pad to its `share` of the polled cells.
+/// Adds this server's pad to its `share` of the polled cells, whose selectors were reshared with `threshold`.
 ///
-/// The pad depends only on `key` and `context`. All honest servers must therefore pad shares of the same polynomials,
+/// The pad depends only on the other arguments. All honest servers must therefore pad shares of the same polynomials,
 /// and only those: the gateway would see the difference from any other share.
-pub fn pad_poll_share(key: &LinkKey, context: &FetchContext, share: &mut [Fp]) {
-    add_assign(share, &generate_pad(key, &encode_pad_label(context), share.len()));
+pub fn pad_poll_share(key: &LinkKey, context: &FetchContext, threshold: usize, share: &mut [Fp]) {
+    add_assign(share, &generate_pad(key, &encode_pad_label(context, threshold), share.len()));
 }
 
 /// Returns the elements of a cell, including the unused lanes of its last codeword.
@@ -125,19 +128,30 @@ impl PollReply {
     /// Returns the reply without cells that reports `outcome`.
     pub fn from_outcome(epoch: &Epoch, outcome: PollOutcome) -> Self {
         let values = vec![Fp::ZERO; FETCH_CELLS * get_cell_length(epoch.get_code())].into();
-        Self { outcome, holder_bits: encode_holders(epoch, &ServerSet::default()), values }
+        Self { outcome, threshold: 0, holder_bits: encode_holders(epoch, &ServerSet::default()), values }
     }
 
     /// Locates the wrong `shares` of the reply to `upload`, and interpolates a quorum of the others.
-    pub fn from_shares(epoch: &Epoch, upload: &FetchUpload, shares: &PaddedShares) -> Self {
+    ///
+    /// Under another `threshold` than the epoch's, the reply has another degree and other pads. The upload has no
+    /// syndromes of those, so all shares count as correct.
+    pub fn from_shares(epoch: &Epoch, upload: &FetchUpload, threshold: usize, shares: &PaddedShares) -> Self {
         let (scheme, header) = (FetchScheme::from_epoch(epoch), upload.get_header());
-        let Some(correct) = upload.pad_syndromes.find_correct_servers(epoch, header.is_narrow, shares) else {
-            return Self::from_outcome(epoch, PollOutcome::Undecodable);
+        let quorum = scheme.get_threshold_quorum(threshold, header.is_narrow);
+        let correct = if threshold == epoch.threshold {
+            upload.pad_syndromes.find_correct_servers(epoch, header.is_narrow, shares).unwrap_or_default()
+        } else {
+            let share_length = scheme.get_reply_share_length(header.is_narrow);
+            shares.iter().filter(|(_, share)| share.len() == share_length).map(|(&server, _)| server).collect()
         };
-        let servers: ServerSet = correct.iter().copied().take(scheme.get_reply_quorum(header.is_narrow)).collect();
+        if correct.len() < quorum {
+            return Self::from_outcome(epoch, PollOutcome::Undecodable);
+        }
+        let servers: ServerSet = correct.iter().copied().take(quorum).collect();
         let selected = Vec::from_iter(servers.iter().map(|server| &shares[&server][..]));
         Self {
             outcome: PollOutcome::Decoded { wrong_count: shares.len() - correct.len() },
+            threshold: threshold as u16,
             holder_bits: encode_holders(epoch, &servers),
             values: interpolate_cells(&scheme, &header, &servers, &selected).into(),
         }
@@ -154,13 +168,14 @@ impl FetchSecrets {
         keys: &[LinkKey],
         reply: &PollReply,
     ) -> Option<[Option<Polled>; FETCH_CELLS]> {
-        let FetchContext { scheme, header, .. } = &self.context;
+        let (FetchContext { scheme, header, .. }, threshold) = (&self.context, reply.threshold.into());
         let (servers, cell_length) = (decode_holders(epoch, &reply.holder_bits)?, get_cell_length(scheme.code));
         let is_well_formed = matches!(reply.outcome, PollOutcome::Decoded { .. })
-            && servers.len() == scheme.get_reply_quorum(header.is_narrow)
+            && servers.len() == scheme.get_threshold_quorum(threshold, header.is_narrow)
             && reply.values.len() == FETCH_CELLS * cell_length;
         let keys = find_keys(epoch, keys, &servers).filter(|_| is_well_formed)?;
-        let (label, share_length) = (encode_pad_label(&self.context), scheme.get_reply_share_length(header.is_narrow));
+        let (label, share_length) =
+            (encode_pad_label(&self.context, threshold), scheme.get_reply_share_length(header.is_narrow));
         let pads = Vec::from_iter(keys.into_iter().map(|key| generate_pad(key, &label, share_length)));
         let pads = interpolate_cells(scheme, header, &servers, &Vec::from_iter(pads.iter().map(Vec::as_slice)));
         let mut cells = reply.values.to_vec();

@@ -30,7 +30,8 @@ fn count_syndromes(scheme: &FetchScheme, is_narrow: bool) -> usize {
 
 impl PadSyndromes {
     pub fn new(epoch: &Epoch, context: &FetchContext, keys: &[LinkKey], challenge_seed: [u8; 32]) -> Self {
-        let (scheme, is_narrow, label) = (&context.scheme, context.header.is_narrow, encode_pad_label(context));
+        let (scheme, is_narrow, label) =
+            (&context.scheme, context.header.is_narrow, encode_pad_label(context, epoch.threshold));
         let mut syndromes = Self { challenge_seed, values: vec![Fp::ZERO; count_syndromes(scheme, true)].into() };
         let challenges = syndromes.generate_challenges(scheme, is_narrow);
         let combine_pad = |key| dot_product(&challenges, &generate_pad(key, &label, challenges.len()));

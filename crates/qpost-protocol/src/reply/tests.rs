@@ -52,14 +52,17 @@ impl Exchange {
             let dealt = self.deal_secrets(&secrets, batch.lanes.start, scheme.get_reply_quorum(header.is_narrow) - 1);
             shares.iter_mut().zip(dealt.iter_rows()).for_each(|(share, row)| share.extend(row));
         }
-        shares.iter_mut().zip(&self.fixture.keys).for_each(|(share, key)| pad_poll_share(key, &context, share));
+        shares
+            .iter_mut()
+            .zip(&self.fixture.keys)
+            .for_each(|(share, key)| pad_poll_share(key, &context, scheme.threshold, share));
         self.label_shares(shares)
     }
 
     /// Returns the gateway's outcome, and whether the client reads all bodies.
     fn relay_polls(&self, shares: &PaddedShares) -> (PollOutcome, bool) {
         let Fixture { epoch, keys, .. } = &self.fixture;
-        let bytes = encode(&PollReply::from_shares(epoch, &self.upload, shares));
+        let bytes = encode(&PollReply::from_shares(epoch, &self.upload, epoch.threshold, shares));
         assert_eq!(bytes.len(), encode(&PollReply::from_outcome(epoch, PollOutcome::Deferred)).len());
         let reply: PollReply = decode(&bytes).unwrap();
         let expected = self.bodies.clone().map(|body| Some(Polled::Cell(body)));
@@ -155,7 +158,7 @@ fn gateway_can_neither_add_a_codeword_to_a_mailbox_nor_change_its_version() {
 fn mutated_replies_cause_no_panic_and_no_wrong_mailbox() {
     let mut exchange = Exchange::new(20, false);
     let ((sums, mailbox), shares) = (exchange.relay_mailbox(0, 0), exchange.share_bodies());
-    let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, &shares);
+    let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, 4, &shares);
     for _ in 0..300 {
         // The first bytes hold the lengths, the format and the servers.
         let mut mutate_prefix = |bytes: Vec<u8>| {

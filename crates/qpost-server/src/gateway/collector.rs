@@ -43,7 +43,7 @@ struct PendingReply {
 impl RelayedFetch {
     fn get_share_length(&self, kind: ReplyKind) -> Option<usize> {
         match kind {
-            ReplyKind::Polls => {
+            ReplyKind::Polls(_) => {
                 Some(FetchScheme::from_epoch(&self.epoch).get_reply_share_length(self.upload.get_header().is_narrow))
             }
             ReplyKind::Mailbox(format) => format.get_share_length(),
@@ -52,9 +52,8 @@ impl RelayedFetch {
 
     fn get_quorum(&self, kind: ReplyKind) -> usize {
         match kind {
-            ReplyKind::Polls => {
-                FetchScheme::from_epoch(&self.epoch).get_reply_quorum(self.upload.get_header().is_narrow)
-            }
+            ReplyKind::Polls(threshold) => FetchScheme::from_epoch(&self.epoch)
+                .get_threshold_quorum(threshold.into(), self.upload.get_header().is_narrow),
             ReplyKind::Mailbox(format) => format.get_quorum(&self.epoch),
         }
     }
@@ -70,11 +69,11 @@ impl RelayedFetch {
             ReplyKind::Mailbox(format) => {
                 MailboxReply::from_shares(epoch, format, shares).map(|reply| Response::Mailbox { round: *round, reply })
             }
-            ReplyKind::Polls if shares.len() < quorum => {
+            ReplyKind::Polls(_) if shares.len() < quorum => {
                 Some(Response::Polls { round: *round, reply: PollReply::from_outcome(epoch, PollOutcome::Deferred) })
             }
-            ReplyKind::Polls => {
-                let reply = PollReply::from_shares(epoch, &self.upload, shares);
+            ReplyKind::Polls(threshold) => {
+                let reply = PollReply::from_shares(epoch, &self.upload, threshold.into(), shares);
                 // A codeword on which a quorum and t further shares lie is that of the honest servers.
                 pending.sufficient_count = match reply.outcome {
                     PollOutcome::Decoded { wrong_count } => quorum + epoch.threshold + wrong_count,
@@ -116,8 +115,8 @@ impl RelayedRound {
         if *message_count > MAX_MESSAGES_PER_SERVER {
             return;
         }
-        let abstentions = self.fetches.keys().filter(|_| message.kind == ReplyKind::Polls);
-        let mut shares = BTreeMap::from_iter(abstentions.map(|&client| (client, (ReplyKind::Polls, None))));
+        let abstentions = self.fetches.keys().filter(|_| matches!(message.kind, ReplyKind::Polls(_)));
+        let mut shares = BTreeMap::from_iter(abstentions.map(|&client| (client, (message.kind, None))));
         let mut unread = &message.shares[..];
         shares.extend(message.clients.iter().map_while(|&(client, undelivered)| {
             let share = unread.split_off(..self.fetches.get(&client)?.get_share_length(message.kind)?)?;
@@ -141,7 +140,8 @@ impl RelayedRound {
             pending.shares.extend(share.map(|share| (sender, share.to_vec())));
             pending.senders.insert(sender);
             pending.awaited.remove(sender);
-            if pending.senders.len() < quorum {
+            // t servers alone must not finish a reply of a kind that they have invented.
+            if pending.senders.len() < quorum.max(epoch.threshold + 1) {
                 continue;
             }
             let is_nearly_complete = pending.senders.len() + epoch.threshold >= epoch.holders.len();
@@ -164,5 +164,65 @@ impl RelayedRound {
             self.finished.insert(key);
         }
         self.pending.values().filter_map(|pending| pending.deadline).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_field::Fp;
+    use qpost_protocol::SubmissionId;
+    use qpost_protocol::keys::{LinkKey, Secret};
+    use qpost_protocol::poll::{FetchContext, FetchHeader};
+    use qpost_protocol::reply::pad_poll_share;
+
+    use super::*;
+    use crate::ledger::tests::create_genesis_state;
+
+    const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+
+    /// 10 servers send in turn: a correct share (c), a wrong one (w), or none (a). The quorum is 5, and t is 2.
+    /// Returns the outcome, and the messages and straggler timeouts after which the gateway sent it.
+    async fn collect_shares(messages: &str) -> Option<(PollOutcome, usize, usize)> {
+        let (epoch, client) = (create_genesis_state(10).epoch, ClientId(0));
+        let (scheme, id) = (FetchScheme::from_epoch(&epoch), SubmissionId { round: 1, client });
+        let context = FetchContext { id, nonce: Default::default(), scheme, header: FetchHeader::default() };
+        let keys = Vec::from_iter((0..10).map(|index| LinkKey(Secret::from_bytes([index; 32]))));
+        let upload = FetchUpload::new(&epoch, &context, &keys, &[Fp::ZERO; 12], [1; 32]);
+        let (servers, (responses, mut receiver)) =
+            (epoch.holders.iter().map(|holder| holder.id).collect(), mpsc::channel(2));
+        let mut relayed = RelayedRound::default();
+        relayed.fetches.insert(client, RelayedFetch { round: 1, epoch: epoch.clone(), upload, responses });
+        for step in 0..messages.len() + 5 {
+            if let Some(&behavior) = messages.as_bytes().get(step) {
+                let mut share = vec![Fp::new((behavior == b'w').into()); scheme.get_reply_share_length(false)];
+                pad_poll_share(&keys[step], &context, 2, &mut share);
+                let clients = Vec::from_iter((behavior != b'a').then_some((client, 0)));
+                let message = ReplyShares { round: 1, kind: ReplyKind::Polls(2), clients, shares: share.into() };
+                relayed.add_shares(epoch.holders[step].id, &message, &servers, STRAGGLER_TIMEOUT);
+            } else {
+                tokio::time::advance(STRAGGLER_TIMEOUT).await;
+            }
+            relayed.send_due_replies();
+            if let Ok(Response::Polls { reply, .. }) = receiver.try_recv() {
+                return Some((reply.outcome, messages.len().min(step + 1), (step + 1).saturating_sub(messages.len())));
+            }
+        }
+        None
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reply_waits_for_t_correct_shares_beyond_the_quorum_or_for_a_timeout() {
+        let decoded = |wrong_count| PollOutcome::Decoded { wrong_count };
+        for (messages, expected) in [
+            ("cccccccccc", Some((decoded(0), 7, 0))),
+            ("wwcccccccc", Some((decoded(2), 9, 0))),
+            ("aacccccc", Some((decoded(0), 8, 1))),
+            ("ccccc", Some((decoded(0), 5, 3))),
+            ("wwwccccccc", Some((PollOutcome::Undecodable, 10, 0))),
+            ("aaaaaacccc", Some((PollOutcome::Deferred, 10, 0))),
+            ("cccc", None),
+        ] {
+            assert_eq!(collect_shares(messages).await, expected, "messages is {messages}");
+        }
     }
 }

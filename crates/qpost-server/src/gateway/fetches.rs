@@ -10,6 +10,7 @@ use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use super::Polls;
 use super::headers::{EPOCH_PERIOD, EpochHeader};
 use crate::attempt::encode_batch;
+use crate::entry::find_accepting_epoch;
 use crate::ledger::LedgerState;
 use crate::topic::Topic;
 
@@ -81,6 +82,7 @@ fn select_first_parts<T>(parts: Vec<(ClientId, u64, T)>) -> impl Iterator<Item =
 pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedFetches {
     let epochs: BTreeMap<_, _> = state
         .iter_open_epochs()
+        .filter(|epoch| find_accepting_epoch(state, epoch.number, round).is_ok())
         .filter_map(|epoch| Some((epoch.number, (epoch, polls.epoch_keys.find_epoch_key(epoch)?))))
         .collect();
     let (mut fetches, batch_count) = (BTreeMap::new(), polls.forwarded_fetches.count_senders(round));

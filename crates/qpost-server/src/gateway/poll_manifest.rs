@@ -85,7 +85,7 @@ pub struct Quorums {
 impl Quorums {
     pub fn from_state(state: &LedgerState) -> Self {
         let holder_count =
-            state.epoch.get_input_quorum().max(FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true));
+            state.get_input_quorum(&state.epoch).max(FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true));
         let endorser_count = (state.members.len() + state.threshold) / 2 + 1;
         Self { holder_count, participant_count: holder_count.max(endorser_count) }
     }

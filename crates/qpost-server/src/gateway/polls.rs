@@ -80,12 +80,18 @@ async fn compute_selectors<C: Channel>(
 }
 
 /// Scans the dropbox off the I/O thread, and sends the gateways this server's shares.
-async fn send_poll_replies(polls: &Polls, opened: &OpenedFetches, plan: PollPlan, selectors: SelectorShares) {
+async fn send_poll_replies(
+    polls: &Polls,
+    opened: &OpenedFetches,
+    threshold: usize,
+    plan: PollPlan,
+    selectors: SelectorShares,
+) {
     let clients = Vec::from_iter(plan.get_fetches().iter().map(|fetch| fetch.id.client));
     let (reader, _scan_guard) = open_row_reader(polls.dropbox.open_code(plan.get_code()));
     let replies = polls.context.environment.run_blocking(move || scan_windows(&plan, &selectors, &reader)).await;
     let shares = clients.into_iter().zip(replies).filter_map(|(client, share)| Some((client, None, share?)));
-    send_reply_shares(&polls.context, opened, ReplyKind::Polls, shares);
+    send_reply_shares(&polls.context, opened, ReplyKind::Polls(threshold as u16), shares);
     let millis_after_deadline = polls.context.get_millis_after_deadline(opened.round);
     tracing::debug!(round = opened.round, millis_after_deadline, "polls answered");
 }
@@ -129,7 +135,7 @@ async fn answer_polls(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetch
     let disk = polls.context.environment.disk.clone();
     if polls.context.environment.run_blocking(move || record_endorsement(&*disk, round)).await? {
         let selectors = endorse_selectors(&mut session, selectors).await?;
-        send_poll_replies(polls, opened, plan, selectors).await;
+        send_poll_replies(polls, opened, attempt.state.threshold, plan, selectors).await;
     }
     Ok(())
 }

@@ -15,7 +15,8 @@ use crate::topic::Topic;
 /// What a reply holds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ReplyKind {
-    Polls,
+    /// The polled cells, with the threshold of the attempt.
+    Polls(u16),
     Mailbox(MailboxFormat),
 }
 
@@ -23,7 +24,7 @@ impl ReplyKind {
     /// Sets the only field of a mailbox's format that differs among clients.
     pub fn with_delivered(self, delivered: u32) -> Self {
         match self {
-            Self::Polls => Self::Polls,
+            Self::Polls(_) => self,
             Self::Mailbox(format) => Self::Mailbox(MailboxFormat { delivered, ..format }),
         }
     }
@@ -56,14 +57,16 @@ pub fn send_reply_shares(
         let Some(fetch) = opened.fetches.get(&client) else { continue };
         let delivered = delivered.unwrap_or(u32::MAX);
         match kind.with_delivered(delivered) {
-            ReplyKind::Polls => pad_poll_share(&fetch.link_key, &fetch.share.context, &mut share),
+            ReplyKind::Polls(threshold) => {
+                pad_poll_share(&fetch.link_key, &fetch.share.context, threshold.into(), &mut share)
+            }
             ReplyKind::Mailbox(format) => pad_mailbox_share(&fetch.link_key, &fetch.share.context, format, &mut share),
         }
         let message = messages.entry(fetch.gateway).or_insert_with(create_message);
         message.clients.push((client, !delivered));
         message.shares.0.extend(share);
     }
-    let step = if kind == ReplyKind::Polls { "poll return" } else { "mailbox return" };
+    let step = if matches!(kind, ReplyKind::Polls(_)) { "poll return" } else { "mailbox return" };
     messages
         .into_iter()
         .for_each(|(gateway, message)| context.send_payload(gateway, Topic::Reply, step, encode(&message)));

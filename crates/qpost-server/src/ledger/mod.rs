@@ -19,7 +19,7 @@ mod slots;
 mod snapshot;
 mod state;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod transactions;
 mod transition;
 mod upgrade;

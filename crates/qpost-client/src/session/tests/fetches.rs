@@ -79,8 +79,9 @@ impl<'a> OpenedFetch<'a> {
             }
             cells.extend(cell);
         }
-        let shares = self.pad_shares(&cells, |key, share| pad_poll_share(key, &self.context, share));
-        let mut reply = PollReply::from_shares(self.epoch, &self.upload, &shares);
+        let shares =
+            self.pad_shares(&cells, |key, share| pad_poll_share(key, &self.context, self.epoch.threshold, share));
+        let mut reply = PollReply::from_shares(self.epoch, &self.upload, self.epoch.threshold, &shares);
         self.corrupt_values(&mut reply.values);
         reply
     }

@@ -172,7 +172,7 @@ async fn inconsistent_and_partly_delivered_fetches_harm_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fetches_of_other_epochs_are_answered_only_with_the_same_threshold_and_code() {
+async fn fetches_of_other_epochs_are_answered_unless_they_name_another_code() {
     let mut scenario = Scenario::with_mixed_fetches(20);
     let epoch = scenario.epoch.clone();
     for (input_lanes, threshold, code_lanes, start) in [(5, 4, 2, 0), (5, 4, 2, 56_000), (6, 3, 2, 0), (6, 4, 1, 0)] {
@@ -181,8 +181,8 @@ async fn fetches_of_other_epochs_are_answered_only_with_the_same_threshold_and_c
     }
     scenario.epoch = epoch;
     scenario.answer_fetches().await;
-    (0..7).for_each(|index| scenario.assert_read(index));
-    assert_eq!(scenario.list_answered_fetches(0).len(), 7);
+    (0..8).for_each(|index| scenario.assert_read(index));
+    assert_eq!(scenario.list_answered_fetches(0).len(), 8);
 }
 
 #[tokio::test(start_paused = true)]

@@ -31,6 +31,7 @@ fn generate_cells(row: u64) -> Vec<Fp> {
 }
 
 pub struct Fetch {
+    epoch: Epoch,
     upload: FetchUpload,
     secrets: FetchSecrets,
     targets: [Option<PollTarget>; FETCH_CELLS],
@@ -140,7 +141,14 @@ impl Scenario {
         let (upload, secrets) = split_fetch(epoch, id, &self.keys, header, &targets, &mut self.rng);
         let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key);
         let shares = self.keys.iter().enumerate().map(open_part).collect();
-        self.fetches.push(Fetch { upload, secrets, targets, shares, replies: PaddedShares::new() });
+        self.fetches.push(Fetch {
+            epoch: epoch.clone(),
+            upload,
+            secrets,
+            targets,
+            shares,
+            replies: PaddedShares::new(),
+        });
     }
 
     /// Runs one attempt, which the last participant leads, and gives the replies to the gateways.
@@ -169,7 +177,12 @@ impl Scenario {
             outcomes.insert(id, result.as_ref().map(drop).map_err(Clone::clone));
             for (client, reply) in result.into_iter().flatten() {
                 let Some(mut reply) = reply else { continue };
-                pad_poll_share(&keys[usize::from(id.0)], fetches[client].secrets.get_context(), &mut reply);
+                pad_poll_share(
+                    &keys[usize::from(id.0)],
+                    fetches[client].secrets.get_context(),
+                    epoch.threshold,
+                    &mut reply,
+                );
                 fetches[client].replies.insert(id, reply);
             }
         }
@@ -178,8 +191,9 @@ impl Scenario {
 
     /// Asserts that the gateway of fetch `index` sees only zero syndromes, and that its client reads every target.
     pub fn assert_read(&self, index: usize) {
-        let Fetch { upload, secrets, targets, replies, .. } = &self.fetches[index];
-        let (header, reply) = (upload.get_header(), PollReply::from_shares(&self.epoch, upload, replies));
+        let Fetch { epoch, upload, secrets, targets, replies, .. } = &self.fetches[index];
+        let (header, reply) =
+            (upload.get_header(), PollReply::from_shares(epoch, upload, self.epoch.threshold, replies));
         assert_eq!(reply.outcome, PollOutcome::Decoded { wrong_count: 0 }, "fetch {index}");
         let expected = targets.iter().zip(header.get_columns()).map(|(target, column)| {
             let get_body = |row| generate_cells(row)[column * BODY_ELEMENTS..][..BODY_ELEMENTS].to_vec();
@@ -192,7 +206,7 @@ impl Scenario {
                 }
             })
         });
-        assert!(expected.eq(secrets.open_polls(&self.epoch, &self.keys, &reply).unwrap()), "fetch {index}");
+        assert!(expected.eq(secrets.open_polls(epoch, &self.keys, &reply).unwrap()), "fetch {index}");
     }
 
     pub fn assert_all_read(&self) {

@@ -71,7 +71,7 @@ fn create_parameters(server_count: u16) -> Parameters {
     Parameters { retention_rounds: 50, ..defaults }
 }
 
-fn create_genesis_state(server_count: u16) -> LedgerState {
+pub fn create_genesis_state(server_count: u16) -> LedgerState {
     create_state_with_parameters(server_count, create_parameters(server_count))
 }
 
