@@ -7,6 +7,7 @@ use qpost_mpc::poll::get_expansion_lanes;
 use qpost_mpc::{Lanes, Layout, Step, add_slot_margin, balance_lanes};
 use qpost_protocol::parameters::{
     BODY_ELEMENTS, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, get_dealer_quorum, get_degree,
+    get_input_lanes,
 };
 use qpost_protocol::poll::NONCE_ELEMENTS;
 use qpost_protocol::poll::{FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme};
@@ -101,7 +102,8 @@ fn add_fetches(traffic: &mut Traffic, scheme: FetchScheme, window: Window, count
 
 /// Predicts the cost of a network with a full dropbox, in which every server is live.
 pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presence: Presence) -> Cost {
-    let FetchScheme { threshold, code, input_lanes, holder_count: server_count } = scheme;
+    let FetchScheme { threshold, code, holder_count: server_count, .. } = scheme;
+    let input_lanes = get_input_lanes(server_count, threshold);
     let (lanes, capacity) = (Lanes::choose(server_count, server_count, threshold), parameters.client_capacity);
     let cell_count = add_slot_margin(presence.online_count).min(capacity);
     let rows_per_round = predict_row_count(cell_count, lanes) as u64;

@@ -124,7 +124,7 @@ impl Quorums {
         let lanes = Lanes::choose(server_count, live_count, threshold);
         let get_reshare_quorum = |lanes| get_dealer_quorum(threshold, get_degree(threshold, lanes));
         Self {
-            input: get_reshare_quorum(scheme.input_lanes),
+            input: get_reshare_quorum(get_input_lanes(scheme.holder_count, scheme.threshold)),
             product: lanes.get_product_quorum(threshold),
             holders: get_commit_quorum(server_count, threshold, lanes.body, lanes.mailbox),
             mailboxes: get_reshare_quorum(Lanes::choose(server_count, server_count, threshold).mailbox),
@@ -139,9 +139,7 @@ impl Quorums {
 }
 
 fn build_scheme(holder_count: usize, threshold: usize) -> FetchScheme {
-    let (code, input_lanes) =
-        (Code::from_membership(holder_count, threshold), get_input_lanes(holder_count, threshold));
-    FetchScheme { threshold, code, input_lanes, holder_count }
+    FetchScheme::new(threshold, Code::from_membership(holder_count, threshold), holder_count)
 }
 
 /// Computes the plan of a network.
@@ -170,7 +168,7 @@ pub fn compute_plan(
         privacy_threshold: threshold,
         lanes,
         degree: get_degree(threshold, lanes),
-        input_lanes: scheme.input_lanes,
+        input_lanes: get_input_lanes(scheme.holder_count, scheme.threshold),
         code_lanes: scheme.code.get_lanes(),
         column_count: COLUMN_COUNT,
         window_rows: scheme.get_max_short_rows(),

@@ -118,7 +118,8 @@ impl PollSecret {
 }
 
 fn describe_sharing(epoch: &Epoch, id: SubmissionId, row_count: usize) -> InputSharing<'_> {
-    InputSharing { epoch, id, domain: "fetch", mac_length: FETCH_MAC_ELEMENTS, lanes: epoch.input_lanes, row_count }
+    let lanes = FetchScheme::from_epoch(epoch).input_lanes;
+    InputSharing { epoch, id, domain: "fetch", mac_length: FETCH_MAC_ELEMENTS, lanes, row_count }
 }
 
 /// Shares one poll for each column of `header` among the key holders. A target of `None` is a dummy.

@@ -61,10 +61,19 @@ pub struct PollBatch {
 }
 
 impl FetchScheme {
+    /// Returns the scheme in which 70% of the key holders check a client's sharing. A reply needs about as many.
+    pub fn new(threshold: usize, code: Code, holder_count: usize) -> Self {
+        Self {
+            threshold,
+            code,
+            input_lanes: (7 * holder_count / 10).saturating_sub(2 * threshold).max(1),
+            holder_count,
+        }
+    }
+
     /// Returns the scheme of the fetches of `epoch`.
     pub fn from_epoch(epoch: &Epoch) -> Self {
-        let Epoch { threshold, input_lanes, .. } = *epoch;
-        Self { threshold, code: epoch.get_code(), input_lanes, holder_count: epoch.holders.len() }
+        Self::new(epoch.threshold, epoch.get_code(), epoch.holders.len())
     }
 
     /// Returns the degree of a client's sharing.

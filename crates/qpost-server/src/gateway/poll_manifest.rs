@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::poll::FetchScheme;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
@@ -84,8 +85,9 @@ pub struct Quorums {
 
 impl Quorums {
     pub fn from_state(state: &LedgerState) -> Self {
+        let scheme = FetchScheme::from_epoch(&state.epoch);
         let holder_count =
-            state.get_input_quorum(&state.epoch).max(FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true));
+            get_dealer_quorum(state.threshold, scheme.get_input_degree()).max(scheme.get_reply_quorum(true));
         let endorser_count = (state.members.len() + state.threshold) / 2 + 1;
         Self { holder_count, participant_count: holder_count.max(endorser_count) }
     }

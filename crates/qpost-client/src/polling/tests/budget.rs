@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::{Parameters, get_input_lanes};
+use qpost_protocol::parameters::Parameters;
 use qpost_protocol::poll::{FetchScheme, get_long_budget, select_deferred_fetches};
 use qpost_protocol::{Round, SubmissionId};
 
@@ -15,12 +15,7 @@ const MAILBOX_COUNT: u32 = 5000;
 const EDITOR_MAILBOX_COUNT: u32 = 300;
 
 pub fn create_scheme() -> FetchScheme {
-    FetchScheme {
-        threshold: 100,
-        code: Code::from_membership(500, 100),
-        input_lanes: get_input_lanes(500, 100),
-        holder_count: 500,
-    }
+    FetchScheme::new(100, Code::from_membership(500, 100), 500)
 }
 
 pub fn get_budget() -> u64 {

@@ -34,8 +34,11 @@ impl<'a> OpenedFetch<'a> {
         let shares: Vec<FetchShare> = keys.iter().enumerate().map(open_part).collect();
         let context = shares[0].context;
         let first_lane = context.scheme.get_first_input_lane(context.id.client, context.header.window);
-        let selectors =
-            reconstruct_elements(shares.into_iter().map(|share| share.shares).collect(), epoch.input_lanes, first_lane);
+        let selectors = reconstruct_elements(
+            shares.into_iter().map(|share| share.shares).collect(),
+            context.scheme.input_lanes,
+            first_lane,
+        );
         Self { epoch, keys, upload, context, selectors, fault }
     }
 

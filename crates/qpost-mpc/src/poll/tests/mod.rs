@@ -98,7 +98,7 @@ async fn selectors_of_two_clients_are_dealt_together_while_enough_servers_deal()
 #[tokio::test(start_paused = true)]
 async fn client_cannot_alter_the_lanes_of_the_client_that_it_is_merged_with() {
     let mut scenario = create_short_scenario(30);
-    let lanes = scenario.epoch.input_lanes;
+    let lanes = FetchScheme::from_epoch(&scenario.epoch).input_lanes;
     for (server, share) in (0..).zip(scenario.fetches[0].shares.iter_mut().flatten()) {
         share.shares.fill(evaluate_vanishing_polynomial(lanes..2 * lanes, get_party_point(server)).inverse().unwrap());
     }
@@ -108,9 +108,9 @@ async fn client_cannot_alter_the_lanes_of_the_client_that_it_is_merged_with() {
 
 #[tokio::test(start_paused = true)]
 async fn nobody_replies_without_enough_dealers_to_check_the_syndromes() {
-    for (missing_count, is_answered) in [(0, true), (1, false)] {
+    for (dealer_count, is_answered) in [(14, true), (13, false)] {
         let mut scenario = Scenario::with_mixed_fetches(20);
-        scenario.dealers = scenario.dealers.iter().take(scenario.epoch.get_input_quorum() - missing_count).collect();
+        scenario.dealers = scenario.dealers.iter().take(dealer_count).collect();
         scenario.answer_fetches().await;
         assert!(scenario.fetches.iter().all(|fetch| fetch.replies.is_empty() != is_answered));
     }
@@ -175,8 +175,8 @@ async fn inconsistent_and_partly_delivered_fetches_harm_no_other() {
 async fn fetches_of_other_epochs_are_answered_unless_they_name_another_code() {
     let mut scenario = Scenario::with_mixed_fetches(20);
     let epoch = scenario.epoch.clone();
-    for (input_lanes, threshold, code_lanes, start) in [(5, 4, 2, 0), (5, 4, 2, 56_000), (6, 3, 2, 0), (6, 4, 1, 0)] {
-        scenario.epoch = qpost_protocol::epoch::Epoch { input_lanes, threshold, code_lanes, ..epoch.clone() };
+    for (threshold, code_lanes, start) in [(3, 2, 0), (3, 2, 56_000), (5, 2, 0), (4, 1, 0)] {
+        scenario.epoch = qpost_protocol::epoch::Epoch { threshold, code_lanes, ..epoch.clone() };
         scenario.add_fetch(FetchHeader { window: (start..STORED_ROWS.end).into(), ..FetchHeader::default() });
     }
     scenario.epoch = epoch;
