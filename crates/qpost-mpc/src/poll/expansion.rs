@@ -14,7 +14,7 @@ use super::inputs::Transposition;
 use super::plan::PollPlan;
 use super::selectors::SelectorTile;
 use crate::layer::{Request, Shared};
-use crate::{Layout, Tensor, balance_lanes};
+use crate::{Layout, SessionConfig, Tensor, balance_lanes};
 
 /// Returns the most long fetches in one sharing. Their product needs at most 75% of the key holders, and 90% of the
 /// participants.
@@ -35,11 +35,12 @@ pub(super) struct Expansion {
 
 impl Expansion {
     /// Returns `None` if `inputs` is empty.
-    pub fn new(plan: &PollPlan, mut inputs: Vec<(usize, usize)>, participant_count: usize) -> Option<Self> {
+    pub fn new(plan: &PollPlan, mut inputs: Vec<(usize, usize)>, config: &SessionConfig) -> Option<Self> {
         let get_length = |&(_, fetch): &(usize, usize)| plan.fetches[fetch].get_selector_length();
         inputs.sort_by_key(|input| Reverse(get_length(input)));
         let scheme = plan.fetches[inputs.first()?.1].scheme;
-        let max_lanes = get_expansion_lanes(&scheme, participant_count);
+        let max_lanes =
+            get_expansion_lanes(&FetchScheme { threshold: config.threshold, ..scheme }, config.participants.len());
         let (lanes, mut planes) = (balance_lanes(inputs.len(), max_lanes), Vec::new());
         for (fetch_tile, inputs) in inputs.chunks(lanes).enumerate() {
             for element_tile in 0..get_length(&inputs[0]).div_ceil(scheme.input_lanes) {

@@ -12,7 +12,7 @@ use super::plan::{PlannedFetch, PollPlan};
 use crate::correction::ClientSharings;
 use crate::error::require_argument;
 use crate::layer::{ClientInputs, Shared, exchange_endorsements, run_requests};
-use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
+use crate::{Channel, Layout, MpcError, Session, SessionConfig, Step, Tensor};
 
 /// One server's shares of the clients' sharings.
 pub struct FetchInputs<'a> {
@@ -45,14 +45,14 @@ struct InputGroup {
 }
 
 impl InputGroup {
-    fn new(plan: &PollPlan, fetches: Vec<usize>, participant_count: usize) -> Self {
+    fn new(plan: &PollPlan, fetches: Vec<usize>, config: &SessionConfig) -> Self {
         let scheme = plan.fetches[fetches[0]].scheme;
         let (long_inputs, short_inputs) =
             fetches.iter().copied().enumerate().partition(|&(_, fetch)| plan.fetches[fetch].is_long());
         Self {
             layout: Layout::new([0, 0, scheme.input_lanes], scheme.input_lanes, scheme.get_input_degree()),
             fetches,
-            expansion: Expansion::new(plan, long_inputs, participant_count),
+            expansion: Expansion::new(plan, long_inputs, config),
             short_spreads: plan_spreads(plan, &short_inputs),
         }
     }
@@ -184,10 +184,8 @@ pub async fn share_selectors<C: Channel>(
         share.take_if(|share| PlannedFetch::from_context(&share.context) != *fetch);
         fetches_by_packing.entry((fetch.scheme.input_lanes, fetch.scheme.threshold)).or_default().push(index);
     }
-    let participant_count = session.config.participants.len();
-    let groups = Vec::from_iter(
-        fetches_by_packing.into_values().map(|fetches| InputGroup::new(plan, fetches, participant_count)),
-    );
+    let groups =
+        Vec::from_iter(fetches_by_packing.into_values().map(|fetches| InputGroup::new(plan, fetches, &session.config)));
     if groups.is_empty() {
         return Ok(UnendorsedSelectors(selectors));
     }
@@ -207,10 +205,10 @@ pub async fn share_selectors<C: Channel>(
     };
     let client_inputs = groups.iter().map(|group| group.collect_inputs(plan, &inputs)).collect();
     let min_lanes = plan.code.get_fetch_lanes();
-    let expansions = Vec::from_iter(groups.iter().filter_map(|group| Some((group.layout, group.expansion.as_ref()?))));
+    let expansions = Vec::from_iter(groups.iter().filter_map(|group| group.expansion.as_ref()));
     let request_products = |transposed: &[Shared]| {
         let digits = &transposed[transposed.len() - expansions.len()..];
-        expansions.iter().zip(digits).map(|((_, expansion), digits)| expansion.request_products(digits)).collect()
+        expansions.iter().zip(digits).map(|(expansion, digits)| expansion.request_products(digits)).collect()
     };
     let CheckedInputs { transposed, products, corrections } =
         reshare_inputs(session, client_inputs, min_lanes, arrange_inputs, request_products).await?;
@@ -228,19 +226,23 @@ pub async fn share_selectors<C: Channel>(
     Ok(UnendorsedSelectors(selectors))
 }
 
-/// Reshares the `products` of each of `expansions` like short selectors with that layout.
+/// Reshares the `products` of each of `expansions` like short selectors.
 async fn share_long_selectors<C: Channel>(
     session: &mut Session<C>,
     plan: &PollPlan,
-    expansions: Vec<(Layout, &Expansion)>,
+    expansions: Vec<&Expansion>,
     products: Vec<Shared>,
     selectors: &mut SelectorShares,
 ) -> Result<(), MpcError> {
     let (mut spreads, mut requests) = (Vec::new(), Vec::new());
-    for ((layout, expansion), products) in expansions.into_iter().zip(products) {
+    for (expansion, products) in expansions.into_iter().zip(products) {
         for spread in plan_spreads(plan, &expansion.list_outputs()) {
             let get_share = |products: &&Tensor, tile: &SelectorTile, poll| expansion.get_product(products, tile, poll);
-            requests.push(spread.arrange_source(layout, products.as_ref(), get_share).create_request(Tensor::clone));
+            requests.push(
+                spread
+                    .arrange_source(products.get_layout(), products.as_ref(), get_share)
+                    .create_request(Tensor::clone),
+            );
             spreads.push(spread);
         }
     }

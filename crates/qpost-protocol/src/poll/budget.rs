@@ -7,7 +7,7 @@ use crate::SubmissionId;
 use crate::codec::hash_value;
 use crate::parameters::Parameters;
 
-/// The budget for each millisecond of a round. One core scans that much in about a tenth of the time.
+/// The budget for each millisecond of a round. It is 6% of one core at the 25e9 multiplications per second of the kernels.
 const MULTIPLICATIONS_PER_MILLISECOND: u64 = 1_500_000;
 /// The multiplications that count as much as the 9 bytes which each server sends for one element of a selector.
 pub const SELECTOR_ELEMENT_COST: u64 = 90_000;

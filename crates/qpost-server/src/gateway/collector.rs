@@ -75,10 +75,11 @@ impl RelayedFetch {
             ReplyKind::Polls(threshold) => {
                 let reply = PollReply::from_shares(epoch, &self.upload, threshold.into(), shares);
                 // A codeword on which a quorum and t further shares lie is that of the honest servers.
-                pending.sufficient_count = match reply.outcome {
-                    PollOutcome::Decoded { wrong_count } => quorum + epoch.threshold + wrong_count,
-                    _ => usize::MAX,
+                let min_wrong_count = match reply.outcome {
+                    PollOutcome::Decoded { wrong_count } => wrong_count,
+                    _ => (shares.len() - quorum) / 2 + 1,
                 };
+                pending.sufficient_count = quorum + epoch.threshold + min_wrong_count;
                 if !is_final && shares.len() < pending.sufficient_count {
                     return false;
                 }

@@ -180,7 +180,7 @@ async fn fetches_of_other_epochs_are_answered_unless_they_name_another_code() {
         scenario.add_fetch(FetchHeader { window: (start..STORED_ROWS.end).into(), ..FetchHeader::default() });
     }
     scenario.epoch = epoch;
-    scenario.answer_fetches().await;
+    scenario.answer_fetches().await.into_values().for_each(Result::unwrap);
     (0..8).for_each(|index| scenario.assert_read(index));
     assert_eq!(scenario.list_answered_fetches(0).len(), 8);
 }
