@@ -1,5 +1,7 @@
 # Merging sharings before their reshare
 
+The polls on this page are those of 0.1.0. [Public windows](public-windows.md) have replaced them.
+
 Notation as in [reshare-checks.md](reshare-checks.md). Figures are payload KB that one server sends at n = 500 and 5,000
 clients. Measured ones come from the ignored tests of `qpost-mpc`, one run each, since bytes are deterministic. "Model" is
 `cost::predict_traffic`. Options marked "on paper" were not built.

@@ -1,5 +1,7 @@
 # What a cheating server can learn from a poll
 
+The polls on this page are those of 0.1.0. [Public windows](public-windows.md) have replaced them.
+
 A reply is `sum(high[a] * low[b] * cell[a, b])`, where the client shares the two one-hot digits. No syndrome aborts a poll,
 so that a malformed poll cannot abort a session and 2t + 3k - 2 servers suffice. A dealer can therefore add errors
 whenever [its correction](cheater-location.md) fails, and it sees whether the client retries. The outcome must not depend on the polled row. These attacks were found on paper;

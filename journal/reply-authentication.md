@@ -1,5 +1,7 @@
 # Wrong replies on the last hop
 
+The polls on this page are those of 0.1.0. [Public windows](public-windows.md) have replaced them.
+
 ## Problem
 
 Servers send padded shares of a reply to the client's gateway, which interpolated the first degree + 1. A gateway could add
