@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::inbox::HEADER_BYTES;
-use crate::layer::{DealingId, Purpose, SessionKeys};
+use crate::layer::{DealingId, Purpose, SessionKeys, get_spare_count};
 use crate::session::get_server_points;
 use crate::{Channel, Event, Evidence, Layout, MpcError, Session, SessionConfig, Step, Tensor, Timeouts};
 
@@ -276,6 +276,8 @@ impl MemoryNetwork {
             member_count: participants.len(),
             quorum: participants.len() * 3 / 4,
             light_servers: ServerSet::default(),
+            lagging_servers: ServerSet::default(),
+            spare_dealer_count: get_spare_count(participants.len()),
             is_robust: false,
             keys: keys.clone(),
             timeouts: TIMEOUTS,

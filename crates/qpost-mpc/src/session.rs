@@ -18,7 +18,8 @@ use crate::{Channel, Event, MpcError, Step, Timeouts, WaitRecord};
 
 const SALT_BYTES: usize = 4;
 
-/// The settings of one attempt. All participants must agree on all but `own_id`, `keys`, `timeouts` and `min_bytes_per_second`.
+/// The settings of one attempt. All participants must agree on all but `own_id`, `keys`, `lagging_servers`,
+/// `timeouts` and `min_bytes_per_second`.
 #[derive(Clone)]
 pub struct SessionConfig {
     /// This server.
@@ -35,6 +36,10 @@ pub struct SessionConfig {
     pub quorum: usize,
     /// Up to `threshold` participants with slow links. They receive seeds instead of shares, and deal last.
     pub light_servers: ServerSet,
+    /// Participants that have often been late. Layers wait one tick for them, unless they need them for a quorum.
+    pub lagging_servers: ServerSet,
+    /// The holders beyond a quorum that deal at once. See [`get_spare_count`](crate::layer::get_spare_count).
+    pub spare_dealer_count: usize,
     /// Whether all holders deal and sign their dealings. That costs up to a third more bytes, and lets the servers
     /// settle omitted dealings and prove wrong ones.
     pub is_robust: bool,

@@ -210,7 +210,7 @@ async fn dealers_cannot_alter_an_input_that_an_honest_holder_lacks() {
 async fn server_that_receives_other_flags_adopts_those_of_the_others() {
     let mut fixture = Fixture::new(20, 1);
     fixture.add_errors(0, 2, 20);
-    fixture.network.set_configuration(|config| config.is_robust = true);
+    fixture.network.set_configuration(|config| config.spare_dealer_count = config.participants.len());
     fixture.network.set_interceptor(move |envelope| {
         if (envelope.sender.0, envelope.receiver.0, envelope.step) == (1, 10, Step::InputShares) {
             let index = envelope.payload.len() - 4;

@@ -24,7 +24,7 @@ use crate::{Channel, MpcError, Session, Step};
 const UNDECIDED_TIMEOUT_COUNT: u32 = 3;
 
 /// One server's state in the exchange.
-struct Agreement<'a, 'b> {
+pub(super) struct Agreement<'a, 'b> {
     plan: &'a Plan<'a>,
     ranking: Ranking,
     received: &'a mut ReceivedDealings<'b>,
@@ -33,64 +33,102 @@ struct Agreement<'a, 'b> {
     /// The holders that deal, as far as this server knows.
     selected: ServerSet,
     has_dealt: bool,
+    accepts_dealings: bool,
     /// The servers that abstained, or sent a malformed dealing or another transcript's.
     refused: ServerSet,
     /// The reports that this server has sent.
     reports: Vec<Report>,
 }
 
-/// Runs the exchange. Returns the leader's dealers, and their dealings of each part, whose holders are the leader's
-/// receivers. This server holds them only if it reported all of them with a nonce that is now part of the transcript.
-pub(super) async fn agree_on_dealings<C: Channel>(
-    session: &mut Session<C>,
-    plan: &Plan<'_>,
-    received: &mut ReceivedDealings<'_>,
-) -> Result<(ServerSet, Shared<Vec<Dealings>>), MpcError> {
-    let mut agreement = Agreement {
-        plan,
-        ranking: Ranking::new(session, &plan.quorum),
-        received,
-        relay_endpoint: RelayEndpoint::default(),
-        leader: session.is_leader().then(Leader::default),
-        selected: plan.holders.clone(),
-        has_dealt: false,
-        refused: ServerSet::default(),
-        reports: Vec::new(),
-    };
-    if plan.is_exhaustive {
-        agreement.ranking.add_reserves();
+/// The leader's dealers, and their dealings of each part, whose holders are the leader's receivers. This server holds
+/// them only if it has reported all of them with a nonce that is now part of the transcript.
+pub(super) type Agreed = (ServerSet, Shared<Vec<Dealings>>);
+
+/// A decision and the receiver's path, or `None` if the leader confirms its first decision on the same dealings.
+type DecisionMessage = Option<(Decision, Vec<Digest>)>;
+
+impl<'a, 'b> Agreement<'a, 'b> {
+    pub fn new<C: Channel>(session: &Session<C>, plan: &'a Plan<'a>, received: &'a mut ReceivedDealings<'b>) -> Self {
+        let mut ranking = Ranking::new(session, &plan.quorum);
+        if plan.is_exhaustive {
+            ranking.add_reserves();
+        }
+        Self {
+            plan,
+            ranking,
+            received,
+            relay_endpoint: RelayEndpoint::default(),
+            leader: session.is_leader().then(Leader::default),
+            selected: plan.holders.clone(),
+            has_dealt: false,
+            refused: ServerSet::default(),
+            reports: Vec::new(),
+            accepts_dealings: true,
+        }
     }
-    let mut wait = session.start_wait(plan.step, count_dealt_bytes(&plan.parts, session.config.participants.len()));
-    let result = agreement.wait_for_decision(session, &mut wait).await;
-    let timely = result.as_ref().map_or(&agreement.received.dealers, |(decision, _)| &decision.receivers);
-    session.finish_wait(wait, session.config.participants.difference(timely));
-    let (decision, path) = result?;
 
-    let (own_id, depth) = (session.config.own_id, get_tree_depth(session.config.participants.len()));
-    let is_timely = agreement.reports.iter().any(|report| decision.covers_report(own_id, report, &path, depth));
-    session.latest_receivers = decision.receivers.clone();
-    session.complete_holders = session.complete_holders.intersection(&decision.receivers);
-    session.finish_exchange(&decision);
-    let held = is_timely.then(|| received.take_dealings(&decision.dealers));
-    let create_placeholder = || assemble_dealings(&plan.parts, &decision.dealers, &BTreeMap::new());
-    let dealings = Shared::from_option(decision.receivers.clone(), held, create_placeholder);
-    Ok((decision.dealers, dealings))
-}
+    /// Deals, and agrees on the dealers.
+    pub async fn deal_and_agree<C: Channel>(self, session: &mut Session<C>) -> Result<Agreed, MpcError> {
+        self.run_exchange(session).await?.ok_or(MpcError::LeaderMisbehaved(session.config.leader))
+    }
 
-impl Agreement<'_, '_> {
+    /// Agrees on a subset of `dealers`, whose dealings have been checked once, without those that their receivers have
+    /// accused since. No dealer gets a second chance to deviate. Returns `None` if the leader passes `is_consistent`.
+    pub async fn agree_again<C: Channel>(
+        self,
+        session: &mut Session<C>,
+        dealers: &ServerSet,
+        is_consistent: bool,
+    ) -> Result<Option<Agreed>, MpcError> {
+        if session.is_leader() && is_consistent {
+            session.broadcast_message(Step::Decision, Kind::Decision, &encode(&DecisionMessage::None));
+        }
+        self.received.dealers = self.received.dealers.intersection(dealers).difference(&session.evidence.accused);
+        let refused = self.plan.holders.difference(&self.received.dealers);
+        Self { has_dealt: true, accepts_dealings: false, refused, ..self }.run_exchange(session).await
+    }
+
+    async fn run_exchange<C: Channel>(mut self, session: &mut Session<C>) -> Result<Option<Agreed>, MpcError> {
+        let (own_id, participants) = (session.config.own_id, session.config.participants.clone());
+        let mut wait = session.start_wait(self.plan.step, count_dealt_bytes(&self.plan.parts, participants.len()));
+        let result = self.wait_for_decision(session, &mut wait).await;
+        let late_servers = match &result {
+            Ok(Some((decision, _))) => participants.difference(&decision.receivers),
+            Ok(None) => ServerSet::default(),
+            Err(_) => self.selected.difference(&self.received.dealers),
+        };
+        session.finish_wait(wait, late_servers);
+        let Some((decision, path)) = result? else {
+            session.finish_exchange(&());
+            return Ok(None);
+        };
+
+        let depth = get_tree_depth(participants.len());
+        let is_timely = self.reports.iter().any(|report| decision.covers_report(own_id, report, &path, depth));
+        session.latest_receivers = decision.receivers.clone();
+        session.complete_holders = session.complete_holders.intersection(&decision.receivers);
+        session.finish_exchange(&decision);
+        let held = is_timely.then(|| self.received.get_dealings(&decision.dealers));
+        let create_placeholder = || assemble_dealings(&self.plan.parts, &decision.dealers, &BTreeMap::new());
+        let dealings = Shared::from_option(decision.receivers.clone(), held, create_placeholder);
+        Ok(Some((decision.dealers, dealings)))
+    }
+
     async fn wait_for_decision<C: Channel>(
         &mut self,
         session: &mut Session<C>,
         wait: &mut Wait,
-    ) -> Result<(Decision, Vec<Digest>), MpcError> {
+    ) -> Result<DecisionMessage, MpcError> {
         let (plan, leader) = (self.plan, session.config.leader);
         let mut wakeup = Wakeup::Event;
         loop {
             if let Some(decision) = self.take_decision(session)? {
                 return Ok(decision);
             }
-            self.accept_dealings(session, wait);
-            self.handle_relay_messages(session, wait);
+            if self.accepts_dealings {
+                self.accept_dealings(session, wait);
+                self.handle_relay_messages(session, wait);
+            }
             let departed = session.inbox.get_departed();
             if departed.contains(leader) {
                 return Err(MpcError::LeaderUnavailable(leader));
@@ -136,7 +174,7 @@ impl Agreement<'_, '_> {
         }
     }
 
-    fn take_decision<C: Channel>(&self, session: &mut Session<C>) -> Result<Option<(Decision, Vec<Digest>)>, MpcError> {
+    fn take_decision<C: Channel>(&self, session: &mut Session<C>) -> Result<Option<DecisionMessage>, MpcError> {
         let leader = session.config.leader;
         let mut messages = std::iter::from_fn(|| session.take_message(Kind::Decision));
         let Some((_, body)) = messages.find(|&(sender, _)| sender == leader) else { return Ok(None) };
@@ -146,7 +184,8 @@ impl Agreement<'_, '_> {
                 && receivers.is_subset(&session.config.participants)
                 && receivers.len() >= self.plan.min_receiver_count
         };
-        let decision = body.and_then(|body| decode(&body).ok()).filter(is_valid);
+        let decision =
+            body.and_then(|body| decode(&body).ok()).filter(|message: &DecisionMessage| message.iter().all(is_valid));
         decision.map(Some).ok_or(MpcError::LeaderMisbehaved(leader))
     }
 

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use qpost_field::{Fp, Matrix, Prf, compute_parity_matrix, dot_product};
 use qpost_protocol::ServerSet;
 
+use super::agreement::Agreed;
 use super::digests::Location;
-use super::opening::{Opening, broadcast_shares};
+use super::opening::{Decoded, Opening, broadcast_shares};
 use super::received::ReceivedDealings;
 use super::request::{Dealings, Part};
-use super::{Plan, Shared};
+use super::{Checked, Plan};
 use crate::coin::{CHALLENGE_COUNT, Coin, draw_challenges};
 use crate::session::get_server_points;
 use crate::{Channel, Layout, MpcError, OpenedTensor, Session, Step};
@@ -17,15 +18,17 @@ use crate::{Channel, Layout, MpcError, OpenedTensor, Session, Step};
 /// The masks beyond those that the openings consume. Each divides the chance of dependent weights by the modulus.
 const SURPLUS_MASK_COUNT: usize = 4;
 
-/// Returns the part with each dealer's random sharings that mask the check of `parts`. The first masks its digest.
+/// Returns the part with each dealer's random sharings that mask `check_count` checks of `parts`. The first
+/// masks its digest.
 ///
 /// A leader can give every server another coin, and each then opens its share of another combination. The honest
 /// dealers' masks must hide all of those: one mask hides one combination at up to `lanes` servers.
-pub(super) fn describe_masks(parts: &[Part], participant_count: usize, threshold: usize) -> Part {
+pub(super) fn describe_masks(parts: &[Part], participant_count: usize, threshold: usize, check_count: usize) -> Part {
     let degree = parts.iter().map(|part| part.layout.degree).fold(threshold, usize::max);
     let (lanes, honest_count) = (degree + 1 - threshold, participant_count - threshold);
     // Groups of servers with one coin each fill at least half of the lanes of the masks that they are assigned.
-    let required_count = CHALLENGE_COUNT * honest_count.min(2 * honest_count.div_ceil(lanes)) + SURPLUS_MASK_COUNT;
+    let required_count =
+        check_count * CHALLENGE_COUNT * honest_count.min(2 * honest_count.div_ceil(lanes)) + SURPLUS_MASK_COUNT;
     let honest_dealer_count =
         parts.iter().map(|part| part.min_dealer_count.saturating_sub(threshold)).fold(1, usize::max);
     Part {
@@ -51,18 +54,19 @@ pub(super) fn get_check_quorum(
     ((receiver_count + threshold + degree) / 2 + 1).max(transcript_quorum)
 }
 
-/// Opens the check of `dealings`. Returns them, without this server's shares if those are inconsistent, and whether
-/// the syndromes are zero.
+/// Opens the check of the dealings that the last exchange has agreed on. Returns them, without this server's shares if
+/// those are inconsistent, and whether every share of the check was consistent. With `received`, it locates the dealers of
+/// wrong shares, which their masks allow in only one check.
 ///
 /// Honest dealers deal only verified shares, so the lanes of the syndromes depend only on errors. The rest of each
 /// polynomial follows from the shares of `threshold` servers. They therefore need no mask under any coin.
 pub(super) async fn check_dealings<C: Channel>(
     session: &mut Session<C>,
     plan: &Plan<'_>,
-    received: &ReceivedDealings<'_>,
-    dealings: Shared<Vec<Dealings>>,
-    coin: Coin,
-) -> Result<(Shared<Vec<Dealings>>, bool), MpcError> {
+    received: Option<&ReceivedDealings<'_>>,
+    (dealers, dealings): Agreed,
+) -> Result<(Checked, bool), MpcError> {
+    let coin = Coin(session.get_transcript());
     let (own_id, point) = (session.config.own_id, session.get_own_point());
     let check = dealings.as_ref().map(|dealings| {
         let combinations = compress_dealings(dealings, &mut coin.create_stream("sharings"));
@@ -88,6 +92,7 @@ pub(super) async fn check_dealings<C: Channel>(
     // A digest's mask hides one combination only, so no other transcript may be able to get digests.
     if let Some(held) =
         dealings.as_ref().into_held().filter(|_| !victims.is_empty() && senders.len() >= transcript_quorum)
+        && let Some(received) = received
     {
         let (location, timeouts) = (Location { parts: &plan.parts, dealings: held, coin }, session.config.timeouts);
         let is_joint = session.config.is_robust || result.is_err();
@@ -99,9 +104,12 @@ pub(super) async fn check_dealings<C: Channel>(
                 .await;
         }
     }
-    let has_zero_syndromes = result?.tensors[1..].iter().all(OpenedTensor::is_zero);
-    session.finish_exchange(&has_zero_syndromes);
-    Ok((if is_victim { dealings.discard_shares() } else { dealings }, has_zero_syndromes))
+    // All servers that pass the check decode the same syndromes, so those need not enter the transcript.
+    session.finish_exchange(&());
+    let Decoded { tensors, wrong_senders } = result?;
+    let dealings = if is_victim { dealings.discard_shares() } else { dealings };
+    let has_zero_syndromes = tensors[1..].iter().all(OpenedTensor::is_zero);
+    Ok((Checked { dealers, dealings, coin, has_zero_syndromes }, wrong_senders.is_empty()))
 }
 
 /// Returns, for each of `all_dealings`, random combinations of each dealer's sharings: one row per challenge, and one

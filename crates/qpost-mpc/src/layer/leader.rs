@@ -16,6 +16,8 @@ use crate::{Channel, Session, Step};
 
 /// One tick after its quorum, a layer may leave out the servers beyond that quorum divided by this.
 const SLACK_DIVISOR: usize = 5;
+/// Outside a robust session, a layer may leave out as many servers that have reported as the threshold divided by this.
+const LEFT_OUT_DIVISOR: usize = 3;
 
 /// Dealers, and the servers that have reported all of them.
 struct Selection {
@@ -48,17 +50,24 @@ impl Leader {
         wait: &mut Wait,
         is_tick: bool,
     ) {
-        let mut has_new_report = false;
+        let (mut has_new_report, unavailable) = (false, find_unavailable_servers(session));
         while let Some((sender, body)) = session.take_message(Kind::Report) {
             let Some(mut report) = body.and_then(|body| decode::<Report>(&body).ok()) else { continue };
             report.dealers = report.dealers.intersection(&plan.holders);
+            if !plan.quorum.is_met_by(&report.dealers) {
+                continue;
+            }
+            report.dealers = report.dealers.difference(&find_ignored_servers(session));
             self.reports.insert(sender, report);
             has_new_report = true;
             if self.reporters.insert(sender) {
                 wait.record_progress();
             }
         }
-        let awaited = session.latest_receivers.difference(session.inbox.get_departed());
+        // Each receiver that sends no share of the check raises its quorum.
+        self.reports.retain(|&id, _| !unavailable.contains(id));
+        self.reporters = self.reporters.difference(&unavailable);
+        let awaited = session.latest_receivers.difference(&unavailable).difference(&session.config.lagging_servers);
         let complete = (has_new_report || is_tick).then(|| self.select_complete(session, plan, &awaited)).flatten();
         let selection = complete.or_else(|| is_tick.then(|| self.select_partial(session, plan, &awaited, wait))?);
         if let Some(selection) = selection {
@@ -72,10 +81,11 @@ impl Leader {
             return None;
         }
         let dealers = awaited.iter().fold(plan.holders.clone(), |all, id| all.intersection(&self.reports[&id].dealers));
-        let receivers = find_receivers(&self.reports, &dealers).difference(session.inbox.get_departed());
-        let available = plan.holders.difference(session.inbox.get_departed());
+        let receivers = find_receivers(&self.reports, &dealers);
+        let available = plan.holders.difference(&find_unavailable_servers(session));
         // A server that was late once would otherwise lose the race against the others in every later layer.
-        let is_complete = session.inbox.recent_senders.difference(&receivers).is_subset(session.inbox.get_departed());
+        let is_complete =
+            session.inbox.recent_senders.difference(&receivers).is_subset(&find_unavailable_servers(session));
         (is_complete
             && plan.get_preferred_quorum(&available).is_met_by(&dealers)
             && has_quorum(session, plan, &receivers))
@@ -90,9 +100,6 @@ impl Leader {
         awaited: &ServerSet,
         wait: &mut Wait,
     ) -> Option<Selection> {
-        // Each receiver that sends no share of the opening raises its quorum.
-        self.reports.retain(|&id, _| !session.inbox.get_departed().contains(id));
-        self.reporters = self.reports.keys().copied().collect();
         let mut reports = self.reports.clone();
         let failed_dealers = self.relays.find_failed_dealers();
         reports.values_mut().for_each(|report| report.dealers = report.dealers.difference(&failed_dealers));
@@ -105,6 +112,11 @@ impl Leader {
             .unwrap_or_else(|| select_receivers(&reports, &plan.quorum));
         let timeouts = session.config.timeouts;
         if session.config.is_robust && self.is_relaying(session, plan, &selection, wait) {
+            return None;
+        }
+        // Dealers may be omitting dealings to these reporters. The reserves will deal, or else a robust retry settles it.
+        let max_left_out_count = (session.config.threshold / LEFT_OUT_DIVISOR).max(1);
+        if !session.config.is_robust && self.reporters.len() - selection.receivers.len() > max_left_out_count {
             return None;
         }
         if !has_quorum(session, plan, &selection.receivers) {
@@ -158,10 +170,23 @@ impl Leader {
         let mut paths: BTreeMap<ServerId, _> = receivers.iter().zip(paths).collect();
         let decision = Decision { dealers, receivers, root };
         for receiver in participants.iter() {
-            let body = encode(&(&decision, paths.remove(&receiver).unwrap_or_default()));
+            let body = encode(&Some((&decision, paths.remove(&receiver).unwrap_or_default())));
             session.send_message(receiver, Step::Decision, Kind::Decision, &body);
         }
     }
+}
+
+/// Returns the servers that the leader of a robust session names neither as dealers nor as receivers.
+fn find_ignored_servers<C: Channel>(session: &Session<C>) -> ServerSet {
+    if session.config.is_robust {
+        session.evidence.accused.difference(&session.convicted)
+    } else {
+        ServerSet::default()
+    }
+}
+
+fn find_unavailable_servers<C: Channel>(session: &Session<C>) -> ServerSet {
+    session.inbox.get_departed().union(&find_ignored_servers(session))
 }
 
 /// Returns whether `receivers` suffice for any later step, as far as the remaining servers allow.
@@ -169,7 +194,7 @@ impl Leader {
 /// Only the holders of both factors can deal a product, so a quorum must have been timely in every layer.
 fn has_quorum<C: Channel>(session: &Session<C>, plan: &Plan, receivers: &ServerSet) -> bool {
     let includes_quorum = |servers: &ServerSet| {
-        let available = servers.difference(session.inbox.get_departed());
+        let available = servers.difference(&find_unavailable_servers(session));
         available.intersection(receivers).len() >= available.len().min(session.config.quorum)
     };
     receivers.len() >= plan.min_receiver_count

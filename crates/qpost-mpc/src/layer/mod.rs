@@ -30,7 +30,7 @@ use qpost_protocol::ServerSet;
 use qpost_protocol::parameters::get_dealer_quorum;
 use rand_chacha::ChaCha20Rng;
 
-use self::agreement::agree_on_dealings;
+use self::agreement::Agreement;
 pub use self::broadcast::broadcast_digits;
 pub(crate) use self::broadcast::{count_packed_elements, distribute_elements, pack_digits, unpack_digits};
 use self::check::{check_dealings, describe_masks};
@@ -38,7 +38,7 @@ pub(crate) use self::dealing::ELEMENT_BYTES;
 pub(crate) use self::inputs::{ClientInputs, run_input_layer};
 pub use self::open::open;
 pub(crate) use self::open::{exchange_endorsements, open_all, open_privately};
-pub(crate) use self::ranking::get_spare_count;
+pub use self::ranking::get_spare_count;
 use self::received::ReceivedDealings;
 pub(crate) use self::request::Dealings;
 use self::request::Part;
@@ -158,7 +158,8 @@ impl<'a> Plan<'a> {
         let (config, threshold) = (&session.config, session.config.threshold);
         let candidates = config.participants.difference(&session.convicted);
         let mut parts = Vec::from_iter(requests.iter().map(|request| request.describe_part(&candidates, threshold)));
-        parts.insert(0, describe_masks(&parts, config.participants.len(), threshold));
+        parts
+            .insert(0, describe_masks(&parts, config.participants.len(), threshold, 1 + usize::from(config.is_robust)));
         let mut quorum = Quorum::default();
         parts.iter().for_each(|part| quorum.require_count(&part.holders, part.min_dealer_count));
         let min_receiver_count =
@@ -188,13 +189,25 @@ impl<'a> Plan<'a> {
     }
 
     async fn deal_and_check<C: Channel>(&self, session: &mut Session<C>) -> Result<Checked, MpcError> {
+        let result = self.run_exchanges(session).await;
+        session.abort_on_error(result)
+    }
+
+    /// Deals and checks. If that locates dealers of wrong shares, a robust session checks the other dealings again.
+    async fn run_exchanges<C: Channel>(&self, session: &mut Session<C>) -> Result<Checked, MpcError> {
         let mut received = ReceivedDealings::new(session, &self.parts);
-        let agreed = agree_on_dealings(session, self, &mut received).await;
-        let (dealers, dealings) = session.abort_on_error(agreed)?;
-        let coin = Coin(session.get_transcript());
-        let checked = check_dealings(session, self, &received, dealings, coin).await;
-        let (dealings, has_zero_syndromes) = session.abort_on_error(checked)?;
-        Ok(Checked { dealers, dealings, coin, has_zero_syndromes })
+        let agreed = Agreement::new(session, self, &mut received).deal_and_agree(session).await?;
+        let dealers = agreed.0.clone();
+        let mut result = check_dealings(session, self, Some(&received), agreed).await;
+        if session.config.is_robust {
+            let is_consistent = matches!(result, Ok((_, true)));
+            if let Some(agreed) =
+                Agreement::new(session, self, &mut received).agree_again(session, &dealers, is_consistent).await?
+            {
+                result = check_dealings(session, self, None, agreed).await;
+            }
+        }
+        Ok(result?.0)
     }
 
     fn combine_dealings(&self, Checked { dealers, dealings, coin, .. }: Checked) -> Layer {

@@ -12,8 +12,8 @@ use crate::{Channel, Session};
 const SPARE_DEALER_PERCENT: usize = 7;
 const MIN_SPARE_DEALERS: usize = 2;
 
-/// Returns the number of dealers beyond a quorum that deal at once.
-pub(crate) fn get_spare_count(participant_count: usize) -> usize {
+/// Returns the usual number of dealers beyond a quorum.
+pub fn get_spare_count(participant_count: usize) -> usize {
     (participant_count * SPARE_DEALER_PERCENT / 100).max(MIN_SPARE_DEALERS)
 }
 
@@ -34,7 +34,7 @@ impl Ranking {
         let offset = usize::from(u16::from_le_bytes([low, high])) % order.len();
         order.rotate_left(offset);
         order.sort_by_key(|&id| (!session.latest_receivers.contains(id), session.config.light_servers.contains(id)));
-        let spare_count = if session.config.is_robust { order.len() } else { get_spare_count(order.len()) };
+        let spare_count = if session.config.is_robust { order.len() } else { session.config.spare_dealer_count };
         Self { order, quorum: quorum.clone(), spare_count, selection: None }
     }
 

@@ -65,9 +65,9 @@ impl<'a> ReceivedDealings<'a> {
         true
     }
 
-    /// Removes the shares, and returns those from `dealers` for each part.
-    pub fn take_dealings(&mut self, dealers: &ServerSet) -> Vec<Dealings> {
-        assemble_dealings(self.parts, dealers, &std::mem::take(&mut self.shares))
+    /// Returns the dealings of `dealers` for each part.
+    pub fn get_dealings(&self, dealers: &ServerSet) -> Vec<Dealings> {
+        assemble_dealings(self.parts, dealers, &self.shares)
     }
 }
 

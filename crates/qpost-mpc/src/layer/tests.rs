@@ -296,6 +296,31 @@ async fn leader_settles_omitted_and_denied_dealings_by_relaying_them() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn robust_layer_continues_without_the_dealers_of_wrong_shares() {
+    for (victims, check_action) in [(1..2, Action::Deliver), (1..9, Action::Drop), (0..32, Action::Deliver)] {
+        let mut fixture = Fixture::new_robust(move |envelope| match (envelope.sender.0, envelope.step) {
+            (32..36, Step::Input) | (36.., Step::Powers) if victims.contains(&envelope.receiver.0) => {
+                corrupt_body(envelope)
+            }
+            (32.., Step::DegreeCheck) => check_action,
+            _ => Action::Deliver,
+        });
+        fixture.assert_honest_success().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reserves_replace_dealers_that_omit_one_dealing_each_and_go_silent() {
+    let mut fixture = Fixture::new(|envelope| match envelope.step {
+        Step::Input if envelope.sender.0 % 5 == 4 && envelope.receiver.0 + 1 == envelope.sender.0 => Action::Drop,
+        Step::DegreeCheck if envelope.sender.0 % 5 == 4 => Action::Silence,
+        _ => Action::Deliver,
+    });
+    let outcomes = fixture.run_layers().await;
+    assert!(outcomes.values().filter(|&outcome| *outcome == Ok([true; 2])).count() >= 30, "{outcomes:?}");
+}
+
 /// The leader alters the answers that it forwards. A complaint would let it decrypt the true ones.
 #[tokio::test(start_paused = true)]
 async fn receiver_reveals_no_key_for_an_answer_that_the_dealer_has_not_signed() {
@@ -339,7 +364,7 @@ fn masks_hide_the_check_under_any_number_of_coins() {
             .describe_part(&collect_servers(0..SERVER_COUNT), THRESHOLD);
         let honest_dealer_count = part.min_dealer_count - THRESHOLD;
         let mask_count =
-            honest_dealer_count * (describe_masks(&[part], SERVER_COUNT.into(), THRESHOLD).sharing_count - 1);
+            honest_dealer_count * (describe_masks(&[part], SERVER_COUNT.into(), THRESHOLD, 1).sharing_count - 1);
         for group_size in 1..=lanes {
             // Each mask has `lanes` coefficients that the Byzantine servers do not know.
             let mut rows: Vec<Vec<Fp>> = Vec::new();

@@ -132,7 +132,7 @@ async fn check_opens_only_the_errors_of_byzantine_dealers_in_a_fresh_sharing() {
 async fn receiver_of_an_inconsistent_dealing_multiplies_nothing_and_is_not_accused() {
     let (mut network, byzantine, victim) = (MemoryNetwork::new(4), create_servers((0..30).step_by(5)), ServerId(13));
     let senders = byzantine.clone();
-    network.set_configuration(|config| config.is_robust = true);
+    network.set_configuration(|config| config.spare_dealer_count = config.participants.len());
     network.set_interceptor(move |envelope| {
         if envelope.step == Step::FirstStage && senders.contains(envelope.sender) && envelope.receiver == victim {
             let index = envelope.payload.len() - 4;

@@ -23,11 +23,16 @@ const DEALING_STEPS: [(Step, Option<Step>); 7] = [
     (Step::Mailboxes, None),
 ];
 
-/// Runs a robust round in which `cheaters` corrupt their dealings of `step` for `victims`. Returns the world, and
+/// Runs a round in which all holders deal, and `cheaters` corrupt their dealings of `step` for `victims`. Returns the world, and
 /// the servers that finish the round.
-async fn run_corrupted_round(step: Step, cheaters: &ServerSet, victims: &ServerSet) -> (World, ServerSet) {
+async fn run_corrupted_round(
+    step: Step,
+    is_robust: bool,
+    cheaters: &ServerSet,
+    victims: &ServerSet,
+) -> (World, ServerSet) {
     let (mut world, cheaters, victims) = (World::new(20, 4, 1), cheaters.clone(), victims.clone());
-    world.network.set_configuration(|config| config.is_robust = true);
+    world.network.set_configuration(move |config| (config.is_robust, config.spare_dealer_count) = (is_robust, 20));
     world.network.set_interceptor(move |envelope| {
         if envelope.step == step && cheaters.contains(envelope.sender) && victims.contains(envelope.receiver) {
             corrupt_payload(envelope);
@@ -45,7 +50,7 @@ async fn run_corrupted_round(step: Step, cheaters: &ServerSet, victims: &ServerS
 async fn every_server_accuses_each_inconsistent_dealer_before_anything_is_opened() {
     let (cheaters, honest) = (create_servers(0..4), create_servers(4..20));
     for (step, forbidden_step) in DEALING_STEPS {
-        let (mut world, holders) = run_corrupted_round(step, &cheaters, &honest).await;
+        let (mut world, holders) = run_corrupted_round(step, false, &cheaters, &honest).await;
         let sent_steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
         assert!(holders.is_empty() && forbidden_step.is_none_or(|step| !sent_steps.contains(&step)), "step {step:?}");
         let evidence: BTreeMap<_, _> = world.network.take_evidence().into_iter().collect();
@@ -57,7 +62,7 @@ async fn every_server_accuses_each_inconsistent_dealer_before_anything_is_opened
 async fn single_victim_accuses_its_dealers_and_is_never_accused() {
     let (cheaters, victim) = (create_servers(0..4), get_server(12));
     for (step, _) in DEALING_STEPS {
-        let (mut world, _) = run_corrupted_round(step, &cheaters, &ServerSet::from_iter([victim])).await;
+        let (mut world, _) = run_corrupted_round(step, true, &cheaters, &ServerSet::from_iter([victim])).await;
         let evidence = world.network.take_evidence();
         assert!(evidence.iter().all(|(_, own)| own.accused.is_subset(&cheaters)), "step {step:?}: {evidence:?}");
         assert!(

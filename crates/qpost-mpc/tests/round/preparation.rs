@@ -30,7 +30,7 @@ async fn wrong_dealing_fails_the_preparation_and_is_located() {
     let cheaters = create_servers(1..5);
     for step in [Step::Powers, Step::ProductCheck, Step::Permutations] {
         let (mut world, senders) = (World::new(20, 40, 1), cheaters.clone());
-        world.network.set_configuration(|config| config.is_robust = true);
+        world.network.set_configuration(|config| config.spare_dealer_count = config.participants.len());
         world.network.set_interceptor(move |envelope| {
             if envelope.step == step && senders.contains(envelope.sender) {
                 corrupt_payload(envelope);

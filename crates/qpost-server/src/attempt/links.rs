@@ -40,6 +40,10 @@ impl Links {
         rates.min().unwrap_or(u64::MAX).max(self.get_median_rate() / MAX_AWAITED_SLOWDOWN).max(1)
     }
 
+    pub fn find_lagging_servers(&self) -> ServerSet {
+        self.0.iter().filter(|(_, status)| status.is_lagging).map(|(&id, _)| id).collect()
+    }
+
     /// Returns the servers that would be slow leaders and dealers.
     pub fn find_slow_servers(&self) -> ServerSet {
         let min_rate = self.get_median_rate() / MAX_FAST_SLOWDOWN;

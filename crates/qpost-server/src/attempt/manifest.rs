@@ -18,6 +18,8 @@ use super::{Attempt, AttemptError};
 
 /// The leaders that may leave or time out before a server gives up the attempt.
 const MAX_FAILED_LEADERS: usize = 4;
+/// First attempts are robust if more servers have open accusations than the threshold divided by this.
+const TOLERATED_VICTIM_DIVISOR: usize = 4;
 
 /// A leader's decision.
 #[derive(Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub struct Manifest<Inputs> {
     pub participants: ServerSet,
     /// The participants that receive seeds instead of shares, and deal last.
     pub light_servers: ServerSet,
+    /// Whether dealers sign, although this may be a first attempt.
+    pub is_robust: bool,
     pub inputs: Inputs,
 }
 
@@ -142,7 +146,10 @@ impl Attempt<'_> {
             let light_servers = state.collect_links(&participants).select_light_servers(self.state.threshold);
             (participants, light_servers)
         };
-        let manifest = encode(&Manifest { leader, participants, light_servers, inputs: select_inputs(&reports)? });
+        // A first attempt succeeds although victims of wrong shares lack its results, and they cannot prove that.
+        let is_robust = self.state.exclusions.count_accusers() > self.state.threshold / TOLERATED_VICTIM_DIVISOR;
+        let manifest =
+            encode(&Manifest { leader, participants, light_servers, is_robust, inputs: select_inputs(&reports)? });
         self.context.mesh.exempt_next_records();
         for to in self.context.mesh.get_connected().iter() {
             self.send_message(to, "manifest", MessageKind::Manifest, &manifest);

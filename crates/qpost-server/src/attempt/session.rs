@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use qpost_mpc::layer::SessionKeys;
+use qpost_mpc::layer::{SessionKeys, get_spare_count};
 use qpost_mpc::{Session, SessionConfig, Step};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::schedule::Timeouts;
@@ -41,7 +41,9 @@ impl Attempt<'_> {
             member_count: state.members.len(),
             quorum: self.quorum.max(holder_count),
             light_servers: manifest.light_servers.clone(),
-            is_robust: self.id.index > 0,
+            lagging_servers: links.find_lagging_servers(),
+            spare_dealer_count: get_spare_count(manifest.participants.len()),
+            is_robust: manifest.is_robust || self.id.index > 0,
             keys: Arc::new(SessionKeys { signing_key: self.context.identity.seed.get_signing_key(), verifying_keys }),
             label: hash_value("attempt", &(state.network, self.driver.topic as u8, self.id, manifest)),
             timeouts: qpost_mpc::Timeouts {

@@ -110,7 +110,6 @@ impl Application for LedgerApplication {
             || state.is_statement_overdue(self.get_block_round(state))
             || proposals.find_ready_action(state).is_some()
             || state.exclusions.has_expired_entry(self.get_block_round(state))
-            || state.exclusions.is_stall_due(self.get_block_round(state), state.get_committed_round())
             || proposals.has_urgent_transaction(state, self.get_block_round(state))
     }
 

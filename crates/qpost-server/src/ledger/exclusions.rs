@@ -1,10 +1,11 @@
 //! Accusations between servers, and the exclusions that follow from them.
 //!
-//! An honest server accuses only cheaters, so each accusation is a dispute with at least one cheater in it.
-//! A server in more than t disputes is convicted. The other disputes exclude disjoint pairs, so cheaters
-//! lose at least as many servers as they frame. Every exclusion expires.
+//! An honest server accuses only Byzantine ones, so each accusation is a dispute with at least one of those in it. A
+//! server in more than t disputes is convicted, and excluded for some rounds. Nothing else excludes a server: a victim
+//! proves a wrong dealing to all servers, which then accuse its dealer too.
 //!
-//! If the pairs do not all fit beside a round quorum and rounds stop, one party of each dispute is excluded instead.
+//! Version 0.1.0 also excluded disjoint pairs of disputes, with which Byzantine servers could remove honest ones. Those
+//! rules remain only to replay its blocks.
 
 use std::collections::BTreeMap;
 
@@ -72,6 +73,17 @@ impl Exclusions {
         parties.chain(self.convictions.keys().copied()).collect()
     }
 
+    /// Returns the number of servers that have an open accusation.
+    pub fn count_accusers(&self) -> usize {
+        ServerSet::from_iter(self.disputes.iter().map(|dispute| dispute.parties[0])).len()
+    }
+
+    /// Ends the exclusions of version 0.1.0 that are no convictions.
+    pub(super) fn release_pairs(&mut self) {
+        self.disputes.iter_mut().for_each(|dispute| dispute.is_matched = false);
+        (self.has_surplus_pair, self.has_stalled, self.released) = Default::default();
+    }
+
     fn get_opponents(&self, server: ServerId) -> ServerSet {
         let disputes = self.disputes.iter().filter(|dispute| dispute.parties.contains(&server));
         disputes.flat_map(|dispute| dispute.parties).filter(|&party| party != server).collect()
@@ -94,7 +106,7 @@ impl Exclusions {
     }
 
     /// Returns whether a block of `round` would record a stall. `committed_round` is that of the latest commit.
-    pub fn is_stall_due(&self, round: Round, committed_round: Round) -> bool {
+    fn is_stall_due(&self, round: Round, committed_round: Round) -> bool {
         self.has_surplus_pair && !self.has_stalled && round >= committed_round.saturating_add(STALL_ROUNDS)
     }
 

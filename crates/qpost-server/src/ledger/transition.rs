@@ -32,8 +32,12 @@ impl LedgerState {
             state.authenticate_transaction(transaction)?;
             state.apply_transaction(transaction);
         }
-        state.exclusions.record_stall(block.round, state.get_committed_round());
-        state.exclusions.match_disputes(&state.get_member_set(), state.get_round_quorum());
+        if state.is_upgraded() {
+            state.exclusions.release_pairs();
+        } else {
+            state.exclusions.record_stall(block.round, state.get_committed_round());
+            state.exclusions.match_disputes(&state.get_member_set(), state.get_round_quorum());
+        }
         state.renew_epoch();
         state.issue_statement();
         Ok(state)

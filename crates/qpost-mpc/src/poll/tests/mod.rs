@@ -120,7 +120,7 @@ async fn nobody_replies_without_enough_dealers_to_check_the_syndromes() {
 async fn server_with_an_inconsistent_selector_share_does_not_reply_from_it() {
     for (step, expected) in [(Step::PollSelectors, &[2, 4][..]), (Step::PollLongSelectors, &[0, 1, 3])] {
         let mut scenario = Scenario::with_mixed_fetches(20);
-        scenario.network.set_configuration(|config| config.is_robust = true);
+        scenario.network.set_configuration(|config| config.spare_dealer_count = config.participants.len());
         scenario.network.set_interceptor(move |envelope| {
             if (envelope.step, envelope.sender.0, envelope.receiver.0) == (step, 9, 3) {
                 let index = envelope.payload.len() - 4;
