@@ -27,6 +27,18 @@ const SERVER_STEPS: [&str; 11] = [
     "repair",
 ];
 
+const DEALING_STEPS: [&str; 9] = [
+    "powers",
+    "permutations",
+    "input",
+    "first_stage",
+    "second_stage",
+    "mailboxes",
+    "product_check",
+    "poll_selectors",
+    "poll_products",
+];
+
 /// The servers whose messages a cheater corrupts.
 #[derive(Clone, Copy, Debug)]
 enum Receivers {
@@ -48,6 +60,8 @@ struct Scenario {
     steps: Vec<&'static str>,
     receivers: Receivers,
     mode: CorruptionMode,
+    /// The steps in which a cheater sends nothing to any server.
+    silent_steps: &'static [&'static str],
     /// Whether server 0 restarts with an empty disk in the second round, and so needs a snapshot and repair.
     has_wiped_server: bool,
     seed: u64,
@@ -75,6 +89,7 @@ impl Scenario {
             round_count: 4,
             receivers: Receivers::All,
             mode,
+            silent_steps: &[],
             has_wiped_server: false,
             seed: 1,
         }
@@ -90,8 +105,15 @@ impl Scenario {
                 Receivers::One => vec![server - 1],
                 Receivers::First(count) => (0..count).collect(),
             };
-            let steps = self.steps.iter().map(|&step| step.into()).collect();
-            (0, Action::ServerCorrupt { server, corruption: Corruption { steps, receivers, mode: self.mode } })
+            let [steps, silent_steps] =
+                [&self.steps, self.silent_steps].map(|steps| steps.iter().map(|&step| step.into()).collect());
+            (
+                0,
+                Action::ServerCorrupt {
+                    server,
+                    corruption: Corruption { steps, receivers, mode: self.mode, silent_steps },
+                },
+            )
         };
         let send_messages = |round| {
             (0..client_count).map(move |from| (round, Action::Send { from, to: (from + 1) % client_count, bytes: 100 }))
@@ -173,15 +195,26 @@ fn servers_that_corrupt_every_message_are_excluded_alone() {
 }
 
 #[test]
-fn dealer_with_one_victim_is_excluded_together_with_it() {
+fn victim_is_not_excluded_for_its_accusation() {
     let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
-    assert_eq!(assert_delivery(&Scenario { receivers: Receivers::One, ..scenario }).participant_count, 8);
+    assert_eq!(assert_delivery(&Scenario { receivers: Receivers::One, ..scenario }).participant_count, 10);
 }
 
+/// The cheaters also withhold everything that the victims' shares could replace.
 #[test]
-fn delivery_resumes_although_a_fifth_of_the_servers_each_corrupt_one_receiver() {
-    let scenario = Scenario::new(20, 4, &[], CorruptionMode::LastElement);
-    assert_eq!(assert_delivery(&Scenario { receivers: Receivers::One, ..scenario }).participant_count, 16);
+fn delivery_continues_although_a_fifth_of_the_servers_each_wrong_one_receiver_and_go_silent() {
+    let silent_steps: [&[&str]; 2] =
+        [&[], &["degree_check", "validation", "product_errors", "ledger", "rows", "poll return", "mailbox return"]];
+    for mode in [CorruptionMode::LastElement, CorruptionMode::Omit] {
+        for silent_steps in silent_steps {
+            assert_delivery(&Scenario {
+                receivers: Receivers::One,
+                silent_steps,
+                ..Scenario::new(20, 4, &DEALING_STEPS, mode)
+            });
+        }
+    }
+    assert_delivery(&Scenario { receivers: Receivers::One, ..Scenario::new(20, 4, &[], CorruptionMode::LastElement) });
 }
 
 #[test]

@@ -2,6 +2,27 @@
 
 use std::time::Duration;
 
+/// The fraction of a round at which servers probe. The round's computation has normally ended by then.
+pub const PROBE_TIME: f64 = 0.45;
+/// The fraction of a round at which its shuffle is prepared. Its many small exchanges overlap with the polls.
+pub const PREPARATION_START_TIME: f64 = 0.5;
+/// The fraction at which it is prepared if the previous round has not committed. See journal/round-latency.md.
+pub const LATEST_PREPARATION_START_TIME: f64 = 0.65;
+/// A server that starts or catches up later skips the preparation, which would mostly follow the deadline.
+pub const LATEST_PREPARATION_ENTRY_TIME: f64 = 0.85;
+/// The fraction of a round at which members dial, away from the deadline.
+pub const INTRODUCTION_TIME: f64 = 0.6;
+/// The fraction of the next round at which polls start if their round has not committed.
+pub const LATEST_POLL_START_TIME: f64 = 0.5;
+/// The fraction of the next round at which clients get older mailboxes, if theirs has not committed.
+/// It precedes the time at which they choose their next polls.
+pub const MAILBOX_FALLBACK_TIME: f64 = 0.5;
+/// The same for a version that the previous round's fetches have got. If commits are steadily late, the
+/// earlier time would send every client every version twice.
+pub const MAILBOX_REPEAT_TIME: f64 = 0.9;
+/// The fraction of a round at which a server reports its status.
+pub const STATUS_TIME: f64 = 0.5;
+
 /// The timeouts of a server. They scale with the round, down to a minimum.
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use qpost_protocol::schedule::STATUS_TIME;
 use qpost_runtime::{Clock, Disk, Environment, File};
 use tokio::time::{Instant, sleep};
 
@@ -111,6 +112,6 @@ pub async fn report_outage(outage: Option<&Outage>, observer: &dyn Observer, clo
         let unix_millis = clock.get_unix_millis();
         let round = parameters.get_round_at(unix_millis);
         observer.observe_status(&ServerStatus { unix_millis, round, ..status.clone() });
-        clock.sleep_until(parameters.get_round_time(round + 1, 0.5)).await;
+        clock.sleep_until(parameters.get_round_time(round + 1, STATUS_TIME)).await;
     }
 }

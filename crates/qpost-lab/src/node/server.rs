@@ -76,10 +76,15 @@ impl LabObserver {
     /// Returns the planned change to a payload of `step` for the server `to`, or for a guest if that is `None`.
     fn find_corruption_mode(&self, to: Option<ServerId>, step: &str) -> Option<CorruptionMode> {
         let plan = self.plan.lock();
-        let (start, Corruption { steps, receivers, mode }) = plan.corruption.as_ref()?;
+        let (start, Corruption { steps, receivers, mode, silent_steps }) = plan.corruption.as_ref()?;
         let is_selected = (steps.is_empty() || steps.iter().any(|name| name == step))
             && (receivers.is_empty() || to.is_some_and(|to| receivers.contains(&usize::from(to.0))));
-        (is_selected && *start <= self.clock.get_unix_millis()).then_some(*mode)
+        let mode = if silent_steps.iter().any(|name| name == step) {
+            Some(CorruptionMode::Omit)
+        } else {
+            is_selected.then_some(*mode)
+        };
+        mode.filter(|_| *start <= self.clock.get_unix_millis())
     }
 }
 

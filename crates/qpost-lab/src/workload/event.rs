@@ -32,6 +32,9 @@ pub struct Corruption {
     pub receivers: Vec<usize>,
     /// The change to each payload.
     pub mode: CorruptionMode,
+    /// The steps in which the server also sends nothing to any server.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub silent_steps: Vec<String>,
 }
 
 /// A change to a payload.

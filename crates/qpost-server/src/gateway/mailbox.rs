@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use qpost_field::Fp;
 use qpost_protocol::reply::MailboxFormat;
+use qpost_protocol::schedule::{MAILBOX_FALLBACK_TIME, MAILBOX_REPEAT_TIME};
 use qpost_protocol::{Round, SubmissionId};
 use tokio::sync::watch;
 
@@ -13,13 +14,6 @@ use super::fetches::OpenedFetches;
 use super::replies::{ReplyKind, send_reply_shares};
 use crate::round::CommittedMailboxes;
 use crate::{Phase, ServerError};
-
-/// The fraction of the next round at which clients get older mailboxes, if theirs has not committed.
-/// It precedes the time at which they choose their next polls.
-const FALLBACK_FRACTION: f64 = 0.5;
-/// The same for a version that the previous round's fetches have got. If commits are steadily late, the
-/// earlier time would send every client every version twice.
-const REPEAT_FRACTION: f64 = 0.9;
 
 fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {
     polls.context.report_phase(opened.round, Phase::Mailbox);
@@ -66,7 +60,7 @@ async fn answer_mailbox_reads(
             let (opened, committed) = unsent?;
             if committed.round < opened.round {
                 let is_repeat = last_sent.is_some_and(|(_, version)| version == committed.version);
-                let fraction = if is_repeat { REPEAT_FRACTION } else { FALLBACK_FRACTION };
+                let fraction = if is_repeat { MAILBOX_REPEAT_TIME } else { MAILBOX_FALLBACK_TIME };
                 polls.context.sleep_until_round_time(opened.round + 1, fraction).await;
             }
             send_mailboxes(polls, &opened, &committed);

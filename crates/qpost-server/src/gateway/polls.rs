@@ -13,6 +13,7 @@ use qpost_mpc::{Channel, Session};
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::{FetchScheme, get_long_budget};
+use qpost_protocol::schedule::LATEST_POLL_START_TIME;
 use tokio::sync::watch;
 
 use super::Polls;
@@ -28,9 +29,6 @@ use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wai
 use crate::ledger::LedgerState;
 use crate::{Phase, ServerError};
 
-/// The fraction of the next round at which polls start if their round has not committed.
-const LATEST_START_FRACTION: f64 = 0.5;
-
 /// Waits until the polls of `round` may start. They have about as many bytes as the shuffle and the publication, so
 /// they would delay the commit by as much on a slow link. See journal/round-latency.md.
 async fn wait_for_poll_start(polls: &Polls, round: Round, stored: &mut watch::Receiver<RepairView>) {
@@ -43,7 +41,7 @@ async fn wait_for_poll_start(polls: &Polls, round: Round, stored: &mut watch::Re
     tokio::select! {
         biased;
         () = wait_for_rows => {}
-        () = polls.context.sleep_until_round_time(round + 1, LATEST_START_FRACTION) => {}
+        () = polls.context.sleep_until_round_time(round + 1, LATEST_POLL_START_TIME) => {}
     }
 }
 

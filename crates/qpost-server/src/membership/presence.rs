@@ -10,6 +10,7 @@ use qpost_net::connect;
 use qpost_protocol::admission::{Endpoint, MAX_NAME_BYTES, ServerAdmission};
 use qpost_protocol::codec::encode;
 use qpost_protocol::keys::{ExchangeKey, NetworkId};
+use qpost_protocol::schedule::INTRODUCTION_TIME;
 use qpost_protocol::wire::Hello;
 use qpost_protocol::{Round, ServerId};
 use tokio::sync::Notify;
@@ -22,8 +23,6 @@ use crate::ledger::LedgerState;
 
 /// The introductions that are kept. A further one replaces the oldest.
 const MAX_INTRODUCTIONS: usize = 16;
-/// The fraction of a round at which members dial, away from the deadline.
-const INTRODUCTION_FRACTION: f64 = 0.6;
 pub(super) const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What a process knows of its membership apart from the ledger.
@@ -109,7 +108,7 @@ pub async fn run_introductions(membership: &Membership) -> Result<Infallible, Se
     let context = &membership.context;
     loop {
         let round = context.get_round() + 1;
-        context.sleep_until_round_time(round, INTRODUCTION_FRACTION).await;
+        context.sleep_until_round_time(round, INTRODUCTION_TIME).await;
         if let Some(endpoint) = select_absent_endpoint(membership, &context.get_view().state, round) {
             send_introduction(context, endpoint).await;
         }

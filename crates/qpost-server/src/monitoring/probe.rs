@@ -12,6 +12,7 @@ use qpost_net::{NetError, Traffic, connect};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::{decode, encode, hash_value};
 use qpost_protocol::inquiry::{Inquiry, ProbeAnswer};
+use qpost_protocol::schedule::PROBE_TIME;
 use qpost_protocol::wire::{Hello, Refusal};
 use qpost_protocol::{Round, ServerId};
 use qpost_runtime::Environment;
@@ -26,8 +27,6 @@ const PROBES_PER_ROUND: usize = 2;
 /// The results that are kept, and the probes at start-up.
 const SAMPLE_COUNT: usize = 9;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The fraction of a round at which servers probe. The round's computation has normally ended by then.
-const PROBE_FRACTION: f64 = 0.45;
 const MAX_ANSWER_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,7 +181,7 @@ pub async fn run_probes(monitoring: &Monitoring) -> Infallible {
         }
         count = PROBES_PER_ROUND;
         // A clock that was set back must not suspend the probes, which are what detects it.
-        let sleep = monitoring.context.sleep_until_round_time(round + 1, PROBE_FRACTION);
+        let sleep = monitoring.context.sleep_until_round_time(round + 1, PROBE_TIME);
         _ = timeout(2 * monitoring.context.parameters.get_round_duration(), sleep).await;
     }
 }

@@ -1,5 +1,6 @@
 //! Summarizes the server's state for its observer.
 
+use qpost_protocol::schedule::STATUS_TIME;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
@@ -85,8 +86,8 @@ async fn report_periodically(monitoring: &Monitoring) -> Infallible {
         report_status(monitoring);
         let round = monitoring.context.get_round();
         let is_past_middle = monitoring.context.environment.clock.get_unix_millis()
-            >= monitoring.context.parameters.get_round_time(round, 0.5);
-        monitoring.context.sleep_until_round_time(round + u64::from(is_past_middle), 0.5).await;
+            >= monitoring.context.parameters.get_round_time(round, STATUS_TIME);
+        monitoring.context.sleep_until_round_time(round + u64::from(is_past_middle), STATUS_TIME).await;
     }
 }
 

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 
 use qpost_mpc::{Preparation, PreparationId, add_slot_margin, prepare_shuffle};
 use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::schedule::{LATEST_PREPARATION_ENTRY_TIME, LATEST_PREPARATION_START_TIME, PREPARATION_START_TIME};
 use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
 
 use super::Rounds;
@@ -13,13 +14,6 @@ use super::get_first_attempt;
 use crate::ServerError;
 use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_due_attempt};
 use crate::ledger::LedgerState;
-
-/// The fraction of a round at which its shuffle is prepared. Its many small exchanges overlap with the polls.
-const START_FRACTION: f64 = 0.5;
-/// The fraction at which it is prepared if the previous round has not committed. See journal/round-latency.md.
-const LATEST_START_FRACTION: f64 = 0.65;
-/// A server that starts or catches up later skips the preparation, which would mostly follow the deadline.
-const LATEST_ENTRY_FRACTION: f64 = 0.85;
 
 /// Returns a number of submissions that the next shuffle is unlikely to exceed.
 fn predict_submission_count(state: &LedgerState) -> usize {
@@ -39,12 +33,12 @@ async fn compute_preparation(attempt: &Attempt<'_>) -> Result<Option<Preparation
 /// Waits until the preparation of `round` is due. It follows the previous round's commit unless that is late, since an
 /// unprepared shuffle would make the next commit late as well.
 async fn wait_for_preparation_start(rounds: &Rounds, round: Round) {
-    rounds.context.sleep_until_round_time(round, START_FRACTION).await;
+    rounds.context.sleep_until_round_time(round, PREPARATION_START_TIME).await;
     let is_idle = |state: &LedgerState| state.sealed.is_none() && get_first_attempt(state).round >= round;
     tokio::select! {
         biased;
         _ = rounds.context.ledger.wait_for_state(is_idle) => {}
-        () = rounds.context.sleep_until_round_time(round, LATEST_START_FRACTION) => {}
+        () = rounds.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME) => {}
     }
 }
 
@@ -74,7 +68,7 @@ pub async fn run_preparations(rounds: &Rounds) -> Result<Infallible, ServerError
         let start = wait_for_preparation_start(rounds, earliest.round);
         let round = wait_for_due_attempt(&rounds.preparation_driver, earliest, start).await.round;
         earliest_round = round + 1;
-        let latest_entry = rounds.context.parameters.get_round_time(round, LATEST_ENTRY_FRACTION);
+        let latest_entry = rounds.context.parameters.get_round_time(round, LATEST_PREPARATION_ENTRY_TIME);
         if rounds.context.environment.clock.get_unix_millis() <= latest_entry {
             rounds.preparation.set_running(round);
             rounds.preparation.store_result(run_preparation(rounds, AttemptId::from_round(0, round)).await);
