@@ -32,7 +32,7 @@ pub struct SessionConfig {
     pub threshold: usize,
     /// n, the number of servers that could take part in an attempt with the same inputs.
     pub member_count: usize,
-    /// The most servers that any step needs. Layers try to keep that many holders of all results.
+    /// The most servers that any step needs. Each layer waits for that many receivers.
     pub quorum: usize,
     /// Up to `threshold` participants with slow links. They receive seeds instead of shares, and deal last.
     pub light_servers: ServerSet,
@@ -70,8 +70,8 @@ pub struct Session<C> {
     pub(crate) rng: ChaCha20Rng,
     /// The receivers of the latest layer, which the next one waits for.
     pub(crate) latest_receivers: ServerSet,
-    /// The servers that hold the results of all layers so far.
-    pub(crate) complete_holders: ServerSet,
+    /// Some servers, and how many of them the receivers of each layer should include.
+    pub(crate) required_holders: (ServerSet, usize),
     /// The servers that every server with this transcript knows to be Byzantine. They deal in no further layer.
     pub(crate) convicted: ServerSet,
     pub(crate) trace: Vec<WaitRecord>,
@@ -101,7 +101,7 @@ impl<C: Channel> Session<C> {
             failure: require_argument(is_valid, message).err(),
             rng,
             latest_receivers: participants.clone(),
-            complete_holders: participants.clone(),
+            required_holders: Default::default(),
             convicted: ServerSet::default(),
             trace: Vec::new(),
             evidence: Evidence::default(),
@@ -125,9 +125,9 @@ impl<C: Channel> Session<C> {
         &self.trace
     }
 
-    /// Makes the following layers wait until `count` servers have received all of them.
-    pub(crate) fn set_receiver_quorum(&mut self, count: usize) {
-        (self.config.quorum, self.complete_holders) = (count, self.config.participants.clone());
+    /// Makes the following layers wait for `count` receivers among `candidates`, in addition to the session's quorum.
+    pub(crate) fn require_holders(&mut self, candidates: ServerSet, count: usize) {
+        self.required_holders = (candidates, count);
     }
 
     /// Accuses `servers`, and bars them from dealing. All servers with this transcript must pass the same ones.

@@ -57,6 +57,7 @@ pub(crate) struct Wait {
     idle_start: Duration,
     next_pull: Duration,
     pull_interval: Duration,
+    overdue_factor: u32,
     has_voted: bool,
 }
 
@@ -69,6 +70,11 @@ impl Wait {
     /// Returns the duration of the completed ticks since the expected end of the transfer and the last progress.
     pub fn get_idle_time(&self) -> Duration {
         self.elapsed.saturating_sub(self.idle_start.max(self.transfer_time))
+    }
+
+    /// Makes the wait overdue only after twice the session's timeout.
+    pub fn double_overdue_timeout(&mut self) {
+        self.overdue_factor = 2;
     }
 
     /// Records that an awaited message has arrived.
@@ -92,6 +98,7 @@ impl<C: Channel> Session<C> {
             idle_start: Duration::ZERO,
             next_pull: Duration::ZERO,
             pull_interval: tick,
+            overdue_factor: 1,
             has_voted: false,
         }
     }
@@ -115,8 +122,7 @@ impl<C: Channel> Session<C> {
         }
         wait.timer.as_mut().reset(now + wait.tick);
         wait.elapsed += wait.tick;
-        // The leader of a robust session may be relaying dealings, which the others do not see.
-        let is_overdue = wait.get_idle_time() >= (1 + u32::from(self.config.is_robust)) * self.config.timeouts.overdue;
+        let is_overdue = wait.get_idle_time() >= wait.overdue_factor * self.config.timeouts.overdue;
         if is_overdue && !std::mem::replace(&mut wait.has_voted, true) {
             self.broadcast_message(Step::Abort, Kind::Overdue, &[]);
         }

@@ -29,7 +29,7 @@ const MAX_HEADER_BYTES: usize = 6;
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
 /// Frames of one priority keep their order. Normal frames overtake bulk frames.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Priority {
     Normal = 0,
     Bulk = 1,
@@ -65,11 +65,13 @@ impl FrameEncoder {
 
     /// Returns the plaintext of the next record, or `None` if no frame is queued.
     pub(crate) fn pop_plaintext(&mut self) -> Option<Vec<u8>> {
-        let (priority, max_bytes) =
-            [(Priority::Normal, MAX_PLAINTEXT_BYTES), (Priority::Bulk, MAX_BULK_PLAINTEXT_BYTES)]
-                .into_iter()
-                .find(|&(priority, _)| !self.queues[priority as usize].is_empty())?;
-        let queue = &mut self.queues[priority as usize];
+        self.pop_priority_plaintext(Priority::Normal).or_else(|| self.pop_priority_plaintext(Priority::Bulk))
+    }
+
+    /// Returns the plaintext of the next record of `priority`, or `None` if it has no frame queued.
+    pub(crate) fn pop_priority_plaintext(&mut self, priority: Priority) -> Option<Vec<u8>> {
+        let max_bytes = if priority == Priority::Normal { MAX_PLAINTEXT_BYTES } else { MAX_BULK_PLAINTEXT_BYTES };
+        let queue = Some(&mut self.queues[priority as usize]).filter(|queue| !queue.is_empty())?;
         let mut plaintext = Vec::with_capacity(self.queued_bytes.min(max_bytes));
         plaintext.push(priority as u8);
         while let Some(frame) = queue.front_mut().filter(|_| plaintext.len() + MAX_HEADER_BYTES <= max_bytes) {

@@ -20,6 +20,10 @@ pub const MAILBOX_FALLBACK_TIME: f64 = 0.5;
 /// The same for a version that the previous round's fetches have got. If commits are steadily late, the
 /// earlier time would send every client every version twice.
 pub const MAILBOX_REPEAT_TIME: f64 = 0.9;
+/// The fraction of a round at which members forward. Clients submit until 0.8.
+pub const EARLY_FORWARD_TIME: f64 = 0.86;
+/// The fraction at which key holders request the pieces of the submissions whose gateway has sent them no part.
+pub const EARLY_REQUEST_TIME: f64 = 0.92;
 /// The fraction of a round at which a server reports its status.
 pub const STATUS_TIME: f64 = 0.5;
 

@@ -86,7 +86,8 @@ impl Context {
             self.observer.intercept_payload(to, step, &mut payload);
             *self.progress.lock().sent_bytes_by_step.entry(step).or_default() += payload.len() as u64;
         }
-        self.mesh.send(to, topic as u8, payload.into());
+        let send_frame = if topic.is_bulk() { Mesh::send_bulk } else { Mesh::send };
+        send_frame(&self.mesh, to, topic as u8, payload.into());
     }
 
     /// Sends `payload` to every connected server, including this one.

@@ -39,10 +39,10 @@ impl Router {
             Topic::Pieces => self.entry.requested_pieces.deliver_batch(from, message),
             Topic::Undeliverable => deliver_undeliverable_report(&self.entry, from, &message),
             Topic::Rows => deliver_row_message(&self.rounds, from, &message),
-            Topic::Preparation => self.rounds.preparation_driver.inbox.deliver_message(from, &message),
-            Topic::Round => self.rounds.driver.inbox.deliver_message(from, &message),
+            Topic::Preparation => self.rounds.preparation_driver.deliver_message(from, &message),
+            Topic::Round => self.rounds.driver.deliver_message(from, &message),
             Topic::Fetch => self.polls.forwarded_fetches.deliver_batch(from, message),
-            Topic::Poll => self.polls.driver.inbox.deliver_message(from, &message),
+            Topic::Poll => self.polls.driver.deliver_message(from, &message),
             Topic::Reply => self.polls.deliver_reply_shares(from, &message),
             Topic::Repair => self.repair.deliver_message(from, message),
         }

@@ -54,4 +54,9 @@ impl Topic {
         Self::ChainSignature,
         Self::Undeliverable,
     ];
+
+    /// Returns whether the topic's messages are large, and yield to those of attempts and of the ledger.
+    pub fn is_bulk(self) -> bool {
+        matches!(self, Self::Rows | Self::Reply)
+    }
 }

@@ -106,7 +106,6 @@ impl<'a, 'b> Agreement<'a, 'b> {
         let depth = get_tree_depth(participants.len());
         let is_timely = self.reports.iter().any(|report| decision.covers_report(own_id, report, &path, depth));
         session.latest_receivers = decision.receivers.clone();
-        session.complete_holders = session.complete_holders.intersection(&decision.receivers);
         session.finish_exchange(&decision);
         let held = is_timely.then(|| self.received.get_dealings(&decision.dealers));
         let create_placeholder = || assemble_dealings(&self.plan.parts, &decision.dealers, &BTreeMap::new());
@@ -148,6 +147,10 @@ impl<'a, 'b> Agreement<'a, 'b> {
                     .unwrap_or(MpcError::LeaderUnavailable(leader)));
             }
 
+            if has_quorum {
+                // The leader may be waiting for reports or relaying dealings, which this server does not see.
+                wait.double_overdue_timeout();
+            }
             let is_tick = wakeup == Wakeup::Tick;
             let timeout_count = if has_quorum { UNDECIDED_TIMEOUT_COUNT } else { 1 };
             if is_tick && wait.get_idle_time() >= timeout_count * session.config.timeouts.straggler {

@@ -190,16 +190,14 @@ fn find_unavailable_servers<C: Channel>(session: &Session<C>) -> ServerSet {
 }
 
 /// Returns whether `receivers` suffice for any later step, as far as the remaining servers allow.
-///
-/// Only the holders of both factors can deal a product, so a quorum must have been timely in every layer.
 fn has_quorum<C: Channel>(session: &Session<C>, plan: &Plan, receivers: &ServerSet) -> bool {
-    let includes_quorum = |servers: &ServerSet| {
+    let includes_quorum = |servers: &ServerSet, count| {
         let available = servers.difference(&find_unavailable_servers(session));
-        available.intersection(receivers).len() >= available.len().min(session.config.quorum)
+        available.intersection(receivers).len() >= available.len().min(count)
     };
     receivers.len() >= plan.min_receiver_count
-        && includes_quorum(&session.config.participants)
-        && includes_quorum(&session.complete_holders)
+        && includes_quorum(&session.config.participants, session.config.quorum)
+        && includes_quorum(&session.required_holders.0, session.required_holders.1)
 }
 
 fn find_receivers(reports: &BTreeMap<ServerId, Report>, dealers: &ServerSet) -> ServerSet {

@@ -168,12 +168,13 @@ async fn server_that_is_overdue_alone_follows_the_attempt_later() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn silent_leader_fails_the_attempt_after_the_overdue_timeout() {
+async fn silent_leader_fails_the_attempt_after_two_overdue_timeouts() {
     let mut fixture =
         Fixture::new(|envelope| if envelope.step == Step::Decision { Action::Drop } else { Action::Deliver });
+    fixture.network.set_configuration(|config| config.timeouts.step *= 10);
     let start = Instant::now();
     assert!(fixture.run_layers().await.values().all(Result::is_err));
-    assert!((TIMEOUTS.overdue..TIMEOUTS.step).contains(&start.elapsed()), "took {:?}", start.elapsed());
+    assert!((2 * TIMEOUTS.overdue..3 * TIMEOUTS.overdue).contains(&start.elapsed()), "took {:?}", start.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

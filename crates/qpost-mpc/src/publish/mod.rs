@@ -82,10 +82,10 @@ pub(crate) async fn run_second_stage<C: Channel>(
     let Layout { row_count: block_size, column_count: block_count, .. } = cells.get_layout();
     let delivery = Delivery::choose(client_capacity, block_size * block_count, lanes);
     // A server stores the round only if it receives both of the next two layers.
-    let (body_lanes, session_quorum) = (balance_lanes(block_size, lanes.body), session.config.quorum);
+    let body_lanes = balance_lanes(block_size, lanes.body);
     let commit_quorum =
         get_commit_quorum(session.config.member_count, session.config.threshold, body_lanes, lanes.mailbox);
-    session.set_receiver_quorum(commit_quorum.max(session_quorum));
+    session.require_holders(session.config.participants.clone(), commit_quorum);
 
     let sources = cells.zip(permutations);
     let bodies = sources.as_ref().map(|(cells, permutations)| {
@@ -101,6 +101,7 @@ pub(crate) async fn run_second_stage<C: Channel>(
     let requests = Vec::from_iter(mailboxes.map(|mailboxes| delivery.request_previous(mailboxes)));
     let mut results = checks.run_layer(session, Step::SecondStage, products, requests).await?;
     let bodies = results.remove(0);
+    session.require_holders(bodies.get_holders().clone(), commit_quorum);
 
     let positions = (0..block_size * block_count)
         .map(|index| Position { row: first_row + (index / COLUMN_COUNT) as u64, column: index % COLUMN_COUNT });
@@ -111,7 +112,7 @@ pub(crate) async fn run_second_stage<C: Channel>(
     });
     let [mailboxes] =
         take_array(&mut checks.run_layer(session, Step::Mailboxes, vec![(factors, lanes.mailbox)], Vec::new()).await?);
-    session.set_receiver_quorum(session_quorum);
+    session.require_holders(ServerSet::default(), 0);
     checks.verify_all(session).await?;
 
     let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout());

@@ -7,6 +7,7 @@ use qpost_protocol::ServerId;
 use super::Shared;
 use super::queue::SendQueue;
 use super::relay::{MAX_RELAYED_BYTES, RELAY_TOPIC};
+use crate::frame::Priority;
 use crate::traffic::Meter;
 use crate::{Connection, FrameReceiver, FrameSender, NetError, Topic};
 
@@ -31,14 +32,23 @@ pub(super) async fn run_link(
     }
 }
 
-async fn write_frames(shared: &Shared, peer: ServerId, queue: &SendQueue, mut sender: FrameSender) -> NetError {
-    loop {
-        let plaintext = queue.wait_for_plaintext().await;
-        shared.pacer.wait_for_turn(peer, plaintext.len(), queue.get_queued_bytes()).await;
-        shared.relaying.lock().add_written_bytes(plaintext.len());
-        if let Err(error) = sender.send_plaintext(plaintext).await {
-            return error;
+/// Each priority waits for the pacer on its own, so that a bulk record that is held back delays no normal one.
+async fn write_frames(shared: &Shared, peer: ServerId, queue: &SendQueue, sender: FrameSender) -> NetError {
+    let sender = &tokio::sync::Mutex::new(sender);
+    let write_records = |priority| async move {
+        loop {
+            let plaintext = queue.wait_for_plaintext(priority).await;
+            shared.pacer.wait_for_turn(peer, priority, plaintext.len(), queue.get_queued_bytes()).await;
+            shared.relaying.lock().add_written_bytes(plaintext.len());
+            if let Err(error) = sender.lock().await.send_plaintext(plaintext).await {
+                return error;
+            }
         }
+    };
+    tokio::select! {
+        biased;
+        error = write_records(Priority::Normal) => error,
+        error = write_records(Priority::Bulk) => error,
     }
 }
 

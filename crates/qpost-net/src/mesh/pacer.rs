@@ -2,7 +2,8 @@
 //!
 //! An all-to-all step writes to hundreds of connections at once. Each is within its congestion window, so TCP sends them
 //! all, the uplink's queue overflows, and the step waits for retransmission timeouts. The pacer releases the records at
-//! the uplink's rate instead. Each server starts with its own successor, so that receivers get an even inflow too.
+//! the uplink's rate instead. Each server starts with its own successor, so that receivers get an even inflow too. Bulk
+//! records leave only while no normal record waits.
 //!
 //! That inflow has the senders' rate, which would overflow the queue of a slower downlink. A record that waited behind b
 //! bytes has about b bytes from other senders ahead of it at its receiver, so it also waits for b bytes at that rate. The
@@ -16,6 +17,8 @@ use parking_lot::Mutex;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
+
+use crate::frame::Priority;
 
 /// The headers of the record, TCP and IP, and the acknowledgement of a record in the other direction.
 const RECORD_OVERHEAD_BYTES: usize = 130;
@@ -43,8 +46,15 @@ struct Waiter {
     record_bytes: usize,
     /// Includes `record_bytes`.
     queued_bytes: usize,
-    /// Receives `PacerState::released` from before this record.
+    /// Receives `Class::released` from before this record.
     release: oneshot::Sender<Released>,
+}
+
+/// The records of one priority.
+#[derive(Default)]
+struct Class {
+    released: Released,
+    waiters: BTreeMap<ServerId, Waiter>,
 }
 
 #[derive(Default)]
@@ -53,23 +63,26 @@ struct PacerState {
     peer_rates: BTreeMap<ServerId, u64>,
     /// The peers whose next record disregards `peer_rates`.
     exempt_peers: ServerSet,
-    released: Released,
-    waiters: BTreeMap<ServerId, Waiter>,
-    /// The sum over `waiters`.
+    /// Indexed by priority.
+    classes: [Class; 2],
+    /// The sum over all waiters.
     queued_bytes: usize,
 }
 
 impl PacerState {
-    /// Releases the first waiter after `cursor`, in cyclic order. Returns its peer and its record's bytes.
-    fn release_waiter(&mut self, cursor: ServerId) -> Option<(ServerId, usize)> {
-        let mut later_peers = self.waiters.range(cursor..).filter(|&(&peer, _)| peer != cursor);
-        let peer = *later_peers.next().or(self.waiters.first_key_value())?.0;
-        let waiter = self.waiters.remove(&peer)?;
+    /// Releases the first waiter of the highest priority after that priority's cursor, in cyclic order, and moves the
+    /// cursor to it. Returns its record's bytes.
+    fn release_waiter(&mut self, cursors: &mut [ServerId; 2]) -> Option<usize> {
+        let (Class { released, waiters }, cursor) =
+            self.classes.iter_mut().zip(cursors).find(|(class, _)| !class.waiters.is_empty())?;
+        let mut later_peers = waiters.range(*cursor..).filter(|&(peer, _)| peer != cursor);
+        *cursor = *later_peers.next().or(waiters.first_key_value())?.0;
+        let waiter = waiters.remove(cursor)?;
         self.queued_bytes -= waiter.queued_bytes;
-        _ = waiter.release.send(self.released);
-        self.released.record_count += 1;
-        self.released.byte_count += waiter.record_bytes as u64;
-        Some((peer, waiter.record_bytes))
+        _ = waiter.release.send(*released);
+        released.record_count += 1;
+        released.byte_count += waiter.record_bytes as u64;
+        Some(waiter.record_bytes)
     }
 
     /// Returns the least delay of a record to `peer` that has waited behind `preceding_bytes`.
@@ -106,7 +119,13 @@ impl Pacer {
     }
 
     /// Waits until a record of `record_bytes` may be written to `peer`, behind which `later_bytes` are queued.
-    pub(super) async fn wait_for_turn(&self, peer: ServerId, record_bytes: usize, later_bytes: usize) {
+    pub(super) async fn wait_for_turn(
+        &self,
+        peer: ServerId,
+        priority: Priority,
+        record_bytes: usize,
+        later_bytes: usize,
+    ) {
         let (release, released) = oneshot::channel();
         let start = Instant::now();
         let record_bytes = record_bytes + RECORD_OVERHEAD_BYTES;
@@ -117,11 +136,14 @@ impl Pacer {
             }
             let queued_bytes = record_bytes + later_bytes;
             // The waiter of a closed connection may still be there.
-            let replaced = state.waiters.insert(peer, Waiter { record_bytes, queued_bytes, release });
+            let replaced =
+                state.classes[priority as usize].waiters.insert(peer, Waiter { record_bytes, queued_bytes, release });
             state.queued_bytes = state.queued_bytes + queued_bytes - replaced.map_or(0, |waiter| waiter.queued_bytes);
-            let is_exempt = state.exempt_peers.contains(peer);
-            state.exempt_peers.remove(peer);
-            (state.released, is_exempt)
+            let is_exempt = priority == Priority::Normal && state.exempt_peers.contains(peer);
+            if is_exempt {
+                state.exempt_peers.remove(peer);
+            }
+            (state.classes[priority as usize].released, is_exempt)
         };
         self.has_waiter.notify_one();
         let Ok(at_end) = released.await else { return };
@@ -135,23 +157,22 @@ impl Pacer {
 
     /// Releases the waiters. It never returns.
     pub(super) async fn release_waiters(self: Arc<Self>, own_id: ServerId) {
-        let (mut cursor, mut link_free_time, mut rate) = (own_id, Instant::now(), 0.0_f64);
+        let (mut cursors, mut link_free_time, mut rate) = ([own_id; 2], Instant::now(), 0.0_f64);
         loop {
             let next = {
                 let mut state = self.state.lock();
                 if let Some(Pacing { bytes_per_second, max_delay }) = state.pacing {
                     rate = rate.max(bytes_per_second as f64).max(state.queued_bytes as f64 / max_delay.as_secs_f64());
                 }
-                state.release_waiter(cursor)
+                state.release_waiter(&mut cursors)
             };
-            let Some((peer, record_bytes)) = next else {
+            let Some(record_bytes) = next else {
                 self.has_waiter.notified().await;
                 if link_free_time <= Instant::now() {
-                    (cursor, rate) = (own_id, 0.0);
+                    (cursors, rate) = ([own_id; 2], 0.0);
                 }
                 continue;
             };
-            cursor = peer;
             let now = Instant::now();
             link_free_time = link_free_time.max(now) + Duration::from_secs_f64(record_bytes as f64 / rate);
             if link_free_time > now + BURST_DURATION {
@@ -173,7 +194,7 @@ mod tests {
         tokio::spawn(pacer.clone().release_waiters(ServerId(6)));
         let releases = Mutex::new(Vec::new());
         let wait_for_release = async |peer| {
-            pacer.wait_for_turn(ServerId(peer), 1000 - RECORD_OVERHEAD_BYTES, 0).await;
+            pacer.wait_for_turn(ServerId(peer), Priority::Normal, 1000 - RECORD_OVERHEAD_BYTES, 0).await;
             releases.lock().push((peer, start.elapsed().as_millis()));
         };
         futures::future::join_all((0..=10).filter(|&peer| peer != 6).map(wait_for_release)).await;
@@ -202,8 +223,25 @@ mod tests {
         pacer.set_pacing(Pacing { bytes_per_second: 10_000_000, max_delay: Duration::from_secs(60) });
         pacer.set_peer_rates(BTreeMap::from([(ServerId(2), 1000)]));
         tokio::spawn(pacer.clone().release_waiters(ServerId(0)));
-        tokio::join!(pacer.wait_for_turn(ServerId(1), 10_000, 0), pacer.wait_for_turn(ServerId(2), 16, 0));
+        tokio::join!(
+            pacer.wait_for_turn(ServerId(1), Priority::Normal, 10_000, 0),
+            pacer.wait_for_turn(ServerId(2), Priority::Normal, 16, 0)
+        );
         assert_eq!(start.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn normal_record_overtakes_the_bulk_records_to_all_peers() {
+        let (pacer, start) = (Arc::new(Pacer::default()), Instant::now());
+        pacer.set_pacing(Pacing { bytes_per_second: 10_000, max_delay: Duration::from_secs(60) });
+        tokio::spawn(pacer.clone().release_waiters(ServerId(0)));
+        let bulk =
+            futures::future::join_all((1..10).map(|peer| pacer.wait_for_turn(ServerId(peer), Priority::Bulk, 1000, 0)));
+        let normal = async {
+            pacer.wait_for_turn(ServerId(9), Priority::Normal, 10, 0).await;
+            start.elapsed()
+        };
+        assert_eq!(tokio::join!(bulk, normal).1, Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]
@@ -216,7 +254,8 @@ mod tests {
         for expected_millis in [0, 800] {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let start = Instant::now();
-            let waits = [1, 2].map(|peer| pacer.wait_for_turn(ServerId(peer), 1000 - RECORD_OVERHEAD_BYTES, 0));
+            let waits = [1, 2]
+                .map(|peer| pacer.wait_for_turn(ServerId(peer), Priority::Normal, 1000 - RECORD_OVERHEAD_BYTES, 0));
             futures::future::join_all(waits).await;
             assert_eq!(start.elapsed().as_millis(), expected_millis);
         }

@@ -15,7 +15,8 @@ use crate::{NetError, Topic};
 #[derive(Default)]
 pub(super) struct SendQueue {
     state: Mutex<QueueState>,
-    has_work: Notify,
+    /// Indexed by priority.
+    has_work: [Notify; 2],
     has_failed: Notify,
 }
 
@@ -84,7 +85,7 @@ impl SendQueue {
             self.fail_connection(error);
             return None;
         }
-        self.has_work.notify_one();
+        self.has_work[priority as usize].notify_one();
         Some(state.encoder.get_queued_bytes())
     }
 
@@ -96,14 +97,15 @@ impl SendQueue {
 
     pub(super) fn request_keep_alive(&self) {
         self.state.lock().needs_keep_alive = true;
-        self.has_work.notify_one();
+        self.has_work[Priority::Normal as usize].notify_one();
     }
 
-    /// Returns the plaintext of the next record.
-    pub(super) async fn wait_for_plaintext(&self) -> Vec<u8> {
-        self.wait_for_state(&self.has_work, |state| {
-            let keep_alive = std::mem::take(&mut state.needs_keep_alive).then(Vec::new);
-            state.encoder.pop_plaintext().or(keep_alive)
+    /// Returns the plaintext of the next record of `priority`.
+    pub(super) async fn wait_for_plaintext(&self, priority: Priority) -> Vec<u8> {
+        self.wait_for_state(&self.has_work[priority as usize], |state| {
+            let keep_alive =
+                (priority == Priority::Normal && std::mem::take(&mut state.needs_keep_alive)).then(Vec::new);
+            state.encoder.pop_priority_plaintext(priority).or(keep_alive)
         })
         .await
     }

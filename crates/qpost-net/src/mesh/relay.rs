@@ -84,11 +84,11 @@ impl Shared {
 
     /// Sends `datagram` to `destination` through `relay`.
     pub(super) fn send_datagram(&self, relay: ServerId, destination: ServerId, datagram: Datagram) {
-        self.send_relay_frame(relay, Priority::Normal, &RelayFrame::ToRelay { destination, datagram });
+        self.send_relay_frame(relay, &RelayFrame::ToRelay { destination, datagram });
     }
 
-    fn send_relay_frame(&self, to: ServerId, priority: Priority, frame: &RelayFrame) {
-        self.enqueue_frame(&self.peers.read(), to, priority, RELAY_TOPIC, codec::encode(frame).into());
+    fn send_relay_frame(&self, to: ServerId, frame: &RelayFrame) {
+        self.enqueue_frame(&self.peers.read(), to, Priority::Normal, RELAY_TOPIC, codec::encode(frame).into());
     }
 
     pub(super) fn pull_records(&self, peer: ServerId) {
@@ -122,10 +122,10 @@ impl Shared {
             is_direct && queue.is_some_and(|queue| queue.get_queued_bytes() + byte_count <= max_queued_bytes);
         let duration = self.pacer.estimate_duration(byte_count * peer_count);
         if has_room && self.relaying.lock().charge_source(source, duration) {
-            self.send_relay_frame(destination, Priority::Bulk, &RelayFrame::FromRelay { source, datagram });
+            self.send_relay_frame(destination, &RelayFrame::FromRelay { source, datagram });
         } else if let Datagram::Data { tunnel_id, .. } = datagram {
             let datagram = Datagram::Data { tunnel_id, bytes: Bytes::new() };
-            self.send_relay_frame(source, Priority::Normal, &RelayFrame::FromRelay { source: destination, datagram });
+            self.send_relay_frame(source, &RelayFrame::FromRelay { source: destination, datagram });
         }
     }
 

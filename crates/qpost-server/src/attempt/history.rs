@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use qpost_protocol::{Round, ServerId};
+use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 /// The rounds for which a server calls itself lagging after it was late for most layers of an attempt. It is then
@@ -55,6 +55,9 @@ pub struct AttemptHistory {
     traces: Mutex<BTreeMap<Pipeline, Vec<AttemptTrace>>>,
     /// The latest round in which this server was late for most layers of an attempt.
     lagging_round: Mutex<Option<Round>>,
+    /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no
+    /// connection, and would otherwise delay every attempt until the idle timeout.
+    pub(super) silent_servers: Mutex<ServerSet>,
 }
 
 impl AttemptHistory {

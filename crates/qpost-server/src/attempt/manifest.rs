@@ -18,7 +18,9 @@ use super::{Attempt, AttemptError};
 
 /// The leaders that may leave or time out before a server gives up the attempt.
 const MAX_FAILED_LEADERS: usize = 4;
-/// First attempts are robust if more servers have open accusations than the threshold divided by this.
+/// The consecutive failures after which attempts are robust. A single one is usually a crash, and must not add work.
+const ROBUST_FAILURE_COUNT: u32 = 2;
+/// Attempts are robust if more servers have open accusations than the threshold divided by this.
 const TOLERATED_VICTIM_DIVISOR: usize = 4;
 
 /// A leader's decision.
@@ -29,7 +31,7 @@ pub struct Manifest<Inputs> {
     pub participants: ServerSet,
     /// The participants that receive seeds instead of shares, and deal last.
     pub light_servers: ServerSet,
-    /// Whether dealers sign, although this may be a first attempt.
+    /// Whether all holders deal and sign.
     pub is_robust: bool,
     pub inputs: Inputs,
 }
@@ -53,6 +55,13 @@ impl Attempt<'_> {
         members
     }
 
+    /// Returns whether this server makes the attempt robust if it leads. Victims of wrong shares count too: they lack the
+    /// results of an attempt that succeeds, and only a robust one lets them prove that.
+    pub(super) fn expects_deviations(&self) -> bool {
+        *self.driver.failure_count.lock() >= ROBUST_FAILURE_COUNT
+            || self.state.exclusions.count_accusers() > self.state.threshold / TOLERATED_VICTIM_DIVISOR
+    }
+
     /// Sends `report` to the leader, which derives the inputs from all reports with `select_inputs`. Returns the
     /// manifest, which names a quorum of members including this server.
     pub async fn agree_on_manifest<Report, Inputs>(
@@ -74,6 +83,8 @@ impl Attempt<'_> {
         let manifest = decode::<Manifest<Inputs>>(&manifest).ok().filter(|manifest| manifest.leader == leader);
         let manifest = manifest.ok_or(refuse("it is malformed"))?;
         let (members, participants) = (self.state.get_member_set(), &manifest.participants);
+        let ready = self.find_ready_servers(&self.driver.inbox.state.lock());
+        *self.driver.history.silent_servers.lock() = self.get_candidates().difference(&ready.union(participants));
         self.record_wait("manifest", start.elapsed(), &self.get_candidates().difference(participants));
         if !participants.contains(self.context.id) {
             return Err(AttemptError::LeftOut(leader));
@@ -146,8 +157,7 @@ impl Attempt<'_> {
             let light_servers = state.collect_links(&participants).select_light_servers(self.state.threshold);
             (participants, light_servers)
         };
-        // A first attempt succeeds although victims of wrong shares lack its results, and they cannot prove that.
-        let is_robust = self.state.exclusions.count_accusers() > self.state.threshold / TOLERATED_VICTIM_DIVISOR;
+        let is_robust = self.expects_deviations();
         let manifest =
             encode(&Manifest { leader, participants, light_servers, is_robust, inputs: select_inputs(&reports)? });
         self.context.mesh.exempt_next_records();
@@ -165,7 +175,7 @@ impl Attempt<'_> {
         };
         let has_quorum = self.wait_for_value(|state| (find_reporters(state).len() >= self.quorum).then_some(()));
         timeout(self.context.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
-        self.wait_for_stragglers(|state| self.find_ready_servers(state).difference(&find_reporters(state))).await;
+        self.wait_for_stragglers(find_reporters).await;
         let reports = {
             let state = self.driver.inbox.state.lock();
             Vec::from_iter(

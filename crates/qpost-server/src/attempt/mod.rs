@@ -18,6 +18,7 @@ mod thread;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_mpc::MpcError;
 use qpost_protocol::{ServerId, ServerSet};
@@ -72,6 +73,8 @@ pub struct AttemptDriver {
     pub inbox: AttemptInbox,
     evidence: Arc<EvidenceStore>,
     history: Arc<AttemptHistory>,
+    /// The attempts that have failed after their manifest since the last one that succeeded.
+    failure_count: Mutex<u32>,
 }
 
 impl AttemptDriver {
@@ -82,7 +85,13 @@ impl AttemptDriver {
         evidence: Arc<EvidenceStore>,
         history: Arc<AttemptHistory>,
     ) -> Self {
-        Self { context, topic, inbox: Default::default(), evidence, history }
+        Self { context, topic, inbox: Default::default(), evidence, history, failure_count: Mutex::default() }
+    }
+
+    /// Stores a message of the driver's topic.
+    pub fn deliver_message(&self, from: ServerId, message: &Bytes) {
+        self.history.silent_servers.lock().remove(from);
+        self.inbox.deliver_message(from, message);
     }
 
     fn get_pipeline(&self) -> Pipeline {
@@ -146,7 +155,7 @@ impl<'a> Attempt<'a> {
             self.synchronize_servers().await?;
             timeout(self.context.timeouts.attempt, work).await.or(Err(AttemptError::Timeout("the attempt")))?
         };
-        tokio::select! {
+        let result = tokio::select! {
             biased;
             never = self.announce_attempt() => match never {},
             result = run => result,
@@ -154,7 +163,11 @@ impl<'a> Attempt<'a> {
             _ = schedule::wait_for_peer_attempt(self.driver, self.id.get_successor()) => {
                 Err(AttemptError::Superseded)
             }
-        }
+        };
+        let failure_count = &mut *self.driver.failure_count.lock();
+        *failure_count =
+            if result.is_ok() { 0 } else { failure_count.saturating_add(self.trace.lock().leader.is_some().into()) };
+        result
     }
 
     fn send_message(&self, to: ServerId, step: &'static str, kind: MessageKind, payload: &[u8]) {

@@ -26,14 +26,14 @@ pub struct InputQuorum {
 }
 
 impl Attempt<'_> {
-    /// Returns the requirement of inputs that need `quorum` dealers. A first attempt avoids the cost of a correction as
-    /// long as a few dealers can be late, and a retry outlasts `threshold` dealers that go silent.
+    /// Returns the requirement of inputs that need `quorum` dealers. An attempt avoids the cost of a correction as
+    /// long as a few dealers can be late, and a robust one outlasts `threshold` dealers that go silent.
     pub fn get_input_quorum(&self, quorum: usize) -> InputQuorum {
         let threshold = self.state.threshold;
         InputQuorum {
             quorum,
             threshold,
-            spare_count: if self.id.index == 0 { threshold.div_ceil(4) } else { threshold },
+            spare_count: if self.expects_deviations() { threshold } else { threshold.div_ceil(4) },
         }
     }
 }

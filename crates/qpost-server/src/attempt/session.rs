@@ -19,13 +19,8 @@ pub struct AttemptSession<'a> {
 }
 
 impl Attempt<'_> {
-    /// Starts the computation. Only servers with equal manifests can take part in the same one. Its layers try to give
-    /// their results to at least `holder_count` servers.
-    pub fn start_session<Inputs: Serialize>(
-        &self,
-        manifest: &Manifest<Inputs>,
-        holder_count: usize,
-    ) -> AttemptSession<'_> {
+    /// Starts the computation. Only servers with equal manifests can take part in the same one.
+    pub fn start_session<Inputs: Serialize>(&self, manifest: &Manifest<Inputs>) -> AttemptSession<'_> {
         let (state, Timeouts { tick, overdue, step, .. }) = (self.state, self.context.timeouts);
         let links = self.driver.inbox.state.lock().collect_links(&manifest.participants);
         self.context.mesh.set_peer_rates(links.get_rates());
@@ -39,11 +34,11 @@ impl Attempt<'_> {
             leader: manifest.leader,
             threshold: state.threshold,
             member_count: state.members.len(),
-            quorum: self.quorum.max(holder_count),
+            quorum: self.quorum,
             light_servers: manifest.light_servers.clone(),
             lagging_servers: links.find_lagging_servers(),
             spare_dealer_count: get_spare_count(manifest.participants.len()),
-            is_robust: manifest.is_robust || self.id.index > 0,
+            is_robust: manifest.is_robust,
             keys: Arc::new(SessionKeys { signing_key: self.context.identity.seed.get_signing_key(), verifying_keys }),
             label: hash_value("attempt", &(state.network, self.driver.topic as u8, self.id, manifest)),
             timeouts: qpost_mpc::Timeouts {

@@ -9,9 +9,10 @@ use tokio::time::{Instant, timeout};
 use super::inbox::{InboxState, MessageKind};
 use super::links::LinkStatus;
 use super::{Attempt, AttemptError};
+use crate::topic::Topic;
 
 /// The most straggler timeouts for which a wait continues while further servers keep arriving.
-const MAX_STRAGGLER_TIMEOUTS: u32 = 4;
+const MAX_STRAGGLER_TIMEOUTS: u32 = 2;
 
 impl Attempt<'_> {
     /// Returns the connected servers that the ledger's latest state does not exclude.
@@ -37,9 +38,14 @@ impl Attempt<'_> {
         }
     }
 
-    /// Waits until `find_missing` returns no server, or none of them has arrived for the straggler timeout. It pulls
+    /// Waits until `find_arrived` returns all servers that are not silent, or none has arrived for the straggler timeout. It pulls
     /// their messages meanwhile. Returns the servers that are still missing.
-    pub(super) async fn wait_for_stragglers(&self, find_missing: impl Fn(&InboxState) -> ServerSet) -> ServerSet {
+    pub(super) async fn wait_for_stragglers(&self, find_arrived: impl Fn(&InboxState) -> ServerSet) -> ServerSet {
+        let find_missing = |state: &InboxState| {
+            self.get_candidates()
+                .difference(&self.driver.history.silent_servers.lock())
+                .difference(&find_arrived(state))
+        };
         let (tick, straggler_timeout) = (self.context.timeouts.tick, self.get_straggler_timeout());
         let (mut missing, mut idle_tick_count) = (find_missing(&self.driver.inbox.state.lock()), 0);
         for tick_count in 1u32.. {
@@ -76,10 +82,9 @@ impl Attempt<'_> {
         }
     }
 
-    /// Waits until a quorum has entered the attempt, and briefly for the others, whose forwarded inputs precede their entry.
+    /// Waits until a quorum has entered the attempt.
     pub(super) async fn synchronize_servers(&self) -> Result<(), AttemptError> {
         let (start, count_ready) = (Instant::now(), |state: &InboxState| self.find_ready_servers(state).len());
-        let find_missing = |state: &InboxState| self.get_candidates().difference(&self.find_ready_servers(state));
         tokio::select! {
             biased;
             () = self.wait_for_value(|state| (count_ready(state) >= self.quorum).then_some(())) => {}
@@ -88,7 +93,11 @@ impl Attempt<'_> {
                 return Err(AttemptError::BelowQuorum { live_count, quorum: self.quorum });
             }
         }
-        let late_servers = self.wait_for_stragglers(find_missing).await;
+        // Only a round has inputs that are forwarded just before the entry.
+        let late_servers = match self.driver.topic {
+            Topic::Round => self.wait_for_stragglers(|state| self.find_ready_servers(state)).await,
+            _ => ServerSet::default(),
+        };
         self.record_wait("ready", start.elapsed(), &late_servers);
         Ok(())
     }

@@ -4,23 +4,20 @@ use std::convert::Infallible;
 
 use qpost_protocol::Round;
 
+use qpost_protocol::schedule::{EARLY_FORWARD_TIME, EARLY_REQUEST_TIME};
+
 use super::{Entry, forward_pieces, join_forwarded_pieces};
 use crate::ServerError;
 
-/// The fraction of a round at which members forward. Clients submit until 0.8.
-const FORWARD_FRACTION: f64 = 0.86;
-/// The fraction at which key holders request the pieces of the submissions whose gateway has sent them no part.
-const REQUEST_FRACTION: f64 = 0.92;
-
 async fn forward_round(entry: &Entry, round: Round) {
     let context = &entry.context;
-    context.sleep_until_round_time(round, FORWARD_FRACTION).await;
+    context.sleep_until_round_time(round, EARLY_FORWARD_TIME).await;
     let view = context.get_view();
     // The batches would displace those of an earlier round that is still in progress.
     let is_idle = view.state.sealed.is_none() && view.state.get_last_sealed_round() == round.checked_sub(1);
     if is_idle && context.get_round() == round {
         forward_pieces(entry, &view, round);
-        context.sleep_until_round_time(round, REQUEST_FRACTION).await;
+        context.sleep_until_round_time(round, EARLY_REQUEST_TIME).await;
         join_forwarded_pieces(entry, &view, round).await;
     }
     context.sleep_until_round_time(round, 1.0).await;

@@ -116,7 +116,7 @@ async fn answer_polls(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetch
             AttemptError::LeftOut(manifest.leader)
         }
     })?;
-    let mut session = attempt.start_session(&manifest, attempt.state.get_round_quorum());
+    let mut session = attempt.start_session(&manifest);
     let selectors = async {
         if fetches.is_empty() {
             return Ok(None);

@@ -22,11 +22,14 @@ pub fn start_session<'a, Inputs: Serialize>(
     manifest: &Manifest<Inputs>,
 ) -> (AttemptSession<'a>, Lanes) {
     let (member_count, threshold) = (attempt.state.members.len(), attempt.state.threshold);
-    let holder_count =
-        if attempt.id.index < 2 { manifest.participants.len() } else { attempt.state.get_round_quorum() };
+    let holder_count = if attempt.id.index < 2 && !manifest.is_robust {
+        manifest.participants.len()
+    } else {
+        attempt.state.get_round_quorum()
+    };
     let [lanes, Lanes { body, mailbox, .. }] =
         [manifest.participants.len(), holder_count].map(|count| Lanes::choose(member_count, count, threshold));
-    (attempt.start_session(manifest, attempt.state.get_round_quorum()), Lanes { body, mailbox, ..lanes })
+    (attempt.start_session(manifest), Lanes { body, mailbox, ..lanes })
 }
 
 /// Fails unless `holders` can reshare `shares`, which have `degree`.

@@ -28,26 +28,39 @@ impl Observer for MixingMember {
     }
 }
 
-/// Records the steps of the messages to server 2 that deal inputs or open their syndromes.
-struct StepRecorder(Arc<Mutex<Vec<String>>>);
+/// Records the layers that deal inputs, and the openings of their syndromes. Only some servers deal in each layer, so
+/// all servers share one recorder, and a layer counts when server 1 sends server 2 its share of the check.
+#[derive(Clone, Default)]
+struct StepRecorder {
+    is_server_1: bool,
+    dealt_step: Arc<Mutex<Option<String>>>,
+    steps: Arc<Mutex<Vec<String>>>,
+}
 
 impl Observer for StepRecorder {
     fn intercept_payload(&self, to: ServerId, step: &str, _: &mut Vec<u8>) {
-        let is_recorded = ["input_shares", "input_syndromes", "input", "poll_selectors"].contains(&step);
-        self.0.lock().extend((to.0 == 2 && is_recorded).then(|| step.to_owned()));
+        match step {
+            "input_shares" | "input" | "poll_selectors" => *self.dealt_step.lock() = Some(step.to_owned()),
+            _ if !self.is_server_1 || to.0 != 2 => {}
+            "degree_check" => self.steps.lock().extend(self.dealt_step.lock().take()),
+            "input_syndromes" => self.steps.lock().push(step.to_owned()),
+            _ => {}
+        }
     }
 }
 
 /// Runs rounds in which `mixed_count` holders get the second sharings, and an honest message is read in time. Returns
-/// the recorded steps of server 1, and whether a submission of the copied client was delivered.
+/// the recorded steps, and whether a submission of the copied client was delivered.
 fn run_mixed_rounds(mixed_count: u16) -> (Vec<String>, bool) {
     let options = FleetOptions { client_count: 3, has_jitter: false, row_count: 0 };
     let mut fleet = Fleet::start_with_options(1, SERVER_COUNT.into(), ParameterChanges::default(), options);
     let (host, malformation) = (fleet.remove_last_client(), Arc::new(Mutex::new(Malformation::Copied)));
     fleet.run_rounds(2);
-    let steps = Arc::<Mutex<Vec<String>>>::default();
+    let recorder = StepRecorder::default();
     *fleet.servers[0].interceptor.lock() = Some(Box::new(MixingMember(mixed_count)));
-    *fleet.servers[1].interceptor.lock() = Some(Box::new(StepRecorder(steps.clone())));
+    for (index, server) in fleet.servers.iter().enumerate().skip(1) {
+        *server.interceptor.lock() = Some(Box::new(StepRecorder { is_server_1: index == 1, ..recorder.clone() }));
+    }
     fleet.servers[0].log.lock().delivered = Default::default();
     let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();
     let run_client =
@@ -58,7 +71,7 @@ fn run_mixed_rounds(mixed_count: u16) -> (Vec<String>, bool) {
     fleet.run_rounds(1);
     assert!(fleet.servers.iter().all(|server| server.log.lock().abort_reasons.is_empty()));
     let is_delivered = fleet.servers[0].log.lock().delivered.iter().any(|id| id.client == COPIED_CLIENT);
-    (steps.lock().clone(), is_delivered)
+    (recorder.steps.lock().clone(), is_delivered)
 }
 
 /// A correction that opens a nonzero syndrome of the shares opens more of them, and a first reshare that does is
