@@ -87,7 +87,11 @@ pub(super) async fn check_dealings<C: Channel>(
 
     // A wrong share may come from a dealer's victim, which needs the digests to identify the dealer.
     let senders = opening.get_senders();
-    let victims = result.as_ref().map_or(senders, |decoded| &decoded.wrong_senders);
+    let victims = &match &result {
+        Ok(decoded) => decoded.wrong_senders.clone(),
+        Err(MpcError::InconsistentShares(_)) => senders.clone(),
+        Err(_) => ServerSet::default(),
+    };
     let is_victim = victims.contains(own_id);
     // A digest's mask hides one combination only, so no other transcript may be able to get digests.
     if let Some(held) =
