@@ -132,7 +132,8 @@ impl<'a, 'b> Agreement<'a, 'b> {
             if departed.contains(leader) {
                 return Err(MpcError::LeaderUnavailable(leader));
             }
-            let unavailable = departed.difference(&self.received.dealers).union(&self.refused);
+            // The dealing of a departed server may not have reached everybody, so a reserve replaces it.
+            let unavailable = departed.union(&self.refused);
             // Byzantine dealers can refuse one server alone, which must still follow the decision.
             plan.quorum
                 .require_available(plan.step, &plan.holders.difference(&departed.difference(&self.received.dealers)))?;
