@@ -76,11 +76,11 @@ impl Context {
             undelivered_message_count: unsent_message_count + queue.saved_message_count,
             held_message_count: queue.held_message_count,
             queued_cell_count: queue.cell_count,
-            cells_per_round: 1,
+            cells_per_round: self.identity.iter_admissions().count() as u64,
             round_millis,
             is_revoked: directory.get_revoked().contains(self.identity.get_id())
                 || problem.is_some_and(crate::advice::states_revocation),
-            data_usage: usage.compute_usage(self.environment.clock.get_unix_millis()),
+            data_usage: usage.compute_usage(self.store.get_corrected_clock().get_unix_millis()),
             pending_poll_count: backlog.count_waiting_cells(u64::MAX),
             reading_profile,
             forecast,
@@ -129,8 +129,8 @@ impl Client {
         })
     }
 
-    /// Submits and fetches in every round until `shutdown` completes. Only a local failure, such as a
-    /// full disk, is an error. It may be cancelled, and called again.
+    /// Submits and fetches in every round until `shutdown` completes. After an I/O error, such as a full
+    /// disk, it reports a problem and retries. It may be cancelled, and called again.
     pub async fn run(&self, shutdown: impl Future<Output = ()> + Send) -> Result<()> {
         run_session(&self.context, shutdown).await
     }

@@ -9,12 +9,14 @@ use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_protocol::keys::NetworkId;
 use qpost_protocol::{ClientId, ClientSet};
-use qpost_runtime::{Environment, File};
+use qpost_runtime::{Environment, File, Rng};
+use rand::seq::IndexedRandom;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::compute_name_key;
 use crate::error::{ClientError, Result};
+use crate::mailboxes::{find_claimed_owner, is_mailbox_of};
 
 /// The file that holds the list of admitted clients. It is only ever replaced.
 pub const DIRECTORY_FILE: &str = "directory.bin";
@@ -137,6 +139,21 @@ impl Directory {
         self.list_by_name(&contact.name, Some(contact.id))
     }
 
+    /// Returns a uniformly random mailbox of the client `id`.
+    pub fn choose_mailbox(&self, id: ClientId, rng: &mut Rng) -> Result<ClientId> {
+        let Some(owner_entry) = self.index.entries.iter().find(|entry| entry.id == id) else { return Ok(id) };
+        let (owner, mut mailboxes) = (self.read_admission(owner_entry)?, vec![None]);
+        for entry in self.index.entries.iter().filter(|entry| entry.name_hash == owner_entry.name_hash) {
+            let admission = self.read_admission(entry)?;
+            if is_mailbox_of(&admission, &owner) && !self.index.revoked.contains(admission.get_id()) {
+                mailboxes.push(Some(admission));
+            }
+        }
+        let mailbox =
+            mailboxes.choose(rng).and_then(Option::as_ref).filter(|mailbox| mailbox.is_authentic(self.network));
+        Ok(mailbox.map_or(id, ClientAdmission::get_id))
+    }
+
     fn list_by_name(&self, name: &str, excluded_id: Option<ClientId>) -> Result<Vec<Contact>> {
         let (name_hash, name_key) = (hash_name(name), compute_name_key(name));
         self.list_contacts(
@@ -149,7 +166,7 @@ impl Directory {
         read_record(&*self.file, self.records_offset + u64::from(entry.offset), entry.length)
     }
 
-    /// Returns the authentic matches.
+    /// Returns the authentic matches, without further mailboxes.
     fn list_contacts(
         &self,
         is_candidate: impl Fn(&Entry) -> bool,
@@ -158,7 +175,11 @@ impl Directory {
         let mut contacts = Vec::new();
         for entry in self.index.entries.iter().filter(|entry| is_candidate(entry)) {
             let admission = self.read_admission(entry)?;
-            if admission.get_id() == entry.id && is_match(&admission) && admission.is_authentic(self.network) {
+            if admission.get_id() == entry.id
+                && is_match(&admission)
+                && find_claimed_owner(&admission).is_none()
+                && admission.is_authentic(self.network)
+            {
                 contacts.push(admission.into());
             }
         }

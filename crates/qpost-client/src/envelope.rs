@@ -2,7 +2,7 @@
 //!
 //! | elements | content |
 //! |---|---|
-//! | 1 | tag: a PRF of the pair's key and the submission round |
+//! | 1 | tag: a PRF of the pair's key, both mailboxes and the submission round |
 //! | 1120 | 4,340 bytes: the Elligator representative of an ephemeral key, then the AEAD ciphertext |
 //! | 1 | random; the servers replace it with the stamp of the index |
 //!
@@ -17,7 +17,7 @@ use qpost_protocol::codec::{encode, hash_value};
 use qpost_protocol::index::TagKey;
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
 use qpost_protocol::parameters::BODY_ELEMENTS;
-use qpost_protocol::{ClientId, Round};
+use qpost_protocol::{ClientId, SubmissionId};
 use qpost_runtime::Rng;
 use rand::{Rng as _, RngExt};
 use subtle::ConstantTimeEq;
@@ -86,8 +86,15 @@ impl MessageSecret {
         self.derive_pair_key(&decode_point(sender.message_key), sender.id, self.id)
     }
 
-    /// Returns the body that carries `frame` to `recipient`, under a new ephemeral key.
-    pub fn seal_body(&self, recipient: &Contact, round: Round, frame: &Frame, rng: &mut Rng) -> Vec<Fp> {
+    /// Returns the body that carries `frame` in `submission` to `mailbox` of `recipient`, under a new ephemeral key.
+    pub fn seal_body(
+        &self,
+        recipient: &Contact,
+        mailbox: ClientId,
+        submission: SubmissionId,
+        frame: &Frame,
+        rng: &mut Rng,
+    ) -> Vec<Fp> {
         let recipient_point = decode_point(recipient.message_key);
         let pair_key = self.derive_pair_key(&recipient_point, self.id, recipient.id);
         let mut content = Zeroizing::new(encode(&(ENVELOPE_VERSION, self.id, frame)));
@@ -105,7 +112,8 @@ impl MessageSecret {
                 break packed;
             }
         };
-        let mut body = vec![derive_tag_key(&pair_key).compute_tag(round)];
+        let tag_key = bind_sending_mailbox(derive_tag_key(&pair_key), self.id, submission.client);
+        let mut body = vec![bind_receiving_mailbox(tag_key, recipient.id, mailbox).compute_tag(submission.round)];
         body.extend(packed);
         body.resize_with(BODY_ELEMENTS, || Fp::random(rng));
         body
@@ -130,9 +138,9 @@ impl MessageSecret {
         bool::from(authenticator.ct_eq(&expected)).then_some(cell.frame)
     }
 
-    /// Returns the key of the tags on the cells from `sender` to this client.
-    pub fn derive_incoming_tag_key(&self, sender: &Contact) -> TagKey {
-        derive_tag_key(&self.derive_pair_key(&decode_point(sender.message_key), sender.id, self.id))
+    /// Returns the key of the tags on the cells from `mailbox` of `sender` to this client's first mailbox.
+    pub fn derive_incoming_tag_key(&self, sender: &Contact, mailbox: ClientId) -> TagKey {
+        bind_sending_mailbox(derive_tag_key(&self.derive_incoming_key(sender)), sender.id, mailbox)
     }
 
     /// Returns the key of one direction of a pair.
@@ -201,6 +209,16 @@ fn derive_tag_key(pair_key: &Secret) -> TagKey {
     TagKey(pair_key.derive_secret("tag", &()))
 }
 
+/// Without this, the cells that the mailboxes of `owner` send to one recipient in one round would have equal tags.
+fn bind_sending_mailbox(key: TagKey, owner: ClientId, mailbox: ClientId) -> TagKey {
+    if mailbox == owner { key } else { TagKey(key.0.derive_secret("sending mailbox", &mailbox)) }
+}
+
+/// Lets the search for the cells of one `mailbox` omit those of the other mailboxes of `owner`.
+pub(crate) fn bind_receiving_mailbox(key: TagKey, owner: ClientId, mailbox: ClientId) -> TagKey {
+    if mailbox == owner { key } else { TagKey(key.0.derive_secret("receiving mailbox", &mailbox)) }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::{any, prop_assert, proptest};
@@ -247,7 +265,13 @@ mod tests {
     fn only_the_recipient_decrypts_a_full_cell() {
         let ((sender, sender_contact), (recipient, contact)) = (create_party(0), create_party(1));
         let frame = create_largest_frame();
-        let body = sender.seal_body(&contact, 7, &frame, &mut Rng::seed_from_u64(1));
+        let body = sender.seal_body(
+            &contact,
+            contact.id,
+            SubmissionId { round: 7, client: sender.id },
+            &frame,
+            &mut Rng::seed_from_u64(1),
+        );
         assert_eq!(body.len(), BODY_ELEMENTS);
         assert!(sender.decrypt_body(&body).is_none());
         let cell = recipient.decrypt_body(&body).unwrap();
@@ -261,7 +285,13 @@ mod tests {
         let ((_, victim), (recipient, contact), (mut impostor, _)) =
             (create_party(0), create_party(1), create_party(2));
         impostor.id = victim.id;
-        let body = impostor.seal_body(&contact, 7, &Frame::Dummy, &mut Rng::seed_from_u64(2));
+        let body = impostor.seal_body(
+            &contact,
+            contact.id,
+            SubmissionId { round: 7, client: impostor.id },
+            &Frame::Dummy,
+            &mut Rng::seed_from_u64(2),
+        );
         assert!(recipient.authenticate_cell(recipient.decrypt_body(&body).unwrap(), &victim).is_none());
     }
 
@@ -272,7 +302,8 @@ mod tests {
         let (mut rng, frame) = (Rng::seed_from_u64(3), create_largest_frame());
         let mut one_counts = vec![0u64; BODY_ELEMENTS * 31];
         for round in 0..BODY_COUNT {
-            let body = sender.seal_body(&contact, round, &frame, &mut rng);
+            let body =
+                sender.seal_body(&contact, contact.id, SubmissionId { round, client: sender.id }, &frame, &mut rng);
             for (index, count) in one_counts.iter_mut().enumerate() {
                 *count += u64::from(body[index / 31].value() >> (index % 31) & 1);
             }
@@ -299,7 +330,7 @@ mod tests {
         #[test]
         fn refuses_a_changed_element(index in 1..=PACKED_ELEMENTS, difference in 1..Fp::MODULUS) {
             let ((sender, _), (recipient, contact)) = (create_party(0), create_party(1));
-            let mut body = sender.seal_body(&contact, 0, &Frame::Dummy, &mut Rng::seed_from_u64(5));
+            let mut body = sender.seal_body(&contact, contact.id, SubmissionId { round: 0, client: sender.id }, &Frame::Dummy, &mut Rng::seed_from_u64(5));
             body[index] += Fp::new(difference);
             prop_assert!(recipient.decrypt_body(&body).is_none());
         }
@@ -308,6 +339,28 @@ mod tests {
         fn parses_content_without_panicking(kind in 0..4u8, tail in any::<Vec<u8>>()) {
             let parsed = parse_content(&[&[ENVELOPE_VERSION, 7, kind], &tail[..]].concat());
             prop_assert!(parsed.is_none_or(|(sender, _)| sender == ClientId(7) && kind < 3));
+        }
+    }
+
+    #[test]
+    fn each_pair_of_mailboxes_has_its_own_tag() {
+        let ((sender, from), (recipient, to), mut tags) = (create_party(0), create_party(1), Vec::new());
+        for (client, mailbox) in
+            [from.id, ClientId(1), ClientId(2)].into_iter().flat_map(|id| [(id, to.id), (id, ClientId(3))])
+        {
+            let tag = sender.seal_body(
+                &to,
+                mailbox,
+                SubmissionId { round: 7, client },
+                &Frame::Dummy,
+                &mut Rng::seed_from_u64(1),
+            )[0];
+            assert_eq!(
+                bind_receiving_mailbox(recipient.derive_incoming_tag_key(&from, client), to.id, mailbox).compute_tag(7),
+                tag
+            );
+            assert!(!tags.contains(&tag));
+            tags.push(tag);
         }
     }
 }

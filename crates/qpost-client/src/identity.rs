@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
+use crate::mailboxes::derive_mailbox_keys;
 use crate::passphrase::{Passphrase, Protected};
 
 /// The file that holds the client's private keys and admission.
@@ -35,6 +36,9 @@ pub struct Identity {
     /// The link from which the client follows the chain of signer sets.
     pub(crate) checkpoint: Option<Checkpoint>,
     pub(crate) bootstrap: Vec<Endpoint>,
+    /// The further mailboxes. If there are any, they are encoded after the other fields.
+    #[serde(skip)]
+    extra_admissions: Vec<ClientAdmission>,
 }
 
 impl Identity {
@@ -49,12 +53,23 @@ impl Identity {
     }
 
     pub(crate) fn decrypt(protected: Protected, get_passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Self> {
-        decode(&protected.decrypt(get_passphrase)?).map_err(|cause| ClientError::Damaged { name: IDENTITY_FILE, cause })
+        let plaintext = protected.decrypt(get_passphrase)?;
+        let decode_with_mailboxes =
+            |_| decode(&plaintext).map(|(identity, extra_admissions)| Self { extra_admissions, ..identity });
+        decode(&plaintext)
+            .or_else(decode_with_mailboxes)
+            .map_err(|cause| ClientError::Damaged { name: IDENTITY_FILE, cause })
+    }
+
+    /// Iterates over the admission of each mailbox. The first is the client's own.
+    pub fn iter_admissions(&self) -> impl Iterator<Item = &ClientAdmission> {
+        std::iter::once(&self.admission).chain(&self.extra_admissions)
     }
 
     pub(crate) fn write(&self, environment: &Environment, passphrase: Option<&Passphrase>) -> Result<()> {
-        let protected =
-            Protected::new(&Zeroizing::new(encode(self)), passphrase, &mut environment.entropy.create_rng())?;
+        let plaintext =
+            if self.extra_admissions.is_empty() { encode(self) } else { encode(&(self, &self.extra_admissions)) };
+        let protected = Protected::new(&Zeroizing::new(plaintext), passphrase, &mut environment.entropy.create_rng())?;
         write_record_file(environment, IDENTITY_FILE, &protected)
     }
 
@@ -94,13 +109,18 @@ pub fn init_protected_client(
         link_key: seed.get_link_secret().get_public_key(),
         message_key: MessageSecret::derive(&seed, network, invitation.grant.value.id).get_public_key(),
     });
-    if !admission.is_authentic(network) {
+    let mailbox = invitation.admit_keys(derive_mailbox_keys(&admission));
+    let extra_admissions = Vec::from_iter(
+        invitation.extra_grants.iter().map(|grant| ClientAdmission { grant: grant.clone(), ..mailbox.clone() }),
+    );
+    if !extra_admissions.iter().chain([&admission]).all(|admission| admission.is_authentic(network)) {
         return Err(ClientError::InvalidInvitation);
     }
     let (min_threshold, checkpoint, bootstrap) =
         (invitation.min_threshold, invitation.checkpoint, invitation.bootstrap.clone());
     let storage_key = Secret::generate(&mut rng);
-    let identity = Identity { network, seed, storage_key, admission, min_threshold, checkpoint, bootstrap };
+    let identity =
+        Identity { network, seed, storage_key, admission, min_threshold, checkpoint, bootstrap, extra_admissions };
     identity.write(environment, choose_passphrase()?.as_ref())?;
     Ok(identity.admission)
 }

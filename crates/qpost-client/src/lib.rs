@@ -15,6 +15,7 @@ mod identity;
 pub mod lab;
 pub mod local;
 mod mail;
+mod mailboxes;
 mod passphrase;
 mod polling;
 mod receipt_schedule;

@@ -55,7 +55,7 @@ pub struct OutboxMessage {
     pub state: MessageState,
     /// The length of the text.
     pub byte_count: usize,
-    /// The local time at which the message was queued.
+    /// The corrected time at which the message was queued.
     pub queued_unix_millis: u64,
     /// The details of `state`.
     #[serde(flatten)]
@@ -135,7 +135,7 @@ pub struct SearchResult {
 pub struct ConversationMessage {
     /// Counts from 0, in the order in which this client queued or received the messages. Deletions leave gaps.
     pub position: u64,
-    /// The local time at which the message was queued or received.
+    /// The corrected time at which the message was queued or received.
     pub unix_millis: u64,
     /// The text. It is untrusted, and may contain control characters.
     pub text: String,
@@ -298,7 +298,14 @@ pub enum Event {
     /// The status has counted further expired or undecryptable cells.
     CellsMissed,
     /// `round` has ended, and the client ran since its first half. Bytes are counted at the sockets.
-    Traffic { round: Round, cells_sent: usize, polls_sent: usize, bytes_sent: u64, bytes_received: u64 },
+    Traffic {
+        round: Round,
+        mailbox: ClientId,
+        cells_sent: usize,
+        polls_sent: usize,
+        bytes_sent: u64,
+        bytes_received: u64,
+    },
 }
 
 /// Receives a client's events, each after the fsync that makes it durable.

@@ -57,3 +57,47 @@ impl Timeouts {
         Self { tick, straggler: 4 * tick, overdue, grace, pieces: 2 * grace, step, attempt: 8 * step }
     }
 }
+
+/// The times of a client's steps, in fractions of a round. They depend only on its identifier and its link.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientTimeline {
+    /// A committee with too many unreachable members is replaced.
+    pub committee_check_time: f64,
+    /// The submission and the fetch are sent.
+    pub send_time: f64,
+    /// The time after sending at which the members that have not answered get their shares from the client. It is `None`
+    /// if the link is too slow for those shares, which would then delay the next round too.
+    pub relay_timeout: Option<f64>,
+}
+
+impl ClientTimeline {
+    /// The time after the first epoch in which a client can correct its clock. A round is used only once, so a
+    /// submission by a fast clock would cost the client that round later.
+    pub const STARTUP_DELAY: f64 = 0.05;
+    /// The previous round's acknowledgements time out.
+    pub const ACKNOWLEDGEMENT_DEADLINE: f64 = 0.25;
+    /// The least wait for the committee's status, if the client has none.
+    pub const STATUS_TIMEOUT: f64 = 0.1;
+    /// The time between the start of building the requests and sending them, which hides the work's duration.
+    pub const PREPARATION_DURATION: f64 = 0.08;
+    /// A client that cannot send by this time skips the round.
+    pub const LAST_SEND_TIME: f64 = 0.97;
+    /// The longest upload that ends within its round.
+    pub const MAX_UPLOAD_DURATION: f64 = 0.6;
+    /// Clients with fast links send in this range, by identifier.
+    const SEND_TIMES: std::ops::Range<f64> = 0.72..0.8;
+
+    /// Returns the timeline of `client`, whose latest upload took `upload_duration` rounds.
+    pub fn from_upload_duration(client: crate::ClientId, upload_duration: f64) -> Self {
+        // Multiplication by the golden ratio spreads consecutive identifiers evenly.
+        let position = f64::from(client.0.wrapping_mul(0x9E37_79B9)) / f64::from(u32::MAX);
+        let usual_time = Self::SEND_TIMES.start + position * (Self::SEND_TIMES.end - Self::SEND_TIMES.start);
+        let reserved_duration = 1.5 * upload_duration;
+        let send_time = (1.0 - reserved_duration).clamp(1.0 - Self::MAX_UPLOAD_DURATION, usual_time);
+        Self {
+            committee_check_time: (send_time - Self::PREPARATION_DURATION).min(0.4),
+            send_time,
+            relay_timeout: (upload_duration < Self::MAX_UPLOAD_DURATION / 3.0).then_some(0.1 + reserved_duration),
+        }
+    }
+}

@@ -191,6 +191,12 @@ impl Outgoing {
         self.messages.values().find(|message| message.cells.contains(&None)).map(|message| message.outbox_id)
     }
 
+    /// Returns the outbox identifier of the message of a fragment, if that was last submitted in `round`.
+    pub fn find_submitted_message(&self, (sequence, index): FragmentIndex, round: Round) -> Option<u64> {
+        let message = self.messages.get(&sequence)?;
+        (message.cells.get(usize::from(index))?.as_ref()?.1 == round).then_some(message.outbox_id)
+    }
+
     /// Returns the round of the oldest submission of the completely submitted messages.
     pub fn find_oldest_round(&self) -> Option<Round> {
         self.messages.values().filter_map(Message::find_retention_start).min()

@@ -7,12 +7,13 @@ use futures::stream::FuturesUnordered;
 use qpost_net::Connection;
 use qpost_protocol::codec::decode;
 use qpost_protocol::poll::list_gateways;
-use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Response};
+use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Response};
 use qpost_protocol::{ServerId, SubmissionId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use super::Session;
+use super::health::ConflictSource;
 use super::view::View;
 use super::worker::Job;
 
@@ -99,10 +100,14 @@ async fn exchange_fetch(
         match response {
             Response::Polls { round, reply } if round == id.round && !has_polls => {
                 has_polls = true;
+                session.health.lock().record_reply();
                 jobs.send(Job::OpenPolls { id, reply }).ok()?;
             }
             Response::Mailbox { round, reply } if round == id.round => {
                 jobs.send(Job::OpenMailbox { id, reply }).ok()?;
+            }
+            Response::Refused(Refusal::OverQuota) => {
+                session.health.lock().record_conflict(id.round, ConflictSource::Gateway)
             }
             Response::Refused(refusal) => tracing::debug!(%refusal, "fetch refused"),
             _ => {}

@@ -1,11 +1,12 @@
-//! A running client: three concurrent tasks, of which only the worker sees private state.
+//! A running client: concurrent tasks, of which only the worker sees private state.
 //!
-//! `rounds` talks to the entry committee and `sync` downloads epochs and the directory. Both act on
+//! `rounds` talks to the entry committee of each mailbox, and `sync` downloads epochs and the directory. Both act on
 //! public state alone. `worker` builds each round's requests ahead of their public time, and
 //! processes the replies, so that no socket ever waits for work that depends on mail.
 
 mod confirmation;
 mod gateway;
+mod health;
 mod link;
 mod prepared_rounds;
 mod reader;
@@ -19,11 +20,14 @@ mod tests;
 mod view;
 mod worker;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
+use parking_lot::Mutex;
 use qpost_net::{Connection, Credentials, NetError, Traffic};
-use qpost_protocol::admission::Endpoint;
+use qpost_protocol::ClientId;
+use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::codec::encode;
 use qpost_protocol::wire::Hello;
 use qpost_runtime::{Clock, Environment, Socks5Sockets};
@@ -36,8 +40,27 @@ use crate::error::{ClientError, Result};
 use crate::store::PROXY_ADDRESS;
 use worker::Job;
 
-/// The public state that the tasks of one call of [`run_session`] share.
+/// What has a problem. The status shows the first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ProblemSource {
+    Store,
+    PublicFiles,
+    Mailbox(ClientId),
+}
+
+/// The public state that all mailboxes share.
+#[derive(Default)]
+struct SharedState {
+    problems: Mutex<BTreeMap<ProblemSource, String>>,
+    /// The `revoked_count` of the latest status for which the directory has every revocation that servers can prove.
+    checked_revoked_count: AtomicU32,
+}
+
+/// The public state that the tasks of one mailbox share.
 struct Session {
+    admission: ClientAdmission,
+    shared: Arc<SharedState>,
+    health: Mutex<health::Health>,
     context: Arc<Context>,
     /// That of `context`, with the sockets of the proxy if there is one.
     environment: Environment,
@@ -45,7 +68,6 @@ struct Session {
     traffic: Traffic,
     /// Whether a submission has ever been saved, which proves that the ledger has the admission.
     is_admitted: AtomicBool,
-    clock_offset_millis: AtomicI64,
 }
 
 impl Session {
@@ -54,20 +76,35 @@ impl Session {
     }
 
     fn get_clock_offset(&self) -> i64 {
-        self.clock_offset_millis.load(Ordering::Relaxed)
+        self.context.store.clock_offset_millis.load(Ordering::Relaxed)
     }
 
     fn set_clock_offset(&self, offset_millis: i64) {
-        self.clock_offset_millis.store(offset_millis, Ordering::Relaxed);
+        self.context.store.clock_offset_millis.store(offset_millis, Ordering::Relaxed);
         self.context.update_status(|status| status.clock_offset_millis = offset_millis);
     }
 
     /// Returns the estimate of the servers' clock.
     fn get_network_clock(&self) -> Clock {
-        self.context.environment.clock.with_offset(self.get_clock_offset())
+        self.context.store.get_corrected_clock()
     }
 
     fn set_problem(&self, problem: Option<String>) {
+        self.report_problem(ProblemSource::Mailbox(self.admission.get_id()), problem);
+    }
+
+    /// Reports `error` if it can end by itself, as a full disk does, and otherwise returns it.
+    fn report_storage_error(&self, source: ProblemSource, error: ClientError) -> Result<()> {
+        let (ClientError::Io(_) | ClientError::Database(_)) = error else { return Err(error) };
+        self.report_problem(source, Some(format!("{error}; the client keeps trying")));
+        Ok(())
+    }
+
+    fn report_problem(&self, source: ProblemSource, problem: Option<String>) {
+        let mut problems = self.shared.problems.lock();
+        problems.remove(&source);
+        problems.extend(problem.map(|problem| (source, problem)));
+        let problem = problems.values().next().cloned();
         self.context.update_status(|status| {
             if let Some(problem) = problem.as_ref().filter(|_| status.problem != problem) {
                 tracing::warn!("{problem}");
@@ -77,12 +114,11 @@ impl Session {
     }
 
     async fn connect(&self, endpoint: &Endpoint) -> Result<Connection, NetError> {
-        let (environment, identity) = (&self.environment, &self.context.identity);
         let hello = match self.is_admitted.load(Ordering::Relaxed) {
-            true => Hello::Client(identity.get_id()),
-            false => Hello::JoiningClient(Box::new(identity.admission.clone())),
+            true => Hello::Client(self.admission.get_id()),
+            false => Hello::JoiningClient(Box::new(self.admission.clone())),
         };
-        qpost_net::connect(environment, &self.credentials, endpoint, &encode(&hello), &self.traffic).await
+        qpost_net::connect(&self.environment, &self.credentials, endpoint, &encode(&hello), &self.traffic).await
     }
 }
 
@@ -106,45 +142,63 @@ impl Drop for RunningGuard<'_> {
     }
 }
 
+/// Returns the session of each mailbox. Blocks.
+fn create_sessions(context: &Arc<Context>) -> Result<Vec<Arc<Session>>> {
+    let (Context { identity, store, .. }, mut environment) = (&**context, context.environment.clone());
+    if let Some(proxy_address) = store.read(|records| records.get_single(PROXY_ADDRESS))? {
+        environment.sockets = Arc::new(Socks5Sockets { proxy_address });
+    }
+    let shared = Arc::<SharedState>::default();
+    let create_session = |(index, admission): (u64, &ClientAdmission)| {
+        Ok(Arc::new(Session {
+            admission: admission.clone(),
+            shared: shared.clone(),
+            health: Mutex::default(),
+            context: context.clone(),
+            environment: environment.clone(),
+            credentials: Credentials { network: identity.network, secret: identity.seed.get_transport_secret() },
+            traffic: context.usage_meter.create_counter(),
+            is_admitted: store.read(|records| records.load_wire_state(index))?.is_admitted.into(),
+        }))
+    };
+    (0..).zip(identity.iter_admissions()).map(create_session).collect()
+}
+
 /// Takes part in rounds until `shutdown` completes, and then stores the results that have arrived.
 pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -> Result<()> {
     let _guard = RunningGuard::acquire(context)?;
-    let local_start_millis = context.environment.clock.get_unix_millis();
-    let state = context.run_blocking(|context| context.store.read(|records| records.load_wire_state())).await?;
-    let start_unix_millis = local_start_millis.saturating_add_signed(state.clock_offset_millis);
-    let mut environment = context.environment.clone();
-    if let Some(proxy_address) =
-        context.run_blocking(|context| context.store.read(|records| records.get_single(PROXY_ADDRESS))).await?
-    {
-        environment.sockets = Arc::new(Socks5Sockets { proxy_address });
-    }
-    let session = Arc::new(Session {
-        environment,
-        context: context.clone(),
-        credentials: Credentials {
-            network: context.identity.network,
-            secret: context.identity.seed.get_transport_secret(),
-        },
-        traffic: context.usage_meter.create_counter(),
-        is_admitted: state.is_admitted.into(),
-        clock_offset_millis: state.clock_offset_millis.into(),
-    });
+    let (start_unix_millis, own_context) = (context.store.get_corrected_clock().get_unix_millis(), context.clone());
+    let sessions = &context.run_blocking(move |_| create_sessions(&own_context)).await?;
     // Each round adds a bounded number of jobs, and waits until all earlier ones are done.
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel();
     let (view_sender, view_receiver) = watch::channel(None);
     let (status_sender, status_receiver) = watch::channel(None);
 
     let network_tasks = async move {
+        let run_mailbox = |session: &Arc<Session>| {
+            rounds::run_rounds(
+                session.clone(),
+                start_unix_millis,
+                view_receiver.clone(),
+                status_sender.clone(),
+                job_sender.clone(),
+            )
+        };
         tokio::select! {
             biased;
             () = shutdown => Ok(()),
-            () = rounds::run_rounds(session.clone(), start_unix_millis, view_receiver, status_sender, job_sender) => Ok(()),
-            result = sync::run_sync(&session, view_sender, status_receiver) => result,
+            _ = futures::future::join_all(sessions.iter().map(run_mailbox)) => Ok(()),
+            result = sync::run_sync(&sessions[0], view_sender, status_receiver) => result,
         }
     };
     let worker_task = async {
         while let Some(job) = job_receiver.recv().await {
-            context.run_blocking(|context| Worker::run_job(context, job)).await?;
+            let is_write = matches!(job, Job::Prepare { .. });
+            match context.run_blocking(|context| Worker::run_job(context, job)).await {
+                Ok(()) if is_write => sessions[0].report_problem(ProblemSource::Store, None),
+                Ok(()) => {}
+                Err(error) => sessions[0].report_storage_error(ProblemSource::Store, error)?,
+            }
         }
         context.run_blocking(|context| Worker::run_job(context, Job::Flush)).await
     };

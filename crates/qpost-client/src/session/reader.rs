@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use qpost_field::Fp;
 use qpost_protocol::codec::encode;
-use qpost_protocol::index::{IndexEntry, find_tagged_rows};
+use qpost_protocol::index::{IndexEntry, TagKey, find_tagged_rows};
 use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::poll::{FetchScheme, FetchSecrets, split_fetch};
 use qpost_protocol::reply::{MailboxReply, PollOutcome, PollReply, Polled};
@@ -17,7 +17,7 @@ use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
 use crate::conversation::Arrival;
-use crate::envelope::MessageSecret;
+use crate::envelope::{MessageSecret, bind_receiving_mailbox};
 use crate::error::Result;
 use crate::polling::{Backlog, Extent, MailboxReading, Poll, PublicInputs, REPLY_ROUNDS, Schedule};
 use crate::report::ReadingForecast;
@@ -121,7 +121,7 @@ impl Reader {
         let polls = self.backlog.choose_polls(header, view.epoch.get_code(), &unanswered);
         let targets = polls.each_ref().map(|poll| poll.as_ref().map(Poll::to_target));
         let mut rng = context.environment.entropy.create_rng();
-        let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys, header, &targets, &mut rng);
+        let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys[&id.client], header, &targets, &mut rng);
         let frame = encode(&Request::Fetch { epoch: view.epoch.number, round, upload });
         self.fetches.insert(id, Fetch { view, inputs, secrets, polls });
         Ok(frame)
@@ -179,7 +179,7 @@ impl Reader {
         reply: &MailboxReply,
     ) -> Result<bool> {
         let Some(Fetch { view, inputs, secrets, .. }) = self.fetches.get(&id) else { return Ok(false) };
-        let sums = secrets.open_mailbox(&view.epoch, &view.keys, reply);
+        let sums = secrets.open_mailbox(&view.epoch, &view.keys[&id.client], reply);
         let is_authentic = sums.is_some();
         if is_authentic {
             let schedule = self.schedules.entry(id.client).or_default();
@@ -210,7 +210,7 @@ impl Reader {
         if reply.outcome != PollOutcome::Deferred {
             schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&view.epoch));
         }
-        let Some(results) = secrets.open_polls(&view.epoch, &view.keys, reply) else { return Ok(()) };
+        let Some(results) = secrets.open_polls(&view.epoch, &view.keys[&id.client], reply) else { return Ok(()) };
         #[cfg(feature = "lab")]
         if context.has_weakness(crate::lab::Weakness::ContentRetries)
             && results
@@ -253,7 +253,12 @@ impl Reader {
         let keys = self.tag_keys.derive_keys(&self.secret, &context.open_directory()?)?;
         if self.status.is_some_and(|status| keys.len() >= status.directory_length as usize) {
             let oldest_round = round.saturating_sub(view.get_parameters().retention_rounds.saturating_mul(2));
-            let find_rows = |_, entries: &[_]| find_tagged_rows(entries, keys, oldest_round..=round + REPLY_ROUNDS);
+            let find_rows = |mailbox, entries: &[_]| {
+                let keys = Vec::from_iter(
+                    keys.iter().map(|key| bind_receiving_mailbox(TagKey(key.0.clone()), self.secret.get_id(), mailbox)),
+                );
+                find_tagged_rows(entries, &keys, oldest_round..=round + REPLY_ROUNDS)
+            };
             self.backlog.record_page(column, rows, entries, find_rows);
         }
         Ok(())

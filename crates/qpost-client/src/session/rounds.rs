@@ -3,55 +3,34 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use qpost_net::TrafficTotals;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::COMMITTEE_CHOICES;
 use qpost_protocol::parameters::{FETCH_CELLS, SEND_CELLS};
-use qpost_protocol::wire::{PublicStatus, Request, Response};
+use qpost_protocol::schedule::ClientTimeline;
+use qpost_protocol::wire::{PublicStatus, Refusal, Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use super::Session;
 use super::gateway::GatewayConnection;
+use super::health::ConflictSource;
 use super::link::{Delivery, Link, LinkState};
 use super::tally::{Answer, Tally, estimate_offset};
 use super::view::View;
 use super::worker::{Job, Requests, SubmitFrames};
 use crate::Event;
+use crate::advice::describe_clock_error;
 use crate::polling::REPLY_ROUNDS;
 
-// The timeline, in fractions of a round.
-/// The time after the first epoch in which `sync` can correct the clock. A round is used only once, so a submission
-/// by a fast clock would cost the client that round later.
-const STARTUP_DELAY: f64 = 0.05;
-/// The previous round's acknowledgements time out.
-const TALLY_TIMEOUT: f64 = 0.25;
-/// A committee with too many unreachable members is replaced.
-const COMMITTEE_CHECK_TIME: f64 = 0.4;
-/// Clients send between this time and `SEND_SPREAD` later, by identifier.
-const FIRST_SEND_TIME: f64 = 0.72;
-const SEND_SPREAD: f64 = 0.08;
-/// The time between the start of building the requests and sending them, which hides the work's duration.
-const PREPARATION_TIME: f64 = 0.08;
-/// The time after sending at which the members that have not answered get their shares from the client.
-const RELAY_TIMEOUT: f64 = 0.1;
-/// A client that cannot send by this time skips the round.
-const LAST_SEND_TIME: f64 = 0.97;
-
-/// The age at which a status no longer tells which rows are stored.
-const MAX_STATUS_AGE_ROUNDS: u64 = 3;
 /// The consecutive unanswered submissions after which a connection is presumed dead.
 const MAX_SILENT_ROUNDS: u8 = 2;
 const DELIVERY_QUEUE_LENGTH: usize = 64;
 /// The most rounds for which traffic is reported at once, after a pause or a clock correction.
 const MAX_TRAFFIC_REPORTS: usize = 64;
-
-/// Returns the fraction of each round at which `client` sends.
-fn get_send_time(client: ClientId) -> f64 {
-    // Multiplication by the golden ratio spreads consecutive identifiers evenly.
-    FIRST_SEND_TIME + SEND_SPREAD * f64::from(client.0.wrapping_mul(0x9E37_79B9)) / f64::from(u32::MAX)
-}
 
 struct Member {
     link: Link,
@@ -82,8 +61,10 @@ struct RoundLoop {
     tally: Option<Tally>,
     /// The answers to this round's `GetStatus`.
     status_tally: Option<Tally>,
-    /// The round of the latest agreed status in this session.
-    status_round: Option<Round>,
+    /// The latest agreed status in this session, and its round.
+    latest_status: Option<(Round, PublicStatus)>,
+    /// The time at which shares were last sent.
+    upload_start: Instant,
     /// The connection of each recent fetch.
     gateways: BTreeMap<Round, GatewayConnection>,
     meter: TrafficMeter,
@@ -101,7 +82,7 @@ pub async fn run_rounds(
     let parameters = view.get_parameters();
     let first_round = parameters.get_round_at(start_unix_millis.saturating_add(parameters.round_millis / 2));
     let meter = TrafficMeter { round: first_round, ..TrafficMeter::default() };
-    tokio::time::sleep(parameters.get_round_duration().mul_f64(STARTUP_DELAY)).await;
+    tokio::time::sleep(parameters.get_round_duration().mul_f64(ClientTimeline::STARTUP_DELAY)).await;
     let (delivery_sender, deliveries) = mpsc::channel(DELIVERY_QUEUE_LENGTH);
     let (members, choice, tally, gateways) = Default::default();
     let mut round_loop = RoundLoop {
@@ -117,7 +98,8 @@ pub async fn run_rounds(
         needs_other_committee: false,
         tally,
         status_tally: None,
-        status_round: None,
+        latest_status: None,
+        upload_start: Instant::now(),
         gateways,
         meter,
     };
@@ -128,7 +110,7 @@ pub async fn run_rounds(
 
 impl RoundLoop {
     fn get_client_id(&self) -> ClientId {
-        self.session.context.identity.get_id()
+        self.session.admission.get_id()
     }
 
     fn get_current_round(&self) -> Round {
@@ -146,40 +128,61 @@ impl RoundLoop {
         self.gateways.retain(|fetch_round, _| fetch_round.abs_diff(round) <= REPLY_ROUNDS);
         self.members.retain(|_, member| member.last_used_round.abs_diff(round) <= REPLY_ROUNDS);
         self.connect_committee(round);
-        let send_time = get_send_time(self.get_client_id());
-        self.report_send_time(round, send_time);
+        self.report_send_time(round);
 
-        self.wait_until(round, TALLY_TIMEOUT).await?;
+        self.wait_until(round, ClientTimeline::ACKNOWLEDGEMENT_DEADLINE).await?;
         self.close_tally();
         self.connect_committee(round);
         self.connect_gateway(round);
-        self.wait_until(round, COMMITTEE_CHECK_TIME).await?;
+        let timeline = self.compute_timeline();
+        self.wait_until(round, timeline.committee_check_time).await?;
         let sizes = self.view.epoch.get_committee_sizes();
         if self.count_members(LinkState::Failed) > sizes.member_count - sizes.save_count {
             self.choice = (self.choice + 1) % COMMITTEE_CHOICES;
             self.connect_committee(round);
         }
         self.request_status(round);
-        self.wait_until(round, send_time - PREPARATION_TIME).await?;
+        let last_start_time = ClientTimeline::LAST_SEND_TIME - ClientTimeline::PREPARATION_DURATION;
+        let status_deadline = (self.get_round_fraction(round) + ClientTimeline::STATUS_TIMEOUT).min(last_start_time);
+        self.process_events(round, status_deadline, |state| state.status_tally.is_none()).await?;
+        self.wait_until(round, timeline.send_time - ClientTimeline::PREPARATION_DURATION).await?;
         self.close_status_tally();
         let attached_submits = self.submit_and_fetch(round).await;
-        self.report_send_time(round + 1, send_time);
-        self.send_unrelayed_shares(round, attached_submits).await;
+        self.report_send_time(round + 1);
+        if let Some(timeout) = timeline.relay_timeout {
+            self.send_unrelayed_shares(round, timeout, attached_submits).await;
+        }
         self.wait_until(round, 1.0).await
     }
 
-    /// Processes responses and new epochs until `fraction` of `round`.
+    fn compute_timeline(&self) -> ClientTimeline {
+        ClientTimeline::from_upload_duration(self.get_client_id(), self.session.health.lock().upload_duration)
+    }
+
+    fn get_round_fraction(&self, round: Round) -> f64 {
+        let (parameters, unix_millis) =
+            (self.view.get_parameters(), self.session.get_network_clock().get_unix_millis());
+        unix_millis.saturating_sub(parameters.get_round_time(round, 0.0)) as f64 / parameters.round_millis as f64
+    }
+
     async fn wait_until(&mut self, round: Round, fraction: f64) -> Option<()> {
+        self.process_events(round, fraction, |_| false).await
+    }
+
+    /// Processes responses and new epochs until `fraction` of `round`, or until `is_done`.
+    async fn process_events(&mut self, round: Round, fraction: f64, is_done: fn(&Self) -> bool) -> Option<()> {
         while self.get_current_round() == round {
             let (clock, time) =
                 (self.session.get_network_clock(), self.view.get_parameters().get_round_time(round, fraction));
-            if clock.get_unix_millis() >= time {
+            let remaining = Duration::from_millis(time.saturating_sub(clock.get_unix_millis()));
+            if remaining.is_zero() || is_done(self) {
                 return Some(());
             }
             tokio::select! {
                 biased;
                 Ok(()) = self.views.changed() => self.adopt_view(round),
-                () = clock.sleep_until(time) => {}
+                // The timeout ends the sleep if the clock is set back.
+                _ = tokio::time::timeout(remaining, clock.sleep_until(time)) => {}
                 Some(delivery) = self.deliveries.recv() => self.handle_delivery(*delivery),
             }
         }
@@ -242,10 +245,23 @@ impl RoundLoop {
         }
     }
 
+    fn find_recent_status(&self, round: Round) -> Option<PublicStatus> {
+        let (status_round, status) = self.latest_status?;
+        matches!(round.checked_sub(status_round), Some(0 | 1)).then_some(status)
+    }
+
+    /// Returns whether the cell of `round` may be real: the client knows of every revocation, and no other copy forks its
+    /// conversations.
+    fn may_send_mail(&self, round: Round) -> bool {
+        let checked_count = self.session.shared.checked_revoked_count.load(Ordering::Relaxed);
+        self.find_recent_status(round).is_some_and(|status| status.revoked_count <= checked_count)
+            && !self.session.health.lock().has_other_copy(round)
+    }
+
     /// Requests the committee's status unless a recent one is known.
     fn request_status(&mut self, round: Round) {
         self.status_tally = None;
-        if self.status_round.is_some_and(|status_round| status_round.abs_diff(round) <= MAX_STATUS_AGE_ROUNDS) {
+        if self.find_recent_status(round).is_some() {
             return;
         }
         let frame = encode(&Request::GetStatus { round });
@@ -259,10 +275,23 @@ impl RoundLoop {
     /// Passes the status on which the answers to `GetStatus` agree to the worker, and ignores later answers.
     fn close_status_tally(&mut self) {
         let Some(tally) = self.status_tally.take() else { return };
-        if let Some(status) = tally.find_status() {
-            self.status_round = Some(tally.round);
+        if let Some(status) = self.adopt_status(&tally) {
+            self.statuses.send_replace(Some(status));
             self.queue_job(Job::RecordStatus(status));
         }
+        if let Some(offset) = tally.find_clock_error() {
+            self.session.set_problem(Some(describe_clock_error(offset)));
+        }
+    }
+
+    /// Corrects the clock by the answers in `tally`, and returns the status on which they agree.
+    fn adopt_status(&mut self, tally: &Tally) -> Option<PublicStatus> {
+        if let Some(offset) = tally.find_clock_offset(self.session.get_clock_offset()) {
+            self.session.set_clock_offset(offset);
+        }
+        let status = tally.find_status()?;
+        self.latest_status = Some((tally.round, status));
+        Some(status)
     }
 
     /// Has the worker build the requests, and sends them `PREPARATION_TIME` later. No response is
@@ -278,29 +307,37 @@ impl RoundLoop {
         }
         self.connect_committee(round);
         self.connect_gateway(round);
-        let (clock, parameters) = (self.session.get_network_clock(), self.view.get_parameters());
-        let send_unix_millis = clock.get_unix_millis() + (parameters.round_millis as f64 * PREPARATION_TIME) as u64;
-        if send_unix_millis > parameters.get_round_time(round, LAST_SEND_TIME) {
+        if self.get_round_fraction(round) + ClientTimeline::PREPARATION_DURATION > ClientTimeline::LAST_SEND_TIME {
             return BTreeMap::new();
         }
+        let send_time = Instant::now()
+            + self.view.get_parameters().get_round_duration().mul_f64(ClientTimeline::PREPARATION_DURATION);
         let (response, requests) = oneshot::channel();
-        let (view, clock_offset_millis) = (self.view.clone(), self.session.get_clock_offset());
-        self.queue_job(Job::Prepare { view, round, choice: self.choice, clock_offset_millis, response });
+        let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
+        self.queue_job(Job::Prepare {
+            view,
+            id,
+            choice: self.choice,
+            may_send_mail: self.may_send_mail(round),
+            response,
+        });
         let Ok(Some(requests)) = requests.await else { return BTreeMap::new() };
-        clock.sleep_until(send_unix_millis).await;
+        tokio::time::sleep_until(send_time).await;
         self.send_requests(round, requests)
     }
 
-    /// Waits for `RELAY_TIMEOUT`, and sends its `Submit` in `attached_submits` to each member that has not answered.
-    async fn send_unrelayed_shares(&mut self, round: Round, mut attached_submits: BTreeMap<ServerId, Vec<u8>>) {
-        let parameters = self.view.get_parameters();
-        let elapsed_millis =
-            self.session.get_network_clock().get_unix_millis().saturating_sub(parameters.get_round_time(round, 0.0));
-        let timeout_fraction = elapsed_millis as f64 / parameters.round_millis as f64 + RELAY_TIMEOUT;
-        self.wait_until(round, timeout_fraction.min(LAST_SEND_TIME)).await;
+    /// Waits for `timeout` rounds, and sends its `Submit` in `attached_submits` to each member that has not answered.
+    async fn send_unrelayed_shares(
+        &mut self,
+        round: Round,
+        timeout: f64,
+        mut attached_submits: BTreeMap<ServerId, Vec<u8>>,
+    ) {
+        self.wait_until(round, (self.get_round_fraction(round) + timeout).min(ClientTimeline::LAST_SEND_TIME)).await;
         for (server, _) in self.tally.iter().flat_map(Tally::iter_members).filter(|&(_, has_answered)| !has_answered) {
             if let Some((member, frame)) = self.members.get(&server).zip(attached_submits.remove(&server)) {
                 member.link.send_frame(frame);
+                self.upload_start = Instant::now();
             }
         }
     }
@@ -309,6 +346,10 @@ impl RoundLoop {
         let Requests { submits, relay, fetch, queries, needs_other_committee } = requests;
         self.needs_other_committee = needs_other_committee;
         let sent_unix_millis = self.session.get_local_time();
+        self.upload_start = Instant::now();
+        // The fetch is first, because only a submission is accepted after the end of its round.
+        let is_fetch_sent = self.gateways.get_mut(&round).is_some_and(|gateway| gateway.send_fetch(fetch));
+        self.session.health.lock().record_fetch();
         let send_frame = |server, frame| self.members.get(&server).is_some_and(|member| member.link.send_frame(frame));
         let order = self.view.committees.get_gateway_order(self.get_client_id(), self.choice, round);
         let find_member = |state| order.iter().copied().find(|&server| self.get_link_state(server) == Some(state));
@@ -320,7 +361,6 @@ impl RoundLoop {
             recipients.extend(send_frame(member, frame).then_some(member));
             attached_submits.extend(fallback.map(|frame| (member, frame)));
         }
-        let is_fetch_sent = self.gateways.get_mut(&round).is_some_and(|gateway| gateway.send_fetch(fetch));
 
         self.tally =
             Some(Tally::new(round, sent_unix_millis, self.view.epoch.get_committee_sizes(), queries, &recipients));
@@ -334,16 +374,21 @@ impl RoundLoop {
     }
 
     fn handle_delivery(&mut self, Delivery { server, response, received_unix_millis }: Delivery) {
+        let current_offset = self.session.get_clock_offset();
         match response {
             Response::Acknowledgement { round, result, status, outcomes } => {
                 let Some(tally) = self.tally.as_mut().filter(|tally| tally.round == round) else { return };
-                let current_offset = self.session.get_clock_offset();
                 let clock_offset =
                     estimate_offset(current_offset, status.unix_millis, tally.sent_unix_millis, received_unix_millis);
+                if result.is_ok() && tally.count_acknowledgements() == 0 {
+                    let round_duration = self.view.get_parameters().get_round_duration();
+                    self.session.health.lock().upload_duration =
+                        self.upload_start.elapsed().div_duration_f64(round_duration);
+                }
                 let is_newly_saved = tally.record_answer(server, Answer { result, status, outcomes, clock_offset });
                 let is_complete = tally.iter_members().all(|(_, has_answered)| has_answered);
                 if is_newly_saved {
-                    self.queue_job(Job::RecordSaved { round });
+                    self.queue_job(Job::RecordSaved { id: SubmissionId { round, client: self.get_client_id() } });
                     self.session.is_admitted.store(true, Ordering::Relaxed);
                     self.session.context.update_status(|status| status.last_saved_round = Some(round));
                 }
@@ -353,8 +398,11 @@ impl RoundLoop {
             }
             Response::Status { round, status } => {
                 let Some(tally) = self.status_tally.as_mut().filter(|tally| tally.round == round) else { return };
-                let clock_offset = self.session.get_clock_offset();
-                tally.record_answer(server, Answer { result: Ok(()), status, outcomes: Vec::new(), clock_offset });
+                let clock_offset =
+                    estimate_offset(current_offset, status.unix_millis, tally.sent_unix_millis, received_unix_millis);
+                if tally.record_answer(server, Answer { result: Ok(()), status, outcomes: Vec::new(), clock_offset }) {
+                    self.close_status_tally();
+                }
             }
             Response::Refused(refusal) => tracing::debug!(%server, %refusal, "request refused"),
             _ => {}
@@ -364,6 +412,7 @@ impl RoundLoop {
     /// Acts on the acknowledgements of the latest submission, and ignores later ones.
     fn close_tally(&mut self) {
         let Some(tally) = self.tally.take() else { return };
+        let has_connections = self.count_members(LinkState::Connected) > 0;
         for (server, has_answered) in tally.iter_members() {
             if let Some(member) = self.members.get_mut(&server) {
                 member.silent_round_count = if has_answered { 0 } else { member.silent_round_count + 1 };
@@ -373,19 +422,23 @@ impl RoundLoop {
         if tally.is_committee_failing() || self.needs_other_committee {
             self.choice = (self.choice + 1) % COMMITTEE_CHOICES;
         }
-        if let Some(offset) = tally.find_clock_offset(self.session.get_clock_offset()) {
-            self.session.set_clock_offset(offset);
+        let (status, outcomes, round) = (self.adopt_status(&tally), tally.list_outcomes(), tally.round);
+        let mut health = self.session.health.lock();
+        if tally.find_refusal() == Some(Refusal::OverQuota) {
+            health.record_conflict(round, ConflictSource::Committee);
         }
-        let (status, outcomes) = (tally.find_status(), tally.list_outcomes());
-        self.session.set_problem(tally.describe_problem());
+        if tally.count_answers() == 0 && has_connections {
+            // The upload may still be under way.
+            health.upload_duration = ClientTimeline::MAX_UPLOAD_DURATION;
+        }
+        self.session.set_problem(health.choose_problem(round, tally.describe_problem()));
         self.statuses.send_replace(status);
-        self.status_round = status.map(|_| tally.round).or(self.status_round);
-        let (view, round, is_saved) = (self.view.clone(), tally.round, tally.is_saved());
-        self.queue_job(Job::RecordTally { view, round, is_saved, outcomes, status });
+        let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
+        self.queue_job(Job::RecordTally { view, id, is_saved: tally.is_saved(), outcomes, status });
     }
 
-    fn report_send_time(&self, round: Round, send_time: f64) {
-        let network_time = self.view.get_parameters().get_round_time(round, send_time);
+    fn report_send_time(&self, round: Round) {
+        let network_time = self.view.get_parameters().get_round_time(round, self.compute_timeline().send_time);
         let local_time = network_time.saturating_add_signed(-self.session.get_clock_offset());
         self.session.context.update_status(|status| status.next_send_unix_millis = Some(local_time));
     }
@@ -399,6 +452,7 @@ impl RoundLoop {
             let bytes_received = totals.bytes_received - start_totals.bytes_received;
             self.session.context.observer.record_event(Event::Traffic {
                 round,
+                mailbox: self.get_client_id(),
                 cells_sent,
                 polls_sent,
                 bytes_sent,

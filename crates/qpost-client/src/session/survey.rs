@@ -115,16 +115,11 @@ async fn send_request(session: &Session, endpoint: Endpoint, request: Vec<u8>) -
     let exchange = async {
         let (mut sender, mut receiver) = session.connect(&endpoint).await?.split();
         let sent_unix_millis = session.get_local_time();
-        sender.send_frame(&request).await?;
-        let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await?;
+        tokio::time::timeout(REQUEST_TIMEOUT, sender.send_frame(&request)).await??;
+        let frame = tokio::time::timeout(REQUEST_TIMEOUT, receiver.receive_frame(MAX_RESPONSE_BYTES)).await??;
         let received_unix_millis = session.get_local_time();
-        Ok::<_, Box<dyn std::error::Error + Send + Sync>>(Exchange {
-            endpoint: endpoint.clone(),
-            response: decode(&frame)?,
-            sent_unix_millis,
-            received_unix_millis,
-        })
+        Ok(Exchange { endpoint: endpoint.clone(), response: decode(&frame)?, sent_unix_millis, received_unix_millis })
     };
-    let result = tokio::time::timeout(REQUEST_TIMEOUT, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    let result: Result<_, Box<dyn std::error::Error + Send + Sync>> = exchange.await;
     result.map_err(|error| format!("server {}: {error}", endpoint.address))
 }

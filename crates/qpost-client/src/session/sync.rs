@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use qpost_protocol::ClientSet;
@@ -14,11 +15,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::Session;
 use super::link::Backoff;
 use super::survey::{MAX_CANDIDATES, Survey};
 use super::tally::find_majority_offset;
 use super::view::{View, verify_proof};
+use super::{ProblemSource, Session};
 use crate::client::Context;
 use crate::directory::Directory;
 use crate::error::Result;
@@ -28,6 +29,8 @@ use crate::identity::{BOOTSTRAP_FILE, EPOCH_FILE, read_record_file, write_record
 const MAX_REFUSED_DELAY: Duration = Duration::from_secs(1);
 /// The same while no server answers.
 const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(15);
+/// The longest delay between downloads that cannot be stored.
+const MAX_STORAGE_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// The content of [`EPOCH_FILE`].
 #[derive(Serialize, Deserialize)]
@@ -45,12 +48,26 @@ struct Synchronizer<'a> {
     directory_counts: (usize, usize),
 }
 
-/// Publishes each accepted epoch in `views`. `statuses` carries the entry committee's status after
-/// each submission, or `None` if its members agreed on none.
+/// Runs [`follow_statuses`], and starts it again after an I/O error.
 pub async fn run_sync(
     session: &Session,
     views: watch::Sender<Option<Arc<View>>>,
     mut statuses: watch::Receiver<Option<PublicStatus>>,
+) -> Result<()> {
+    let mut backoff = Backoff::new(session);
+    while let Err(error) = follow_statuses(session, views.clone(), &mut statuses).await {
+        session.report_storage_error(ProblemSource::PublicFiles, error)?;
+        backoff.sleep(MAX_STORAGE_RETRY_DELAY).await;
+    }
+    Ok(())
+}
+
+/// Publishes each accepted epoch in `views`. `statuses` carries the entry committee's status after
+/// each submission, or `None` if its members agreed on none.
+async fn follow_statuses(
+    session: &Session,
+    views: watch::Sender<Option<Arc<View>>>,
+    statuses: &mut watch::Receiver<Option<PublicStatus>>,
 ) -> Result<()> {
     let read_epoch = |Context { environment, identity, .. }: &Context| -> Result<_> {
         let record = read_record_file(environment, EPOCH_FILE)?;
@@ -78,8 +95,15 @@ pub async fn run_sync(
             status = synchronizer.refresh_epoch(agreed_status.map_or(0, |status| status.epoch)).await?.or(status);
         }
         if let Some((status, view)) = agreed_status.or(status).zip(synchronizer.get_view()) {
-            synchronizer.refresh_directory(&view, status).await?;
+            let has_all_revocations = synchronizer.refresh_directory(&view, status).await?;
+            let checked_count = (synchronizer.directory_counts.1 as u32).max(if has_all_revocations {
+                status.revoked_count
+            } else {
+                0
+            });
+            session.shared.checked_revoked_count.store(checked_count, Ordering::Relaxed);
         }
+        session.report_problem(ProblemSource::PublicFiles, None);
         if statuses.changed().await.is_err() {
             return Ok(());
         }
@@ -215,33 +239,35 @@ impl Synchronizer<'_> {
         }
     }
 
-    /// Downloads the admissions and revocations that `status` counts and the directory lacks.
-    async fn refresh_directory(&mut self, view: &View, status: PublicStatus) -> Result<()> {
+    /// Downloads the admissions and revocations that `status` counts and the directory lacks. Returns whether no
+    /// server has a further revocation.
+    async fn refresh_directory(&mut self, view: &View, status: PublicStatus) -> Result<bool> {
         let context = &self.session.context;
         let target_length = (status.directory_length as usize).min(view.get_parameters().client_capacity);
         let target_revoked_count = (status.revoked_count as usize).min(view.get_parameters().client_capacity);
         let is_complete =
             |(length, revoked_count): (usize, usize)| length >= target_length && revoked_count >= target_revoked_count;
         if is_complete(self.directory_counts) {
-            return Ok(());
+            return Ok(true);
         }
         let directory = context.run_blocking(Context::open_directory).await?;
         let (old_length, mut revoked) = (directory.get_length(), directory.get_revoked().clone());
         let old_revoked_count = revoked.len();
         self.directory_counts = (old_length, old_revoked_count);
         if is_complete(self.directory_counts) {
-            return Ok(());
+            return Ok(true);
         }
         let mut admissions = context.run_blocking(move |_| directory.read_admissions()).await?;
         // If a server once sent admissions out of order, the missing ones precede `old_length`.
         if self.download_admissions(view, &mut admissions, old_length, target_length).await {
             self.download_admissions(view, &mut admissions, 0, target_length).await;
         }
-        self.download_revocations(view, &admissions, &mut revoked, target_revoked_count).await;
-        if (admissions.len(), revoked.len()) == (old_length, old_revoked_count) {
-            return Ok(());
+        let has_all_revocations =
+            self.download_revocations(view, &admissions, &mut revoked, target_revoked_count).await;
+        if (admissions.len(), revoked.len()) != (old_length, old_revoked_count) {
+            context.run_blocking(move |context| Directory::replace(&context.environment, &admissions, revoked)).await?;
         }
-        context.run_blocking(move |context| Directory::replace(&context.environment, &admissions, revoked)).await
+        Ok(has_all_revocations)
     }
 
     /// Appends the unknown admissions from `start_index` on. Returns whether the servers' list ended
@@ -284,24 +310,30 @@ impl Synchronizer<'_> {
 
     /// Adds the clients that the organizer's orders revoke, until `revoked` has `target_count`. It starts at the
     /// first page, since a server may have sent the known ones out of order.
+    ///
+    /// Returns false if it lacks some because too few servers answer. Otherwise a false count could stop all mail.
     async fn download_revocations(
         &self,
         view: &View,
         admissions: &[ClientAdmission],
         revoked: &mut ClientSet,
         target_count: usize,
-    ) {
+    ) -> bool {
         let admitted: Arc<BTreeSet<_>> =
             Arc::new(admissions.iter().map(|client| (&client.grant.value).into()).collect());
         for start_index in (0..target_count).step_by(DIRECTORY_PAGE_ENTRIES) {
             if revoked.len() >= target_count {
-                return;
+                break;
             }
             let request = Request::GetRevocations { start_index: start_index as u32 };
             let (mut survey, mut page) = (Survey::new(self.session, Some(view), &[], &request), ClientSet::default());
+            let mut answer_count = 0;
             while page.len() < DIRECTORY_PAGE_ENTRIES.min(target_count - start_index) {
-                let Some(exchange) = survey.receive_response().await else { return };
+                let Some(exchange) = survey.receive_response().await else {
+                    return 2 * answer_count > view.epoch.holders.len().min(MAX_CANDIDATES);
+                };
                 let Response::Revocations(orders) = exchange.response else { continue };
+                answer_count += 1;
                 let admitted = admitted.clone();
                 let verify_page =
                     move |context: &Context| list_revoked_clients(context.identity.network, &admitted, &orders);
@@ -309,6 +341,7 @@ impl Synchronizer<'_> {
                 *revoked = revoked.union(&page);
             }
         }
+        true
     }
 }
 

@@ -1,10 +1,14 @@
 //! The keys of the tags that other clients put on cells to this one. Only a search of index pages needs them.
 
+use std::collections::BTreeMap;
+
+use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::index::TagKey;
 
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::Result;
+use crate::mailboxes::find_claimed_owner;
 
 /// One key for each admission of the directory, derived on first use.
 #[derive(Default)]
@@ -17,12 +21,16 @@ impl TagKeys {
     /// false one only adds a key that matches nothing, or matches cells that fail authentication.
     pub fn derive_keys(&mut self, secret: &MessageSecret, directory: &Directory) -> Result<&[TagKey]> {
         if self.keys.len() != directory.get_length() {
-            let senders = directory.read_admissions()?.into_iter().map(|admission| Contact {
-                id: admission.get_id(),
-                name: String::new(),
-                message_key: admission.keys.value.message_key,
-            });
-            self.keys = senders.map(|sender| secret.derive_incoming_tag_key(&sender)).collect();
+            let admissions = directory.read_admissions()?;
+            let message_keys = BTreeMap::from_iter(
+                admissions.iter().map(|admission| (admission.get_id(), admission.keys.value.message_key)),
+            );
+            let derive_key = |admission: &ClientAdmission| {
+                let id = find_claimed_owner(admission).unwrap_or(admission.get_id());
+                let message_key = message_keys.get(&id).copied().unwrap_or_default();
+                secret.derive_incoming_tag_key(&Contact { id, name: String::new(), message_key }, admission.get_id())
+            };
+            self.keys = admissions.iter().map(derive_key).collect();
         }
         Ok(&self.keys)
     }

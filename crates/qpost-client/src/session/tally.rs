@@ -11,6 +11,8 @@ use crate::advice::{describe_missing_acknowledgements, describe_refusal};
 /// The largest clock error that a client corrects: an hour. A dishonest entry committee sets the offset, and could
 /// otherwise move the clock past retention, which expires the outbox.
 const MAX_CLOCK_OFFSET_MILLIS: i64 = 3600 * 1000;
+/// The part of an apparent clock error that latency can explain.
+const MAX_ANSWER_DELAY_MILLIS: i64 = 10_000;
 
 /// Returns the clock offset nearest to `current_offset` with which `server_millis` lies between the
 /// local times at which the request was sent and the response received.
@@ -93,7 +95,7 @@ impl Tally {
         self.answers.iter().map(|(&member, answer)| (member, answer.is_some()))
     }
 
-    fn count_acknowledgements(&self) -> usize {
+    pub fn count_acknowledgements(&self) -> usize {
         self.iter_answers().filter(|answer| answer.result.is_ok()).count()
     }
 
@@ -101,18 +103,30 @@ impl Tally {
         self.count_acknowledgements() >= self.sizes.save_count
     }
 
-    fn find_refusal(&self) -> Option<Refusal> {
+    pub fn find_refusal(&self) -> Option<Refusal> {
         find_agreed_value(self.iter_answers().filter_map(|answer| answer.result.err()), self.sizes.reconstruct_count)
     }
 
     /// Returns whether the client should move to its next committee.
     pub fn is_committee_failing(&self) -> bool {
-        !self.is_saved() && !matches!(self.find_refusal(), Some(Refusal::Backlog | Refusal::StorageFull))
+        !self.is_saved()
+            && !matches!(self.find_refusal(), Some(Refusal::Backlog | Refusal::StorageFull | Refusal::OverQuota))
+    }
+
+    pub fn count_answers(&self) -> usize {
+        self.iter_answers().count()
+    }
+
+    /// Returns the error of the local clock, if it is too large to be corrected.
+    pub fn find_clock_error(&self) -> Option<i64> {
+        let offset = self.find_status()?.unix_millis.checked_signed_diff(self.sent_unix_millis)?;
+        (offset.saturating_abs() > MAX_CLOCK_OFFSET_MILLIS + MAX_ANSWER_DELAY_MILLIS).then_some(offset)
     }
 
     /// Returns the reason that the submission is not saved.
     pub fn describe_problem(&self) -> Option<String> {
         (!self.is_saved()).then(|| match self.find_refusal() {
+            _ if let Some(offset) = self.find_clock_error() => crate::advice::describe_clock_error(offset),
             Some(refusal) => describe_refusal(refusal),
             None => describe_missing_acknowledgements(self.count_acknowledgements(), self.sizes.save_count),
         })

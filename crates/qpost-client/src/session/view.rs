@@ -1,11 +1,13 @@
 //! An accepted epoch, with the keys and committees that follow from it.
 
+use std::collections::BTreeMap;
+
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::{ChainError, ChainVerifier, EpochProof, EpochStatement};
-use qpost_protocol::epoch::{Committees, Epoch, ThresholdBound};
+use qpost_protocol::epoch::{Committees, Epoch, KeyHolder, ThresholdBound};
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::parameters::{MIN_SERVERS, Parameters};
-use qpost_protocol::{Round, ServerId};
+use qpost_protocol::{ClientId, Round, ServerId};
 
 use crate::identity::Identity;
 
@@ -24,8 +26,8 @@ pub struct View {
     pub epoch: Epoch,
     /// The latest statement that certifies `epoch`.
     pub statement: EpochStatement,
-    /// Parallel to `epoch.holders`.
-    pub keys: Vec<LinkKey>,
+    /// For each mailbox of the client, parallel to `epoch.holders`.
+    pub keys: BTreeMap<ClientId, Vec<LinkKey>>,
     pub committees: Committees,
 }
 
@@ -33,13 +35,17 @@ impl View {
     /// Derives the link keys of `epoch`, except those that `previous` has for the same epoch key.
     pub fn new(identity: &Identity, epoch: Epoch, statement: EpochStatement, previous: Option<&Self>) -> Self {
         let secret = identity.seed.get_link_secret();
-        let keys = epoch.holders.iter().map(|holder| {
+        let derive_key = |mailbox: ClientId, holder: &KeyHolder| {
             let known_key = previous.and_then(|previous| {
                 let index = previous.epoch.find_holder_index(holder.id)?;
-                (previous.epoch.holders[index].epoch_key == holder.epoch_key).then(|| previous.keys[index].clone())
+                (previous.epoch.holders[index].epoch_key == holder.epoch_key)
+                    .then(|| previous.keys[&mailbox][index].clone())
             });
-            known_key.unwrap_or_else(|| LinkKey::derive_key(&secret, &holder.epoch_key, identity.get_id(), holder.id))
-        });
+            known_key.unwrap_or_else(|| LinkKey::derive_key(&secret, &holder.epoch_key, mailbox, holder.id))
+        };
+        let mailboxes = identity.iter_admissions().map(|admission| admission.get_id());
+        let keys = mailboxes
+            .map(|mailbox| (mailbox, epoch.holders.iter().map(|holder| derive_key(mailbox, holder)).collect()));
         Self { keys: keys.collect(), committees: epoch.assign_committees(), epoch, statement }
     }
 

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::codec::encode;
 use qpost_protocol::reply::{MailboxReply, PollReply};
 use qpost_protocol::submission::{EntryShare, split_submission};
 use qpost_protocol::wire::{MAX_OUTCOME_QUERIES, Outcome, PublicStatus, Request, ShareSource};
-use qpost_protocol::{Round, ServerId, SubmissionId};
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -60,20 +61,21 @@ pub struct Requests {
 }
 
 pub enum Job {
-    /// The response is `None` if the client has already submitted in `round`.
+    /// The response is `None` if the client has already built the submission `id`.
     Prepare {
         view: Arc<View>,
-        round: Round,
+        id: SubmissionId,
         choice: u8,
-        clock_offset_millis: i64,
+        /// Otherwise the cell is a dummy.
+        may_send_mail: bool,
         response: oneshot::Sender<Option<Requests>>,
     },
     RecordSaved {
-        round: Round,
+        id: SubmissionId,
     },
     RecordTally {
         view: Arc<View>,
-        round: Round,
+        id: SubmissionId,
         is_saved: bool,
         outcomes: Vec<(Round, Outcome)>,
         status: Option<PublicStatus>,
@@ -91,11 +93,17 @@ pub enum Job {
     Flush,
 }
 
+/// The submissions of one mailbox.
+#[derive(Default)]
+struct MailboxState {
+    wire: WireState,
+    confirmations: Confirmations,
+}
+
 pub struct Worker {
     secret: MessageSecret,
-    state: WireState,
+    mailboxes: BTreeMap<ClientId, MailboxState>,
     reader: Reader,
-    confirmations: Confirmations,
 }
 
 impl Worker {
@@ -105,31 +113,32 @@ impl Worker {
         let mut worker = slot.take().map_or_else(|| Self::load(context), Ok)?;
         let store = &context.store;
         match job {
-            Job::Prepare { view, round, choice, clock_offset_millis, response } => {
-                worker.state.clock_offset_millis = clock_offset_millis;
-                let requests =
-                    store.update(|records| worker.prepare_requests(context, records, view, round, choice))?;
+            Job::Prepare { view, id, choice, may_send_mail, response } => {
+                let requests = store
+                    .update(|records| worker.prepare_requests(context, records, view, id, choice, may_send_mail))?;
                 // If the round loop has ended, the submission's outcome will be `Unknown`.
                 let _ = response.send(requests);
             }
-            Job::RecordSaved { round } => {
-                worker.state.is_admitted = true;
-                store.update(|records| worker.record_result(context, records, round, CellResult::Saved))?;
+            Job::RecordSaved { id } => {
+                worker.get_mailbox(id).wire.is_admitted = true;
+                store.update(|records| worker.record_result(records, id, CellResult::Saved))?;
             }
-            Job::RecordTally { view, round, is_saved, outcomes, status } => store.update(|records| {
-                let outcomes = worker.confirmations.filter_outcomes(round, outcomes);
-                worker.record_outcomes(context, records, (!is_saved).then_some(round), outcomes)?;
+            Job::RecordTally { view, id, is_saved, outcomes, status } => store.update(|records| {
+                let mut outcomes = worker.get_mailbox(id).confirmations.filter_outcomes(id.round, outcomes);
+                outcomes.extend((!is_saved).then_some((id.round, Outcome::Lost)));
+                worker.record_outcomes(records, id.client, outcomes)?;
                 let Some(status) = status else { return Ok(()) };
                 worker.reader.record_status(status);
-                worker.reader.retry_deferred_cells(context, records, &view, round)
+                worker.reader.retry_deferred_cells(context, records, &view, id.round)
             })?,
             Job::RecordStatus(status) => worker.reader.record_status(status),
             Job::OpenMailbox { id, reply } => store.update(|records| {
                 if !worker.reader.open_mailbox(context, records, id, &reply)? {
                     return Ok(());
                 }
-                let outcomes = worker.confirmations.read_reply(reply.format, worker.state.unresolved.keys().copied());
-                worker.record_outcomes(context, records, None, outcomes)
+                let MailboxState { wire, confirmations } = worker.get_mailbox(id);
+                let outcomes = confirmations.read_reply(reply.format, wire.unresolved.keys().copied());
+                worker.record_outcomes(records, id.client, outcomes)
             })?,
             Job::OpenPolls { id, reply } => {
                 store.update(|records| worker.reader.open_polls(context, records, id, &reply))?
@@ -141,68 +150,81 @@ impl Worker {
     }
 
     fn load(context: &Context) -> Result<Self> {
-        let state = context.store.read(|records| records.load_wire_state())?;
-        Ok(Self {
-            secret: context.identity.derive_message_secret(),
-            state,
-            reader: Reader::load(context)?,
-            confirmations: Confirmations::default(),
-        })
+        let mut mailboxes = BTreeMap::new();
+        for (index, admission) in (0..).zip(context.identity.iter_admissions()) {
+            let wire = context.store.read(|records| records.load_wire_state(index))?;
+            mailboxes.insert(admission.get_id(), MailboxState { wire, ..MailboxState::default() });
+        }
+        Ok(Self { secret: context.identity.derive_message_secret(), mailboxes, reader: Reader::load(context)? })
+    }
+
+    fn get_mailbox(&mut self, id: SubmissionId) -> &mut MailboxState {
+        self.mailboxes.entry(id.client).or_default()
     }
 
     fn store_state(&self, context: &Context, records: &mut Transaction) -> Result<()> {
         let mut usage = records.get_single(USAGE)?;
-        usage.add_bytes(context.environment.clock.get_unix_millis(), context.usage_meter.take_bytes());
+        usage.add_bytes(context.store.get_corrected_clock().get_unix_millis(), context.usage_meter.take_bytes());
         records.insert(USAGE, SINGLE_KEY, &usage)?;
-        records.insert(WIRE_STATE, SINGLE_KEY, &self.state)?;
+        for (index, admission) in (0..).zip(context.identity.iter_admissions()) {
+            records.insert(WIRE_STATE, (index, 0, 0), &self.mailboxes[&admission.get_id()].wire)?;
+        }
         self.reader.store_state(records)
     }
 
-    /// Builds the requests of `round`. A dummy is encrypted, shared and recorded like a real cell.
+    /// Builds the requests of `id`. A dummy is encrypted, shared and recorded like a real cell.
     fn prepare_requests(
         &mut self,
         context: &Context,
         records: &mut Transaction,
         view: Arc<View>,
-        round: Round,
+        id: SubmissionId,
         choice: u8,
+        may_send_mail: bool,
     ) -> Result<Option<Requests>> {
-        if !self.state.prepared_rounds.insert_round(round) {
+        let (SubmissionId { round, client }, parameters, epoch) = (id, view.get_parameters(), view.epoch.number);
+        let wire = &mut self.get_mailbox(id).wire;
+        wire.clock_offset_millis = context.store.clock_offset_millis.load(Ordering::Relaxed);
+        if !wire.prepared_rounds.insert_round(round) {
             return Ok(None);
         }
-        let (client, parameters) = (context.identity.get_id(), view.get_parameters());
-        let (id, epoch) = (SubmissionId { round, client }, view.epoch.number);
         let mut rng = context.environment.entropy.create_rng();
         if let Some(last_expired_round) = round.checked_sub(self.reader.get_retention_rounds(&view)) {
-            records.apply_retention(client, last_expired_round)?;
+            records.apply_retention(self.secret.get_id(), last_expired_round)?;
         }
-        if self.state.unresolved.len() >= MAX_UNRESOLVED_SUBMISSIONS {
-            let oldest_round = self.state.unresolved.keys().next().copied();
-            self.record_outcomes(context, records, oldest_round, Vec::new())?;
+        let mut queries = Vec::from_iter(self.get_mailbox(id).wire.unresolved.keys().copied());
+        if queries.len() >= MAX_UNRESOLVED_SUBMISSIONS {
+            self.record_outcomes(records, client, vec![(queries.remove(0), Outcome::Lost)])?;
         }
         // If the client stopped before its latest tally, possibly no server has that submission. Its
         // outcome would then stay `Pending` until it is overdue.
-        if let Some(&latest_round) = self.state.unresolved.keys().next_back() {
-            self.record_result(context, records, latest_round, CellResult::Closed)?;
+        if let Some(&round) = queries.last() {
+            self.record_result(records, SubmissionId { round, client }, CellResult::Closed)?;
         }
-        let queries: Vec<Round> = self.state.unresolved.keys().copied().take(MAX_OUTCOME_QUERIES).collect();
+        queries.truncate(MAX_OUTCOME_QUERIES);
 
         records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
         let directory = context.open_directory()?;
         let client_count = directory.get_length().max(self.reader.get_directory_length());
-        let max_backlog = derive_max_backlog(&context.identity.seed, round, parameters.retention_rounds, client_count);
+        // Only the first mailbox sends cells without a text, so that receipts stay sparse.
+        let max_backlog = match client == self.secret.get_id() {
+            true => derive_max_backlog(&context.identity.seed, round, parameters.retention_rounds, client_count),
+            false => usize::MAX,
+        };
+        let mail = if may_send_mail { records.take_frame(&self.secret, &directory, round, max_backlog)? } else { None };
         // Nobody has the secret of a random key, so nobody recognizes a dummy's tag or decrypts its body.
         let dummy_recipient = Contact { id: client, name: String::new(), message_key: rng.random() };
-        let (recipient, frame, cargo) = match records.take_frame(&self.secret, &directory, round, max_backlog)? {
+        let (recipient, frame, cargo) = match mail {
             Some((recipient, frame, cargo)) => (recipient, frame, Some(cargo)),
             None => (dummy_recipient, Frame::Dummy, None),
         };
-        let body = self.secret.seal_body(&recipient, round, &frame, &mut rng);
+        let mailbox = directory.choose_mailbox(recipient.id, &mut context.environment.entropy.create_rng())?;
+        let body = self.secret.seal_body(&recipient, mailbox, id, &frame, &mut rng);
         #[cfg(feature = "lab")]
         let body = context.intercept_body(id, cargo.is_some().then_some(recipient.id), body);
-        let cell = build_cell(parameters.get_cell_layout(), &body, cargo.is_some().then_some(recipient.id));
+        let cell = build_cell(parameters.get_cell_layout(), &body, cargo.is_some().then_some(mailbox));
         let committee = view.committees.get_committee(client, choice);
-        let upload = split_submission(&view.epoch, id, &view.keys, &cell, &mut rng);
+        let upload = split_submission(&view.epoch, id, &view.keys[&client], &cell, &mut rng);
         let encode_submit = |share| encode(&Request::Submit { epoch, round, choice, share, queries: queries.clone() });
         let encode_frames = |(&member, share): (&ServerId, EntryShare)| SubmitFrames {
             member,
@@ -214,49 +236,44 @@ impl Worker {
         let relay = encode(&Request::Relay { epoch, round, choice, upload });
         #[cfg(feature = "lab")]
         let (submits, relay) = match cargo.is_none() && context.has_weakness(crate::lab::Weakness::DroppedDummies) {
-            true if self.state.is_admitted => (Vec::new(), encode(&Request::GetStatus { round })),
+            true if self.mailboxes[&client].wire.is_admitted => (Vec::new(), encode(&Request::GetStatus { round })),
             _ => (submits, relay),
         };
-        self.state.unresolved.insert(round, cargo);
+        self.get_mailbox(id).wire.unresolved.insert(round, cargo);
 
-        let fetch = self.reader.build_fetch(context, records, view, id, 1)?;
+        let fetch = self.reader.build_fetch(context, records, view, id, self.mailboxes.len())?;
         self.store_state(context, records)?;
         Ok(Some(Requests {
             submits,
             relay,
             fetch,
             queries,
-            needs_other_committee: self.confirmations.take_committee_change(round),
+            needs_other_committee: self.get_mailbox(id).confirmations.take_committee_change(round),
         }))
     }
 
-    fn record_result(
-        &self,
-        context: &Context,
-        records: &mut Transaction,
-        round: Round,
-        result: CellResult,
-    ) -> Result<()> {
-        let Some(Some(cargo)) = self.state.unresolved.get(&round) else { return Ok(()) };
-        records.record_result(SubmissionId { round, client: context.identity.get_id() }, cargo, result)
+    fn record_result(&mut self, records: &mut Transaction, id: SubmissionId, result: CellResult) -> Result<()> {
+        let own_id = self.secret.get_id();
+        let Some(Some(cargo)) = self.get_mailbox(id).wire.unresolved.get(&id.round) else { return Ok(()) };
+        records.record_result(own_id, id, cargo, result)
     }
 
-    /// Resolves the submissions that have a final outcome, and the one of `failed_round`.
+    /// Resolves the submissions of `mailbox` that have a final outcome.
     fn record_outcomes(
         &mut self,
-        context: &Context,
         records: &mut Transaction,
-        failed_round: Option<Round>,
+        mailbox: ClientId,
         outcomes: Vec<(Round, Outcome)>,
     ) -> Result<()> {
-        for (round, outcome) in outcomes.into_iter().chain(failed_round.map(|round| (round, Outcome::Lost))) {
+        for (round, outcome) in outcomes {
+            let id = SubmissionId { round, client: mailbox };
             let result = match outcome {
                 Outcome::Pending => continue,
                 Outcome::Delivered => CellResult::Delivered,
                 Outcome::Lost | Outcome::Unknown => CellResult::Failed,
             };
-            self.record_result(context, records, round, result)?;
-            self.state.unresolved.remove(&round);
+            self.record_result(records, id, result)?;
+            self.get_mailbox(id).wire.unresolved.remove(&round);
         }
         Ok(())
     }

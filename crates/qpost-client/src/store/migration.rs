@@ -16,9 +16,10 @@ const RELEASED_WIRE_STATE: Table<(WireState, ReleasedPoller)> = Table::new(0);
 const RELEASED_MAILBOX: Table<ReleasedMailbox> = Table::new(1);
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
-    pub fn load_wire_state(&self) -> Result<WireState> {
-        match self.get(WIRE_STATE, SINGLE_KEY)? {
+    pub fn load_wire_state(&self, mailbox_index: u64) -> Result<WireState> {
+        match self.get(WIRE_STATE, (mailbox_index, 0, 0))? {
             Some(state) => Ok(state),
+            None if mailbox_index > 0 => Ok(WireState::default()),
             None => Ok(self.get(RELEASED_WIRE_STATE, SINGLE_KEY)?.map(|(state, _)| state).unwrap_or_default()),
         }
     }
@@ -54,7 +55,7 @@ impl Transaction<'_> {
         }
         let backlog = released.into_backlog(mailbox, column_count);
         self.insert(BACKLOG, SINGLE_KEY, &backlog)?;
-        self.insert(WIRE_STATE, SINGLE_KEY, &self.load_wire_state()?)?;
+        self.insert(WIRE_STATE, SINGLE_KEY, &self.load_wire_state(0)?)?;
         self.remove(RELEASED_MAILBOX, SINGLE_KEY)?;
         self.remove(RELEASED_WIRE_STATE, SINGLE_KEY)?;
         Ok(Some(backlog))

@@ -22,11 +22,12 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, Round};
-use qpost_runtime::{Environment, Rng};
+use qpost_runtime::{Clock, Environment, Rng};
 use rand::RngExt;
 use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
@@ -97,6 +98,7 @@ const HISTORY: Table<Receipt> = Table::new(8);
 const FRAGMENTS: Table<Erasable<Fragment>> = Table::new(9);
 /// By dropbox row and column.
 pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
+/// By the index of the mailbox.
 pub const WIRE_STATE: Table<WireState> = Table::new(11);
 pub const BACKLOG: Table<Backlog> = Table::new(12);
 pub const SCHEDULES: Table<BTreeMap<ClientId, Schedule>> = Table::new(13);
@@ -104,6 +106,8 @@ pub const READING_PROFILE: Table<ReadingProfile> = Table::new(14);
 pub const FORECAST: Table<ReadingForecast> = Table::new(31);
 /// The `host:port` of the SOCKS5 proxy.
 pub const PROXY_ADDRESS: Table<Option<String>> = Table::new(20);
+/// By outbox identifier: the mailbox that submitted each fragment, unless that is the first.
+const FRAGMENT_MAILBOXES: Table<BTreeMap<u8, ClientId>> = Table::new(21);
 /// By peer and position.
 const TIMELINE: Table<TimelineEntry> = Table::new(32);
 /// By peer.
@@ -132,7 +136,7 @@ const SAVED_MESSAGES: Table<()> = Table::new(44);
 /// The tables, within one transaction.
 pub struct Records<Raw> {
     raw: Raw,
-    /// The local time at which the transaction began.
+    /// The corrected time at which the transaction began.
     unix_millis: u64,
     run_id: u64,
     is_modified: bool,
@@ -155,7 +159,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     fn new(raw: Raw, store: &Store) -> Self {
         Self {
             raw,
-            unix_millis: store.environment.clock.get_unix_millis(),
+            unix_millis: store.get_corrected_clock().get_unix_millis(),
             run_id: store.run_id,
             rng: store.environment.entropy.create_rng(),
             key_file: store.key_file.clone(),
@@ -213,6 +217,8 @@ pub struct Store {
     /// Random, and new at each opening.
     run_id: u64,
     observer: Arc<dyn Observer>,
+    /// The servers' time minus the local time.
+    pub clock_offset_millis: AtomicI64,
 }
 
 impl Store {
@@ -227,7 +233,21 @@ impl Store {
         let database = DatabaseHandle::open(file, key.derive_secret("pages", &()), environment.entropy.clone())?;
         let key_file = Arc::new(KeyFile::new(key_file, key.derive_secret("key file", &())));
         let run_id = environment.entropy.create_rng().random();
-        Ok(Self { database, key_file, environment: environment.clone(), run_id, observer })
+        let store = Self {
+            database,
+            key_file,
+            environment: environment.clone(),
+            run_id,
+            observer,
+            clock_offset_millis: 0.into(),
+        };
+        let clock_offset_millis = store.read(|records| records.load_wire_state(0))?.clock_offset_millis.into();
+        Ok(Self { clock_offset_millis, ..store })
+    }
+
+    /// Returns the estimate of the servers' clock.
+    pub fn get_corrected_clock(&self) -> Clock {
+        self.environment.clock.with_offset(self.clock_offset_millis.load(Ordering::Relaxed))
     }
 
     /// Runs `function` on a snapshot, without blocking writers. An empty store gives the default.

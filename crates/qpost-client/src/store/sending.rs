@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use super::agenda::Task;
 use super::outbox::OutboxRecord;
 use super::timeline::MessageReference;
-use super::{COUNTERS, DRAFTS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SAVED_MESSAGES, SINGLE_KEY, Transaction};
+use super::{
+    COUNTERS, DRAFTS, FRAGMENT_MAILBOXES, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SAVED_MESSAGES, SINGLE_KEY, Transaction,
+};
 use crate::conversation::{CellResult, FragmentIndex, Frame, Transition};
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
@@ -85,6 +87,7 @@ impl Transaction<'_> {
         })?;
         self.remove(OUTBOX, (id, 0, 0))?;
         self.remove(SAVED_MESSAGES, (id, 0, 0))?;
+        self.remove(FRAGMENT_MAILBOXES, (id, 0, 0))?;
         self.remove(OUTBOX_TEXTS, (id, 0, 0))
     }
 
@@ -153,15 +156,31 @@ impl Transaction<'_> {
     }
 
     /// Records what became of `submission`, which carried `cargo`.
-    pub fn record_result(&mut self, submission: SubmissionId, cargo: &Cargo, result: CellResult) -> Result<()> {
+    pub fn record_result(
+        &mut self,
+        own_id: ClientId,
+        submission: SubmissionId,
+        cargo: &Cargo,
+        result: CellResult,
+    ) -> Result<()> {
         if cargo.is_request {
             let is_failed = result == CellResult::Failed;
             return if is_failed { self.schedule_request(cargo.peer, submission.round) } else { Ok(()) };
         }
-        let transitions = self.update_peer(cargo.peer, |_, peer| {
+        let transitions = self.update_peer(cargo.peer, |records, peer| {
+            for &(sequence, index) in &cargo.fragments {
+                let Some(id) = peer.conversation.outgoing.find_submitted_message((sequence, index), submission.round)
+                else {
+                    continue;
+                };
+                let mut mailboxes = records.get(FRAGMENT_MAILBOXES, (id, 0, 0))?.unwrap_or_default();
+                if mailboxes.insert(index, submission.client).unwrap_or(own_id) != submission.client {
+                    records.insert(FRAGMENT_MAILBOXES, (id, 0, 0), &mailboxes)?;
+                }
+            }
             Ok(peer.conversation.record_result(&cargo.fragments, submission.round, result))
         })?;
-        self.apply_transitions(submission.client, transitions.unwrap_or_default())
+        self.apply_transitions(own_id, transitions.unwrap_or_default())
     }
 
     /// Resends or expires messages that have no receipt, and a cell of `last_expired_round` or earlier.
@@ -188,7 +207,9 @@ impl Transaction<'_> {
                 MessageState::Saved => self.insert(SAVED_MESSAGES, (id, 0, 0), &())?,
                 _ => self.remove(SAVED_MESSAGES, (id, 0, 0))?,
             }
-            let submissions = rounds.into_iter().map(|round| SubmissionId { round, client: own_id }).collect();
+            let mailboxes = self.get(FRAGMENT_MAILBOXES, (id, 0, 0))?.unwrap_or_default();
+            let create_id = |(round, index)| SubmissionId { round, client: *mailboxes.get(&index).unwrap_or(&own_id) };
+            let submissions = rounds.into_iter().zip(0..).map(create_id).collect();
             self.events.push(match state {
                 MessageState::Queued | MessageState::Resending => Event::Resend { id },
                 MessageState::Saved => Event::Saved { id, submissions },

@@ -175,7 +175,7 @@ impl ClientNode {
                 self.state.send_modify(|state| state.missed_count += 1);
                 Observation::Missed { client: self.index }
             }
-            Event::Traffic { round, cells_sent, polls_sent, bytes_sent, bytes_received } => {
+            Event::Traffic { round, cells_sent, polls_sent, bytes_sent, bytes_received, .. } => {
                 self.state.send_modify(|state| state.reported_round = round);
                 let bytes = ByteCounts { sent: bytes_sent, received: bytes_received };
                 Observation::Traffic { round, client: self.index, cells_sent, polls_sent, bytes }

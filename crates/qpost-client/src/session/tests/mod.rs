@@ -1,6 +1,8 @@
 //! Whole clients on virtual time, against mock servers.
 
 mod fetches;
+mod local_faults;
+mod mailboxes;
 mod malformed;
 mod reading;
 mod servers;
@@ -65,8 +67,14 @@ impl Network {
     }
 
     fn add_client(&mut self) -> qpost_protocol::admission::ClientAdmission {
+        let index = self.clients.len();
+        self.start_client(|environment| create_client(environment, index))
+    }
+
+    /// Starts the client that `create_files` leaves on a new host.
+    fn start_client<T>(&mut self, create_files: impl FnOnce(&Environment) -> T) -> T {
         let host = self.simulation.add_host(&format!("client{}", self.clients.len()));
-        let admission = create_client(&self.simulation.get_environment(host), self.clients.len());
+        let output = create_files(&self.simulation.get_environment(host));
         add_bootstrap_server(&self.simulation.get_environment(host), &get_endpoint(0)).unwrap();
         let client_host = ClientHost { host, client: Arc::default(), events: Arc::default() };
         let (slot, events) = (client_host.client.clone(), client_host.events.clone());
@@ -79,7 +87,7 @@ impl Network {
             }
         });
         self.clients.push(client_host);
-        admission
+        output
     }
 
     fn run_rounds(&mut self, round_count: f64) {

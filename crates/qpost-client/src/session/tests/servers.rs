@@ -73,6 +73,8 @@ pub struct Servers {
     pub epochs: Vec<Epoch>,
     pub directory: Vec<ClientAdmission>,
     pub revoked: ClientSet,
+    /// Whether a second submission of one client and round is refused. Otherwise it fails the test.
+    pub expects_copies: bool,
     /// The clients that servers report as revoked, under their own signatures, instead of `revoked`.
     pub forged_revoked: Option<ClientSet>,
     pub faults: BTreeMap<Round, Fault>,
@@ -168,6 +170,7 @@ impl Servers {
             revoked,
             faults,
             forged_revoked: None,
+            expects_copies: false,
             forged_status: None,
             statement_round: None,
             observations,
@@ -232,7 +235,7 @@ impl Servers {
             Request::Relay { round, upload, .. } => {
                 let id = SubmissionId { round, client };
                 if self.faults.get(&round) != Some(&Fault::DropUploads) {
-                    self.uploads.insert(id, upload);
+                    self.uploads.entry(id).or_insert(upload);
                     for WaitingSubmit { server, request, outlet } in
                         self.waiting_submits.remove(&id).unwrap_or_default()
                     {
@@ -321,6 +324,7 @@ impl Servers {
         assert_eq!(*self.outcomes.entry(id).or_insert(Outcome::Pending), Outcome::Pending);
         let (_, shares) = self.submissions.entry(id).or_insert((epoch, Vec::new()));
         match shares.iter().find(|(member, _)| *member == server) {
+            Some((_, earlier)) if *earlier != share && self.expects_copies => return Err(Refusal::OverQuota),
             Some((_, earlier)) => assert_eq!(*earlier, share, "a client submitted twice in a round"),
             None => shares.push((server, share)),
         }

@@ -23,7 +23,7 @@ fn released_positions_and_rows_keep_their_linear_indices() {
         )?;
         let deferred = DeferredCell { position: Position { row: 44, column: 15 }, round: 5, body: Vec::new().into() };
         records.insert(DEFERRED_CELLS, deferred.get_key(), &deferred)?;
-        let wire_state = encode(&records.load_wire_state()?);
+        let wire_state = encode(&records.load_wire_state(0)?);
         let waiting_count = records.load_backlog_for_status()?.count_waiting_cells(u64::MAX);
 
         let backlog = records.migrate_rows(ClientId(1), 16)?.unwrap();
@@ -33,7 +33,7 @@ fn released_positions_and_rows_keep_their_linear_indices() {
         assert_eq!((backlog.get_health(), backlog.find_lowest_pending_row()), (MailboxHealth::Overflow, Some(0)));
         assert_eq!(records.list_values(WAITING_CELLS, ALL_KEYS, 2)?[0].arrival.row, 59);
         assert_eq!(records.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?[0].get_key(), (59, 11, 0));
-        assert!(records.load_wire_state()?.is_admitted && encode(&records.load_wire_state()?) == wire_state);
+        assert!(records.load_wire_state(0)?.is_admitted && encode(&records.load_wire_state(0)?) == wire_state);
         assert!(records.migrate_rows(ClientId(1), 16)?.is_none());
         Ok(())
     });

@@ -85,7 +85,12 @@ impl Party {
             let Some((_, frame, cargo)) = records.take_frame(&self.secret, &directory, round, 0)? else {
                 return Ok(None);
             };
-            records.record_result(qpost_protocol::SubmissionId { round, client: self.contact.id }, &cargo, result)?;
+            records.record_result(
+                self.contact.id,
+                qpost_protocol::SubmissionId { round, client: self.contact.id },
+                &cargo,
+                result,
+            )?;
             Ok(Some((round, encode(&frame))))
         })
     }

@@ -61,7 +61,7 @@ fn successor_that_has_arrived_does_not_wait_for_a_cancelled_message() {
     let (.., cargo) = alice.update(|records| records.take_frame(&alice.secret, &directory, 0, 0)).unwrap();
     bob.receive_cell(&alice, &alice.send_message(&bob, "second", 1), None);
     let submission = qpost_protocol::SubmissionId { round: 0, client: alice.contact.id };
-    alice.update(|records| records.record_result(submission, &cargo, CellResult::Failed));
+    alice.update(|records| records.record_result(submission.client, submission, &cargo, CellResult::Failed));
     assert!(run_call(alice.client.cancel_message(0)));
     assert!(bob.list_texts().is_empty());
     exchange_cells(&alice, &bob, 2..3);

@@ -109,9 +109,17 @@ fn two_copies_of_a_sender_share_no_ciphertext_block_for_the_same_text() {
 
     // Even for the same frame, the bodies that servers publish agree only in the round's tag.
     let frame = decode(&left).unwrap();
-    let [left, right] = copies
-        .each_ref()
-        .map(|copy| copy.update(|records| Ok(copy.secret.seal_body(&bob.contact, 1, &frame, &mut records.rng))));
+    let [left, right] = copies.each_ref().map(|copy| {
+        copy.update(|records| {
+            Ok(copy.secret.seal_body(
+                &bob.contact,
+                bob.contact.id,
+                qpost_protocol::SubmissionId { round: 1, client: copy.contact.id },
+                &frame,
+                &mut records.rng,
+            ))
+        })
+    });
     assert_eq!(Vec::from_iter((0..left.len()).filter(|&index| left[index] == right[index])), [0]);
     let distance: u32 = left.iter().zip(&right).map(|(left, right)| (left.value() ^ right.value()).count_ones()).sum();
     // The standard deviation is 93.

@@ -1,0 +1,65 @@
+//! A client with several mailboxes.
+
+use qpost_protocol::admission::ClientAdmission;
+use qpost_protocol::parameters::CELL_TEXT_BYTES;
+use qpost_runtime::Rng;
+use rand::SeedableRng;
+
+use super::*;
+use crate::directory::Directory;
+use crate::init_client;
+use crate::mailboxes::derive_mailbox_keys;
+use crate::testing::{create_invitation, get_network};
+
+/// Creates client 1, whose further mailboxes are 2 to 4, and returns all four admissions.
+fn create_editor(environment: &Environment) -> Vec<ClientAdmission> {
+    let [mut invitation, others @ ..] = [1, 2, 3, 4].map(|id| create_invitation(ClientId(id), "client1".to_owned()));
+    invitation.extra_grants = others.map(|other| other.grant).into();
+    init_client(environment, &invitation).unwrap();
+    Identity::unlock(environment, crate::Passphrase::refuse_request).unwrap().iter_admissions().cloned().collect()
+}
+
+#[test]
+fn four_mailboxes_are_one_contact_that_sends_four_cells_per_round_in_order() {
+    let mut network = Network::new(1);
+    network.start_client(create_editor);
+    network.run_rounds(3.0);
+    let cards = network.call_client(0, async |client| client.search_contacts("client1", 9).await).unwrap();
+    assert!(matches!(&cards[..], [card] if card.id == ClientId(1) && card.replacement_id.is_none()));
+
+    let texts = Vec::from_iter((0..16).map(|index| format!("{index:CELL_TEXT_BYTES$}")));
+    for text in &texts {
+        network.queue_message(0, 1, text);
+        network.queue_message(1, 0, text);
+    }
+    network.run_rounds(4.0);
+    assert_eq!(network.count_events(1, |event| matches!(event, Event::Saved { .. })), 16);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(18.0);
+    assert!(network.list_texts(0) == texts && network.list_texts(1) == texts);
+    for mailbox in 1..=4 {
+        let is_saved_by_mailbox =
+            |event: &Event| matches!(event, Event::Saved { submissions, .. } if submissions[0].client.0 == mailbox);
+        assert_eq!(network.count_events(1, is_saved_by_mailbox), 4);
+        assert!(!network.servers.lock().list_cell_rounds(0, mailbox).is_empty());
+    }
+}
+
+#[test]
+fn a_mailbox_is_no_contact_and_another_invitation_cannot_add_one() {
+    let environment = Environment::from_disk(Arc::new(qpost_runtime::MemoryDisk::new()));
+    let mut admissions = create_editor(&environment);
+    let mut other_invitation = create_invitation(ClientId(5), "other".to_owned());
+    other_invitation.grant.value.name = "client1".to_owned();
+    other_invitation.grant =
+        crate::testing::get_organizer_key().sign_value(get_network(), other_invitation.grant.value);
+    admissions.push(other_invitation.admit_keys(derive_mailbox_keys(&admissions[0])));
+    let open_directory = |admissions| {
+        Directory::replace(&environment, admissions, Default::default()).unwrap();
+        Directory::open(&environment, get_network()).unwrap()
+    };
+    assert!(open_directory(&admissions[1..]).find_by_name("client1").unwrap().is_none());
+    let (directory, mut rng) = (open_directory(&admissions), Rng::seed_from_u64(1));
+    let mailboxes = BTreeSet::from_iter((0..100).map(|_| directory.choose_mailbox(ClientId(1), &mut rng).unwrap().0));
+    assert_eq!(mailboxes, (1..=4).collect());
+}
