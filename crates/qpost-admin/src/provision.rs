@@ -2,12 +2,13 @@
 //!
 //! That party generates every private key, so the result offers no privacy against it.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qpost_client::DIRECTORY_FILE;
+use qpost_client::{DIRECTORY_FILE, Identity, Passphrase};
 use qpost_protocol::admission::{ClientAdmission, Genesis, Invitation, ServerAdmission};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::keys::Signed;
@@ -52,6 +53,8 @@ pub struct ProvisionOptions {
     pub start: StartTime,
     /// The number of mailboxes, by default [`compute_default_capacity`] of the client count.
     pub client_capacity: Option<usize>,
+    /// The mailboxes of the clients that have several, by index. The further ones follow all clients.
+    pub mailbox_counts: BTreeMap<usize, NonZeroU8>,
     /// The dropbox rows that the caller will prefill.
     pub row_count: u64,
     /// Overrides of the default parameters.
@@ -69,6 +72,7 @@ impl ProvisionOptions {
             round_duration,
             start: StartTime::After(Duration::ZERO),
             client_capacity: None,
+            mailbox_counts: BTreeMap::new(),
             row_count: 0,
             changes: ParameterChanges::default(),
             seed: None,
@@ -225,6 +229,8 @@ pub(crate) fn check_options(
     client_count: usize,
     options: &ProvisionOptions,
 ) -> Result<(usize, usize), AdminError> {
+    let client_count =
+        client_count + options.mailbox_counts.values().map(|count| usize::from(count.get() - 1)).sum::<usize>();
     let capacity = options.client_capacity.unwrap_or(compute_default_capacity(client_count));
     if capacity < client_count {
         return Err(AdminError::InvalidInput(format!(
@@ -257,13 +263,19 @@ fn provision_hosts(
 
     let endpoints: Vec<_> = server_admissions.iter().map(|admission| admission.keys.value.endpoint.clone()).collect();
     let names = Vec::from_iter((0..clients.len()).map(|index| (format_client_name(index), NonZeroU8::MIN)));
-    let invitations = organizer.issue_client_invitations(&names, INVITATION_LIFETIME)?;
+    let mut invitations = organizer.issue_client_invitations(&names, INVITATION_LIFETIME)?;
+    for (&index, count) in options.mailbox_counts.range(..clients.len()) {
+        invitations[index].extra_grants =
+            organizer.issue_detached_grants(&invitations[index].grant.value, count.get() - 1)?;
+    }
     let client_admissions = map_in_parallel(clients.len(), thread_count, |index| {
         let environment = apply_seed(&clients[index], seed, "client", index);
         let bootstrap = sample_bootstrap(&endpoints, &mut environment.entropy.create_rng());
         let invitation = Invitation { min_threshold, bootstrap, ..invitations[index].clone() };
-        Ok(qpost_client::init_client(&environment, &invitation)?)
-    })?;
+        qpost_client::init_client(&environment, &invitation)?;
+        Ok(Vec::from_iter(Identity::unlock(&environment, Passphrase::refuse_request)?.iter_admissions().cloned()))
+    })?
+    .concat();
     install_directory(&qpost_client::encode_directory(&client_admissions))?;
 
     let start_unix_millis = match options.start {

@@ -10,7 +10,7 @@ use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_protocol::keys::NetworkId;
 use qpost_protocol::{ClientId, ClientSet};
 use qpost_runtime::{Environment, File, Rng};
-use rand::seq::IndexedRandom;
+use rand::RngExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -139,19 +139,25 @@ impl Directory {
         self.list_by_name(&contact.name, Some(contact.id))
     }
 
+    /// Returns the further mailboxes of the client `id`, unverified.
+    pub fn list_extra_mailboxes(&self, id: ClientId) -> Result<Vec<ClientAdmission>> {
+        let Some(owner) = self.index.entries.iter().find(|entry| entry.id == id) else { return Ok(Vec::new()) };
+        let entries = self
+            .index
+            .entries
+            .iter()
+            .filter(|entry| entry.name_hash == owner.name_hash && !self.index.revoked.contains(entry.id));
+        let (mut mailboxes, owner) =
+            (entries.map(|entry| self.read_admission(entry)).collect::<Result<Vec<_>>>()?, self.read_admission(owner)?);
+        mailboxes.retain(|mailbox| is_mailbox_of(mailbox, &owner));
+        Ok(mailboxes)
+    }
+
     /// Returns a uniformly random mailbox of the client `id`.
     pub fn choose_mailbox(&self, id: ClientId, rng: &mut Rng) -> Result<ClientId> {
-        let Some(owner_entry) = self.index.entries.iter().find(|entry| entry.id == id) else { return Ok(id) };
-        let (owner, mut mailboxes) = (self.read_admission(owner_entry)?, vec![None]);
-        for entry in self.index.entries.iter().filter(|entry| entry.name_hash == owner_entry.name_hash) {
-            let admission = self.read_admission(entry)?;
-            if is_mailbox_of(&admission, &owner) && !self.index.revoked.contains(admission.get_id()) {
-                mailboxes.push(Some(admission));
-            }
-        }
-        let mailbox =
-            mailboxes.choose(rng).and_then(Option::as_ref).filter(|mailbox| mailbox.is_authentic(self.network));
-        Ok(mailbox.map_or(id, ClientAdmission::get_id))
+        let mailboxes = self.list_extra_mailboxes(id)?;
+        let mailbox = mailboxes.get(rng.random_range(0..=mailboxes.len()));
+        Ok(mailbox.filter(|mailbox| mailbox.is_authentic(self.network)).map_or(id, ClientAdmission::get_id))
     }
 
     fn list_by_name(&self, name: &str, excluded_id: Option<ClientId>) -> Result<Vec<Contact>> {

@@ -1,6 +1,8 @@
 //! The history format: what clients observed, and which faults were applied.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::num::NonZeroU8;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,9 @@ pub struct Header {
     /// The retention of the dropbox, if the workload sets it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention_rounds: Option<u64>,
+    /// The mailboxes of each client that has several.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub mailbox_counts: BTreeMap<usize, NonZeroU8>,
 }
 
 /// Whether the ledger committed the attempt that a round's deadline started.

@@ -149,6 +149,23 @@ impl Organizer {
         Ok(self.sign_client_invitations(&ids))
     }
 
+    /// Signs `count` further mailboxes of `grant` with the next identifiers, so that a provisioned client's identifier
+    /// stays its index. Each must be revoked by itself.
+    pub(crate) fn issue_detached_grants(
+        &mut self,
+        grant: &Grant<ClientId>,
+        count: u8,
+    ) -> Result<Vec<Signed<Grant<ClientId>>>, AdminError> {
+        let first_index = self.registry.clients.len();
+        let invitees = (0..count).map(|_| Invitee::new(grant.name.clone(), grant.expiry_unix_millis));
+        self.update_registry(|registry| {
+            registry.clients.extend(invitees);
+            Ok(())
+        })?;
+        let ids = (first_index..self.registry.clients.len()).filter_map(ClientId::from_index);
+        Ok(ids.map(|id| self.signing_key.sign_value(self.get_network(), Grant { id, ..grant.clone() })).collect())
+    }
+
     /// Signs the invitations of the clients whose first mailboxes are `ids`.
     fn sign_client_invitations(&self, ids: &[ClientId]) -> Vec<Invitation<ClientId>> {
         let mut invitations = self.sign_invitations(ids, &self.registry.clients);

@@ -270,6 +270,11 @@ impl Backlog {
         self.gaps.retain(|gap| gap.find_lowest_row(0).is_some());
     }
 
+    /// Returns the highest row of an unread cell.
+    pub fn find_highest_row(&self) -> Option<u64> {
+        self.cells.keys().map(|position| position.row).max()
+    }
+
     /// Removes a cell that has been decrypted.
     pub fn remove_cell(&mut self, position: Position) {
         self.cells.remove(&position);

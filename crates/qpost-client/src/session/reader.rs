@@ -296,7 +296,12 @@ impl Reader {
         };
         let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
-        records.record_frame(&self.secret, &sender, frame, arrival)?;
+        // The shuffle orders the cells of one round at random, so an earlier cell of such a sender can be in a later row.
+        let row = match context.open_directory()?.list_extra_mailboxes(sender.id)?.is_empty() {
+            true => arrival.row,
+            false => arrival.row.max(self.backlog.find_highest_row().unwrap_or(0)),
+        };
+        records.record_frame(&self.secret, &sender, frame, Arrival { row, ..arrival })?;
         Ok(CellVerdict::Accepted)
     }
 

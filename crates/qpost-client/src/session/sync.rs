@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::link::Backoff;
 use super::survey::{MAX_CANDIDATES, Survey};
-use super::tally::find_majority_offset;
+use super::tally::{find_clock_error, find_majority_offset};
 use super::view::{View, verify_proof};
 use super::{ProblemSource, Session};
 use crate::client::Context;
@@ -164,8 +164,10 @@ impl Synchronizer<'_> {
                     if !self.is_view_expired() {
                         return Ok(Some(status));
                     }
-                    rejection =
-                        Some("the servers' latest epoch has expired, or this device's clock is wrong".to_owned());
+                    rejection = Some(find_clock_error(status.unix_millis, self.session.get_local_time()).map_or(
+                        "the servers' latest epoch has expired".to_owned(),
+                        crate::advice::describe_clock_error,
+                    ));
                 }
                 if self.verifier.get_next_position() != next_position {
                     page_source = Some(exchange.endpoint);

@@ -22,6 +22,12 @@ pub fn estimate_offset(current_offset: i64, server_millis: u64, sent_millis: u64
     offset.clamp(-MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS)
 }
 
+/// Returns the error of the local clock, if it is too large to be corrected.
+pub fn find_clock_error(server_millis: u64, local_millis: u64) -> Option<i64> {
+    let offset = server_millis.checked_signed_diff(local_millis)?;
+    (offset.saturating_abs() > MAX_CLOCK_OFFSET_MILLIS + MAX_ANSWER_DELAY_MILLIS).then_some(offset)
+}
+
 /// Moves `current_offset` only as far as the `offsets` of a majority of `server_count` servers all lie on that side.
 /// A minority thus cannot move it by delaying the other answers. Returns `None` without a majority of answers.
 pub fn find_majority_offset(current_offset: i64, mut offsets: Vec<i64>, server_count: usize) -> Option<i64> {
@@ -117,10 +123,8 @@ impl Tally {
         self.iter_answers().count()
     }
 
-    /// Returns the error of the local clock, if it is too large to be corrected.
     pub fn find_clock_error(&self) -> Option<i64> {
-        let offset = self.find_status()?.unix_millis.checked_signed_diff(self.sent_unix_millis)?;
-        (offset.saturating_abs() > MAX_CLOCK_OFFSET_MILLIS + MAX_ANSWER_DELAY_MILLIS).then_some(offset)
+        find_clock_error(self.find_status()?.unix_millis, self.sent_unix_millis)
     }
 
     /// Returns the reason that the submission is not saved.

@@ -17,7 +17,14 @@ fn build_history(texts: &[&str], reads: &[&str]) -> History {
     entries.extend(reads.iter().map(|text| Entry::Read { round: 3, from: 0, to: 1, sha256: text.to_string() }));
     entries.extend((0..20).flat_map(build_round));
     History {
-        header: Header { servers: 20, clients: 3, send_cells: 1, fetch_cells: 6, retention_rounds: None },
+        header: Header {
+            servers: 20,
+            clients: 3,
+            send_cells: 1,
+            fetch_cells: 6,
+            retention_rounds: None,
+            mailbox_counts: Default::default(),
+        },
         entries,
     }
 }

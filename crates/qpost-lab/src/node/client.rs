@@ -1,5 +1,6 @@
 //! Runs one real client under the driver's commands.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use qpost_admin::format_client_name;
 use qpost_client::{Client, Event, KeyApproval};
-use qpost_protocol::Round;
+use qpost_protocol::{ClientId, Round};
 use qpost_runtime::Environment;
 use qpost_server::ByteCounts;
 use serde::{Deserialize, Serialize};
@@ -43,7 +44,8 @@ struct State {
     queued_count: usize,
     /// The fields of the `Stop` command that is in effect.
     stop: Option<(Round, u64)>,
-    reported_round: Round,
+    /// The latest round whose traffic each mailbox has reported.
+    reported_rounds: BTreeMap<ClientId, Round>,
     /// The number of [`Event::CellsMissed`].
     missed_count: usize,
 }
@@ -140,7 +142,9 @@ impl ClientNode {
             self.wait_for_state(|state| state.stop.is_none().then_some(())).await;
             let shutdown = async {
                 let (round, timeout_millis) = self.wait_for_state(|state| state.stop).await;
-                let report = self.wait_for_state(|state| (state.reported_round >= round).then_some(()));
+                let report = self.wait_for_state(|state| {
+                    (*state.reported_rounds.values().min().unwrap_or(&0) >= round).then_some(())
+                });
                 // The checker decides whether a missing report is a violation.
                 _ = tokio::time::timeout(Duration::from_millis(timeout_millis), report).await;
             };
@@ -175,8 +179,8 @@ impl ClientNode {
                 self.state.send_modify(|state| state.missed_count += 1);
                 Observation::Missed { client: self.index }
             }
-            Event::Traffic { round, cells_sent, polls_sent, bytes_sent, bytes_received, .. } => {
-                self.state.send_modify(|state| state.reported_round = round);
+            Event::Traffic { round, mailbox, cells_sent, polls_sent, bytes_sent, bytes_received } => {
+                self.state.send_modify(|state| _ = state.reported_rounds.insert(mailbox, round));
                 let bytes = ByteCounts { sent: bytes_sent, received: bytes_received };
                 Observation::Traffic { round, client: self.index, cells_sent, polls_sent, bytes }
             }

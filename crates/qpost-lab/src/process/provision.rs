@@ -92,7 +92,8 @@ fn provision_nodes(workload: &Workload, options: &RunOptions, shard: Shard, base
     let row_count = prefill::count_rows(options.prefill_days, client_count);
     let provision_options = ProvisionOptions {
         start: options.start_unix_millis.map_or(StartTime::After(START_DELAY), StartTime::At),
-        client_capacity: Some(client_count),
+        client_capacity: Some(workload.header.count_mailboxes()),
+        mailbox_counts: workload.header.mailbox_counts.clone(),
         row_count,
         changes: workload.header.get_parameter_changes(),
         seed: options.seed,

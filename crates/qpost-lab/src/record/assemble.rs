@@ -65,7 +65,14 @@ impl Record {
         entries.sort_by_key(|&(unix_millis, _)| unix_millis);
 
         let workload::Header { servers, clients, retention_rounds, .. } = self.header;
-        let header = Header { servers, clients, send_cells: SEND_CELLS, fetch_cells: FETCH_CELLS, retention_rounds };
+        let header = Header {
+            servers,
+            clients,
+            send_cells: SEND_CELLS,
+            fetch_cells: FETCH_CELLS,
+            retention_rounds,
+            mailbox_counts: self.header.mailbox_counts.clone(),
+        };
         History { header, entries: entries.into_iter().map(|(_, entry)| entry).collect() }
     }
 

@@ -98,7 +98,8 @@ impl SimulatedFleet {
         let genesis_unix_millis = simulation.get_unix_millis();
         let options = ProvisionOptions {
             start: StartTime::At(genesis_unix_millis),
-            client_capacity: Some(header.clients),
+            client_capacity: Some(header.count_mailboxes()),
+            mailbox_counts: header.mailbox_counts.clone(),
             seed: Some(seed),
             thread_count: 1,
             changes: header.get_parameter_changes(),

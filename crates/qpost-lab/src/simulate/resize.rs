@@ -15,7 +15,7 @@ const DEPARTURE_INTERVAL_ROUNDS: f64 = 7.0;
 /// The joined servers leave again as far as the run lasts, unless they have raised the threshold.
 pub(super) fn draw_resize(header: &Header, rng: &mut impl Rng) -> Vec<Event> {
     let (founder_count, end_time) = (header.servers, header.rounds as f64);
-    let client_capacity = Some(header.clients * rng.random_range(2..20));
+    let client_capacity = Some(header.count_mailboxes() * rng.random_range(2..20));
     let order = Action::NetworkOrder { min_threshold: None, client_capacity };
     let mut events = vec![Event::from_time(rng.random_range(0.0..end_time), order)];
 

@@ -6,7 +6,9 @@ mod resize;
 mod scenario;
 mod stall;
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::num::NonZeroU8;
 
 use anyhow::{Context, Result, ensure};
 use qpost_admin::ParameterChanges;
@@ -43,12 +45,27 @@ pub struct Header {
     /// The retention of the dropbox, if it is not the default.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention_rounds: Option<u64>,
+    /// The mailboxes of each client that has several.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub mailbox_counts: BTreeMap<usize, NonZeroU8>,
 }
 
 impl Header {
     /// Returns a header with the default parameters.
     pub fn from_sizes(name: &str, servers: usize, clients: usize, rounds: u64) -> Self {
-        Self { name: name.to_owned(), servers, clients, rounds, epoch_rounds: None, retention_rounds: None }
+        Self {
+            name: name.to_owned(),
+            servers,
+            clients,
+            rounds,
+            epoch_rounds: None,
+            retention_rounds: None,
+            mailbox_counts: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn count_mailboxes(&self) -> usize {
+        self.mailbox_counts.values().fold(self.clients, |total, count| total + usize::from(count.get() - 1))
     }
 
     pub(crate) fn get_parameter_changes(&self) -> ParameterChanges {
@@ -64,6 +81,8 @@ impl Header {
         );
         ensure!((1..=MAX_CLIENTS).contains(clients), "clients is {clients}, expected 1 to {MAX_CLIENTS}");
         ensure!((1..=MAX_ROUNDS).contains(rounds), "rounds is {rounds}, expected 1 to {MAX_ROUNDS}");
+        let last_index = self.mailbox_counts.keys().next_back().unwrap_or(&0);
+        ensure!(last_index < clients, "mailbox_counts names client {last_index}, but clients is {clients}");
         Ok(())
     }
 

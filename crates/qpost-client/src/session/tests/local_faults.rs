@@ -101,6 +101,7 @@ fn a_client_reports_a_full_disk_and_resumes() {
 /// Limits the link of client 1, so that its upload takes `upload_duration` rounds.
 fn create_slow_network(upload_duration: f64) -> Network {
     let mut network = Network::new(2);
+    network.servers.lock().expects_repeats = true;
     network.run_rounds(4.0);
     let get_bytes =
         |event: &Event| if let Event::Traffic { bytes_sent, .. } = *event { Some(bytes_sent) } else { None };
@@ -151,7 +152,7 @@ fn a_second_copy_says_so_and_keeps_its_mail_until_the_first_stops() {
     let mut network = Network::new(2);
     network.run_rounds(2.0);
     let disk = network.simulation.get_disk(network.clients[0].host);
-    network.servers.lock().expects_copies = true;
+    network.servers.lock().expects_repeats = true;
     network.start_client(|environment| {
         for name in disk.list_files("").unwrap() {
             environment.disk.replace_file(&name, &disk.read_file(&name).unwrap().unwrap()).unwrap();

@@ -73,8 +73,8 @@ pub struct Servers {
     pub epochs: Vec<Epoch>,
     pub directory: Vec<ClientAdmission>,
     pub revoked: ClientSet,
-    /// Whether a second submission of one client and round is refused. Otherwise it fails the test.
-    pub expects_copies: bool,
+    /// Whether a second or late submission of one client and round is refused. Otherwise it fails the test.
+    pub expects_repeats: bool,
     /// The clients that servers report as revoked, under their own signatures, instead of `revoked`.
     pub forged_revoked: Option<ClientSet>,
     pub faults: BTreeMap<Round, Fault>,
@@ -170,7 +170,7 @@ impl Servers {
             revoked,
             faults,
             forged_revoked: None,
-            expects_copies: false,
+            expects_repeats: false,
             forged_status: None,
             statement_round: None,
             observations,
@@ -321,10 +321,13 @@ impl Servers {
         if id.round.abs_diff(self.get_parameters().get_round_at(unix_millis)) > 1 {
             return Err(Refusal::WrongRound);
         }
+        if self.expects_repeats && self.outcomes.get(&id).is_some_and(|&outcome| outcome != Outcome::Pending) {
+            return Err(Refusal::WrongRound);
+        }
         assert_eq!(*self.outcomes.entry(id).or_insert(Outcome::Pending), Outcome::Pending);
         let (_, shares) = self.submissions.entry(id).or_insert((epoch, Vec::new()));
         match shares.iter().find(|(member, _)| *member == server) {
-            Some((_, earlier)) if *earlier != share && self.expects_copies => return Err(Refusal::OverQuota),
+            Some((_, earlier)) if *earlier != share && self.expects_repeats => return Err(Refusal::OverQuota),
             Some((_, earlier)) => assert_eq!(*earlier, share, "a client submitted twice in a round"),
             None => shares.push((server, share)),
         }
