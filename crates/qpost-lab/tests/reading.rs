@@ -10,10 +10,21 @@ use serde_json::{Value, json};
 
 /// Asserts that every message is read and every promise kept. Returns the rounds in which each
 /// message was queued and read.
-fn simulate_events(server_count: usize, client_count: usize, mut events: Vec<Value>) -> Vec<(u64, u64)> {
+fn simulate_events(server_count: usize, client_count: usize, events: Vec<Value>) -> Vec<(u64, u64)> {
+    simulate_with_mailboxes(server_count, client_count, 1, events)
+}
+
+/// Like [`simulate_events`], where client 0 has `mailbox_count` mailboxes.
+fn simulate_with_mailboxes(
+    server_count: usize,
+    client_count: usize,
+    mailbox_count: u8,
+    mut events: Vec<Value>,
+) -> Vec<(u64, u64)> {
     events.sort_by_key(|event| event["round"].as_u64());
     let round_count = events.last().and_then(|event| event["round"].as_u64()).expect("events have rounds") + 1;
-    let header = json!({"type": "header", "servers": server_count, "clients": client_count, "rounds": round_count});
+    let header = json!({"type": "header", "servers": server_count, "clients": client_count, "rounds": round_count,
+        "mailbox_counts": {"0": mailbox_count}});
     let lines: Vec<String> = [header].iter().chain(&events).map(Value::to_string).collect();
     let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).expect("the workload is valid");
     let options = SimulationOptions { round_seconds: 6, max_drain_rounds: 2000, ..Default::default() };
@@ -52,6 +63,38 @@ fn simulate_absence(sender_count: usize, messages_per_sender: u64, idle_count: u
     let rounds = simulate_events(10, 1 + sender_count + idle_count, events);
     let [first, last] = [rounds[0], rounds[rounds.len() - 1]].map(|(_, read_round)| read_round - return_round);
     println!("{} messages are read {first} to {last} rounds after the return", rounds.len());
+}
+
+/// Returns one message of a whole cell to client 0, from each of `sender_count` clients in each of `round_count` rounds.
+fn create_burst(sender_count: usize, round_count: u64) -> Vec<Value> {
+    let create_send = |round, sender| json!({"type": "send", "round": round, "from": sender, "to": 0, "bytes": 4000});
+    (1..=round_count).flat_map(|round| (1..=sender_count).map(move |sender| create_send(round, sender))).collect()
+}
+
+#[test]
+fn twelve_mailboxes_read_a_burst_of_600_within_15_rounds() {
+    let rounds = simulate_with_mailboxes(10, 201, 12, create_burst(200, 3));
+    let round_count = rounds[599].1 - 1;
+    println!("600 messages are read within {round_count} rounds of the first");
+    assert!(round_count <= 15);
+}
+
+#[test]
+fn overflowed_mailboxes_of_one_client_are_read_in_order() {
+    let mut events = create_burst(60, 16);
+    events.push(json!({"type": "client_offline", "round": 0, "client": 0}));
+    events.extend((1..=60).map(|client| json!({"type": "client_offline", "round": 20, "client": client})));
+    events.push(json!({"type": "client_online", "round": 21, "client": 0}));
+    simulate_with_mailboxes(10, 61, 2, events);
+}
+
+#[test]
+fn more_cells_per_round_than_the_ratchet_skips_are_read_in_order() {
+    let create_send = |round, from: usize, bytes| json!({"type": "send", "round": round, "from": from, "to": 1 - from, "bytes": bytes});
+    // After an answer, a skipped key cannot be derived again.
+    let mut events = vec![create_send(1, 0, 1), create_send(5, 1, 1)];
+    events.extend(vec![create_send(10, 0, 4000); 100]);
+    simulate_with_mailboxes(10, 2, 100, events);
 }
 
 #[test]

@@ -391,6 +391,19 @@ fn uneven_missing_or_repeated_traffic_is_a_violation() {
 }
 
 #[test]
+fn each_mailbox_needs_its_own_uniform_traffic() {
+    let mut history = build_history(&[], &[]);
+    history.header.mailbox_counts.insert(2, 2.try_into().unwrap());
+    assert!(list_broken_promises(&history).contains(&Promise::UniformTraffic));
+    let entries = history.entries.clone().into_iter();
+    history.entries.extend(entries.filter(|entry| matches!(entry, Entry::Traffic { client: 2, .. })));
+    assert_eq!(list_broken_promises(&history), []);
+    history.entries.retain(|entry| *entry != build_traffic(7, 2, 1, 6));
+    history.entries.extend([build_traffic(7, 2, 2, 6), build_traffic(7, 2, 0, 6)]);
+    assert!(list_broken_promises(&history).contains(&Promise::UniformTraffic));
+}
+
+#[test]
 fn outage_explains_only_traffic_that_is_absent() {
     for (cells, polls, expected) in [(0, 0, vec![]), (1, 3, vec![Promise::UniformTraffic])] {
         let mut history = build_history(&[], &[]);

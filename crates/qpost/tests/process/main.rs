@@ -2,9 +2,11 @@
 
 mod command_line;
 mod demo;
+mod device_faults;
 mod guides;
 mod localnet;
 mod mail;
+mod mailboxes;
 mod operations;
 mod operators;
 mod protection;
