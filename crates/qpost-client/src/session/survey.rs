@@ -1,5 +1,6 @@
 //! One request, sent to servers in random order over short-lived connections until the caller is satisfied.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,6 +10,7 @@ use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Request, Response};
 use rand::seq::IndexedRandom;
+use tokio::time::error::Elapsed;
 
 use super::Session;
 use super::tally::estimate_offset;
@@ -21,6 +23,10 @@ const MAX_REFUSALS: usize = 3;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest wait for a response before the next server is contacted as well.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// The rate at which a download counts as under way. Further downloads would then only slow it.
+const MIN_BYTES_PER_SECOND: f64 = 1000.0;
+/// The factor by which a download that is under way can extend a timeout.
+const MAX_TIMEOUT_FACTOR: usize = 30;
 
 /// A response, and the local times of its request and its arrival.
 pub struct Exchange {
@@ -93,7 +99,7 @@ impl<'a> Survey<'a> {
             }
             let result = match self.candidates.is_empty() {
                 true => self.running.next().await,
-                false => match tokio::time::timeout(self.hedge_delay, self.running.next()).await {
+                false => match limit_idle_time(self.session, self.hedge_delay, self.running.next()).await {
                     Ok(result) => result,
                     Err(_) => continue,
                 },
@@ -111,12 +117,29 @@ impl<'a> Survey<'a> {
     }
 }
 
+/// Runs `future` with `timeout`, which starts again while the client's downlink is busy.
+async fn limit_idle_time<T>(
+    session: &Session,
+    timeout: Duration,
+    future: impl Future<Output = T>,
+) -> Result<T, Elapsed> {
+    let (mut future, count_bytes) = (pin!(future), || session.traffic.get_totals().bytes_received);
+    for _ in 1..MAX_TIMEOUT_FACTOR {
+        let busy_byte_count = count_bytes() + (MIN_BYTES_PER_SECOND * timeout.as_secs_f64()) as u64;
+        let result = tokio::time::timeout(timeout, &mut future).await;
+        if result.is_ok() || count_bytes() <= busy_byte_count {
+            return result;
+        }
+    }
+    tokio::time::timeout(timeout, future).await
+}
+
 async fn send_request(session: &Session, endpoint: Endpoint, request: Vec<u8>) -> Result<Exchange, String> {
     let exchange = async {
         let (mut sender, mut receiver) = session.connect(&endpoint).await?.split();
         let sent_unix_millis = session.get_local_time();
         tokio::time::timeout(REQUEST_TIMEOUT, sender.send_frame(&request)).await??;
-        let frame = tokio::time::timeout(REQUEST_TIMEOUT, receiver.receive_frame(MAX_RESPONSE_BYTES)).await??;
+        let frame = limit_idle_time(session, REQUEST_TIMEOUT, receiver.receive_frame(MAX_RESPONSE_BYTES)).await??;
         let received_unix_millis = session.get_local_time();
         Ok(Exchange { endpoint: endpoint.clone(), response: decode(&frame)?, sent_unix_millis, received_unix_millis })
     };

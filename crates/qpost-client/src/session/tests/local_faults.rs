@@ -172,3 +172,15 @@ fn a_second_copy_says_so_and_keeps_its_mail_until_the_first_stops() {
         ("original copy".to_owned(), String::new())
     );
 }
+
+#[test]
+fn a_slow_link_downloads_a_large_directory_once() {
+    let mut network = Network::with_parameters(1, Parameters::derive_defaults(10, 2000, Duration::from_secs(60), 0));
+    let admissions = create_clients(1024).1;
+    network.servers.lock().directory.extend_from_slice(&admissions[1..]);
+    network.servers.lock().page_length = admissions.len();
+    network.simulation.set_host_bandwidth(network.clients[0].host, NonZeroU64::new(40_000));
+    network.simulation.restart_host(network.clients[0].host);
+    network.simulation.run_for(Duration::from_secs(120)).unwrap();
+    assert_eq!(network.get_status(0).directory_length, admissions.len());
+}

@@ -108,7 +108,7 @@ fn idle_client_fills_no_mailbox_and_its_own_keys_recognize_none_of_its_dummies()
             Ok((client.context.identity.derive_message_secret(), contact.unwrap()))
         })
         .unwrap();
-    let (servers, tag_key) = (network.servers.lock(), secret.derive_incoming_tag_key(&contact));
+    let (servers, tag_key) = (network.servers.lock(), secret.derive_incoming_tag_key(&contact, contact.id));
     let is_recognized = |body: &&Vec<_>| {
         secret.decrypt_body(body).is_some() || (0..12).any(|round| body[0] == tag_key.compute_tag(round))
     };

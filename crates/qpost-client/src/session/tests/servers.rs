@@ -72,6 +72,8 @@ struct WaitingSubmit {
 pub struct Servers {
     pub epochs: Vec<Epoch>,
     pub directory: Vec<ClientAdmission>,
+    /// The admissions in one response.
+    pub page_length: usize,
     pub revoked: ClientSet,
     /// Whether a second or late submission of one client and round is refused. Otherwise it fails the test.
     pub expects_repeats: bool,
@@ -170,6 +172,7 @@ impl Servers {
             revoked,
             faults,
             forged_revoked: None,
+            page_length: 2,
             expects_repeats: false,
             forged_status: None,
             statement_round: None,
@@ -291,7 +294,8 @@ impl Servers {
             }
             Request::GetStatus { round } => Response::Status { round, status: self.forged_status.unwrap_or(status) },
             Request::GetDirectory { start_index } => {
-                let admissions = self.directory.iter().skip(start_index as usize).take(2).cloned().collect();
+                let admissions =
+                    self.directory.iter().skip(start_index as usize).take(self.page_length).cloned().collect();
                 Response::Directory { start_index, admissions }
             }
             Request::GetRevocations { start_index } => {

@@ -133,7 +133,7 @@ fn saved_message_counts_as_undelivered_until_its_delivery_or_deletion() {
     let (.., cargo) = alice.update(|records| records.take_frame(&alice.secret, &directory, 0, 0)).unwrap();
     let submission = qpost_protocol::SubmissionId { round: 0, client: alice.contact.id };
     for (result, expected_count) in [(CellResult::Saved, 1), (CellResult::Delivered, 0)] {
-        alice.update(|records| records.record_result(submission, &cargo, result));
+        alice.update(|records| records.record_result(submission.client, submission, &cargo, result));
         assert_eq!(count_undelivered(), expected_count);
     }
     alice.queue_message(&bob, "second");
