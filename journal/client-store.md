@@ -20,7 +20,8 @@ Only the chosen designs were built. The others were rejected on paper.
 An authenticated page is lost entirely if one sector of it is torn, which matters twice. The header is overwritten in
 place, so it is stored in a single sector. And recovery reads the torn pages of an unfinished commit, and expects a wrong
 checksum instead of an error. Two-phase commits would avoid that, for a second fsync in every round. Instead, a page that
-fails authentication reads as zeros during the first phase of a repair, and is an error at any other time.
+fails authentication reads as zeros during the first phase of a repair, and is an error at any other time. That
+[lost mail](client-device-faults.md#a-damaged-page), so commits now have two phases.
 
 Every store is encrypted, under a random key in `identity.key`. The passphrase encrypts only that file (Argon2id, 64 MiB,
 3 passes). There is thus one code path, a change of passphrase is atomic, and a client without one pays for no Argon2.
