@@ -161,13 +161,16 @@ impl Synchronizer<'_> {
                     rejection = Some(format!("a server sent an unacceptable epoch: {error}"));
                 } else if number >= Some(min_number) {
                     self.correct_clock(offset).await;
+                    let clock_problem = find_clock_error(status.unix_millis, self.session.get_local_time())
+                        .map(crate::advice::describe_clock_error);
                     if !self.is_view_expired() {
+                        // A clock from before the network's start reaches no round in which to report it.
+                        if clock_problem.is_some() {
+                            self.session.set_problem(clock_problem);
+                        }
                         return Ok(Some(status));
                     }
-                    rejection = Some(find_clock_error(status.unix_millis, self.session.get_local_time()).map_or(
-                        "the servers' latest epoch has expired".to_owned(),
-                        crate::advice::describe_clock_error,
-                    ));
+                    rejection = clock_problem.or(Some("the servers' latest epoch has expired".to_owned()));
                 }
                 if self.verifier.get_next_position() != next_position {
                     page_source = Some(exchange.endpoint);
