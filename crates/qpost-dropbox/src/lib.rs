@@ -10,6 +10,7 @@ pub use encoding::Encoding;
 pub use error::DropboxError;
 pub use released::ReleasedCode;
 pub use repair::{
-    MAX_REPAIR_PAYLOAD_BYTES, RepairConfig, RepairHandle, RepairInbox, RepairView, create_repair_channel, run_repair,
+    MAX_REPAIR_PAYLOAD_BYTES, NetworkLoad, RepairConfig, RepairHandle, RepairInbox, RepairView, create_repair_channel,
+    run_repair,
 };
 pub use store::{CodeStore, Dropbox};

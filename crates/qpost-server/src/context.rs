@@ -9,7 +9,7 @@ use qpost_protocol::codec::encode;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::schedule::Timeouts;
 use qpost_protocol::wire::Refusal;
-use qpost_protocol::{Round, ServerId};
+use qpost_protocol::{Round, ServerId, ServerSet};
 use qpost_runtime::Environment;
 
 use crate::identity::Identity;
@@ -20,6 +20,8 @@ use crate::{Observer, Phase, ServerEvent};
 /// Counters for the status.
 #[derive(Default)]
 pub struct Progress {
+    /// The members with the slowest links in the latest attempt.
+    pub light_servers: ServerSet,
     pub rounds_served: u64,
     pub last_submit_round: Option<Round>,
     pub waiting_reason: Option<String>,

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use qpost_dropbox::{Dropbox, RepairConfig, create_repair_channel, run_repair};
+use qpost_dropbox::{Dropbox, NetworkLoad, RepairConfig, create_repair_channel, run_repair};
 use qpost_net::{Mesh, Pacing, Traffic};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::schedule::Timeouts;
@@ -319,7 +319,17 @@ async fn start_tasks(
     tasks.spawn(async move { Ok(engine.await?) });
 
     let (repair_view_sender, repair_view) = watch::channel(context.get_view().state.build_repair_view());
-    let repair_config = RepairConfig { own_id: id, topic: Topic::Repair as u8, round_duration };
+    let get_load = {
+        let context = context.clone();
+        Box::new(move || NetworkLoad {
+            // A round commits during the period of the next one.
+            is_round_active: context.get_view().state.get_committed_round() + 1 < context.get_round(),
+            light_servers: context.progress.lock().light_servers.clone(),
+        })
+    };
+    let link_bytes_per_second = pacing.bytes_per_second;
+    let repair_config =
+        RepairConfig { own_id: id, topic: Topic::Repair as u8, round_duration, link_bytes_per_second, get_load };
     let repair = run_repair(environment, repair_config, dropbox.clone(), mesh, repair_inbox, repair_view.clone());
     let upgrade = Arc::new(SetOnce::new());
 

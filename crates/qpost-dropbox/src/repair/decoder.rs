@@ -16,15 +16,19 @@ use super::cache::{is_decoder, save_lane_values};
 use super::channel::RequestKey;
 use super::codeword::{Codewords, compute_share};
 use super::fetch::{Download, fetch_shares};
+use super::limits::{RateLimiter, get_decoding_rate};
 use super::message::{Query, Response, Span};
 use super::quorum::{UnverifiedShare, find_holders, verify_shares};
-use super::schedule::list_sources;
+use super::schedule::{get_first_recent_row, is_reencoded, list_sources};
 use super::{Context, MAX_DECODER_REQUESTS};
 use crate::Encoding;
 
 const MAX_CONCURRENT_SPANS: usize = 4;
 /// Each pass replaces the shares that were wrong or did not arrive.
 const MAX_PASSES: usize = 6;
+
+/// The rounds by which the decoding of the newest rows may run ahead of its rate. That of older rows may by one.
+const RECENT_BURST_ROUNDS: u32 = 8;
 
 /// A request for the share of a peer.
 pub(super) struct ShareRequest {
@@ -40,6 +44,7 @@ pub(super) async fn decode_requested_spans(
 ) -> Infallible {
     let mut waiting: BTreeMap<(Span, Code), Vec<RequestKey>> = BTreeMap::new();
     let mut queued_spans = BTreeSet::new();
+    let mut limiter = RateLimiter::default();
     let mut decodings = FuturesUnordered::new();
     loop {
         while decodings.len() < MAX_CONCURRENT_SPANS
@@ -52,6 +57,10 @@ pub(super) async fn decode_requested_spans(
             biased;
             Some(ShareRequest { key, span, code }) = requests.recv(), if has_capacity => {
                 if !waiting.contains_key(&(span, code)) {
+                    if !charge_decoding(context, &mut limiter, span, code) {
+                        context.channel.send_response(key, &Response::Unavailable);
+                        continue;
+                    }
                     queued_spans.insert((span, code));
                 }
                 waiting.entry((span, code)).or_default().push(key);
@@ -65,6 +74,22 @@ pub(super) async fn decode_requested_spans(
             else => return std::future::pending().await,
         }
     }
+}
+
+/// Returns whether the decoding rate allows `span`, and charges `limiter` if so.
+fn charge_decoding(context: &Context, limiter: &mut RateLimiter, span: Span, code: Code) -> bool {
+    let (view, round_duration) = (context.get_view(), context.config.round_duration);
+    // Every server needs a re-encoded span, so its decoding adds only k / n to the traffic.
+    if is_reencoded(&view, Encoding::Striped(code), span.get_rows().start) {
+        return true;
+    }
+    let burst_rounds = if span.get_rows().start >= get_first_recent_row(&view, code) { RECENT_BURST_ROUNDS } else { 1 };
+    let is_allowed = limiter.get_delay(round_duration * burst_rounds).is_zero();
+    if is_allowed {
+        // The k shares of a span make as many chunks as it has rows.
+        limiter.charge_cost(round_duration.mul_f64(span.get_row_count() as f64 / get_decoding_rate(&view)));
+    }
+    is_allowed
 }
 
 /// Returns the lane values of `span` in `code`, and caches them if this server is one of its decoders.
@@ -100,7 +125,8 @@ async fn download_codewords(context: &Context, encoding: Encoding, span: Span) -
             holders.intersection(&context.get_usable_servers()).difference(&used_sources).iter().collect();
         sources.shuffle(&mut *context.rng.lock());
         // This server's own share costs no transfer.
-        sources.sort_by_key(|&server| server != context.config.own_id);
+        let light_servers = (context.config.get_load)().light_servers;
+        sources.sort_by_key(|&server| (server != context.config.own_id, light_servers.contains(server)));
 
         // The candidates of the downloads are disjoint, so all shares come from distinct servers.
         let missing_count = encoding.get_lanes() - verified.len();
@@ -120,7 +146,7 @@ async fn download_codewords(context: &Context, encoding: Encoding, span: Span) -
             return None;
         }
         let download_count = senders.iter().filter(|&&sender| sender != context.config.own_id).count();
-        context.charge_download(download_count as f64 * span.count_chunks(encoding));
+        context.charge_download(download_count as f64 * span.count_chunks(encoding), 1.0);
         let correct_shares = verify_shares(context, encoding, encoding, &[span], &holders, shares).await;
         let usable_servers = context.get_usable_servers();
         if correct_shares.is_empty() && senders.iter().all(|&sender| usable_servers.contains(sender)) {

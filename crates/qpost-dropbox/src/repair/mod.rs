@@ -34,7 +34,7 @@ use tokio::time::Instant;
 
 use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
-use self::limits::{RateLimiter, get_download_rate};
+use self::limits::{RateLimiter, get_download_rate, get_link_download_rate};
 pub use self::responder::MAX_REPAIR_PAYLOAD_BYTES;
 use crate::{Dropbox, DropboxError, Encoding, ReleasedCode};
 
@@ -75,8 +75,16 @@ impl RepairView {
     }
 }
 
+/// The other traffic to which repair yields.
+#[derive(Clone, Debug, Default)]
+pub struct NetworkLoad {
+    /// Whether a round is past its deadline and not committed. All but the newest rows wait meanwhile.
+    pub is_round_active: bool,
+    /// The members with the slowest links. They are asked last.
+    pub light_servers: ServerSet,
+}
+
 /// The fixed settings of repair.
-#[derive(Clone, Copy, Debug)]
 pub struct RepairConfig {
     /// This server.
     pub own_id: ServerId,
@@ -84,6 +92,10 @@ pub struct RepairConfig {
     pub topic: Topic,
     /// The unit of all rate limits and timeouts.
     pub round_duration: Duration,
+    /// The rate of this server's link.
+    pub link_bytes_per_second: u64,
+    /// Returns the current load.
+    pub get_load: Box<dyn Fn() -> NetworkLoad + Send + Sync>,
 }
 
 /// Repairs the rows of `view` that `dropbox` lacks, newest first, and serves the repair of other servers.
@@ -164,8 +176,14 @@ impl Context {
         }
     }
 
-    fn charge_download(&self, chunk_count: f64) {
-        let round_count = chunk_count / get_download_rate(&self.view.borrow());
+    /// Returns the chunks per round that this server downloads at `rate_factor` times the normal rate.
+    fn get_download_rate(&self, rate_factor: f64) -> f64 {
+        let link_rate = get_link_download_rate(self.config.link_bytes_per_second, self.config.round_duration);
+        link_rate.min(rate_factor * get_download_rate(&self.view.borrow()))
+    }
+
+    fn charge_download(&self, chunk_count: f64, rate_factor: f64) {
+        let round_count = chunk_count / self.get_download_rate(rate_factor);
         self.download_limiter.lock().charge_cost(self.config.round_duration.mul_f64(round_count));
     }
 

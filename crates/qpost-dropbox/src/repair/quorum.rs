@@ -122,7 +122,10 @@ async fn query_servers(
     let mut servers: Vec<ServerId> = context.get_usable_servers().iter().collect();
     servers.shuffle(&mut *context.rng.lock());
     let slow_servers = context.find_slow_servers();
-    servers.sort_by_key(|&server| (!preferred.contains(server), slow_servers.contains(server)));
+    let light_servers = (context.config.get_load)().light_servers;
+    servers.sort_by_key(|&server| {
+        (!preferred.contains(server), slow_servers.contains(server), light_servers.contains(server))
+    });
     let quorum = context.get_quorum(encoding);
     let (mut requests, mut pending) = (RequestSet::new(context, encoding), ServerSet::default());
     // The first wave has a margin for servers that are slow or lack a row.

@@ -11,23 +11,22 @@ use tokio::time::{Instant, sleep};
 
 use super::cache::select_decoders;
 use super::fetch::{Download, fetch_shares};
-use super::limits::{URGENT_RATE_FACTOR, get_download_rate};
+use super::limits::URGENT_RATE_FACTOR;
 use super::message::{MAX_BATCH_SPANS, Query, Span, get_chunk_rows};
 use super::quorum::{Inventory, UnverifiedShare, find_holders, verify_shares};
-use super::schedule::{list_repair_ranges, list_sources};
+use super::schedule::{get_first_recent_row, list_repair_ranges, list_sources};
 use super::{Context, RepairView};
 use crate::store::split_rows;
 use crate::{CodeStore, DropboxError, Encoding};
 
-/// The newest chunks count against the rate limit but do not wait for it: a server that missed a round needs them for
-/// the next polls.
-const RECENT_CHUNKS: u64 = 64;
 /// A span is urgent if a smaller fraction of the members holds it. Polls need 0.7.
 const URGENT_HOLDER_FRACTION: f64 = 0.8;
 /// The cost of finding that no quorum holds a span, in downloaded chunks.
 const UNAVAILABLE_SPAN_COST: f64 = 1.0 / 16.0;
+/// One batch of old rows starts after they have yielded for this many rounds, so that late rounds cannot stop repair.
+const MAX_YIELD_ROUNDS: u32 = 2;
 const MAX_BACKOFF_ROUNDS: u32 = 8;
-/// After this many failures the rows of a chunk are tried singly, since no one encoding may have all of them.
+/// After this many attempts without a quorum, the rows of a chunk are tried singly: no one encoding may have them all.
 const SPLIT_FAILURE_COUNT: u32 = 3;
 
 /// The exponential backoff of rows whose repair failed, which keeps them from blocking older rows.
@@ -44,6 +43,8 @@ struct Requester<'a> {
     store: Arc<CodeStore>,
     code: Code,
     backoffs: RangeMap<u64, Backoff>,
+    /// The rows of the latest batch that a quorum claimed to hold.
+    available_rows: RangeSet<u64>,
     /// Set for every other batch while rows fail, so that retries cannot use up the whole rate.
     prefers_first_attempts: bool,
 }
@@ -51,6 +52,7 @@ struct Requester<'a> {
 /// Repairs one batch of spans at a time, those of the polled code first. Returns only if the disk fails.
 pub(super) async fn repair_missing_rows(context: &Context) -> Result<Infallible, DropboxError> {
     let mut requesters: Vec<Requester<'_>> = Vec::new();
+    let mut yield_start = Instant::now();
     let mut zeroed = Default::default();
     let mut view_changes = context.view.clone();
     loop {
@@ -65,7 +67,13 @@ pub(super) async fn repair_missing_rows(context: &Context) -> Result<Infallible,
         if !requesters.iter().map(|requester| &requester.code).eq(&codes) {
             requesters = codes.iter().map(|&code| Requester::new(context, code)).collect();
         }
-        let mut batches = requesters.iter_mut().map(|requester| (requester.select_batch(&view), requester));
+        let is_yielding = (context.config.get_load)().is_round_active
+            && yield_start.elapsed() < context.config.round_duration * MAX_YIELD_ROUNDS;
+        if !is_yielding {
+            yield_start = Instant::now();
+        }
+        let mut batches =
+            requesters.iter_mut().map(|requester| (requester.select_batch(&view, is_yielding), requester));
         let Some((spans, requester)) = batches.find(|(spans, _)| !spans.is_empty()) else {
             // Polling also notices rows that a reader found corrupt, new connections and the end of a backoff.
             tokio::select! {
@@ -99,12 +107,14 @@ async fn zero_voided_rows(context: &Context, view: &RepairView) -> Result<(), Dr
 impl<'a> Requester<'a> {
     fn new(context: &'a Context, code: Code) -> Self {
         let store = context.dropbox.open_code(code);
-        Self { context, store, code, backoffs: RangeMap::new(), prefers_first_attempts: false }
-    }
-
-    fn get_first_recent_row(&self, view: &RepairView) -> u64 {
-        let chunk_rows = get_chunk_rows(self.code);
-        (view.rows.end / chunk_rows).saturating_sub(RECENT_CHUNKS) * chunk_rows
+        Self {
+            context,
+            store,
+            code,
+            backoffs: RangeMap::new(),
+            available_rows: RangeSet::new(),
+            prefers_first_attempts: false,
+        }
     }
 
     /// Returns the most rows of the next span that ends with `last_row`.
@@ -114,14 +124,14 @@ impl<'a> Requester<'a> {
     }
 
     /// Returns the next missing spans that the rate limit and their backoffs allow.
-    fn select_batch(&self, view: &RepairView) -> Vec<Span> {
+    fn select_batch(&self, view: &RepairView, is_yielding: bool) -> Vec<Span> {
         let context = self.context;
-        // The burst makes up for the polling interval and the inventory, which precede each charge.
-        let is_limited = context.download_limiter.lock().get_delay(context.get_hedge_delay() * 2) > Duration::ZERO;
+        // The burst makes up for the part of each round in which old rows yield.
+        let is_limited = context.download_limiter.lock().get_delay(context.config.round_duration / 3) > Duration::ZERO;
         let mut ranges = list_repair_ranges(view, self.code, context.config.own_id);
-        if is_limited {
+        if is_limited || is_yielding {
             ranges.truncate(1);
-            ranges.iter_mut().for_each(|range| range.start = range.start.max(self.get_first_recent_row(view)));
+            ranges.iter_mut().for_each(|range| range.start = range.start.max(get_first_recent_row(view, self.code)));
         }
         let gaps: Vec<_> =
             ranges.into_iter().flat_map(|range| self.store.find_missing_rows(range).into_iter().rev()).collect();
@@ -129,7 +139,7 @@ impl<'a> Requester<'a> {
         if gaps.is_empty() || !view.list_encodings().into_iter().any(has_quorum) {
             return Vec::new();
         }
-        let span_count = ((get_download_rate(view) / 2.0) as usize).min(MAX_BATCH_SPANS);
+        let span_count = ((context.get_download_rate(1.0) / 2.0) as usize).clamp(1, MAX_BATCH_SPANS);
         let list_spans = |is_skipped: &dyn Fn(&Backoff) -> bool| -> Vec<Span> {
             let skipped = self.backoffs.iter().filter(|(_, backoff)| is_skipped(backoff));
             let skipped_rows: RangeSet<u64> = skipped.map(|(rows, _)| rows.clone()).collect();
@@ -146,13 +156,15 @@ impl<'a> Requester<'a> {
     }
 
     /// Repairs each of the nonempty `spans` from the first encoding in which a quorum holds it.
-    async fn repair_batch(&self, view: &RepairView, mut spans: Vec<Span>) -> Result<(), DropboxError> {
+    async fn repair_batch(&mut self, view: &RepairView, mut spans: Vec<Span>) -> Result<(), DropboxError> {
         let context = self.context;
+        self.available_rows.clear();
         for source in list_sources(view, self.code, spans[0]) {
             let inventory = find_holders(context, source, &spans).await;
-            context.charge_download(self.compute_batch_cost(view, source, &spans, &inventory));
+            self.charge_batch(view, source, &spans, &inventory);
             let quorum = context.get_quorum(source);
             let available = spans.iter().zip(&inventory.holders).filter(|(_, holders)| holders.len() >= quorum);
+            self.available_rows.extend(available.clone().map(|(span, _)| span.get_rows()));
             if let Some((_, likely_holders)) = available.clone().next_back() {
                 self.download_spans(view, source, available.map(|(&span, _)| span).collect(), likely_holders).await?;
             }
@@ -174,9 +186,11 @@ impl<'a> Requester<'a> {
     ) -> Result<(), DropboxError> {
         let (context, target) = (self.context, Encoding::Striped(self.code));
         let (usable_servers, slow_servers) = (context.get_usable_servers(), context.find_slow_servers());
+        let light_servers = (context.config.get_load)().light_servers;
         let downloads = spans.iter().map(|&span| {
             let mut candidates: Vec<ServerId> = select_decoders(&view.members, span.get_chunk(self.code));
             candidates.retain(|&server| usable_servers.contains(server));
+            candidates.sort_by_key(|&server| light_servers.contains(server));
             // This server can decode any span, at k times the traffic.
             if !candidates.contains(&context.config.own_id) {
                 candidates.push(context.config.own_id);
@@ -207,23 +221,20 @@ impl<'a> Requester<'a> {
         context.environment.run_blocking(write_shares).await
     }
 
-    /// Returns what `spans` count against the download rate, in chunks.
-    fn compute_batch_cost(&self, view: &RepairView, source: Encoding, spans: &[Span], inventory: &Inventory) -> f64 {
+    /// Counts `spans` against the download rate.
+    fn charge_batch(&self, view: &RepairView, source: Encoding, spans: &[Span], inventory: &Inventory) {
         let (context, target) = (self.context, Encoding::Striped(self.code));
         let peer_count = inventory.responders.iter().filter(|&server| server != context.config.own_id).count();
         let usable_fraction = context.get_usable_servers().len() as f64 / view.members.len().max(1) as f64;
         let are_polls_waiting = source != target && self.code.get_lanes() == view.codes.polled_lanes;
-        let get_span_cost = |(span, holders): (&Span, &ServerSet)| match holders.len() {
-            count if count < context.get_quorum(source) => UNAVAILABLE_SPAN_COST,
-            count
-                if are_polls_waiting
-                    || usable_fraction * (count as f64) < URGENT_HOLDER_FRACTION * peer_count as f64 =>
-            {
-                span.count_chunks(target) / URGENT_RATE_FACTOR
+        for (span, holders) in spans.iter().zip(&inventory.holders) {
+            let is_scarce = usable_fraction * (holders.len() as f64) < URGENT_HOLDER_FRACTION * peer_count as f64;
+            let rate_factor = if are_polls_waiting || is_scarce { URGENT_RATE_FACTOR } else { 1.0 };
+            match holders.len() < context.get_quorum(source) {
+                true => context.charge_download(UNAVAILABLE_SPAN_COST, 1.0),
+                false => context.charge_download(span.count_chunks(target), rate_factor),
             }
-            _ => span.count_chunks(target),
-        };
-        spans.iter().zip(&inventory.holders).map(get_span_cost).sum()
+        }
     }
 
     fn update_backoffs(&mut self, view: &RepairView, attempted_spans: &[Span]) {
@@ -239,11 +250,13 @@ impl<'a> Requester<'a> {
                 continue;
             }
             self.prefers_first_attempts = !was_preferring;
-            let is_recent = rows.start >= self.get_first_recent_row(view);
+            let is_recent = rows.start >= get_first_recent_row(view, self.code);
             let max_delay = if is_recent { round_duration / 2 } else { round_duration * MAX_BACKOFF_ROUNDS };
             let previous = self.backoffs.get(&(rows.end - 1));
             let delay = previous.map_or(context.get_hedge_delay(), |backoff| backoff.delay * 2).min(max_delay);
-            let failure_count = previous.map_or(1, |backoff| backoff.failure_count.wrapping_add(1));
+            let lacks_quorum = !self.available_rows.contains(&rows.start);
+            let failure_count =
+                previous.filter(|_| lacks_quorum).map_or(1, |backoff| backoff.failure_count.wrapping_add(1));
             self.backoffs.insert(rows, Backoff { retry_time: now + delay, delay, failure_count });
         }
     }

@@ -14,8 +14,15 @@ use crate::store::split_rows;
 /// The chunks within which the servers re-encode in different orders.
 const ROTATION_CHUNKS: u64 = 4096;
 
+/// The newest chunks do not wait for the rate limit: a server that missed a round needs them for the next polls.
+const RECENT_CHUNKS: u64 = 64;
+
+pub(super) fn get_first_recent_row(view: &RepairView, code: Code) -> u64 {
+    (view.rows.end / get_chunk_rows(code)).saturating_sub(RECENT_CHUNKS) * get_chunk_rows(code)
+}
+
 /// Returns whether all servers obtain their share of `row` in `encoding` by re-encoding.
-fn is_reencoded(view: &RepairView, encoding: Encoding, row: u64) -> bool {
+pub(super) fn is_reencoded(view: &RepairView, encoding: Encoding, row: u64) -> bool {
     let is_target = encoding == Encoding::Striped(Code::from_lanes(view.codes.target_lanes));
     is_target && row < view.codes.first_target_row && view.list_encodings().len() > 1
 }

@@ -24,6 +24,7 @@ impl Attempt<'_> {
         let (state, Timeouts { tick, overdue, step, .. }) = (self.state, self.context.timeouts);
         let links = self.driver.inbox.state.lock().collect_links(&manifest.participants);
         self.context.mesh.set_peer_rates(links.get_rates());
+        self.context.progress.lock().light_servers = manifest.light_servers.clone();
         self.trace.lock().leader = Some(manifest.leader);
         let latest = self.context.get_view();
         let verifying_keys =

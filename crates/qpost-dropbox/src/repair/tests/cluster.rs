@@ -20,7 +20,7 @@ use qpost_simulation::{HostId, Options, Simulation};
 use tokio::sync::watch;
 
 use crate::repair::message::{Message, Response, encode_response, parse_message, parse_response};
-use crate::{CodeStore, Dropbox, RepairConfig, RepairView, create_repair_channel, run_repair};
+use crate::{CodeStore, Dropbox, NetworkLoad, RepairConfig, RepairView, create_repair_channel, run_repair};
 
 pub const TOPIC: Topic = 9;
 
@@ -71,6 +71,7 @@ struct SharedState {
     faults: BTreeMap<ServerId, Fault>,
     processes: BTreeMap<ServerId, (Dropbox, Mesh)>,
     peers: Vec<(ServerId, Endpoint)>,
+    load: Arc<Mutex<NetworkLoad>>,
 }
 
 /// Server i runs on host i.
@@ -228,6 +229,10 @@ impl Cluster {
         self.get_code().get_row_bytes()
     }
 
+    pub fn set_load(&self, load: NetworkLoad) {
+        *self.state.lock().load.lock() = load;
+    }
+
     pub fn set_fault(&self, server: ServerId, fault: Fault) {
         self.state.lock().faults.insert(server, fault);
     }
@@ -329,6 +334,13 @@ async fn run_server(
     let (mesh, _guests) = Mesh::start(&environment, credentials, own_id, "0.0.0.0:7000", handler, traffic).await?;
     mesh.set_peers(state.lock().peers.clone());
     state.lock().processes.insert(own_id, (dropbox.clone(), mesh.clone()));
-    let config = RepairConfig { own_id, topic: TOPIC, round_duration: parameters.get_round_duration() };
+    let load = state.lock().load.clone();
+    let config = RepairConfig {
+        link_bytes_per_second: u64::MAX,
+        get_load: Box::new(move || load.lock().clone()),
+        own_id,
+        topic: TOPIC,
+        round_duration: parameters.get_round_duration(),
+    };
     match run_repair(environment, config, dropbox, mesh, inbox, view).await? {}
 }

@@ -13,7 +13,7 @@ use rand::RngExt;
 use self::cluster::{Cluster, Fault, TOPIC, create_set, get_host};
 use super::cache::NAME_PREFIX;
 use super::message::{Query, Request, Span, encode_request};
-use crate::{DropboxError, Encoding};
+use crate::{DropboxError, Encoding, NetworkLoad};
 
 const ALL_FAULTS: [Fault; 5] = [
     Fault::WrongShares,
@@ -54,6 +54,36 @@ fn a_newcomer_gets_a_large_dropbox_within_60_rounds() {
     create_set(3..10).iter().for_each(|server| cluster.remove_server(server));
     cluster.add_server();
     assert!(cluster.wait_for_repair(&create_set(10..11), 60.0) > 45.0);
+}
+
+#[test]
+fn old_rows_wait_for_the_round_and_light_servers_send_none() {
+    let mut cluster = Cluster::start(15, 30, 600);
+    cluster.set_load(NetworkLoad { is_round_active: true, light_servers: create_set(0..3) });
+    let newcomer = cluster.add_server();
+    cluster.run_rounds(4);
+    // The newest 64 chunks do not wait, and one batch of 35 starts after 2 rounds.
+    assert_eq!(cluster.count_missing_rows(newcomer), 600 - (64 + 35) * 3);
+    let sum_light_bytes =
+        |cluster: &Cluster| -> u64 { (0..3).map(|id| cluster.get_traffic(ServerId(id)).bytes_sent).sum() };
+    let bytes_before = sum_light_bytes(&cluster);
+    cluster.set_load(NetworkLoad { is_round_active: false, light_servers: create_set(0..3) });
+    cluster.wait_for_repair(&create_set(30..31), 4.0);
+    assert!(sum_light_bytes(&cluster) - bytes_before < 3 * cluster.get_row_bytes());
+}
+
+#[test]
+fn requests_that_miss_the_cache_get_only_the_decoding_rate() {
+    let mut cluster = Cluster::start(16, 60, 600);
+    let encoding = Encoding::Striped(cluster.get_code());
+    let bytes_before = cluster.sum_payload_bytes_sent();
+    for chunk in 0..100 {
+        let request = Request { encoding, query: Query::RepairedShare(Span::from_rows(6 * chunk..6 * chunk + 6)) };
+        cluster.get_mesh(ServerId(0)).send(ServerId(0), TOPIC, encode_request(chunk, &request));
+    }
+    cluster.run_rounds(1);
+    let chunk_count = (cluster.sum_payload_bytes_sent() - bytes_before) / (6 * cluster.get_row_bytes());
+    assert!((30..=90).contains(&chunk_count), "{chunk_count} chunks");
 }
 
 #[test]
