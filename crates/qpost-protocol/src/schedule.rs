@@ -14,6 +14,12 @@ pub const LATEST_PREPARATION_ENTRY_TIME: f64 = 0.85;
 pub const INTRODUCTION_TIME: f64 = 0.6;
 /// The fraction of the next round at which polls start if their round has not committed.
 pub const LATEST_POLL_START_TIME: f64 = 0.5;
+/// The fraction of the next round after which a failed poll attempt is not retried, since it would delay the shuffle.
+pub const LATEST_POLL_RETRY_TIME: f64 = 0.6;
+/// The fraction of the next round at which a key holder pulls the batches of fetches that it lacks.
+pub const BATCH_PULL_TIME: f64 = 0.15;
+/// The fraction of the round after the next at which the scan of long windows is abandoned.
+pub const LONG_SCAN_END_TIME: f64 = 0.6;
 /// The fraction of the next round at which clients get older mailboxes, if theirs has not committed.
 /// It precedes the time at which they choose their next polls.
 pub const MAILBOX_FALLBACK_TIME: f64 = 0.5;

@@ -56,9 +56,41 @@ impl Environment {
             Err(Err(_)) => std::future::pending().await,
         }
     }
+
+    /// Like [`Self::run_blocking`], but on Linux with the lowest scheduling priority.
+    pub async fn run_idle<T: Send + 'static>(&self, function: impl FnOnce() -> T + Send + 'static) -> T {
+        // Other systems have one priority per process.
+        if self.clock.is_virtual() || !cfg!(target_os = "linux") {
+            return self.run_blocking(function).await;
+        }
+        // A thread cannot raise its priority again, so it must not return to the pool.
+        let thread = std::thread::spawn(move || {
+            if let Err(error) = rustix::process::setpriority_process(None, IDLE_NICENESS) {
+                tracing::warn!(%error, "cannot set the niceness of a thread to {IDLE_NICENESS}");
+            }
+            function()
+        });
+        self.run_blocking(move || thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).await
+    }
 }
+
+const IDLE_NICENESS: i32 = 19;
 
 /// Prefixes the message of `error` with `context`, and keeps its kind.
 fn add_context(error: io::Error, context: impl std::fmt::Display) -> io::Error {
     io::Error::new(error.kind(), format!("{context}: {error}"))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_idle_thread_has_the_lowest_priority() {
+        let (environment, get_niceness) =
+            (Environment::from_disk(Arc::new(MemoryDisk::new())), || rustix::process::getpriority_process(None));
+        let niceness = get_niceness();
+        assert_eq!(environment.run_idle(get_niceness).await, Ok(IDLE_NICENESS));
+        assert_eq!([get_niceness(), environment.run_blocking(get_niceness).await], [niceness; 2]);
+    }
 }

@@ -43,7 +43,7 @@ impl Router {
             Topic::Round => self.rounds.driver.deliver_message(from, &message),
             Topic::Fetch => self.polls.forwarded_fetches.deliver_batch(from, message),
             Topic::Poll => self.polls.driver.deliver_message(from, &message),
-            Topic::Reply => self.polls.deliver_reply_shares(from, &message),
+            Topic::Reply => self.polls.deliver_reply_message(from, &message),
             Topic::Repair => self.repair.deliver_message(from, message),
         }
     }

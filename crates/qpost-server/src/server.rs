@@ -19,7 +19,7 @@ use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusatio
 use crate::chain::{Chain, LinkStore, run_certification, run_signer};
 use crate::context::Context;
 use crate::entry::{Entry, run_early_forwarding};
-use crate::gateway::{Polls, run_mailbox_reads, run_polls};
+use crate::gateway::{Polls, run_gateway, run_polls};
 use crate::guest::{GuestQueue, Inbound, serve_guests, serve_guests_in_standby};
 use crate::identity::{Identity, parse_port};
 use crate::ledger::{Ledger, LedgerApplication, LedgerView};
@@ -378,7 +378,7 @@ async fn start_tasks(
     )));
     spawn_task!(|context| run_accusations(&context, &evidence));
     spawn_pipeline!(|polls| run_polls(&polls, fetch_sender, repair_view));
-    spawn_after_upgrade!(|polls| run_mailbox_reads(&polls, mailboxes, fetches));
+    spawn_after_upgrade!(|polls| run_gateway(&polls, mailboxes, fetches));
     tasks.spawn(serve_guests(inbound, guests));
     spawn_task!(|monitoring| run_status_reports(&monitoring));
 

@@ -20,6 +20,21 @@ pub(crate) struct ClientInputs {
 }
 
 impl ClientInputs {
+    /// Corrects the sharings of each of `groups`, whose dealers are then all its holders.
+    pub async fn correct_groups<C: Channel>(
+        session: &mut Session<C>,
+        groups: &mut [Self],
+        min_lanes: usize,
+    ) -> Result<Vec<Correction>, MpcError> {
+        let mut corrections = Vec::new();
+        for Self { sharings, dealers, nonces } in groups {
+            let nonces = (*dealers != sharings.holders).then_some(&nonces[..]);
+            corrections.push(correct_sharings(session, sharings, nonces, min_lanes).await?);
+            *dealers = sharings.holders.clone();
+        }
+        Ok(corrections)
+    }
+
     /// Passes the dealers' shares of each input of each of `groups` to `operation`.
     pub fn map_shares<T>(groups: &[Self], operation: impl FnOnce(&[Shared<Vec<&[Fp]>>]) -> T) -> T {
         let zeros = vec![Fp::ZERO; groups.iter().map(|group| group.sharings.row_count).max().unwrap_or(0)];
@@ -49,11 +64,6 @@ pub(crate) async fn run_input_layer<C: Channel>(
     {
         return Ok((layer, groups.iter().map(|_| Correction::default()).collect()));
     }
-    let mut corrections = Vec::new();
-    for ClientInputs { sharings, dealers, nonces } in &mut groups {
-        let nonces = (*dealers != sharings.holders).then_some(&nonces[..]);
-        corrections.push(correct_sharings(session, sharings, nonces, min_lanes).await?);
-        *dealers = sharings.holders.clone();
-    }
+    let corrections = ClientInputs::correct_groups(session, &mut groups, min_lanes).await?;
     Ok((run_requests(session, step, request_inputs(&groups)).await?, corrections))
 }

@@ -5,18 +5,17 @@
 //! which must equal the same combinations of the first results. If that fails, the sharings are corrected and dealt in full.
 
 use qpost_field::{Fp, Matrix, dot_product, multiply_matrices};
-use qpost_protocol::ServerSet;
 
 use super::merging::{group_transpositions, merge_sources, split_result};
 use crate::coin::{CHALLENGE_COUNT, draw_challenges};
 use crate::correction::Correction;
-use crate::layer::{ClientInputs, Request, Shared, open_all, run_input_layer, run_requests, try_requests};
+use crate::layer::{ClientInputs, Request, Shared, open_all, run_requests, try_requests};
 use crate::{Channel, Layout, MpcError, OpenedTensor, Session, Step, Tensor};
 
 #[cfg(test)]
 thread_local! {
     /// The servers that add an error to one lane of each transposition without surplus dealers.
-    pub(super) static WRONG_DEALERS: std::cell::RefCell<ServerSet> = Default::default();
+    pub(super) static WRONG_DEALERS: std::cell::RefCell<qpost_protocol::ServerSet> = Default::default();
 }
 
 /// A tensor of clients' sharings, and the lanes to which it is transposed.
@@ -50,19 +49,21 @@ pub(super) async fn reshare_inputs<C: Channel>(
     arrange_inputs: impl Fn(&[Shared<Vec<&[Fp]>>]) -> Vec<Transposition>,
     request_products: impl Fn(&[Shared]) -> Vec<Request>,
 ) -> Result<CheckedInputs, MpcError> {
-    if groups.iter().all(|group| !group.dealers.is_empty()) {
-        let transpositions = ClientInputs::map_shares(&groups, &arrange_inputs);
-        if let Some(checked) = reshare_without_surplus(session, transpositions, &request_products).await? {
-            return Ok(checked);
-        }
+    let mut corrections = Vec::new();
+    if groups.iter().any(|group| group.dealers.is_empty()) {
+        corrections = ClientInputs::correct_groups(session, &mut groups, min_lanes).await?;
     }
-    groups.iter_mut().for_each(|group| group.dealers = ServerSet::default());
-    let create_requests = |shares: &[Shared<Vec<&[Fp]>>]| {
-        arrange_inputs(shares).iter().map(|transposition| transposition.create_request(Tensor::clone)).collect()
-    };
-    let (layer, corrections) =
-        run_input_layer(session, Step::PollSelectors, groups, min_lanes, create_requests).await?;
-    let transposed = { layer }.results;
+    let transpositions = ClientInputs::map_shares(&groups, &arrange_inputs);
+    if let Some(checked) = reshare_without_surplus(session, transpositions, &request_products).await? {
+        return Ok(CheckedInputs { corrections, ..checked });
+    }
+    if corrections.is_empty() {
+        corrections = ClientInputs::correct_groups(session, &mut groups, min_lanes).await?;
+    }
+    let transpositions = ClientInputs::map_shares(&groups, &arrange_inputs);
+    let requests =
+        transpositions.into_iter().map(|transposition| transposition.create_request(Tensor::clone)).collect();
+    let transposed = run_requests(session, Step::PollSelectors, requests).await?.results;
     let requests = request_products(&transposed);
     let products = if requests.is_empty() {
         Vec::new()

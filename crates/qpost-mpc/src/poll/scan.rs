@@ -8,7 +8,7 @@ use qpost_protocol::code::Code;
 use qpost_protocol::index::{get_entry_codewords, get_page_length, get_page_rows};
 use qpost_protocol::window::{Window, get_entry_pair};
 
-use super::plan::PollPlan;
+use super::plan::{PlannedFetch, PollPlan};
 use super::selectors::SelectorShares;
 
 /// The most stored elements that are in memory at once.
@@ -36,17 +36,22 @@ struct BatchScan<'a> {
     reply: &'a mut [Fp],
 }
 
-/// Returns this server's share of the reply to each fetch of `plan`. It blocks, and reads each row at most once.
+/// Returns this server's share of the reply to each included fetch. It blocks, and reads each row at most once.
 ///
 /// The share is `None` unless the server has the fetch's selectors and every row of its window. Any other value would be
 /// an error that depends on the selector, and the gateway sees errors.
-pub fn scan_windows(plan: &PollPlan, selectors: &SelectorShares, source: &impl RowSource) -> Vec<Option<Vec<Fp>>> {
+pub fn scan_windows(
+    plan: &PollPlan,
+    selectors: &SelectorShares,
+    is_included: impl Fn(&PlannedFetch) -> bool,
+    source: &impl RowSource,
+) -> Vec<Option<Vec<Fp>>> {
     let mut replies = vec![None; plan.fetches.len()];
     let mut pending = Vec::new();
     for (fetch_index, (fetch, reply)) in plan.fetches.iter().zip(&mut replies).enumerate() {
         let (window, rows) = (fetch.header.window, fetch.header.window.intersect_rows(&plan.rows));
         let selectors = &selectors.fetches[fetch_index];
-        if selectors.is_empty() || !source.has_rows(rows.clone()) {
+        if selectors.is_empty() || !is_included(fetch) || !source.has_rows(rows.clone()) {
             continue;
         }
         let reply = reply.insert(vec![Fp::ZERO; fetch.scheme.get_reply_share_length(fetch.header.is_narrow)]);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::{Round, ServerId};
+use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -32,9 +32,14 @@ impl BatchInbox {
 
     /// Returns the number of servers that have sent a batch of `round`.
     pub fn count_senders(&self, round: Round) -> usize {
+        self.get_senders(round).len()
+    }
+
+    /// Returns the servers that have sent a batch of `round`.
+    pub fn get_senders(&self, round: Round) -> ServerSet {
         let has_round =
             |batch: &Bytes| postcard::take_from_bytes::<Round>(batch).is_ok_and(|(first, _)| first == round);
-        self.0.lock().values().filter(|batch| has_round(batch)).count()
+        self.0.lock().iter().filter(|(_, batch)| has_round(batch)).map(|(&sender, _)| sender).collect()
     }
 
     /// Decodes the batches of `round`, and drops older and malformed ones.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::{FetchScheme, FetchUpload};
 use qpost_protocol::reply::{MailboxReply, PaddedShares, PollOutcome, PollReply};
@@ -12,10 +13,10 @@ use qpost_protocol::{ClientId, Round, ServerId, ServerSet};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::replies::{ReplyKind, ReplyShares};
+use super::replies::{ReplyKind, ReplyMessage, ReplyShares};
 
-/// The messages that a gateway takes from one server for one round: polls, and two mailboxes.
-const MAX_MESSAGES_PER_SERVER: usize = 3;
+/// The kinds of reply that a gateway takes from one server for one round: polls, and two mailboxes.
+const MAX_KINDS_PER_SERVER: usize = 3;
 /// The straggler timeouts for which a reply with a quorum of senders waits while more than t key holders are missing.
 const QUORUM_TIMEOUT_COUNT: u32 = 3;
 
@@ -35,6 +36,9 @@ struct PendingReply {
     senders: ServerSet,
     /// The key holders that were live when the first share arrived, and have not sent yet.
     awaited: ServerSet,
+    /// The senders that have withheld their share, and have not been asked for it.
+    spare: Vec<ServerId>,
+    has_requested: bool,
     /// The number of shares at which the reply may be complete.
     sufficient_count: usize,
     deadline: Option<Instant>,
@@ -97,7 +101,9 @@ impl RelayedFetch {
 pub struct RelayedRound {
     pub fetches: BTreeMap<ClientId, RelayedFetch>,
     pub is_forwarded: bool,
-    message_counts: BTreeMap<ServerId, usize>,
+    /// The requests for withheld shares that the gateway has yet to send.
+    pub requests: Vec<(ServerId, ReplyMessage)>,
+    kinds: BTreeMap<ServerId, BTreeSet<ReplyKind>>,
     pending: BTreeMap<(ClientId, ReplyKind), PendingReply>,
     finished: BTreeSet<(ClientId, ReplyKind)>,
 }
@@ -111,13 +117,15 @@ impl RelayedRound {
         live_servers: &ServerSet,
         straggler_timeout: Duration,
     ) {
-        let message_count = self.message_counts.entry(sender).or_default();
-        *message_count += 1;
-        if *message_count > MAX_MESSAGES_PER_SERVER {
+        let kinds = self.kinds.entry(sender).or_default();
+        if kinds.len() == MAX_KINDS_PER_SERVER && !kinds.contains(&message.kind) {
             return;
         }
-        let abstentions = self.fetches.keys().filter(|_| matches!(message.kind, ReplyKind::Polls(_)));
-        let mut shares = BTreeMap::from_iter(abstentions.map(|&client| (client, (message.kind, None))));
+        kinds.insert(message.kind);
+        let withheld = BTreeSet::from_iter(message.withheld.iter().filter(|client| self.fetches.contains_key(client)));
+        let unanswered = message.unanswered.iter().filter(|client| self.fetches.contains_key(client));
+        let mut shares =
+            BTreeMap::from_iter(unanswered.chain(withheld.clone()).map(|&client| (client, (message.kind, None))));
         let mut unread = &message.shares[..];
         shares.extend(message.clients.iter().map_while(|&(client, undelivered)| {
             let share = unread.split_off(..self.fetches.get(&client)?.get_share_length(message.kind)?)?;
@@ -136,33 +144,62 @@ impl RelayedRound {
                 senders: ServerSet::default(),
                 awaited: epoch.holders.iter().map(|holder| holder.id).filter(|&id| live_servers.contains(id)).collect(),
                 sufficient_count: quorum + epoch.threshold,
+                spare: Vec::new(),
+                has_requested: false,
                 deadline: None,
             });
-            pending.shares.extend(share.map(|share| (sender, share.to_vec())));
-            pending.senders.insert(sender);
+            let is_new_sender = pending.senders.insert(sender);
+            match share {
+                Some(share) if !pending.shares.contains_key(&sender) => {
+                    _ = pending.shares.insert(sender, share.to_vec())
+                }
+                None if is_new_sender => pending.spare.extend(withheld.contains(&client).then_some(sender)),
+                _ => continue,
+            }
             pending.awaited.remove(sender);
-            // t servers alone must not finish a reply of a kind that they have invented.
-            if pending.senders.len() < quorum.max(epoch.threshold + 1) {
+            // Servers without the rows answer long before a scan ends, so only shares start the timeouts. And t servers
+            // alone must not finish a reply of a kind that they have invented.
+            let available_count = pending.shares.len() + pending.spare.len();
+            let is_unanswerable = available_count + pending.awaited.len() < quorum;
+            if (available_count < quorum && !is_unanswerable) || pending.senders.len() <= epoch.threshold {
                 continue;
             }
             let is_nearly_complete = pending.senders.len() + epoch.threshold >= epoch.holders.len();
-            let deadline =
-                Instant::now() + straggler_timeout * if is_nearly_complete { 1 } else { QUORUM_TIMEOUT_COUNT };
+            let timeout_count =
+                match (pending.awaited.is_empty() || is_unanswerable, is_nearly_complete && !pending.has_requested) {
+                    (true, _) => 0,
+                    (_, true) => 1,
+                    _ => QUORUM_TIMEOUT_COUNT,
+                };
+            let deadline = Instant::now() + straggler_timeout * timeout_count;
             pending.deadline = Some(pending.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
-            if fetch.try_reply(kind, pending, pending.awaited.is_empty()) {
+            if fetch.try_reply(kind, pending, false) {
                 self.pending.remove(&key);
                 self.finished.insert(key);
             }
         }
     }
 
-    /// Sends the replies whose deadline has passed, and returns the next deadline.
-    pub fn send_due_replies(&mut self) -> Option<Instant> {
+    /// Sends the replies whose deadline has passed, and returns the next deadline. While shares are withheld, it instead
+    /// requests as many as the reply lacks, and then all.
+    pub fn send_due_replies(&mut self, straggler_timeout: Duration) -> Option<Instant> {
         let is_due =
             |_: &_, pending: &mut PendingReply| pending.deadline.is_some_and(|deadline| deadline <= Instant::now());
-        for (key @ (client, kind), mut pending) in self.pending.extract_if(.., is_due) {
-            self.fetches[&client].try_reply(kind, &mut pending, true);
-            self.finished.insert(key);
+        for (key @ (client, kind), mut pending) in Vec::from_iter(self.pending.extract_if(.., is_due)) {
+            let fetch = &self.fetches[&client];
+            if pending.spare.is_empty() || pending.shares.len() + pending.spare.len() < fetch.get_quorum(kind) {
+                fetch.try_reply(kind, &mut pending, true);
+                self.finished.insert(key);
+                continue;
+            }
+            let lacking_count = pending.sufficient_count.saturating_sub(pending.shares.len());
+            let request_count = if pending.has_requested { usize::MAX } else { lacking_count + lacking_count / 8 + 1 };
+            pending.spare.sort_by_cached_key(|server| hash_value("share request", &(client, server)));
+            pending.awaited = pending.spare.drain(..request_count.min(pending.spare.len())).collect();
+            self.requests
+                .extend(pending.awaited.iter().map(|server| (server, ReplyMessage::Request(fetch.round, client))));
+            let deadline = Some(Instant::now() + straggler_timeout * QUORUM_TIMEOUT_COUNT);
+            self.pending.insert(key, PendingReply { has_requested: true, deadline, ..pending });
         }
         self.pending.values().filter_map(|pending| pending.deadline).min()
     }
@@ -181,7 +218,8 @@ mod tests {
 
     const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 
-    /// 10 servers send in turn: a correct share (c), a wrong one (w), or none (a). The quorum is 5, and t is 2.
+    /// 10 servers send in turn: a correct share (c), a wrong one (w), none (a), or a correct one on request (l).
+    /// The quorum is 5, and t is 2.
     /// Returns the outcome, and the messages and straggler timeouts after which the gateway sent it.
     async fn collect_shares(messages: &str) -> Option<(PollOutcome, usize, usize)> {
         let (epoch, client) = (create_genesis_state(10).epoch, ClientId(0));
@@ -193,19 +231,39 @@ mod tests {
             (epoch.holders.iter().map(|holder| holder.id).collect(), mpsc::channel(2));
         let mut relayed = RelayedRound::default();
         relayed.fetches.insert(client, RelayedFetch { round: 1, epoch: epoch.clone(), upload, responses });
+        let create_message = |index: usize, behavior| {
+            let mut share = vec![Fp::new((behavior == b'w').into()); scheme.get_reply_share_length(false)];
+            pad_poll_share(&keys[index], &context, 2, &mut share);
+            let empty = ReplyShares::new(1, ReplyKind::Polls(2));
+            match behavior {
+                b'a' => ReplyShares { unanswered: vec![client], ..empty },
+                b'l' => ReplyShares { withheld: vec![client], ..empty },
+                _ => ReplyShares { clients: vec![(client, 0)], shares: share.into(), ..empty },
+            }
+        };
+        let mut request_count = 0;
         for step in 0..messages.len() + 5 {
             if let Some(&behavior) = messages.as_bytes().get(step) {
-                let mut share = vec![Fp::new((behavior == b'w').into()); scheme.get_reply_share_length(false)];
-                pad_poll_share(&keys[step], &context, 2, &mut share);
-                let clients = Vec::from_iter((behavior != b'a').then_some((client, 0)));
-                let message = ReplyShares { round: 1, kind: ReplyKind::Polls(2), clients, shares: share.into() };
-                relayed.add_shares(epoch.holders[step].id, &message, &servers, STRAGGLER_TIMEOUT);
+                relayed.add_shares(
+                    epoch.holders[step].id,
+                    &create_message(step, behavior),
+                    &servers,
+                    STRAGGLER_TIMEOUT,
+                );
             } else {
                 tokio::time::advance(STRAGGLER_TIMEOUT).await;
             }
-            relayed.send_due_replies();
+            relayed.send_due_replies(STRAGGLER_TIMEOUT);
+            for (server, _) in std::mem::take(&mut relayed.requests) {
+                request_count += 1;
+                relayed.add_shares(server, &create_message(server.0.into(), b'c'), &servers, STRAGGLER_TIMEOUT);
+            }
             if let Ok(Response::Polls { reply, .. }) = receiver.try_recv() {
-                return Some((reply.outcome, messages.len().min(step + 1), (step + 1).saturating_sub(messages.len())));
+                return Some((
+                    reply.outcome,
+                    messages.len().min(step + 1) + request_count,
+                    (step + 1).saturating_sub(messages.len()),
+                ));
             }
         }
         None
@@ -220,7 +278,10 @@ mod tests {
             ("aacccccc", Some((decoded(0), 8, 1))),
             ("ccccc", Some((decoded(0), 5, 3))),
             ("wwwccccccc", Some((PollOutcome::Undecodable, 10, 0))),
-            ("aaaaaacccc", Some((PollOutcome::Deferred, 10, 0))),
+            ("aaaaaacccc", Some((PollOutcome::Deferred, 6, 0))),
+            ("llcccccccc", Some((decoded(0), 9, 0))),
+            ("llwwcccccc", Some((decoded(2), 12, 0))),
+            ("llllcccccc", Some((decoded(0), 12, 0))),
             ("cccc", None),
         ] {
             assert_eq!(collect_shares(messages).await, expected, "messages is {messages}");

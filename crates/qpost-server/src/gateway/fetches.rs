@@ -1,10 +1,12 @@
 //! Gateways forward each fetch to the key holders, which open their parts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 
 use qpost_protocol::code::Code;
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::poll::{FetchPart, FetchShare, list_gateways};
+use qpost_protocol::schedule::BATCH_PULL_TIME;
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 
 use super::Polls;
@@ -48,12 +50,14 @@ impl OpenedFetches {
     }
 }
 
-/// Forwards the fetches of `round` for which this server is the gateway.
+/// Forwards the fetches of `round` for which this server is the gateway, unless it has done so.
 pub fn forward_fetches(polls: &Polls, state: &LedgerState, round: Round) {
     let batches: Vec<_> = {
         let mut rounds = polls.rounds.lock();
         let relayed = rounds.entry(round).or_default();
-        relayed.is_forwarded = true;
+        if std::mem::replace(&mut relayed.is_forwarded, true) {
+            return;
+        }
         let encode_parts = |holder| {
             let parts = relayed.fetches.iter().filter_map(|(&client, fetch)| {
                 let epoch = state.find_open_epoch(fetch.epoch.number)?;
@@ -69,6 +73,25 @@ pub fn forward_fetches(polls: &Polls, state: &LedgerState, round: Round) {
     };
     for (holder, batch) in batches {
         polls.context.send_payload(holder, Topic::Fetch, "poll forward", batch);
+    }
+}
+
+/// Forwards the fetches at each deadline, and then pulls the batches that stalled connections hold back. A batch that
+/// only some key holders have when the polls start costs a correction.
+pub async fn run_forwarding(polls: &Polls) -> Infallible {
+    loop {
+        polls.context.wait_for_membership().await;
+        let round = polls.context.get_round();
+        polls.context.sleep_until_round_time(round, 1.0).await;
+        forward_fetches(polls, &polls.context.get_view().state, round);
+        polls.context.sleep_until_round_time(round + 1, BATCH_PULL_TIME).await;
+        let state = &polls.context.get_view().state;
+        let expected = polls.context.mesh.get_connected().intersection(&state.get_member_set());
+        let missing = expected.difference(&polls.forwarded_fetches.get_senders(round));
+        // More missing batches are a sign of congestion, which pulls would increase.
+        if missing.len() <= state.threshold / 4 {
+            missing.iter().for_each(|gateway| polls.context.mesh.pull_frames(gateway));
+        }
     }
 }
 

@@ -10,8 +10,9 @@ use qpost_protocol::{Round, SubmissionId};
 use tokio::sync::watch;
 
 use super::Polls;
-use super::fetches::OpenedFetches;
+use super::fetches::{OpenedFetches, run_forwarding};
 use super::replies::{ReplyKind, send_reply_shares};
+use super::scans::run_long_scans;
 use crate::round::CommittedMailboxes;
 use crate::{Phase, ServerError};
 
@@ -28,13 +29,13 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         let is_delivered =
             |&age: &Round| mailboxes.delivered.contains(SubmissionId { round: commit_round - age, client });
         let delivered = (0..=commit_round).take(u32::BITS as usize).filter(is_delivered).map(|age| 1_u32 << age).sum();
-        (client, Some(delivered), share)
+        (client, Some(delivered), Some(share))
     });
-    send_reply_shares(&polls.context, opened, ReplyKind::Mailbox(format), shares);
+    send_reply_shares(polls, opened, ReplyKind::Mailbox(format), false, shares);
 }
 
-/// Answers mailbox reads as a key holder, and sends the replies that are due as a gateway.
-pub async fn run_mailbox_reads(
+/// Does all work on fetches that must not wait for a poll attempt.
+pub async fn run_gateway(
     polls: &Polls,
     mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
     fetches: watch::Receiver<Option<Arc<OpenedFetches>>>,
@@ -42,6 +43,8 @@ pub async fn run_mailbox_reads(
     tokio::select! {
         biased;
         never = answer_mailbox_reads(polls, mailboxes, fetches) => Ok(never),
+        never = run_forwarding(polls) => Ok(never),
+        never = run_long_scans(polls) => Ok(never),
         never = polls.run_reply_timeouts() => Ok(never),
     }
 }

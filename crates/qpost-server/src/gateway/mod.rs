@@ -9,6 +9,7 @@ mod poll_manifest;
 mod polls;
 mod replies;
 mod row_reader;
+mod scans;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
 use qpost_protocol::code::Code;
-use qpost_protocol::codec::decode;
+use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::parameters::{FETCH_CELLS, Parameters, get_input_lanes};
 use qpost_protocol::poll::{FetchUpload, LONG_POLL_ELEMENTS, SELECTOR_ELEMENT_COST, get_long_budget, list_gateways};
 use qpost_protocol::window::MAX_SELECTOR_LENGTH;
@@ -27,13 +28,15 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout_at;
 
 use self::collector::{RelayedFetch, RelayedRound};
-pub use self::mailbox::run_mailbox_reads;
+pub use self::mailbox::run_gateway;
 pub use self::polls::run_polls;
-use self::replies::ReplyShares;
+use self::replies::{ReplyMessage, WithheldShares, send_withheld_share};
+use self::scans::Scan;
 use crate::attempt::{AttemptDriver, BatchInbox};
 use crate::context::Context;
 use crate::entry::find_accepting_epoch;
 use crate::membership::EpochKeys;
+use crate::topic::Topic;
 
 /// The rounds after its own for which a fetch can still get replies.
 const REPLY_ROUNDS: Round = 2;
@@ -62,12 +65,27 @@ pub struct Polls {
     pub forwarded_fetches: BatchInbox,
     rounds: Mutex<BTreeMap<Round, RelayedRound>>,
     shares_added: Notify,
+    withheld_shares: Mutex<WithheldShares>,
+    next_long_scan: Mutex<Option<Arc<Scan>>>,
+    long_scan_added: Notify,
 }
 
 impl Polls {
     pub fn new(context: Arc<Context>, epoch_keys: Arc<EpochKeys>, dropbox: Dropbox, driver: AttemptDriver) -> Self {
-        let (forwarded_fetches, rounds, shares_added) = Default::default();
-        Self { context, epoch_keys, dropbox, driver, forwarded_fetches, rounds, shares_added }
+        let (forwarded_fetches, rounds, shares_added, withheld_shares, next_long_scan, long_scan_added) =
+            Default::default();
+        Self {
+            context,
+            epoch_keys,
+            dropbox,
+            driver,
+            forwarded_fetches,
+            rounds,
+            shares_added,
+            withheld_shares,
+            next_long_scan,
+            long_scan_added,
+        }
     }
 
     /// Keeps a fetch until its round's deadline. Its replies go to `responses`.
@@ -105,9 +123,13 @@ impl Polls {
         Ok(())
     }
 
-    /// Handles a key holder's shares of the replies to this gateway's clients.
-    pub fn deliver_reply_shares(&self, from: ServerId, message: &[u8]) {
-        let Ok(message) = decode::<ReplyShares>(message) else { return };
+    /// Handles a message of [`Topic::Reply`].
+    pub fn deliver_reply_message(&self, from: ServerId, message: &[u8]) {
+        let message = match decode(message) {
+            Ok(ReplyMessage::Shares(shares)) => shares,
+            Ok(ReplyMessage::Request(round, client)) => return send_withheld_share(self, from, round, client),
+            Err(_) => return,
+        };
         let excluded = self.context.get_view().state.exclusions.get_excluded();
         let live_servers = self.context.mesh.get_connected().difference(&excluded);
         if let Some(relayed) = self.rounds.lock().get_mut(&message.round) {
@@ -116,10 +138,20 @@ impl Polls {
         }
     }
 
-    /// Sends each reply that has waited long enough for further shares.
+    /// Sends each reply that has waited long enough for further shares, and the requests for withheld ones.
     async fn run_reply_timeouts(&self) -> Infallible {
         loop {
-            let next_deadline = self.rounds.lock().values_mut().filter_map(RelayedRound::send_due_replies).min();
+            let next_deadline = self
+                .rounds
+                .lock()
+                .values_mut()
+                .filter_map(|relayed| relayed.send_due_replies(self.context.timeouts.grace))
+                .min();
+            let requests =
+                Vec::from_iter(self.rounds.lock().values_mut().flat_map(|relayed| relayed.requests.drain(..)));
+            for (server, request) in requests {
+                self.context.send_payload(server, Topic::Reply, "share request", encode(&request));
+            }
             match next_deadline {
                 Some(deadline) => _ = timeout_at(deadline, self.shares_added.notified()).await,
                 None => self.shares_added.notified().await,

@@ -5,15 +5,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
-use qpost_mpc::poll::{
-    FetchInputs, PlannedFetch, PollPlan, SelectorShares, UnendorsedSelectors, endorse_selectors, scan_windows,
-    share_selectors,
-};
+use qpost_mpc::poll::{FetchInputs, PlannedFetch, PollPlan, UnendorsedSelectors, endorse_selectors, share_selectors};
 use qpost_mpc::{Channel, Session};
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::{FetchScheme, get_long_budget};
-use qpost_protocol::schedule::LATEST_POLL_START_TIME;
+use qpost_protocol::schedule::{LATEST_POLL_RETRY_TIME, LATEST_POLL_START_TIME};
 use tokio::sync::watch;
 
 use super::Polls;
@@ -23,8 +20,7 @@ use super::headers::{EPOCH_PERIOD, broadcast_headers};
 use super::poll_manifest::{
     PollInputs, PollReport, Quorums, build_report, check_manifest, compare_fetches, select_poll_inputs,
 };
-use super::replies::{ReplyKind, send_reply_shares};
-use super::row_reader::open_row_reader;
+use super::scans::{Scan, answer_short_windows};
 use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded};
 use crate::ledger::LedgerState;
 use crate::{Phase, ServerError};
@@ -77,24 +73,12 @@ async fn compute_selectors<C: Channel>(
     Ok((plan, selectors))
 }
 
-/// Scans the dropbox off the I/O thread, and sends the gateways this server's shares.
-async fn send_poll_replies(
+/// Returns `None` if this server has nothing to answer.
+async fn run_attempt(
     polls: &Polls,
-    opened: &OpenedFetches,
-    threshold: usize,
-    plan: PollPlan,
-    selectors: SelectorShares,
-) {
-    let clients = Vec::from_iter(plan.get_fetches().iter().map(|fetch| fetch.id.client));
-    let (reader, _scan_guard) = open_row_reader(polls.dropbox.open_code(plan.get_code()));
-    let replies = polls.context.environment.run_blocking(move || scan_windows(&plan, &selectors, &reader)).await;
-    let shares = clients.into_iter().zip(replies).filter_map(|(client, share)| Some((client, None, share?)));
-    send_reply_shares(&polls.context, opened, ReplyKind::Polls(threshold as u16), shares);
-    let millis_after_deadline = polls.context.get_millis_after_deadline(opened.round);
-    tracing::debug!(round = opened.round, millis_after_deadline, "polls answered");
-}
-
-async fn answer_polls(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetches) -> Result<(), AttemptError> {
+    attempt: &Attempt<'_>,
+    opened: &Arc<OpenedFetches>,
+) -> Result<Option<Scan>, AttemptError> {
     let (quorums, round) = (Quorums::from_state(attempt.state), opened.round);
     let report = build_report(opened, quorums.holder_count);
     let select_inputs = |reports: &_| {
@@ -128,14 +112,15 @@ async fn answer_polls(polls: &Polls, attempt: &Attempt<'_>, opened: &OpenedFetch
     let Some((plan, selectors)) =
         attempt.run_with_comparison::<PollReport, _>(manifest.leader, comparisons, selectors).await?
     else {
-        return Ok(());
+        return Ok(None);
     };
     let disk = polls.context.environment.disk.clone();
-    if polls.context.environment.run_blocking(move || record_endorsement(&*disk, round)).await? {
-        let selectors = endorse_selectors(&mut session, selectors).await?;
-        send_poll_replies(polls, opened, attempt.state.threshold, plan, selectors).await;
+    if !polls.context.environment.run_blocking(move || record_endorsement(&*disk, round)).await? {
+        return Ok(None);
     }
-    Ok(())
+    let selectors = endorse_selectors(&mut session, selectors).await?;
+    let (threshold, is_light) = (attempt.state.threshold, manifest.light_servers.contains(polls.context.id));
+    Ok(Some(Scan { opened: opened.clone(), plan, selectors, threshold, is_light }))
 }
 
 /// Answers each round's polls at most once, since a second reply would reuse the pads. It publishes
@@ -171,14 +156,22 @@ pub async fn run_polls(
             continue;
         }
         let attempt = Attempt::new(&polls.driver, &view.state, id, Quorums::from_state(&view.state).participant_count);
-        let result = attempt.run_work(async { answer_polls(polls, &attempt, &update_fetches()).await });
-        earliest = match result.await {
+        let result = attempt.run_work(async { run_attempt(polls, &attempt, &update_fetches()).await });
+        let result = result.await;
+        drop(attempt);
+        earliest = match result {
+            Ok(Some(scan)) => {
+                answer_short_windows(polls, scan).await;
+                AttemptId::from_round(0, id.round + 1)
+            }
             // A server that holds other fetches than the quorum has no part in this round.
-            Ok(()) | Err(AttemptError::LeftOut(_)) => AttemptId::from_round(0, id.round + 1),
+            Ok(None) | Err(AttemptError::LeftOut(_)) => AttemptId::from_round(0, id.round + 1),
             Err(error) => {
                 polls.context.report_abort(id.round, Phase::Poll, &error);
                 wait_for_accusations(&polls.driver).await;
-                id.get_successor()
+                let retry_end = polls.context.parameters.get_round_time(id.round + 1, LATEST_POLL_RETRY_TIME);
+                let can_retry = polls.context.environment.clock.get_unix_millis() < retry_end;
+                if can_retry { id.get_successor() } else { AttemptId::from_round(0, id.round + 1) }
             }
         };
     }

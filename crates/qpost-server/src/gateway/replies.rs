@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::encode;
 use qpost_protocol::reply::{MailboxFormat, pad_mailbox_share, pad_poll_share};
-use qpost_protocol::{ClientId, Round};
+use qpost_protocol::{ClientId, Round, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::OpenedFetches;
-use crate::context::Context;
+use super::{Polls, REPLY_ROUNDS};
 use crate::topic::Topic;
 
 /// What a reply holds.
@@ -30,44 +30,86 @@ impl ReplyKind {
     }
 }
 
-/// One server's padded shares of the replies to one gateway's clients. It has no share for the other clients.
+/// A message of [`Topic::Reply`].
+#[derive(Serialize, Deserialize)]
+pub enum ReplyMessage {
+    Shares(ReplyShares),
+    /// From a gateway that needs the share of this round and client, which a light server has withheld.
+    Request(Round, ClientId),
+}
+
+/// One server's padded shares of the replies to some clients of one gateway.
 #[derive(Serialize, Deserialize)]
 pub struct ReplyShares {
     pub round: Round,
     pub kind: ReplyKind,
-    /// Each client, and the complement of its [`MailboxFormat::delivered`], which is usually one byte.
+    /// The clients for which the server has no share.
+    pub unanswered: Vec<ClientId>,
+    /// The clients whose share it sends on request.
+    pub withheld: Vec<ClientId>,
+    /// Each other client, and the complement of its [`MailboxFormat::delivered`], which is usually one byte.
     pub clients: Vec<(ClientId, u32)>,
     /// The concatenated shares.
     #[serde(with = "qpost_field::dense")]
     pub shares: Elements,
 }
 
-/// Pads each of `shares`, and sends one message to every gateway of `opened`.
+impl ReplyShares {
+    pub fn new(round: Round, kind: ReplyKind) -> Self {
+        let (unanswered, withheld, clients) = Default::default();
+        Self { round, kind, unanswered, withheld, clients, shares: Vec::new().into() }
+    }
+}
+
+/// The messages that a light server sends on request, by round, gateway and client.
+pub type WithheldShares = BTreeMap<(Round, ServerId, ClientId), ReplyShares>;
+
+fn send_message(polls: &Polls, gateway: ServerId, shares: ReplyShares) {
+    let step = if matches!(shares.kind, ReplyKind::Polls(_)) { "poll return" } else { "mailbox return" };
+    polls.context.send_payload(gateway, Topic::Reply, step, encode(&ReplyMessage::Shares(shares)));
+}
+
+/// Pads each of `shares`, and sends one message to each of their gateways. If `is_withheld`, it only announces them.
 ///
-/// Each item has a client, its [`MailboxFormat::delivered`] if `kind` is a mailbox, and this server's share.
+/// Each item has a client, its [`MailboxFormat::delivered`] if `kind` is a mailbox, and this server's share if it has one.
 pub fn send_reply_shares(
-    context: &Context,
+    polls: &Polls,
     opened: &OpenedFetches,
     kind: ReplyKind,
-    shares: impl Iterator<Item = (ClientId, Option<u32>, Vec<Fp>)>,
+    is_withheld: bool,
+    shares: impl Iterator<Item = (ClientId, Option<u32>, Option<Vec<Fp>>)>,
 ) {
-    let create_message = || ReplyShares { round: opened.round, kind, clients: Vec::new(), shares: Vec::new().into() };
-    let mut messages = BTreeMap::from_iter(opened.fetches.values().map(|fetch| (fetch.gateway, create_message())));
-    for (client, delivered, mut share) in shares {
+    let create_message = || ReplyShares::new(opened.round, kind);
+    let (mut messages, mut withheld) = (BTreeMap::new(), WithheldShares::new());
+    for (client, delivered, share) in shares {
         let Some(fetch) = opened.fetches.get(&client) else { continue };
-        let delivered = delivered.unwrap_or(u32::MAX);
+        let mut message = messages.entry(fetch.gateway).or_insert_with(create_message);
+        let Some(mut share) = share else {
+            message.unanswered.push(client);
+            continue;
+        };
+        let (key, context, delivered) = (&fetch.link_key, &fetch.share.context, delivered.unwrap_or(u32::MAX));
         match kind.with_delivered(delivered) {
-            ReplyKind::Polls(threshold) => {
-                pad_poll_share(&fetch.link_key, &fetch.share.context, threshold.into(), &mut share)
-            }
-            ReplyKind::Mailbox(format) => pad_mailbox_share(&fetch.link_key, &fetch.share.context, format, &mut share),
+            ReplyKind::Polls(threshold) => pad_poll_share(key, context, threshold.into(), &mut share),
+            ReplyKind::Mailbox(format) => pad_mailbox_share(key, context, format, &mut share),
         }
-        let message = messages.entry(fetch.gateway).or_insert_with(create_message);
+        if is_withheld {
+            message.withheld.push(client);
+            message = withheld.entry((opened.round, fetch.gateway, client)).or_insert_with(create_message);
+        }
         message.clients.push((client, !delivered));
         message.shares.0.extend(share);
     }
-    let step = if matches!(kind, ReplyKind::Polls(_)) { "poll return" } else { "mailbox return" };
-    messages
-        .into_iter()
-        .for_each(|(gateway, message)| context.send_payload(gateway, Topic::Reply, step, encode(&message)));
+    {
+        let mut stored = polls.withheld_shares.lock();
+        stored.retain(|&(round, ..), _| round + REPLY_ROUNDS > opened.round);
+        stored.append(&mut withheld);
+    }
+    messages.into_iter().for_each(|(gateway, message)| send_message(polls, gateway, message));
+}
+
+/// Answers the request of `gateway` at most once.
+pub fn send_withheld_share(polls: &Polls, gateway: ServerId, round: Round, client: ClientId) {
+    let message = polls.withheld_shares.lock().remove(&(round, gateway, client));
+    message.into_iter().for_each(|message| send_message(polls, gateway, message));
 }

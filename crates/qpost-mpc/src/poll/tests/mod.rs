@@ -238,7 +238,7 @@ fn measures_the_scan_on_the_reference_network() {
         let selectors =
             SelectorShares { fetches: vec![vec![vec![Fp::new(5); fetch.get_selector_length()]]; fetch_count] };
         let start = std::time::Instant::now();
-        scan_windows(&plan, &selectors, &ConstantRows(scheme.code.get_row_elements()));
+        scan_windows(&plan, &selectors, |_| true, &ConstantRows(scheme.code.get_row_elements()));
         println!("{fetch_count} fetches of {row_count} rows: {:?}", start.elapsed());
     }
 }

@@ -169,6 +169,7 @@ impl Scenario {
             Ok(clients.into_iter().zip(scan_windows(
                 &plan,
                 &selectors,
+                |_| true,
                 &Store { code, id, fault: row_faults.get(&id).copied() },
             )))
         });

@@ -1,0 +1,78 @@
+//! The scans of a round's windows, which follow its attempt.
+//!
+//! Windows are scanned and answered in *tiers* of increasing length, so that no fetch waits for a much longer one. Long
+//! windows can take most of a round. They use only idle processor time, and are abandoned once a reply would be too late.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use qpost_mpc::poll::{PlannedFetch, PollPlan, SelectorShares, scan_windows};
+use qpost_protocol::schedule::LONG_SCAN_END_TIME;
+
+use super::fetches::OpenedFetches;
+use super::replies::{ReplyKind, send_reply_shares};
+use super::row_reader::open_row_reader;
+use super::{Polls, REPLY_ROUNDS};
+
+/// The ratio of the longest windows of consecutive tiers.
+const TIER_RATIO: u64 = 8;
+
+/// The endorsed selectors of one round.
+pub struct Scan {
+    pub opened: Arc<OpenedFetches>,
+    pub plan: PollPlan,
+    pub selectors: SelectorShares,
+    pub threshold: usize,
+    /// Whether this server sends a share only if the gateway requests it.
+    pub is_light: bool,
+}
+
+/// Returns 0 for a short window, and at most 4.
+fn get_tier(fetch: &PlannedFetch) -> u32 {
+    let ratio = fetch.header.window.get_row_count().saturating_sub(1) / fetch.scheme.get_max_short_rows();
+    ratio.checked_ilog(TIER_RATIO).map_or(0, |exponent| exponent + 1)
+}
+
+async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
+    let (reader, _scan_guard) = open_row_reader(polls.dropbox.open_code(scan.plan.get_code()));
+    let (shared, environment) = (scan.clone(), &polls.context.environment);
+    let scan_tier = move || scan_windows(&shared.plan, &shared.selectors, |fetch| get_tier(fetch) == tier, &reader);
+    let replies =
+        if tier == 0 { environment.run_blocking(scan_tier).await } else { environment.run_idle(scan_tier).await };
+    let replies = scan.plan.get_fetches().iter().zip(replies).filter(|(fetch, _)| get_tier(fetch) == tier);
+    let planned = BTreeSet::from_iter(scan.plan.get_fetches().iter().map(|fetch| fetch.id.client));
+    let deferred = scan.opened.fetches.keys().filter(|client| tier == 0 && !planned.contains(client));
+    let shares = replies
+        .map(|(fetch, share)| (fetch.id.client, None, share))
+        .chain(deferred.map(|&client| (client, None, None)));
+    send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.threshold as u16), scan.is_light, shares);
+    let millis_after_deadline = polls.context.get_millis_after_deadline(scan.opened.round);
+    tracing::debug!(round = scan.opened.round, tier, millis_after_deadline, "polls answered");
+}
+
+/// Answers the short windows of `scan`, and passes the long ones to [`run_long_scans`].
+pub async fn answer_short_windows(polls: &Polls, scan: Scan) {
+    let scan = Arc::new(scan);
+    answer_tier(polls, &scan, 0).await;
+    *polls.next_long_scan.lock() = Some(scan);
+    polls.long_scan_added.notify_one();
+}
+
+/// Answers the long windows of one round at a time.
+pub async fn run_long_scans(polls: &Polls) -> Infallible {
+    loop {
+        polls.long_scan_added.notified().await;
+        let Some(scan) = polls.next_long_scan.lock().take() else { continue };
+        for tier in BTreeSet::from_iter(scan.plan.get_fetches().iter().map(get_tier)).split_off(&1) {
+            tokio::select! {
+                biased;
+                () = polls.context.sleep_until_round_time(scan.opened.round + REPLY_ROUNDS, LONG_SCAN_END_TIME) => {
+                    tracing::warn!(round = scan.opened.round, tier, "abandoning a scan: the processor or the disk is too slow");
+                    break;
+                }
+                () = answer_tier(polls, &scan, tier) => {}
+            }
+        }
+    }
+}
