@@ -118,7 +118,11 @@ async fn run_attempt(
     if !polls.context.environment.run_blocking(move || record_endorsement(&*disk, round)).await? {
         return Ok(None);
     }
-    let selectors = endorse_selectors(&mut session, selectors).await?;
+    // An endorser joins no retry, whose quorum of a changed membership might overlap this one in Byzantine servers only.
+    let endorsed = endorse_selectors(&mut session, selectors).await;
+    let Ok(selectors) = endorsed.inspect_err(|error| polls.context.report_abort(round, Phase::Poll, error)) else {
+        return Ok(None);
+    };
     let (threshold, is_light) = (attempt.state.threshold, manifest.light_servers.contains(polls.context.id));
     Ok(Some(Scan { opened: opened.clone(), plan, selectors, threshold, is_light }))
 }
