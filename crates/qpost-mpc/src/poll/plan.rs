@@ -42,6 +42,8 @@ pub struct PollPlan {
     pub(super) code: Code,
     /// All other rows read as zeros, whether or not a server stores them.
     pub(super) rows: Range<u64>,
+    /// These rows read as zeros too, even at a server that has not overwritten them yet.
+    pub voided_rows: Vec<Range<u64>>,
     pub(super) fetches: Vec<PlannedFetch>,
 }
 
@@ -64,7 +66,7 @@ impl PollPlan {
         let costs = Vec::from_iter(fetches.iter().map(|fetch| (fetch.id, fetch.scheme.get_fetch_cost(&fetch.header))));
         let deferred = select_deferred_fetches(&costs, long_budget);
         fetches.retain(|fetch| !deferred.contains(&fetch.id));
-        Self { code, rows, fetches }
+        Self { code, rows, voided_rows: Vec::new(), fetches }
     }
 
     /// Returns the code in which the fetches are answered.

@@ -60,14 +60,15 @@ pub fn scan_windows(
             pending.push(BatchScan { fetch_index, group: batch.group, window, rows: rows.clone(), selector, reply });
         }
     }
-    for fetch_index in scan_batches(plan.code, pending, source) {
+    for fetch_index in scan_batches(plan, pending, source) {
         replies[fetch_index] = None;
     }
     replies
 }
 
 /// Sweeps over the rows in blocks, none of which spans two index pages. Returns the fetches whose rows were unreadable.
-fn scan_batches(code: Code, mut pending: Vec<BatchScan<'_>>, source: &impl RowSource) -> Vec<usize> {
+fn scan_batches(plan: &PollPlan, mut pending: Vec<BatchScan<'_>>, source: &impl RowSource) -> Vec<usize> {
+    let code = plan.code;
     pending.retain(|scan| !scan.rows.is_empty());
     pending.sort_by_key(|scan| Reverse(scan.rows.start));
     let (mut active, mut failed_fetches, mut start) = (Vec::<BatchScan<'_>>::new(), Vec::new(), 0);
@@ -83,7 +84,14 @@ fn scan_batches(code: Code, mut pending: Vec<BatchScan<'_>>, source: &impl RowSo
         let rows = first_row..end.min(limit);
         let expected_length = (rows.end - rows.start) as usize * code.get_row_elements();
         match source.read_rows(rows.clone()).filter(|elements| elements.len() == expected_length) {
-            Some(elements) => scan_block(code, &rows, &elements, &mut active),
+            Some(mut elements) => {
+                for row in plan.voided_rows.iter().flat_map(|voided| Window::from(rows.clone()).intersect_rows(voided))
+                {
+                    elements[(row - first_row) as usize * code.get_row_elements()..][..code.get_row_elements()]
+                        .fill(Fp::ZERO);
+                }
+                scan_block(code, &rows, &elements, &mut active);
+            }
             None => failed_fetches.extend(active.drain(..).map(|scan| scan.fetch_index)),
         }
         start = rows.end;

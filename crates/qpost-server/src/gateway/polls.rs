@@ -66,7 +66,8 @@ async fn compute_selectors<C: Channel>(
         Some(PlannedFetch { id, scheme: *schemes.get(&epoch)?, header })
     });
     let (code, long_budget) = (Code::from_lanes(inputs.code_lanes), get_long_budget(state.get_parameters()));
-    let plan = PollPlan::new(session.get_config(), code, inputs.rows.clone(), planned.collect(), long_budget);
+    let mut plan = PollPlan::new(session.get_config(), code, inputs.rows.clone(), planned.collect(), long_budget);
+    plan.voided_rows = state.extension.voided_rows.clone();
     let shares = plan.get_fetches().iter().map(|fetch| Some(&opened.fetches.get(&fetch.id.client)?.share)).collect();
     let inputs = FetchInputs { holders: inputs.holders.clone(), dealers: inputs.dealers.clone(), shares };
     let selectors = share_selectors(session, &plan, inputs).await?;

@@ -143,6 +143,15 @@ async fn server_does_not_reply_for_a_window_with_a_missing_or_damaged_row() {
     assert_eq!([1, 2].map(|server| scenario.list_answered_fetches(server)), [&[0, 3, 4][..], &[3]]);
 }
 
+#[test]
+fn voided_rows_read_as_zeros_whatever_the_server_stores() {
+    let (mut plan, selectors, source) = create_constant_scan(1, 10);
+    plan.voided_rows = vec![0..2, 7..20];
+    let voided = scan_windows(&plan, &selectors, |_| true, &source);
+    (plan.rows, plan.voided_rows) = (2..7, Vec::new());
+    assert!(voided == scan_windows(&plan, &selectors, |_| true, &source) && voided[0].is_some());
+}
+
 #[tokio::test(start_paused = true)]
 async fn nobody_replies_unless_more_than_half_of_the_honest_members_endorse() {
     for (endorser_count, is_answered) in [(13, true), (12, false)] {
@@ -214,31 +223,36 @@ async fn measures_selector_bytes_on_the_reference_network() {
     }
 }
 
+struct ConstantRows(usize);
+
+impl RowSource for ConstantRows {
+    fn has_rows(&self, _: Range<u64>) -> bool {
+        true
+    }
+
+    fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>> {
+        Some(vec![Fp::new(3); rows.count() * self.0])
+    }
+}
+
+fn create_constant_scan(fetch_count: usize, row_count: u64) -> (PollPlan, SelectorShares, ConstantRows) {
+    let (scheme, id) =
+        (FetchScheme::from_epoch(&Scenario::new(500).epoch), SubmissionId { round: 0, client: ClientId(0) });
+    let fetch =
+        PlannedFetch { id, scheme, header: FetchHeader { window: (0..row_count).into(), ..FetchHeader::default() } };
+    let plan =
+        PollPlan { code: scheme.code, rows: 0..row_count, voided_rows: Vec::new(), fetches: vec![fetch; fetch_count] };
+    let selectors = SelectorShares { fetches: vec![vec![vec![Fp::new(5); fetch.get_selector_length()]]; fetch_count] };
+    (plan, selectors, ConstantRows(scheme.code.get_row_elements()))
+}
+
 #[test]
 #[ignore = "a measurement"]
 fn measures_the_scan_on_the_reference_network() {
-    struct ConstantRows(usize);
-    impl RowSource for ConstantRows {
-        fn has_rows(&self, _: Range<u64>) -> bool {
-            true
-        }
-        fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>> {
-            Some(vec![Fp::new(3); rows.count() * self.0])
-        }
-    }
-    let (scheme, id) =
-        (FetchScheme::from_epoch(&Scenario::new(500).epoch), SubmissionId { round: 0, client: ClientId(0) });
     for (fetch_count, row_count) in [(5000, 2500), (5000, 11_000), (1, MAX_WINDOW_ROWS), (80, MAX_WINDOW_ROWS)] {
-        let fetch = PlannedFetch {
-            id,
-            scheme,
-            header: FetchHeader { window: (0..row_count).into(), ..FetchHeader::default() },
-        };
-        let plan = PollPlan { code: scheme.code, rows: 0..row_count, fetches: vec![fetch; fetch_count] };
-        let selectors =
-            SelectorShares { fetches: vec![vec![vec![Fp::new(5); fetch.get_selector_length()]]; fetch_count] };
-        let start = std::time::Instant::now();
-        scan_windows(&plan, &selectors, |_| true, &ConstantRows(scheme.code.get_row_elements()));
+        let ((plan, selectors, source), start) =
+            (create_constant_scan(fetch_count, row_count), std::time::Instant::now());
+        scan_windows(&plan, &selectors, |_| true, &source);
         println!("{fetch_count} fetches of {row_count} rows: {:?}", start.elapsed());
     }
 }
