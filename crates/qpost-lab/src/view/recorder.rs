@@ -102,7 +102,10 @@ impl Interceptor for Recorder {
 
 impl Observer for Recorder {
     fn observe_event(&self, event: &ServerEvent) {
-        self.add_value("event", || json!(event));
+        // A simulated crash ends attempts in an unspecified order. The status and the log have the same traces.
+        if !matches!(event, ServerEvent::AttemptEnded(_)) {
+            self.add_value("event", || json!(event));
+        }
     }
 
     fn observe_status(&self, status: &ServerStatus) {
@@ -145,7 +148,7 @@ impl Observer for Recorder {
         }
         self.run.add_entry("published tags", json!([first_row, stamps]), encode_values(&tags));
         self.run.add_entry("published bodies", Value::Null, encode_values(&ciphertexts));
-        self.run.shuffles.lock().published_tags.push(tags.iter().map(|tag| tag.value()).collect());
+        self.run.shuffles.lock().published_tags.insert(first_row, tags.iter().map(|tag| tag.value()).collect());
     }
 
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {

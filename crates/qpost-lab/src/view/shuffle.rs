@@ -12,8 +12,8 @@ const SIGNIFICANCE_LEVEL: f64 = 1e-9;
 pub(super) struct ShuffleRecord {
     /// The slot of each submission in its latest attempt.
     pub slots: BTreeMap<SubmissionId, (usize, usize)>,
-    /// The tags that each round has published, in the order of their positions.
-    pub published_tags: Vec<Vec<u32>>,
+    /// The tags that each round has published, by its first row and in the order of their positions.
+    pub published_tags: BTreeMap<u64, Vec<u32>>,
 }
 
 impl ShuffleRecord {
@@ -25,7 +25,7 @@ impl ShuffleRecord {
             slots_by_tag.entry(tag).and_modify(|slot| *slot = None).or_insert(self.slots.get(id));
         }
         let (mut previous_positions, mut hit_count, mut expected_count) = (BTreeMap::new(), 0, 0.0);
-        for round_tags in &self.published_tags {
+        for round_tags in self.published_tags.values() {
             for (position, tag) in round_tags.iter().enumerate() {
                 let Some(Some(slot)) = slots_by_tag.get(tag) else { continue };
                 if let Some(previous_position) = previous_positions.insert((round_tags.len(), slot), position) {
