@@ -38,7 +38,7 @@ pub use identity::{
 };
 pub use mail::check_text_length;
 pub use passphrase::{Passphrase, PassphraseSource, Protected};
-pub use polling::{MIN_WINDOW_ROWS, ORDINARY_PASSES, ReadingProfile, SWEEP_PERIOD_PASSES};
+pub use polling::{MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, ReadingProfile, SWEEP_PERIOD_PASSES};
 pub use report::{
     ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event, InboxMessage,
     MailboxHealth, MessageState, NetworkStatus, Observer, OutboxMessage, ReadingForecast, SearchResult,

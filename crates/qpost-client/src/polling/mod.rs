@@ -13,5 +13,6 @@ pub mod tests;
 pub use backlog::{Backlog, MailboxReading, Poll};
 pub use released::{ReleasedMailbox, ReleasedPoller, convert_position};
 pub use schedule::{
-    Extent, MIN_WINDOW_ROWS, ORDINARY_PASSES, PublicInputs, REPLY_ROUNDS, ReadingProfile, SWEEP_PERIOD_PASSES, Schedule,
+    Extent, MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, PublicInputs, REPLY_ROUNDS, ReadingProfile,
+    SWEEP_PERIOD_PASSES, Schedule,
 };

@@ -16,18 +16,20 @@ use serde::{Deserialize, Serialize};
 /// The passes that every row is owed. A pass is one answered fetch of each half of the columns.
 pub const ORDINARY_PASSES: u64 = 12;
 /// The passes that read a full mailbox, whose fullest column has about 53 of its 511 cells.
-const MAX_PASSES: u64 = 64;
-/// One pass in this many covers all rows. With the ordinary ones, that makes 64 in 7 days of 60 s rounds. It
-/// is prime, so that a client that connects at a fixed time of day has sweeps too.
+pub const MAX_PASSES: u64 = 64;
+/// One pass in this many is a sweep. It is prime, so that a client that connects at a fixed time of day has sweeps too.
 pub const SWEEP_PERIOD_PASSES: u64 = 97;
 /// Every window has at least these rows. Servers have that capacity to spare while few clients are online.
 pub const MIN_WINDOW_ROWS: u64 = 4096;
 
+/// The rows of a sweep. With 5,000 clients online, each pass over every row costs a server 0.8 billion multiplications
+/// per round, and sweeps add 2.4 such passes. With 400 online they add 30.
+const SWEEP_ROWS: u64 = 200_000;
 /// The last of the ordinary passes, which are dropped if they would need a long window.
 const OPTIONAL_PASSES: u64 = 8;
 /// An absence is owed one further pass for this many of its rounds.
 const ABSENT_ROUNDS_PER_PASS: u64 = 16;
-/// The mailboxes that sweep in the same rounds, so that servers read all rows once for them.
+/// The mailboxes that sweep in the same rounds, so that servers read the rows once for them.
 const SWEEP_GROUP_SIZE: u64 = 52;
 /// The unanswered long fetches from which each further one is followed by a short pass, which reads new mail.
 const MAX_UNANSWERED_LONG_FETCHES: u8 = 3;
@@ -40,7 +42,7 @@ pub const REPLY_ROUNDS: u64 = 2;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ReadingProfile {
-    /// Windows cover recent rows and the client's absences, and rarely all rows.
+    /// Windows cover recent rows and the client's absences.
     #[default]
     Standard,
     /// Every window covers all rows, so a backlog of any age is read at the full rate.
@@ -152,12 +154,13 @@ impl Schedule {
     }
 
     fn find_start_row(&self, inputs: &PublicInputs, is_upper_half: bool) -> u64 {
-        let phase = inputs.round / 2 + u64::from(inputs.mailbox.0) / SWEEP_GROUP_SIZE;
-        if inputs.profile == ReadingProfile::Long || phase.is_multiple_of(SWEEP_PERIOD_PASSES) {
+        if inputs.profile == ReadingProfile::Long {
             return 0;
         }
+        let phase = inputs.round / 2 + u64::from(inputs.mailbox.0) / SWEEP_GROUP_SIZE;
+        let min_row_count = if phase.is_multiple_of(SWEEP_PERIOD_PASSES) { SWEEP_ROWS } else { MIN_WINDOW_ROWS };
         let debts = self.debts.iter().filter(|debt| debt.fetch_counts[usize::from(is_upper_half)] > 0);
-        debts.fold(self.version.saturating_sub(MIN_WINDOW_ROWS), |start, debt| start.min(debt.start_row))
+        debts.fold(self.version.saturating_sub(min_row_count), |start, debt| start.min(debt.start_row))
     }
 
     /// Returns the row below which only sweeps and the long profile read.

@@ -14,7 +14,7 @@ use crate::output::print_line;
 /// The command line's form of a [`ReadingProfile`].
 #[derive(Clone, Copy, ValueEnum)]
 pub enum ProfileName {
-    /// Search recent mail and that of an absence, and older mail only now and then
+    /// Search recent mail and that of an absence
     Standard,
     /// Search all stored mail in every round
     Long,
@@ -54,7 +54,8 @@ pub fn describe_reading(status: &ClientStatus) -> Vec<(&'static str, String)> {
         };
         fields.push(("expiry", format!("the oldest waiting cell {expiry}")));
         if forecast.old_cell_count > 0 && status.reading_profile == ReadingProfile::Standard {
-            let advice = "cells are old, so this profile reads them slowly; see qpost client profile --help";
+            let advice =
+                "cells are old, so this profile may not read them before they expire; see qpost client profile --help";
             fields.push(("backlog", format!("{} {advice}", forecast.old_cell_count)));
         }
     }

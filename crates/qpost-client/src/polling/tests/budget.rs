@@ -63,11 +63,11 @@ pub fn simulate_network(round_count: u64, get_return_round: impl Fn(u32) -> Opti
 }
 
 #[test]
-fn sweeps_and_editors_leave_a_fifth_of_the_budget_to_returning_clients() {
+fn sweeps_and_editors_leave_two_thirds_of_the_budget_to_returning_clients() {
     let rounds = simulate_network(200, |_| None);
     let max_cost: u64 = rounds.iter().map(|fetches| fetches.iter().map(|fetch| fetch.1).sum()).max().unwrap();
     println!("at most {}% of the budget is used", 100 * max_cost / get_budget());
-    assert!(max_cost <= get_budget() / 5 * 4);
+    assert!(max_cost <= get_budget() / 3);
 }
 
 #[test]

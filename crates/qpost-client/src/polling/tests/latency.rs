@@ -70,10 +70,10 @@ fn editor_reads_a_burst_of_600_within_15_rounds_and_5000_after_three_days_within
 }
 
 #[test]
-fn full_mailbox_is_read_within_retention_by_sweeps_and_at_the_full_rate_with_the_long_profile() {
+fn full_mailbox_is_read_at_the_full_rate_after_an_absence_or_with_the_long_profile() {
     let burst = Case { cell_count: 400, ..SINGLE_CELL };
-    measure_rounds("burst of 60", &Case { cell_count: 60, ..burst }, 200);
-    measure_rounds("burst of 400", &burst, 5);
+    measure_rounds("burst of 40", &Case { cell_count: 40, ..burst }, 200);
+    measure_rounds("burst of 300, 400 online", &Case { cell_count: 300, rows_per_round: 35, ..burst }, 5);
     assert!(measure_rounds("burst of 400, long", &Case { profile: ReadingProfile::Long, ..burst }, 20).2 <= 120);
     assert!(measure_rounds("400 after 3 days", &Case { absent_rounds: 3 * DAY_ROUNDS, ..burst }, 20).2 <= 120);
 }
@@ -105,4 +105,15 @@ fn reporter_who_is_online_for_10_minutes_a_day_misses_none_of_20_daily_cells() {
         assert!(model.unread.iter().all(|position| position.row >= model.inputs.first_row), "seed is {seed}");
     }
     println!("at most {max_unread_count} cells wait for the next day");
+}
+
+#[test]
+fn burst_that_outlasts_the_sweeps_is_read_after_a_switch_to_the_long_profile() {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
+    model.run_round(400);
+    model.run_rounds(DAY_ROUNDS);
+    println!("the standard profile leaves {} of 400 cells unread", model.unread.len());
+    assert_eq!(model.backlog.count_waiting_cells(u64::MAX), model.unread.len() as u64);
+    model.inputs.profile = ReadingProfile::Long;
+    assert!(model.drain_backlog(0) <= 80 && model.unread.is_empty());
 }
