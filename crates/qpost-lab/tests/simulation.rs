@@ -90,8 +90,8 @@ fn polls_do_not_stall_while_rows_expire() {
     let read_rounds = Vec::from_iter(reads.map(Entry::get_round));
     assert_eq!(read_rounds.len(), 16);
     // A cell is read 2 or 3 rounds after it is queued, unless the previous one still waits in its column.
-    let late_count = read_rounds.iter().zip(8..).filter(|&(&read, queued)| read > queued + 3).count();
-    assert!(late_count <= 3, "{read_rounds:?}");
+    let is_timely = |((&read, &previous), queued): ((&u64, &u64), u64)| read <= (queued + 3).max(previous + 2);
+    assert!(read_rounds.iter().zip([0].iter().chain(&read_rounds)).zip(8..).all(is_timely), "{read_rounds:?}");
 }
 
 /// A server holds no fetches until an epoch has its key, so the manifest of a poll attempt that it leads omits it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Presence;
 use crate::history::History;
-use crate::workload::{Action, Event};
+use crate::workload::{Action, Corruption, Event};
 
 /// The rounds that a network gets to recover from a mass failure or an outage, the first included.
 const RECOVERY_ROUNDS: usize = 3;
@@ -12,6 +12,12 @@ const RECOVERY_ROUNDS: usize = 3;
 const EXCLUSION_ROUNDS: usize = 5;
 /// The servers on which one fetch depends: its gateway, and the leaders of the round's shuffle and polls.
 const FETCH_ROLE_COUNT: i32 = 3;
+
+/// Returns whether a server with `corruption` can spoil the fetches that depend on it, and remain a member. Gateways correct
+/// wrong replies, and a server that corrupts every message to every receiver is excluded.
+fn can_lose_fetches(Corruption { steps, receivers, .. }: &Corruption) -> bool {
+    steps.iter().any(|step| step == "poll forward" || step == "manifest") || (steps.is_empty() && !receivers.is_empty())
+}
 
 /// Which rounds the injected faults affect.
 pub(crate) struct Health {
@@ -37,14 +43,14 @@ impl Health {
             fetch_loss_probabilities: Vec::new(),
             partitioned_clients: Vec::new(),
         };
-        let (mut stopped, mut corrupt, mut delayed_count) = (BTreeSet::new(), BTreeSet::new(), 0);
+        let (mut stopped, mut corrupt, mut disruptive) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (mut join_count, mut is_partitioned, mut partitioned_clients) = (0, false, BTreeSet::new());
         for round in 0..round_count {
             let is_outage = |stopped: &BTreeSet<usize>, corrupt: &BTreeSet<usize>, join_count: usize| {
                 stopped.union(corrupt).count() > size / 5 + join_count
             };
             let mut has_outage = is_partitioned || is_outage(&stopped, &corrupt, join_count);
-            let (mut failure_count, mut disturbance_count) = (0, delayed_count);
+            let (mut failure_count, mut return_count) = (0, 0);
             health.partitioned_clients.push(partitioned_clients.clone());
             for event in events_by_round.remove(&(round as u64)).unwrap_or_default() {
                 match event.action {
@@ -55,10 +61,11 @@ impl Health {
                     }
                     Action::ServerRestart { server, .. } | Action::ServerResume { server } => {
                         stopped.remove(&server);
-                        disturbance_count += 1;
+                        return_count += 1;
                     }
                     Action::ServerJoin { .. } => join_count += 1,
-                    Action::ServerCorrupt { server, .. } => {
+                    Action::ServerCorrupt { server, ref corruption } => {
+                        disruptive.extend(can_lose_fetches(corruption).then_some(server));
                         corrupt.insert(server);
                         health.mark_unhealthy(round, EXCLUSION_ROUNDS);
                     }
@@ -67,17 +74,13 @@ impl Health {
                         partitioned_clients.extend(&partition.clients);
                         health.partitioned_clients[round].extend(&partition.clients);
                     }
-                    Action::NetworkDelay { ref servers, .. } => {
-                        delayed_count += servers.len();
-                        disturbance_count += servers.len();
-                    }
-                    Action::NetworkHeal => (is_partitioned, partitioned_clients, delayed_count) = Default::default(),
+                    Action::NetworkHeal => (is_partitioned, partitioned_clients) = Default::default(),
                     _ => {}
                 }
                 has_outage |= is_partitioned || is_outage(&stopped, &corrupt, join_count);
             }
             health.has_outage[round] = has_outage;
-            let faulty_count = failure_count + disturbance_count + corrupt.len();
+            let faulty_count = failure_count + return_count + disruptive.len();
             let live_count = size.saturating_add(join_count).saturating_sub(stopped.len()).max(1);
             let correct_share = 1.0 - (faulty_count as f64 / live_count as f64).min(1.0);
             health.fetch_loss_probabilities.push(1.0 - correct_share.powi(FETCH_ROLE_COUNT));
@@ -108,7 +111,7 @@ impl Health {
         self.has_outage(round) || clients.is_some_and(|clients| clients.contains(&client))
     }
 
-    /// Returns the probability that a fetch depends on a server that fails, returns, is delayed or is corrupt in `round`.
+    /// Returns the probability that a fetch depends on a server that fails, returns or corrupts fetches in `round`.
     pub fn get_fetch_loss_probability(&self, round: u64) -> f64 {
         self.fetch_loss_probabilities.get(round as usize).copied().unwrap_or(0.0)
     }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use qpost_client::{MIN_WINDOW_ROWS, ORDINARY_PASSES, SWEEP_PERIOD_PASSES};
+use qpost_client::{MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, SWEEP_PERIOD_PASSES};
 use qpost_protocol::parameters::{CELL_TEXT_BYTES, COLUMN_COUNT, MAILBOX_ELEMENTS};
 use statrs::distribution::{Binomial, DiscreteCDF};
 
@@ -113,7 +113,8 @@ impl<'a> Deadlines<'a> {
         // After an overflow, later cells precede the index pages.
         let is_overflowed = count_cells_through(start) >= MAILBOX_ELEMENTS as u64;
         let page_count = if is_overflowed { self.count_rows(oldest_round..=start) / MIN_PAGE_ROWS + 2 } else { 0 };
-        let owed_rounds = PASS_ROUNDS * ORDINARY_PASSES;
+        let mailbox_count = inbox.fetch_counts.get(&start).copied().unwrap_or(1);
+        let owed_rounds = PASS_ROUNDS * if mailbox_count > 1 { MAX_PASSES } else { ORDINARY_PASSES };
         let duplicates = inbox.resends.iter().filter(|&&(round, _)| {
             round <= delivered && (round >= oldest_round || self.count_fetch_rounds(client, round..start) < owed_rounds)
         });
@@ -121,7 +122,6 @@ impl<'a> Deadlines<'a> {
             + duplicates.map(|(_, cell_count)| cell_count).sum::<u64>()
             + inbox.receipt_counts.range(start + 1..=read).map(|(_, count)| count).sum::<u64>();
 
-        let mailbox_count = inbox.fetch_counts.get(&start).copied().unwrap_or(1);
         let earlier_pass_count = compute_upper_quantile(other_cell_count, 1.0 / COLUMN_COUNT as f64) / mailbox_count;
         let lossless_deadline = start + MAX_READ_ROUNDS + PASS_ROUNDS * (earlier_pass_count + page_count);
         // `MAX_READ_ROUNDS` includes one lost fetch.

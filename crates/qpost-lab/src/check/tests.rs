@@ -335,6 +335,13 @@ fn each_round_with_a_server_failure_after_the_first_allows_one_more_round_for_a_
 }
 
 #[test]
+fn delayed_servers_allow_no_further_round_for_a_read() {
+    let mut history = build_history(&["a"], &["a"]);
+    add_events(&mut history, 0.0, [Action::NetworkDelay { servers: (0..20).collect(), millis: 5 }]);
+    assert_read_deadline(history, 6);
+}
+
+#[test]
 fn duplicate_or_receipt_allows_one_more_pass() {
     let mut history = build_history(&["a"], &["a"]);
     history.entries.push(Entry::Resend { round: 1, id: 0 });
