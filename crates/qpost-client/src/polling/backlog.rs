@@ -82,10 +82,8 @@ pub struct Backlog {
     pub(super) snapshots: BTreeMap<ClientId, Snapshot>,
     pub(super) gaps: Vec<Gap>,
     pub(super) cells: BTreeMap<Position, PendingCell>,
-    /// The entry committee's claim. Cells before its first row are ignored.
+    /// Cells before its first row have expired.
     pub(super) extent: Extent,
-    /// A round and the newest row count at that time. One retention period later, all of those rows have expired.
-    pub(super) checkpoint: (Round, u64),
     /// The expired cells that have been removed from `cells` and `gaps`.
     pub(super) removed_expired_count: u64,
 }
@@ -292,16 +290,11 @@ impl Backlog {
         }
     }
 
-    /// Records the claim that rows before `extent.first_row` have expired. Their cells and gaps are deleted only when
-    /// the client's own record and the signed `max_retention_rounds` confirm it, so a false claim cannot destroy mail.
-    pub fn record_extent(&mut self, extent: Extent, round: Round, max_retention_rounds: u64) {
+    /// Records the verified `extent`, and removes the cells and gaps that have expired.
+    pub fn record_extent(&mut self, extent: Extent) {
         self.extent = extent;
-        if round.saturating_sub(self.checkpoint.0) > max_retention_rounds {
-            let first_kept_row = extent.first_row.min(self.checkpoint.1);
-            let cell_count = self.cells.extract_if(..get_first_position(first_kept_row), |_, _| true).count() as u64;
-            let gaps = self.gaps.extract_if(.., |gap| gap.end_row <= first_kept_row);
-            self.removed_expired_count += cell_count + gaps.map(|gap| gap.count_unknown_cells()).sum::<u64>();
-            self.checkpoint = (round, self.get_newest_version());
-        }
+        let cell_count = self.cells.extract_if(..get_first_position(extent.first_row), |_, _| true).count() as u64;
+        let gaps = self.gaps.extract_if(.., |gap| gap.end_row <= extent.first_row);
+        self.removed_expired_count += cell_count + gaps.map(|gap| gap.count_unknown_cells()).sum::<u64>();
     }
 }

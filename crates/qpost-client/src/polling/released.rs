@@ -81,7 +81,7 @@ pub struct ReleasedMailbox {
     pending: BTreeMap<Address, CellState>,
     reply_health: MailboxHealth,
     first_row: u64,
-    checkpoint: (Round, u64),
+    _checkpoint: (Round, u64),
     removed_expired_count: u64,
 }
 
@@ -99,7 +99,6 @@ impl ReleasedMailbox {
             gaps: self.gaps.into_iter().map(convert_gap).collect(),
             cells: BTreeMap::new(),
             extent: Extent { first_row: convert_row(self.first_row), ..Extent::default() },
-            checkpoint: (self.checkpoint.0, convert_row(self.checkpoint.1)),
             removed_expired_count: self.removed_expired_count,
         };
         backlog.add_cells(self.pending.into_keys().map(|address| convert_position(address, column_count)));

@@ -56,7 +56,7 @@ impl ReadingProfile {
         keeping it, reveals only that you expect much mail.";
 }
 
-/// The rows that the entry committee reported as within retention.
+/// The rows within retention.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Extent {
     pub first_row: u64,
@@ -75,8 +75,6 @@ pub struct PublicInputs {
     pub mailbox_count: usize,
     /// The mailboxes of the network.
     pub client_capacity: usize,
-    /// The oldest row within retention.
-    pub first_row: u64,
     pub max_short_rows: u64,
 }
 
@@ -93,7 +91,9 @@ struct Debt {
 /// The windows of one mailbox's fetches.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Schedule {
-    /// The row count of the newest verified mailbox reply.
+    /// The oldest row within retention, according to the newest verified mailbox reply.
+    first_row: u64,
+    /// The row count of that reply.
     version: u64,
     /// The round of the latest fetch with a verified mailbox reply.
     version_round: Round,
@@ -121,12 +121,12 @@ impl Schedule {
         let is_upper_half = self.choose_half(inputs.round);
         let short_start = self.version.saturating_sub(inputs.max_short_rows);
         self.debts.retain(|debt| {
-            let spare_count = if debt.start_row.max(inputs.first_row) < short_start { debt.optional_count } else { 0 };
+            let spare_count = if debt.start_row < short_start { debt.optional_count } else { 0 };
             debt.fetch_counts.iter().any(|&count| count > spare_count)
         });
         // A window that covers the earlier of two equal debts covers both.
         self.debts.dedup_by_key(|debt| (debt.fetch_counts, debt.optional_count));
-        let mut start = self.find_start_row(inputs, is_upper_half).max(inputs.first_row).min(self.version);
+        let mut start = self.find_start_row(inputs, is_upper_half).max(self.first_row).min(self.version);
         if self.short_fetch_count > 0 {
             self.short_fetch_count -= 1;
             start = start.max(short_start);
@@ -174,8 +174,14 @@ impl Schedule {
         self.version = self.version.max(first_row);
     }
 
-    /// Records that the fetch of `inputs.round` got a verified mailbox that covers the rows below `version`.
-    pub fn record_version(&mut self, inputs: &PublicInputs, version: u64) {
+    /// Returns the rows within retention.
+    pub fn get_rows(&self) -> Range<u64> {
+        self.first_row..self.version
+    }
+
+    /// Records that the fetch of `inputs.round` got a verified mailbox, which states the `rows` within retention.
+    pub fn record_rows(&mut self, inputs: &PublicInputs, rows: Range<u64>) {
+        let Range { start: first_row, end: version } = rows;
         let absent_rounds = inputs.round.saturating_sub(std::mem::replace(&mut self.version_round, inputs.round));
         if version <= self.version {
             return;
@@ -192,7 +198,8 @@ impl Schedule {
             self.debts.iter_mut().for_each(|interrupted| interrupted.optional_count = 0);
         }
         self.debts.push(debt);
-        self.version = version;
+        self.debts.iter_mut().for_each(|debt| debt.start_row = debt.start_row.max(first_row));
+        (self.first_row, self.version) = (first_row, version);
     }
 
     /// Records that the fetch of `inputs.round` got a reply of the right size, whatever it holds.
@@ -203,7 +210,7 @@ impl Schedule {
             (self.unanswered_long_count, self.short_fetch_count) = (0, 0);
         }
         for debt in &mut self.debts {
-            if rows.contains(&debt.start_row.max(inputs.first_row)) {
+            if rows.contains(&debt.start_row) {
                 let count = &mut debt.fetch_counts[usize::from(is_upper_half)];
                 *count = count.saturating_sub(1);
             }

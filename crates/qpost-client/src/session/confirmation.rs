@@ -77,7 +77,15 @@ mod tests {
             let reported = vec![(60, Outcome::Delivered), (100, Outcome::Delivered)];
             assert_eq!(confirmations.filter_outcomes(commit_round + 1, reported), [(60, Outcome::Delivered)]);
             let delivered = 1 << (commit_round - 99);
-            let format = MailboxFormat { version: 0, first_row: 0, commit_round, delivered, degree: 2, lanes: 1 };
+            let format = MailboxFormat {
+                version: 0,
+                first_row: 0,
+                first_retained_row: 0,
+                commit_round,
+                delivered,
+                degree: 2,
+                lanes: 1,
+            };
             let outcomes = confirmations.read_reply(format, [60, 99, 100, 120].into_iter());
             let expected = [(99, Outcome::Delivered), (100, Outcome::Unknown)];
             assert_eq!(outcomes, expected[..if commit_round < 109 { 1 } else { 2 }]);

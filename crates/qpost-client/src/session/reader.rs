@@ -101,7 +101,6 @@ impl Reader {
             profile: records.get_single(READING_PROFILE)?,
             mailbox_count,
             client_capacity: parameters.client_capacity,
-            first_row: self.status.map_or(0, |status| status.first_row),
             max_short_rows: FetchScheme::from_epoch(&view.epoch).get_max_short_rows(),
         };
         let header = self.schedules.entry(mailbox).or_default().choose_header(&inputs);
@@ -129,13 +128,9 @@ impl Reader {
 
     /// Reports the cells that have left retention, and stores the forecast for the others.
     fn expire_cells(&mut self, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
-        let Some(PublicStatus { first_row, row_count, .. }) = self.status else { return Ok(()) };
+        let rows = self.schedules.values().map(Schedule::get_rows).max_by_key(|rows| rows.end).unwrap_or_default();
         let (parameters, retention_rounds) = (view.get_parameters(), self.get_retention_rounds(view));
-        self.backlog.record_extent(
-            Extent { first_row, row_count, retention_rounds },
-            round,
-            parameters.retention_rounds,
-        );
+        self.backlog.record_extent(Extent { first_row: rows.start, row_count: rows.end, retention_rounds });
         let oldest_owed_row = self.schedules.values().map(Schedule::get_oldest_owed_row).min().unwrap_or(0);
         let forecast = ReadingForecast {
             retention_seconds: retention_rounds.saturating_mul(parameters.round_millis) / 1000,
@@ -187,7 +182,7 @@ impl Reader {
             schedule.skip_rows_before(
                 context.interceptor.get().map_or(0, |interceptor| interceptor.count_prefilled_rows()),
             );
-            schedule.record_version(inputs, reply.format.version);
+            schedule.record_rows(inputs, reply.format.first_retained_row..reply.format.version);
         }
         let reading = sums.map(|sums| MailboxReading { sums, rows: reply.format.first_row..reply.format.version });
         if self.backlog.apply_reading(id.client, reading) {

@@ -28,6 +28,8 @@ pub struct MailboxFormat {
     pub version: u64,
     /// The first row whose cells the mailbox holds. It advances when the mailboxes are reset to zero.
     pub first_row: u64,
+    /// The oldest row that is within retention in the round after `commit_round`.
+    pub first_retained_row: u64,
     /// The round that committed the sharing. A round without cells changes the sharing, but not the version.
     pub commit_round: Round,
     /// Bit i is set if the ledger has committed this client's submission of round `commit_round - i`.

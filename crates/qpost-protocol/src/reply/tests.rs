@@ -7,8 +7,15 @@ use crate::input::Packing;
 use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS};
 use crate::poll::{FetchHeader, FetchSecrets, FetchUpload, PollTarget, split_fetch};
 
-const MAILBOX_FORMAT: MailboxFormat =
-    MailboxFormat { version: 3, first_row: 0, commit_round: 9, delivered: 5, degree: 6, lanes: 3 };
+const MAILBOX_FORMAT: MailboxFormat = MailboxFormat {
+    version: 3,
+    first_row: 0,
+    first_retained_row: 0,
+    commit_round: 9,
+    delivered: 5,
+    degree: 6,
+    lanes: 3,
+};
 
 struct Exchange {
     fixture: Fixture,

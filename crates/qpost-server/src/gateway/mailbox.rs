@@ -19,9 +19,16 @@ use crate::{Phase, ServerError};
 fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {
     polls.context.report_phase(opened.round, Phase::Mailbox);
     let layout = mailboxes.shares.get_layout();
-    let CommittedMailboxes { round: commit_round, version, first_row, .. } = *mailboxes;
-    let format =
-        MailboxFormat { version, first_row, commit_round, delivered: 0, degree: layout.degree, lanes: layout.lanes };
+    let CommittedMailboxes { round: commit_round, version, first_row, first_retained_row, .. } = *mailboxes;
+    let format = MailboxFormat {
+        version,
+        first_row,
+        first_retained_row,
+        commit_round,
+        delivered: 0,
+        degree: layout.degree,
+        lanes: layout.lanes,
+    };
     let shares = opened.fetches.keys().map(|&client| {
         // A mailbox that was added after the commit is empty.
         let mut share = mailboxes.shares.get_share(client).to_vec();

@@ -80,6 +80,7 @@ impl LedgerState {
             Commit { added_row_count: result.body_layout.get_row_count(), mailbox_layout: result.mailbox_layout };
         self.apply_commit(action, &commit, result.round, result.accepted.clone(), 1);
         self.extension.body_layout = Some(result.body_layout);
+        self.extension.first_retained_row = self.find_first_pollable_row(result.round + 1);
         self.extension.row_senders = result.row_senders.clone();
     }
 

@@ -36,6 +36,8 @@ pub struct Extension {
     is_upgraded: bool,
     /// The layout of the latest commit's bodies, or `None` if 0.1.0 made that commit.
     pub body_layout: Option<BodyLayout>,
+    /// The oldest row that is within retention in the round after that commit. Mailbox replies state it.
+    pub first_retained_row: u64,
     /// The holders of those bodies that send shares of the rows unasked.
     pub row_senders: qpost_protocol::ServerSet,
     /// The grants of the servers that have departed or were revoked.

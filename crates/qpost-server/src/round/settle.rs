@@ -23,6 +23,7 @@ pub struct CommittedMailboxes {
     pub version: u64,
     /// The first row whose cells the mailboxes hold.
     pub first_row: u64,
+    pub first_retained_row: u64,
     /// The committed submissions of the recent rounds, which mailbox replies confirm.
     pub delivered: SubmissionSet,
     pub shares: MailboxShares,
@@ -55,6 +56,7 @@ async fn store_commit(rounds: &Rounds, state: &LedgerState) -> Result<Option<Com
         round: committed.round,
         version: state.rows.end,
         first_row: state.mailbox_first_row,
+        first_retained_row: state.extension.first_retained_row,
         delivered: state.delivered.clone(),
         shares,
     }))

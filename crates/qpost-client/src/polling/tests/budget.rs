@@ -30,6 +30,7 @@ pub type LongFetch = (SubmissionId, u64, bool);
 pub fn simulate_network(round_count: u64, get_return_round: impl Fn(u32) -> Option<u64>) -> Vec<Vec<LongFetch>> {
     const FIRST_ROUND: Round = 2 * RETENTION_ROUNDS;
     let (scheme, mut schedules) = (create_scheme(), Vec::from_iter((0..MAILBOX_COUNT).map(|_| Schedule::default())));
+    let get_rows = |round: Round| (round + 1 - RETENTION_ROUNDS) * ROWS_PER_ROUND..(round + 1) * ROWS_PER_ROUND;
     let get_inputs = |round, mailbox| {
         let mailbox_count = if mailbox < EDITOR_MAILBOX_COUNT { 12 } else { 1 };
         PublicInputs { mailbox_count, ..create_inputs(round, mailbox) }
@@ -38,7 +39,7 @@ pub fn simulate_network(round_count: u64, get_return_round: impl Fn(u32) -> Opti
         let end_round = get_return_round(mailbox).map_or(FIRST_ROUND, |round| FIRST_ROUND + round - 3 * DAY_ROUNDS);
         for inputs in (end_round - WARM_UP_ROUNDS..end_round).map(|round| get_inputs(round, mailbox)) {
             schedule.choose_header(&inputs);
-            schedule.record_version(&inputs, (inputs.round + 1) * ROWS_PER_ROUND);
+            schedule.record_rows(&inputs, get_rows(inputs.round));
             schedule.record_answer(&inputs);
         }
     }
@@ -52,7 +53,7 @@ pub fn simulate_network(round_count: u64, get_return_round: impl Fn(u32) -> Opti
         let deferred = select_deferred_fetches(&costs, get_budget());
         for (id, _) in &costs {
             let (schedule, inputs) = (&mut schedules[id.client.0 as usize], get_inputs(id.round, id.client.0));
-            schedule.record_version(&inputs, (id.round + 1) * ROWS_PER_ROUND);
+            schedule.record_rows(&inputs, get_rows(id.round));
             if !deferred.contains(id) {
                 schedule.record_answer(&inputs);
             }

@@ -102,7 +102,7 @@ fn reporter_who_is_online_for_10_minutes_a_day_misses_none_of_20_daily_cells() {
             max_unread_count = max_unread_count.max(model.unread.len());
         }
         assert_eq!(model.backlog.count_expired_cells(), 0, "seed is {seed}");
-        assert!(model.unread.iter().all(|position| position.row >= model.inputs.first_row), "seed is {seed}");
+        assert!(model.unread.iter().all(|position| position.row >= model.get_first_row()), "seed is {seed}");
     }
     println!("at most {max_unread_count} cells wait for the next day");
 }

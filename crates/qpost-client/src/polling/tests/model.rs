@@ -47,7 +47,6 @@ pub fn create_inputs(round: Round, mailbox: u32) -> PublicInputs {
         profile: ReadingProfile::Standard,
         mailbox_count: 1,
         client_capacity: 5000,
-        first_row: round.saturating_sub(RETENTION_ROUNDS) * ROWS_PER_ROUND,
         max_short_rows: *MAX_SHORT_ROWS,
     }
 }
@@ -80,11 +79,7 @@ impl Model {
         let mut fault_rng = Rng::seed_from_u64(seed);
         let round = RETENTION_ROUNDS + fault_rng.random_range(0..DAY_ROUNDS);
         Self {
-            inputs: PublicInputs {
-                mailbox_count,
-                first_row: 0,
-                ..create_inputs(round, fault_rng.random_range(0..5000))
-            },
+            inputs: PublicInputs { mailbox_count, ..create_inputs(round, fault_rng.random_range(0..5000)) },
             rows_per_round,
             row_count: round * rows_per_round,
             loss_probability: 0.0,
@@ -128,8 +123,11 @@ impl Model {
         }
         self.row_count = rows.end;
         self.inputs.round += round_count;
-        self.inputs.first_row = rows.end - RETENTION_ROUNDS * self.rows_per_round;
         rows
+    }
+
+    pub fn get_first_row(&self) -> u64 {
+        self.row_count - RETENTION_ROUNDS * self.rows_per_round
     }
 
     pub fn reset_mailboxes(&mut self) {
@@ -140,8 +138,8 @@ impl Model {
     /// Sends the fetches of the current round, commits it with `mail_count` cells for the client, and applies the replies.
     pub fn run_round(&mut self, mail_count: usize) -> Vec<FetchHeader> {
         let extent =
-            Extent { first_row: self.inputs.first_row, row_count: self.row_count, retention_rounds: RETENTION_ROUNDS };
-        self.backlog.record_extent(extent, self.inputs.round, 30 * DAY_ROUNDS);
+            Extent { first_row: self.get_first_row(), row_count: self.row_count, retention_rounds: RETENTION_ROUNDS };
+        self.backlog.record_extent(extent);
         let mut fetches: Vec<(PublicInputs, FetchHeader, Vec<Poll>)> = Vec::new();
         for ((schedule, _), mailbox) in self.mailboxes.iter_mut().zip(self.inputs.mailbox.0..) {
             let inputs = PublicInputs { mailbox: ClientId(mailbox), ..self.inputs };
@@ -157,7 +155,7 @@ impl Model {
                 continue;
             }
             let (schedule, sums) = &mut self.mailboxes[index];
-            schedule.record_version(inputs, self.row_count);
+            schedule.record_rows(inputs, extent.first_row + self.rows_per_round..self.row_count);
             let reading = MailboxReading { sums: sums.clone(), rows: self.reset_row..self.row_count };
             self.backlog.apply_reading(inputs.mailbox, Some(reading));
             if is_deferred(inputs, header) {
@@ -210,7 +208,7 @@ impl Model {
         let start_round = self.inputs.round;
         self.run_round(mail_count);
         while self.backlog.count_waiting_cells(u64::MAX) > 0
-            || self.unread.last().is_some_and(|position| position.row >= self.inputs.first_row)
+            || self.unread.last().is_some_and(|position| position.row >= self.get_first_row())
         {
             self.run_round(0);
         }

@@ -46,7 +46,7 @@ fn cell_that_was_named_just_before_an_absence_is_read_in_the_first_pass_after_it
 fn list_headers(get_answered_round: impl Fn(u64, &FetchHeader) -> Option<u64>) -> Vec<FetchHeader> {
     let get_inputs = |round| PublicInputs { profile: ReadingProfile::Long, ..create_inputs(round, 0) };
     let mut schedule = Schedule::default();
-    schedule.record_version(&get_inputs(0), 100_000);
+    schedule.record_rows(&get_inputs(0), 0..100_000);
     Vec::from_iter((1..13).map(|round| {
         let header = schedule.choose_header(&get_inputs(round));
         get_answered_round(round, &header).inspect(|&round| schedule.record_answer(&get_inputs(round)));

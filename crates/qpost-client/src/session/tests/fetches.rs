@@ -58,7 +58,8 @@ impl<'a> OpenedFetch<'a> {
 
     pub fn build_mailbox_reply(&self, sums: &[Fp], version: u64, delivered: u32) -> MailboxReply {
         let (commit_round, degree) = (self.context.id.round, self.epoch.threshold);
-        let format = MailboxFormat { version, first_row: 0, commit_round, delivered, degree, lanes: 1 };
+        let format =
+            MailboxFormat { version, first_row: 0, first_retained_row: 0, commit_round, delivered, degree, lanes: 1 };
         let shares = self.pad_shares(sums, |key, share| pad_mailbox_share(key, &self.context, format, share));
         let mut reply = MailboxReply::from_shares(self.epoch, format, &shares).unwrap();
         self.corrupt_values(&mut reply.values);

@@ -114,3 +114,12 @@ fn idle_client_fills_no_mailbox_and_its_own_keys_recognize_none_of_its_dummies()
     };
     assert_eq!((servers.rows.iter().flatten().filter(is_recognized).count(), servers.kept_cells.len()), (1, 1));
 }
+
+#[test]
+fn entry_committee_that_claims_that_all_rows_have_expired_hides_no_mail() {
+    let mut network = Network::new(2);
+    network.servers.lock().claimed_first_row = u64::MAX;
+    network.queue_message(0, 1, "text");
+    network.run_rounds(4.0);
+    assert_eq!((network.list_texts(1), network.get_status(1).expired_cell_count), (vec!["text".to_owned()], 0));
+}

@@ -82,6 +82,8 @@ pub struct Servers {
     pub faults: BTreeMap<Round, Fault>,
     /// The status that acknowledgements carry instead of the true one.
     pub forged_status: Option<PublicStatus>,
+    /// The `first_row` of every status.
+    pub claimed_first_row: u64,
     /// The round of the statement that servers send instead of a current one.
     pub statement_round: Option<Round>,
     pub observations: BTreeMap<ClientId, Vec<Observation>>,
@@ -175,6 +177,7 @@ impl Servers {
             page_length: 2,
             expects_repeats: false,
             forged_status: None,
+            claimed_first_row: 0,
             statement_round: None,
             observations,
             outcomes,
@@ -228,7 +231,7 @@ impl Servers {
         let status = PublicStatus {
             unix_millis,
             epoch: self.epochs.len() as u64 - 1,
-            first_row: 0,
+            first_row: self.claimed_first_row,
             row_count: self.rows.len() as u64,
             retention_rounds: self.get_parameters().retention_rounds,
             directory_length: self.directory.len() as u32,
