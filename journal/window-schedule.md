@@ -5,7 +5,7 @@
 A real poll named its cell's column, and retries depended on what a reply held. Both told a server about the mail. With
 public columns and windows, the client can no longer ask for the rows that it needs, so a schedule that sees no mail must
 cover them anyway. A window that is too short lets mail expire, and a long one is expensive: a fetch of all rows costs as
-much as a scan of 500 short ones. `docs/protocol/schedule.md` has the result and its figures.
+much as a scan of 400 short ones. `docs/protocol/schedule.md` has the result and its figures.
 
 All numbers below come from `cargo test -p qpost-client --lib polling::tests -- --nocapture`, which runs the real code
 against a model of 5,000 online clients, unless they are marked as calculated.
@@ -18,13 +18,18 @@ against a model of 5,000 online clients, unless they are marked as calculated.
 | Several mailboxes | One backlog, which every mailbox's fetch polls. 600 cells take 12.0 rounds, and 5,000 take 77. | A backlog for each. The fullest of 144 queues then decides: a calculated 22 and 104 rounds. |
 | Windows of such a client | 64 passes for every row, which read all that its mailboxes can hold. | All rows in every fetch. 300 such mailboxes would ask for a calculated 3.5 times the budget. |
 | The half after a lost reply | The same half again, so a loss costs every cell 1 round. It depends only on whether a reply arrived, which the gateway knows. | Strict alternation, where it costs half of the cells 2 rounds. One loss could then make a single cell take 5. |
-| Ordinary passes | 12, of which 10 fit a short window when all are online. A burst of 60 takes a mean of 20 rounds with 12, and 43 with 10. | 16, which would make every window long. |
-| Sweeps | All rows, in one pass of 97. With the editors they use up to 75% of the budget. | A geometric series of windows. A selector grows with the square root of the rows, so full windows give the most passes per byte. |
+| Ordinary passes | 12, which fit a short window when all are online. A burst of 60 took a mean of 20 rounds with 12, and 43 with 10. | 16, which would make every window long. |
+| Sweeps | The newest 200,000 rows, in one pass of 97. | All rows (see below). Rotating parts or geometric depths: at the same scan cost they give a row the same 2.4 further passes, only later and from disk. |
 | Small networks | At least 4,096 rows in every window. | All rows throughout: 50 clients on 10 servers store a calculated 11 GB in 30 days, which each server would read in every round. |
 | Matches of an index search | Polled at once. | Withheld until the search ends, which only secret columns required. |
 
 ## What failed
 
+- **Sweeps of all rows.** They let an online client read a burst of 400 in 6,214 rounds, and fitted the servers' budget. On
+  500 real servers, 52 of them per round took 45 s to scan, with 3.2 GB from disk, and the rounds collapsed. Every pass
+  over every row costs a calculated 0.8 billion multiplications per round, and that design made 52.
+- **The entry committee's claim of the oldest row.** A review by another model found that 7 members could empty every window
+  and cancel all debts with it. The mailbox reply now states that row, which also deleted the client's own record of expiry.
 - **A window could not hold 7 days.** The limit was 4.2 million rows, and 5,000 clients publish 4.33 million. Sweeps then
   alternated between two parts, and one lacked the newest rows. A single cell took up to 4 rounds without any loss, and a
   burst of 400 took 114 rounds with the long profile. With a limit of 4.5 million they take 3 and 86.
@@ -37,7 +42,7 @@ against a model of 5,000 online clients, unless they are marked as calculated.
 
 ## What is still slow
 
-- An online client with one mailbox reads a burst of 400 in 6,602 rounds, because only sweeps reach most of it.
+- An online client with one mailbox and the standard profile reads only 168 of a burst of 400.
 - After an overflow, 5,000 cells of one day take 6,889 rounds. Index pages list dummies too.
 - If 2,200 clients return at once after 3 days, the budget is exhausted for 2,358 rounds. Each owes 64 passes, although
   most need 5. A smaller debt would strand the few with much mail, and a client cannot say which kind it is.
@@ -48,6 +53,8 @@ The old `read_latency` exempted any recipient with over 6 waiting cells, and thr
 The new deadline was derived and committed before the new read path had run once. Receipts take polls but were not in the
 history. Allowing for every receipt that might be waiting would have tripled the limit of a single cell, so `traffic` entries
 now count the receipts that did arrive.
+
+A review by another model then found it looser than the old one for delayed and excluded servers. Those allowances are gone.
 
 Its first 150 random seeds found one real fault. When a joining server raised the threshold, servers dropped every fetch until
 the next epoch, and nobody read for 3 rounds.
