@@ -52,6 +52,16 @@ of 16.9. The raw mailbox rose from 4.9 KB to 13 to 15 KB, depending on its lanes
 `measures_the_scan` in the dev profile, one run, on a machine with a load of 70 on 32 cores: 1.9 s for 5,000 fetches of 11,000 rows,
 0.7 s for one of 4.5 million, and 15 s for 80 of those. It excludes the disk. In a profile, 71% of the time was in the matrix kernel.
 
+## On 125 machines
+
+The first run of 500 servers, at half a core each, collapsed in its third round, and reading began it. Scanning all rows for 52 fetches
+took about 45 s instead of the 8 s of its arithmetic, since it read 3.2 GB. Replies left 90 s after the deadline. The same loop forwarded
+the next round's fetches, so those arrived while the next attempt started, and each server had others. That forced a correction, after
+which selectors were dealt in full: 7.8 MB instead of 4.0. The simulation had shown none of it, because its scans are short.
+
+Forwarding and long scans now have their own tasks, and corrected sharings are dealt without surplus too. The budget still counts
+multiplications and not the disk, which one fetch of all rows reads whole.
+
 ## Not built
 
 | option | calculated gain | price |
