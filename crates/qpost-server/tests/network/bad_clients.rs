@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
 use qpost_protocol::ClientId;
+use qpost_protocol::parameters::get_input_lanes;
 
 use crate::crafted_client::{Malformation, run_crafted_client};
 use crate::fleet::{Fleet, FleetOptions, ROUND};
@@ -15,6 +16,7 @@ const LATENCY_ROUNDS: u32 = 4;
 
 /// Returns each malformation, and whether its submissions are delivered if no dealer lies.
 fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
+    let spare_count = 3 * threshold - get_input_lanes(5 * threshold, threshold);
     vec![
         (Malformation::None, true),
         (Malformation::WrongShares(1), true),
@@ -22,7 +24,8 @@ fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
         (Malformation::WrongShares(2 * threshold), false),
         (Malformation::WrongMacs(1), true),
         (Malformation::WrongMacs(threshold), true),
-        (Malformation::WrongMacs(2 * threshold), false),
+        (Malformation::WrongMacs(spare_count), true),
+        (Malformation::WrongMacs(spare_count + 1), false),
         (Malformation::WrongMacs(2 * threshold + 1), false),
         (Malformation::AddressNotOneHot, false),
         (Malformation::KeepNotABit, false),
@@ -133,7 +136,8 @@ fn undecodable_inputs_abort_nothing_while_a_fifth_of_the_servers_are_down() {
         fleet.assert_all_read(LATENCY_ROUNDS + 1);
         let log = fleet.servers[0].log.lock();
         assert_eq!(log.abort_reasons, Vec::<String>::new());
-        let delivered_count = log.delivered.iter().filter(|id| id.round == round).count();
+        let delivered_count =
+            log.delivered.iter().filter(|id| id.round == round && (id.client.0 as usize) < honest_count).count();
         assert_eq!(delivered_count, honest_count);
     }
 }

@@ -83,13 +83,13 @@ fn member_that_mixes_two_sharings_gets_no_nonzero_syndrome() {
         let (steps, is_delivered) = run_mixed_rounds(mixed_count);
         let context = format!("mixed_count is {mixed_count}, and steps is {steps:?}");
         assert!(is_delivered, "{context}");
-        // With one mixed holder, the others suffice as dealers.
-        for reshare_step in ["input", "poll_selectors"] {
+        // With this many mixed holders, the others suffice as dealers.
+        for (reshare_step, spare_count) in [("input", 3), ("poll_selectors", 1)] {
             let corrections = steps.split_inclusive(|step| step == "input" || step == "poll_selectors");
             let corrections = Vec::from_iter(corrections.filter(|steps| steps.ends_with(&[reshare_step.to_owned()])));
             let count_steps = |steps: &[String], name| steps.iter().filter(|step| *step == name).count();
             let has_conflict = corrections.iter().any(|steps| count_steps(steps, "input_shares") == 2);
-            assert_eq!(has_conflict, mixed_count > 1, "{context}");
+            assert_eq!(has_conflict, mixed_count > spare_count, "{context}");
             let last_dealings =
                 corrections.iter().filter_map(|steps| steps.rsplit(|step| step == "input_shares").next());
             assert!(last_dealings.map(|steps| count_steps(steps, "input_syndromes")).max() <= Some(1), "{context}");
