@@ -13,23 +13,30 @@ use crate::ledger::{Action, ActionKind, LedgerState, RoundResult};
 /// The action of a finished attempt, and this server's shares unless it was too late to receive them.
 pub type AttemptResult = (Action, Option<RoundShares>);
 
-/// Returns the session and its lanes. Those of its products never depend on earlier failures.
+/// The rounds after which attempts stop using the reduced lanes of the previous commit.
+const REDUCED_LANE_ROUNDS: Round = 8;
+
+/// Returns the lanes of `attempt`. Those of its products never depend on earlier failures.
 ///
-/// Byzantine servers can take part and then announce nothing. So after two failures, the results get so few lanes that
-/// a round quorum commits them.
+/// Byzantine servers can take part and then announce nothing. So after two failures, the results get lanes with which
+/// 5% fewer servers commit them.
+fn choose_lanes(attempt: &Attempt<'_>, participant_count: usize) -> Lanes {
+    let (state, member_count) = (attempt.state, attempt.state.members.len());
+    let reduced_count = participant_count.min(member_count - member_count / 5 - member_count.div_ceil(20));
+    let [lanes, Lanes { body, mailbox, .. }] =
+        [participant_count, reduced_count].map(|count| Lanes::choose(member_count, count, state.threshold));
+    let was_reduced = mailbox < lanes.mailbox
+        && state.committed.as_ref().is_some_and(|committed| committed.mailbox_layout.lanes == mailbox)
+        && !attempt.id.round.is_multiple_of(REDUCED_LANE_ROUNDS);
+    if attempt.id.index >= 2 || was_reduced { Lanes { body, mailbox, ..lanes } } else { lanes }
+}
+
+/// Returns the session and its lanes.
 pub fn start_session<'a, Inputs: Serialize>(
     attempt: &'a Attempt<'_>,
     manifest: &Manifest<Inputs>,
 ) -> (AttemptSession<'a>, Lanes) {
-    let (member_count, threshold) = (attempt.state.members.len(), attempt.state.threshold);
-    let holder_count = if attempt.id.index < 2 && !manifest.is_robust {
-        manifest.participants.len()
-    } else {
-        attempt.state.get_round_quorum()
-    };
-    let [lanes, Lanes { body, mailbox, .. }] =
-        [manifest.participants.len(), holder_count].map(|count| Lanes::choose(member_count, count, threshold));
-    (attempt.start_session(manifest), Lanes { body, mailbox, ..lanes })
+    (attempt.start_session(manifest), choose_lanes(attempt, manifest.participants.len()))
 }
 
 /// Fails unless `holders` can reshare `shares`, which have `degree`.

@@ -115,7 +115,7 @@ async fn run_attempt(rounds: &Rounds, view: &LedgerView, id: AttemptId) -> Resul
         };
         announce_result(rounds, attempt, result).await?;
         let wait_for_ledger = async {
-            sleep(rounds.context.timeouts.step).await;
+            sleep(rounds.context.timeouts.overdue + rounds.context.timeouts.grace).await;
             // With enough holders only consensus is left, and a new attempt would not help it.
             if rounds.context.ledger.has_ready_action() {
                 std::future::pending::<()>().await;
