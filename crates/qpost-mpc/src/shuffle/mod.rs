@@ -14,7 +14,8 @@ pub use self::input::InputGroup;
 use self::input::{Inputs, reshare_inputs, select_input_planes};
 use self::permutation::generate_permutations;
 pub(crate) use self::permutation::list_power_counts;
-pub use self::prepare::{Preparation, PreparationId, PreparedShuffle, add_slot_margin, prepare_shuffle};
+use self::prepare::combine_preparations;
+pub use self::prepare::{Preparation, PreparationId, PreparedShuffle, add_slot_margin, prepare_shuffles};
 pub use self::released::{ShuffledLayout, ShuffledShares, complete_sealed_round};
 pub(crate) use self::validate::TERM_COUNT;
 use self::validate::{discard_slots, find_invalid_cells, request_constraints};
@@ -22,7 +23,7 @@ use crate::error::require_argument;
 use crate::layer::{Request, Shared, run_layer, take_array};
 use crate::products::{Factors, ProductChecks};
 use crate::publish::{SecondStage, run_second_stage};
-use crate::{Channel, Destination, Lanes, MpcError, RoundOutput, Session, Step};
+use crate::{Channel, Destination, Lanes, Layout, MpcError, RoundOutput, Session, Step, Tensor};
 
 /// The submissions that a round leaves out, as ascending indices into the concatenated groups.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -35,16 +36,16 @@ pub struct Rejections {
 
 /// Validates and shuffles the submissions of `groups`, and delivers their positions to the mailboxes of `destination`.
 ///
-/// It opens nothing that depends on a valid cell or on the permutations, so a failed attempt can be repeated. Without a
-/// `preparation`, it first computes the permutations.
+/// It opens nothing that depends on a valid cell or on the permutations, so a failed attempt can be repeated. Without
+/// `preparations`, it first computes the permutations.
 pub async fn shuffle_cells<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
     groups: Vec<InputGroup>,
-    preparation: Option<PreparedShuffle>,
+    preparations: Vec<PreparedShuffle>,
     destination: Destination,
 ) -> Result<(RoundOutput, Rejections), MpcError> {
-    let result = run_shuffle(session, lanes, groups, preparation, destination).await;
+    let result = run_shuffle(session, lanes, groups, preparations, destination).await;
     session.abort_on_error(result)
 }
 
@@ -52,7 +53,7 @@ async fn run_shuffle<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
     groups: Vec<InputGroup>,
-    preparation: Option<PreparedShuffle>,
+    preparations: Vec<PreparedShuffle>,
     destination: Destination,
 ) -> Result<(RoundOutput, Rejections), MpcError> {
     let (threshold, client_capacity) = (session.config.threshold, destination.client_capacity);
@@ -61,23 +62,17 @@ async fn run_shuffle<C: Channel>(
     require_argument(groups.iter().all(has_valid_capacity), "an input group exceeds client_capacity")?;
     let descriptions: Vec<_> =
         groups.iter().map(|group| (&group.dealers, &group.holders, group.lanes, group.submission_count)).collect();
-    let prepared = preparation.as_ref().map(|preparation| (preparation.id, &preparation.holders));
+    let prepared = Vec::from_iter(preparations.iter().map(|preparation| (preparation.id, &preparation.holders)));
     session.extend_transcript(&("shuffle", lanes, client_capacity, descriptions, prepared));
 
-    let (grid, [first_permutations, second_permutations]) = match preparation {
-        Some(preparation) => {
-            let is_usable = preparation.id.is_usable(submission_count, client_capacity, threshold);
-            require_argument(is_usable, "preparation must be usable for these submissions")?;
-            (preparation.id.get_grid(), preparation.into_permutations())
-        }
-        None => {
-            let grid = Grid::choose(submission_count, lanes.product);
-            (grid, generate_permutations(session, grid, lanes).await?)
-        }
+    let (grid, first_permutations, second_permutations) = if preparations.is_empty() {
+        let grid = Grid::choose(submission_count, lanes.product);
+        let [first, second] = generate_permutations(session, grid, lanes, 1).await?;
+        (grid, first, vec![second])
+    } else {
+        combine_preparations(preparations, client_capacity, threshold)?
     };
-    #[cfg(feature = "lab")]
-    let [first_permutations, second_permutations] = [first_permutations, second_permutations]
-        .map(|permutations| crate::lab::weaken_permutations(session, permutations));
+    require_argument(submission_count <= grid.get_slot_count(), "preparations must have a slot for each submission")?;
     let cell_layout = CellLayout::from_capacity(client_capacity);
     let Inputs { cells, permutations, slots, mut invalid, unproven, coin } =
         reshare_inputs(session, (grid, cell_layout, lanes), groups, &first_permutations).await?;
@@ -87,13 +82,13 @@ async fn run_shuffle<C: Channel>(
     // The constraints share the first stage's layer, which is repeated if one fails.
     let requests = request_constraints(&cells, cell_layout, coin, lanes.check, threshold).into();
     let (mut stage, mut results) =
-        run_first_stage(session, lanes, cells.clone(), [permutations, second_permutations.clone()], requests).await?;
+        run_first_stage(session, lanes, cells.clone(), (permutations, second_permutations.clone()), requests).await?;
     let malformed = find_invalid_cells(session, take_array(&mut results), coin, &slots).await?;
     if !malformed.is_empty() {
         let (slots, own_point) = (malformed.iter().map(|&index| slots[index]), session.get_own_point());
         let request = lanes.request_factor(first_permutations.map(|all| discard_slots(&all, slots, own_point)));
         let [permutations] = run_layer(session, Step::Discard, [request]).await?;
-        let permutations = [select_input_planes(permutations, &cells), second_permutations];
+        let permutations = (select_input_planes(permutations, &cells), second_permutations);
         (stage, _) = run_first_stage(session, lanes, cells, permutations, Vec::new()).await?;
     }
     invalid.extend(malformed);
@@ -107,15 +102,28 @@ async fn run_first_stage<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
     cells: Shared,
-    [first_permutations, second_permutations]: [Shared; 2],
+    (first_permutations, second_permutations): (Shared, Vec<Shared>),
     mut requests: Vec<Request>,
 ) -> Result<(SecondStage, Vec<Shared>), MpcError> {
     let (mut checks, block_size) = (ProductChecks::new(lanes), first_permutations.get_layout().plane_count);
     let factors =
         first_permutations.zip(cells).map(|(permutations, cells)| Factors::from_matrices(permutations, cells));
-    requests.push(lanes.request_factor(second_permutations));
+    let request_count = requests.len();
+    requests.extend(second_permutations.into_iter().map(|part| lanes.request_factor(part)));
     let products = vec![(factors, lanes.fit_columns(block_size))];
     let mut results = checks.run_layer(session, Step::FirstStage, products, requests).await?;
-    let [permutations] = take_array(&mut results);
+    let permutations = Shared::zip_all(results.split_off(1 + request_count)).map(build_block_diagonal);
     Ok((SecondStage { cells: results.remove(0), permutations, checks }, results))
+}
+
+/// Returns the matrices `[m, b; j]` that have `parts` on their diagonal.
+fn build_block_diagonal(parts: Vec<Tensor>) -> Tensor {
+    let size = parts.iter().map(|part| part.get_layout().row_count).sum();
+    let (mut matrices, mut offset) =
+        (Tensor::zeros(Layout { plane_count: size, row_count: size, ..parts[0].get_layout() }), 0);
+    for part in parts {
+        matrices.write_block(offset, offset, &part);
+        offset += part.get_layout().row_count;
+    }
+    matrices
 }

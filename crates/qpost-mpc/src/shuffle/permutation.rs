@@ -39,8 +39,9 @@ async fn compute_powers<C: Channel>(
     session: &mut Session<C>,
     grid: Grid,
     lanes: Lanes,
+    grid_count: usize,
 ) -> Result<[Shared; 2], MpcError> {
-    let stages = [(grid.block_size, grid.block_count), (grid.block_count, grid.block_size)];
+    let stages = [(grid.block_size, grid_count * grid.block_count), (grid.block_count, grid_count * grid.block_size)];
     let request_keys = |(block_size, block_count): (usize, usize)| {
         let is_transposed = !block_size.next_power_of_two().ilog2().is_multiple_of(2);
         let shape = if is_transposed { [1, block_count, block_size] } else { [1, block_size, block_count] };
@@ -99,13 +100,15 @@ fn sort_keys(powers: Shared, power_sums: &OpenedTensor) -> Result<Shared, MpcErr
     Ok(powers.map(|powers| compute_matrices(&powers, &keys)))
 }
 
-/// Returns the verified permutations of the first stage, `[j, b; i]`, and of the second, `[m, j; b]`.
+/// Returns the verified permutations of the first stage, `[j, b; i]`, and of the second, `[m, j; b]`. The blocks of
+/// `grid_count` grids are concatenated.
 pub(super) async fn generate_permutations<C: Channel>(
     session: &mut Session<C>,
     grid: Grid,
     lanes: Lanes,
+    grid_count: usize,
 ) -> Result<[Shared; 2], MpcError> {
-    let tables = compute_powers(session, grid, lanes).await?;
+    let tables = compute_powers(session, grid, lanes, grid_count).await?;
     let sums = tables.each_ref().map(|powers| powers.as_ref().map(Tensor::sum_rows));
     let [first_sums, second_sums] = open(session, Step::PowerSums, sums.each_ref()).await?;
     let requests = tables.map(|powers| lanes.request_factor(powers));
@@ -130,7 +133,8 @@ mod tests {
         for _ in 0..50 {
             let protocol = async |session: &mut Session<_>| {
                 let [_, second] =
-                    generate_permutations(session, grid, Lanes { product: 2, check: 1, body: 1, mailbox: 1 }).await?;
+                    generate_permutations(session, grid, Lanes { product: 2, check: 1, body: 1, mailbox: 1 }, 1)
+                        .await?;
                 open(session, Step::PowerSums, [&second]).await
             };
             let mut results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;

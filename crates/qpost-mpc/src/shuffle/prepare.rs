@@ -1,17 +1,22 @@
 //! The part of a shuffle that needs no input: the permutation matrices.
 
+use std::ops::Range;
+
 use qpost_protocol::parameters::get_degree;
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::grid::Grid;
 use super::permutation::generate_permutations;
+use crate::error::require_argument;
 use crate::layer::Shared;
 use crate::{Channel, Lanes, Layout, MpcError, Session, Tensor, balance_lanes};
 
 /// The public description of a [`Preparation`], which all its holders have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PreparationId {
+    /// Orders the preparations. A commit uses up those with its highest number or a lower one.
+    pub serial: u64,
     transcript: Digest,
     cell_count: usize,
     lanes: usize,
@@ -19,22 +24,30 @@ pub struct PreparationId {
 }
 
 impl PreparationId {
-    pub(super) fn get_grid(&self) -> Grid {
+    fn get_grid(&self) -> Grid {
         Grid::choose(self.cell_count, self.lanes)
     }
 
-    /// Returns the highest degree of its sharings. It must be usable.
+    /// Returns whether it can share a shuffle with `other`. Both must be valid.
+    pub fn is_compatible(&self, other: &Self) -> bool {
+        (self.get_grid().block_size, self.lanes) == (other.get_grid().block_size, other.lanes)
+    }
+
+    /// Returns the most cells that it shuffles. It must be valid.
+    pub fn get_slot_count(&self) -> usize {
+        self.get_grid().get_slot_count()
+    }
+
+    /// Returns the highest degree of its sharings. It must be valid.
     pub fn get_degree(&self) -> usize {
         get_degree(self.threshold, self.lanes)
     }
 
-    /// Returns whether it has room for `submission_count` cells, and was made for `threshold` and for at most
-    /// `client_capacity` cells.
-    pub fn is_usable(&self, submission_count: usize, client_capacity: usize, threshold: usize) -> bool {
+    /// Returns whether it was made for `threshold` and for at most `client_capacity` cells.
+    pub fn is_valid(&self, client_capacity: usize, threshold: usize) -> bool {
         (1..=usize::from(u16::MAX)).contains(&self.lanes)
             && self.threshold == threshold
             && self.cell_count <= client_capacity
-            && submission_count <= self.get_grid().get_slot_count()
     }
 }
 
@@ -55,7 +68,7 @@ impl Preparation {
     }
 }
 
-/// The preparation that an attempt uses.
+/// A preparation that an attempt uses.
 pub struct PreparedShuffle {
     /// Its description.
     pub id: PreparationId,
@@ -66,7 +79,7 @@ pub struct PreparedShuffle {
 }
 
 impl PreparedShuffle {
-    pub(super) fn into_permutations(self) -> [Shared; 2] {
+    fn into_permutations(self) -> [Shared; 2] {
         let Grid { block_size, block_count } = self.id.get_grid();
         let mut shares = self.shares.filter(|shares| shares.id == self.id).into_iter().flat_map(|own| own.permutations);
         [(block_size, block_count), (block_count, block_size)].map(|(size, count)| {
@@ -83,17 +96,50 @@ pub fn add_slot_margin(submission_count: usize) -> usize {
     submission_count + 2 * submission_count.isqrt()
 }
 
-/// Computes and verifies the permutations for a later [`shuffle_cells`](super::shuffle_cells) of up to `cell_count`
-/// submissions. Returns `None` if this server was too late to receive shares.
-pub async fn prepare_shuffle<C: Channel>(
+/// Concatenates the blocks of one or more `preparations`. Returns their grid, the first stage's permutations
+/// `[j, b; i]`, and the second stage's `[m, j; b]` of each preparation, which permute only its own blocks.
+pub(super) fn combine_preparations(
+    preparations: Vec<PreparedShuffle>,
+    client_capacity: usize,
+    threshold: usize,
+) -> Result<(Grid, Shared, Vec<Shared>), MpcError> {
+    let ids = Vec::from_iter(preparations.iter().map(|preparation| preparation.id));
+    let are_compatible = ids.iter().all(|id| id.is_valid(client_capacity, threshold))
+        && ids.is_sorted_by(|left, right| left.serial < right.serial && left.is_compatible(right));
+    require_argument(are_compatible, "preparations must be valid, ascending and compatible")?;
+    let block_count = ids.iter().map(|id| id.get_grid().block_count).sum();
+    let (first, second): (Vec<_>, Vec<_>) =
+        preparations.into_iter().map(|each| each.into_permutations().into()).unzip();
+    let layout = Layout { row_count: block_count, ..Shared::get_layout(&first[0]) };
+    let first = Shared::zip_all(first).map(|parts| {
+        let (mut blocks, mut first_block) = (Tensor::zeros(layout), 0);
+        for part in parts {
+            blocks.write_block(0, first_block, &part);
+            first_block += part.get_layout().row_count;
+        }
+        blocks
+    });
+    Ok((Grid { block_size: layout.plane_count, block_count }, first, second))
+}
+
+/// Computes and verifies one preparation for each of `serials`, each for up to `cell_count` submissions of a later
+/// [`shuffle_cells`](super::shuffle_cells). Returns none if this server was too late to receive shares.
+pub async fn prepare_shuffles<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
     cell_count: usize,
-) -> Result<Option<Preparation>, MpcError> {
-    session.extend_transcript(&("prepare", lanes, cell_count));
-    let result = generate_permutations(session, Grid::choose(cell_count, lanes.product), lanes).await;
+    serials: Range<u64>,
+) -> Result<Vec<Preparation>, MpcError> {
+    session.extend_transcript(&("prepare", lanes, cell_count, &serials));
+    let (grid, grid_count) = (Grid::choose(cell_count, lanes.product), serials.clone().count());
+    let result = generate_permutations(session, grid, lanes, grid_count.max(1)).await;
     let [first, second] = session.abort_on_error(result)?;
+    let Some((first, second)) = first.zip(second).into_held() else { return Ok(Vec::new()) };
     let (transcript, threshold) = (session.get_transcript(), session.config.threshold);
-    let id = PreparationId { transcript, cell_count, lanes: lanes.product, threshold };
-    Ok(first.zip(second).into_held().map(|permutations| Preparation { id, permutations: permutations.into() }))
+    let extract_preparation = |(index, serial): (usize, u64)| Preparation {
+        id: PreparationId { serial, transcript, cell_count, lanes: lanes.product, threshold },
+        permutations: [(&first, grid.block_count), (&second, grid.block_size)]
+            .map(|(blocks, count)| blocks.slice_rows(index * count..(index + 1) * count)),
+    };
+    Ok(serials.enumerate().map(extract_preparation).collect())
 }

@@ -63,3 +63,13 @@ async fn holders_of_different_preparations_open_nothing() {
     let steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
     assert!(!steps.contains(&Step::Validation));
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_preparations_shuffle_a_backlog_together() {
+    let mut world = World::new(20, 40, 1);
+    let preparations = get_successes(world.run_preparation(40).await);
+    let messages = world.create_messages(80, 50);
+    let group = world.share_messages(&messages);
+    let results = world.run_prepared_shuffle(&[group], &preparations).await;
+    assert_eq!(world.try_commit_round(results, &messages), world.servers);
+}

@@ -7,7 +7,7 @@ use qpost_field::{Fp, Matrix};
 use qpost_mpc::memory::{Envelope, MemoryNetwork, reconstruct_elements, share_tensor};
 use qpost_mpc::{
     Destination, InputGroup, Lanes, Layout, MailboxShares, MpcError, Preparation, PreparedShuffle, PreviousMailboxes,
-    Rejections, RoundOutput, RowEncoder, decode_rows, prepare_shuffle, shuffle_cells,
+    Rejections, RoundOutput, RowEncoder, decode_rows, prepare_shuffles, shuffle_cells,
 };
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::code::Code;
@@ -141,11 +141,11 @@ impl World {
         self.share_with_all(&self.build_cells(messages))
     }
 
-    pub async fn run_preparation(&mut self, submission_count: usize) -> Results<Option<Preparation>> {
+    pub async fn run_preparation(&mut self, submission_count: usize) -> Results<Vec<Preparation>> {
         let (leader, lanes) = (self.get_leader(), self.lanes);
         (self.network)
             .run_attempt(&self.servers, leader, self.threshold, async |session| {
-                require_send(prepare_shuffle(session, lanes, submission_count)).await
+                require_send(prepare_shuffles(session, lanes, submission_count, 1..3)).await
             })
             .await
     }
@@ -157,7 +157,7 @@ impl World {
     pub async fn run_prepared_shuffle(
         &mut self,
         groups: &[SharedGroup],
-        preparations: &BTreeMap<ServerId, Option<Preparation>>,
+        preparations: &BTreeMap<ServerId, Vec<Preparation>>,
     ) -> Results<Shuffled> {
         let create_destination = self.build_destination_factory();
         let (leader, parameters, lanes, threshold) = (self.get_leader(), &self.parameters, self.lanes, self.threshold);
@@ -179,10 +179,17 @@ impl World {
             .run_attempt(&self.servers, leader, self.threshold, async |session| {
                 let own_id = session.get_config().own_id;
                 let groups = Vec::from_iter(groups.iter().map(|group| create_input(group, own_id)));
-                let shares = preparations.get(&own_id).cloned().flatten();
-                let id = shares.iter().chain(preparations.values().flatten()).map(Preparation::get_id).next();
-                let preparation =
-                    id.map(|id| PreparedShuffle { id, holders: preparations.keys().copied().collect(), shares });
+                let own = preparations.get(&own_id);
+                let describe_preparation = |(index, any): (usize, &Preparation)| PreparedShuffle {
+                    id: any.get_id(),
+                    holders: preparations.keys().copied().collect(),
+                    shares: own.map(|own| own[index].clone()),
+                };
+                let mut preparation = Vec::from_iter(
+                    own.or(preparations.values().next()).into_iter().flatten().enumerate().map(describe_preparation),
+                );
+                let submission_count: usize = groups.iter().map(|group| group.submission_count).sum();
+                preparation.pop_if(|last| submission_count <= last.id.get_slot_count());
                 require_send(shuffle_cells(session, lanes, groups, preparation, create_destination(own_id))).await
             })
             .await

@@ -95,6 +95,8 @@ pub struct RoundResult {
     pub rejected: SubmissionSet,
     /// A joint coin.
     pub coin: Digest,
+    /// The highest serial number of the preparations that the shuffle used, or 0.
+    pub preparation_serial: u64,
     /// The shape of the shuffled bodies, which become the next rows of the dropbox.
     pub body_layout: BodyLayout,
     /// The holders of the bodies that send shares of the rows unasked.

@@ -81,6 +81,7 @@ impl LedgerState {
         self.apply_commit(action, &commit, result.round, result.accepted.clone(), 1);
         self.extension.body_layout = Some(result.body_layout);
         self.extension.first_retained_row = self.find_first_pollable_row(result.round + 1);
+        self.extension.preparation_serial = self.extension.preparation_serial.max(result.preparation_serial);
         self.extension.row_senders = result.row_senders.clone();
     }
 

@@ -38,7 +38,9 @@ pub struct Extension {
     pub body_layout: Option<BodyLayout>,
     /// The oldest row that is within retention in the round after that commit. Mailbox replies state it.
     pub first_retained_row: u64,
-    /// The holders of those bodies that send shares of the rows unasked.
+    /// The highest serial number of a preparation that a commit has used.
+    pub preparation_serial: u64,
+    /// The holders of the latest commit's bodies that send shares of the rows unasked.
     pub row_senders: qpost_protocol::ServerSet,
     /// The grants of the servers that have departed or were revoked.
     pub former_grants: Arc<BTreeMap<ServerId, Signed<Grant<ServerId>>>>,

@@ -72,11 +72,20 @@ pub fn build_result(
     attempt: &Attempt<'_>,
     participants: ServerSet,
     (round, accepted, rejected): (Round, SubmissionSet, SubmissionSet),
+    preparation_serial: u64,
     RoundOutput { body_layout, mailbox_layout, holders, row_senders, shares, transcript }: RoundOutput,
 ) -> Result<AttemptResult, AttemptError> {
     let (coin, attempt_count) = (hash_value("round coin", &transcript), u32::from(attempt.id.index) + 1);
-    let kind =
-        ActionKind::Round(RoundResult { round, accepted, rejected, coin, body_layout, row_senders, mailbox_layout });
+    let kind = ActionKind::Round(RoundResult {
+        round,
+        accepted,
+        rejected,
+        coin,
+        preparation_serial,
+        body_layout,
+        row_senders,
+        mailbox_layout,
+    });
     let lanes = body_layout.lanes.max(mailbox_layout.lanes);
     let action = Action { stage: attempt.id.stage, participants, lanes, transcript, attempt_count, kind };
     match attempt.state.find_commit_quorum(&action).filter(|&quorum| holders.len() < quorum) {

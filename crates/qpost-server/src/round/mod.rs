@@ -2,7 +2,7 @@
 
 mod destination;
 mod manifest;
-mod preparation_slot;
+mod preparation_pool;
 mod prepare;
 mod reencoding;
 mod released;
@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use self::destination::AttemptResult;
-use self::preparation_slot::PreparationSlot;
+use self::preparation_pool::PreparationPool;
 pub use self::prepare::run_preparations;
 pub use self::results::ResultStore;
 use self::rows::{RowInbox, wait_for_rows};
@@ -42,7 +42,7 @@ pub struct Rounds {
     results: Arc<ResultStore>,
     pub driver: AttemptDriver,
     pub preparation_driver: AttemptDriver,
-    preparation: PreparationSlot,
+    preparations: PreparationPool,
     row_inbox: RowInbox,
     /// The dropbox's row count after the latest commit whose rows this server has.
     received_row_count: watch::Sender<u64>,
@@ -64,7 +64,7 @@ impl Rounds {
             results,
             driver,
             preparation_driver,
-            preparation: PreparationSlot::new(),
+            preparations: PreparationPool::default(),
             row_inbox: RowInbox::default(),
             received_row_count: watch::Sender::new(0),
         }
@@ -145,11 +145,10 @@ async fn run_stage(rounds: &Rounds, first_attempt: AttemptId) -> Result<(), Serv
     loop {
         let start = async {
             rounds.context.sleep_until_round_time(earliest.round, 1.0).await;
-            let (view, round) =
-                (rounds.context.get_view(), earliest.round.max(rounds.context.get_round().saturating_sub(1)));
+            let view = rounds.context.get_view();
             if earliest.index == 0 && view.state.sealed.is_none() {
                 // Finishing a preparation takes less time than starting again.
-                let preparation = rounds.preparation.wait_for_result(round, view.state.get_last_sealed_round());
+                let preparation = rounds.preparations.wait_if_empty(&view.state);
                 _ = timeout(2 * rounds.context.timeouts.step, preparation).await;
             }
         };

@@ -1,9 +1,9 @@
-//! An attempt before the deadline, which computes the randomness of the next shuffle while the links are idle.
+//! Attempts that compute the permutations of several shuffles, some rounds before they are needed.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use qpost_mpc::{Preparation, PreparationId, add_slot_margin, prepare_shuffle};
+use qpost_mpc::{Preparation, PreparationId, add_slot_margin, prepare_shuffles};
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::schedule::{LATEST_PREPARATION_ENTRY_TIME, LATEST_PREPARATION_START_TIME, PREPARATION_START_TIME};
 use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
@@ -11,27 +11,52 @@ use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
 use super::Rounds;
 use super::destination::start_session;
 use super::get_first_attempt;
+use super::preparation_pool::MAX_POOL_SIZE;
 use crate::ServerError;
 use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_due_attempt};
 use crate::ledger::LedgerState;
 
-/// Returns a number of submissions that the next shuffle is unlikely to exceed.
-fn predict_submission_count(state: &LedgerState) -> usize {
+/// The most preparations of one attempt.
+const MAX_BATCH_SIZE: u64 = 4;
+/// A server asks for a batch once it has fewer suitable preparations, which leaves time for two failed attempts.
+const MIN_POOL_SIZE: u64 = 4;
+
+/// Returns the number of clients in the latest commit, and that of all clients.
+fn count_clients(state: &LedgerState) -> (usize, usize) {
     let client_count = state.directory.get_admissions().len();
     let last_count = state.committed.as_ref().map_or(client_count, |committed| {
         let rejected = state.rejected.iter().filter(|id| id.round == committed.round);
         ClientSet::from_iter(committed.delivered.iter().chain(rejected).map(|id| id.client)).len()
     });
-    add_slot_margin(last_count).min(client_count)
+    (last_count, client_count)
 }
 
-async fn compute_preparation(attempt: &Attempt<'_>) -> Result<Option<Preparation>, AttemptError> {
-    let (mut session, lanes) = start_session(attempt, &attempt.agree_on_manifest(&(), |_| Ok(())).await?);
-    Ok(prepare_shuffle(&mut session, lanes, predict_submission_count(attempt.state)).await?)
+fn is_valid(state: &LedgerState, id: &PreparationId) -> bool {
+    id.is_valid(state.get_parameters().client_capacity, state.threshold)
 }
 
-/// Waits until the preparation of `round` is due. It follows the previous round's commit unless that is late, since an
-/// unprepared shuffle would make the next commit late as well.
+/// Returns the number of this server's unused preparations that have half of a new one's margin.
+fn count_suitable_preparations(rounds: &Rounds, state: &LedgerState) -> u64 {
+    let (last_count, client_count) = count_clients(state);
+    let slot_count = last_count.midpoint(add_slot_margin(last_count)).min(client_count);
+    let ids = rounds.preparations.list_unused(state).into_iter().map(|preparation| preparation.get_id());
+    ids.filter(|id| is_valid(state, id) && id.get_slot_count() >= slot_count).count() as u64
+}
+
+/// Computes a full batch if most servers need one, and a single preparation otherwise.
+async fn compute_batch(rounds: &Rounds, attempt: &Attempt<'_>) -> Result<Vec<Preparation>, AttemptError> {
+    let is_batch_needed =
+        |reports: &BTreeMap<ServerId, bool>| Ok(2 * reports.values().filter(|&&is_low| is_low).count() > reports.len());
+    let is_low = count_suitable_preparations(rounds, attempt.state) < MIN_POOL_SIZE;
+    let manifest = attempt.agree_on_manifest(&is_low, is_batch_needed).await?;
+    let ((mut session, lanes), (last_count, client_count)) =
+        (start_session(attempt, &manifest), count_clients(attempt.state));
+    let first_serial = attempt.id.round * MAX_BATCH_SIZE + 1;
+    let serials = first_serial..first_serial + if manifest.inputs { MAX_BATCH_SIZE } else { 1 };
+    Ok(prepare_shuffles(&mut session, lanes, add_slot_margin(last_count).min(client_count), serials).await?)
+}
+
+/// Waits until the preparation of `round` is due. It follows the previous round's commit unless that is late.
 async fn wait_for_preparation_start(rounds: &Rounds, round: Round) {
     rounds.context.sleep_until_round_time(round, PREPARATION_START_TIME).await;
     let is_idle = |state: &LedgerState| state.sealed.is_none() && get_first_attempt(state).round >= round;
@@ -42,52 +67,70 @@ async fn wait_for_preparation_start(rounds: &Rounds, round: Round) {
     }
 }
 
-/// Prepares the shuffle of `id.round`, in one attempt. After a failure, that shuffle computes its own randomness.
-async fn run_preparation(rounds: &Rounds, id: AttemptId) -> Option<Preparation> {
-    let (view, round) = (rounds.context.get_view(), id.round);
+async fn run_batch(rounds: &Rounds, round: Round) -> Vec<Preparation> {
+    let (view, id) = (rounds.context.get_view(), AttemptId::from_round(0, round));
     if view.state.exclusions.get_excluded().contains(rounds.context.id) {
-        return None;
+        return Vec::new();
     }
     let attempt = Attempt::new(&rounds.preparation_driver, &view.state, id, view.state.get_round_quorum());
-    let result = tokio::select! {
-        biased;
-        () = rounds.preparation.wait_for_shuffle(round) => Err(AttemptError::Superseded),
-        result = attempt.run_work(compute_preparation(&attempt)) => result,
-    };
-    let preparation = result.inspect_err(|error| tracing::warn!(round, %error, "preparation aborted")).ok()?;
-    tracing::debug!(round, millis_after_deadline = rounds.context.get_millis_after_deadline(round), "shuffle prepared");
-    preparation
+    let result = attempt.run_work(compute_batch(rounds, &attempt)).await;
+    let millis_after_deadline = rounds.context.get_millis_after_deadline(round);
+    match &result {
+        Ok(batch) => tracing::debug!(round, batch_size = batch.len(), millis_after_deadline, "shuffles prepared"),
+        // Only a few servers, such as new ones, have asked for this batch.
+        Err(AttemptError::BelowQuorum { .. } | AttemptError::Superseded) => {}
+        Err(error) => tracing::warn!(round, %error, "preparation aborted"),
+    }
+    result.unwrap_or_default()
 }
 
-/// Prepares each round's shuffle, whatever the ledger's stage is.
+/// Computes a batch whenever more than t servers have too few preparations, whatever the ledger's stage is.
 pub async fn run_preparations(rounds: &Rounds) -> Result<Infallible, ServerError> {
-    let mut earliest_round = 0;
+    let (context, mut earliest_round) = (&rounds.context, 0);
     loop {
-        rounds.context.wait_for_membership().await;
-        let earliest = AttemptId::from_round(0, rounds.context.get_round().max(earliest_round));
-        let start = wait_for_preparation_start(rounds, earliest.round);
+        context.wait_for_membership().await;
+        let earliest = AttemptId::from_round(0, context.get_round().max(earliest_round));
+        let start = async {
+            wait_for_preparation_start(rounds, earliest.round).await;
+            if count_suitable_preparations(rounds, &context.get_view().state) >= MIN_POOL_SIZE {
+                context.sleep_until_round_time(earliest.round, 1.0).await;
+            }
+        };
         let round = wait_for_due_attempt(&rounds.preparation_driver, earliest, start).await.round;
         earliest_round = round + 1;
-        let latest_entry = rounds.context.parameters.get_round_time(round, LATEST_PREPARATION_ENTRY_TIME);
-        if rounds.context.environment.clock.get_unix_millis() <= latest_entry {
-            rounds.preparation.set_running(round);
-            rounds.preparation.store_result(run_preparation(rounds, AttemptId::from_round(0, round)).await);
+        let latest_entry = context.parameters.get_round_time(round, LATEST_PREPARATION_ENTRY_TIME);
+        if context.environment.clock.get_unix_millis() <= latest_entry {
+            rounds.preparations.add_batch(run_batch(rounds, round)).await;
         }
     }
 }
 
-/// Returns the preparation with room for `submission_count` cells that most of `holders` hold, and those holders.
-///
-/// They must be a quorum without `threshold` of them, which could otherwise fail every attempt by claiming it.
-pub fn select_preparation(
-    state: &LedgerState,
-    holders: impl Iterator<Item = (ServerId, PreparationId)>,
+/// Returns the oldest preparation with room for `submission_count` cells, or else several together, or
+/// else none, each with its holders. `pools` has what each server has reported.
+pub fn select_preparations<'a>(
+    attempt: &Attempt<'_>,
+    pools: impl Iterator<Item = (ServerId, &'a Vec<PreparationId>)>,
     submission_count: usize,
-) -> Option<(PreparationId, ServerSet)> {
-    let mut candidates: BTreeMap<PreparationId, ServerSet> = BTreeMap::new();
-    holders.for_each(|(holder, id)| _ = candidates.entry(id).or_default().insert(holder));
-    candidates.into_iter().max_by_key(|(_, holders)| holders.len()).filter(|(id, holders)| {
-        id.is_usable(submission_count, state.get_parameters().client_capacity, state.threshold)
-            && holders.len() >= get_dealer_quorum(state.threshold, id.get_degree()) + state.threshold
-    })
+) -> Vec<(PreparationId, ServerSet)> {
+    let (state, mut candidates) = (attempt.state, BTreeMap::<PreparationId, ServerSet>::new());
+    for (holder, pool) in pools {
+        pool.iter().take(MAX_POOL_SIZE).for_each(|&id| _ = candidates.entry(id).or_default().insert(holder));
+    }
+    // Byzantine servers could otherwise fail every attempt by claiming a preparation that too few others hold.
+    let spare_count = if attempt.id.index < 2 { state.threshold / 4 } else { state.threshold };
+    candidates.retain(|id, holders| {
+        is_valid(state, id) && holders.len() >= get_dealer_quorum(state.threshold, id.get_degree()) + spare_count
+    });
+    if let Some((&id, holders)) = candidates.iter().find(|(id, _)| id.get_slot_count() >= submission_count) {
+        return vec![(id, holders.clone())];
+    }
+    let (newest, mut selected) = (candidates.keys().next_back().copied(), Vec::new());
+    for (id, holders) in candidates.into_iter().filter(|(id, _)| newest.is_some_and(|newest| id.is_compatible(&newest)))
+    {
+        selected.push((id, holders));
+        if selected.iter().map(|(id, _)| id.get_slot_count()).sum::<usize>() >= submission_count {
+            return selected;
+        }
+    }
+    Vec::new()
 }

@@ -34,5 +34,11 @@ pub async fn run_completion(
     rounds.context.report_phase(seal.round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest);
     let output = complete_sealed_round(&mut session, lanes, (seal.layout, holders, shares), destination).await?;
-    build_result(attempt, manifest.participants, (seal.round, seal.accepted.clone(), SubmissionSet::default()), output)
+    build_result(
+        attempt,
+        manifest.participants,
+        (seal.round, seal.accepted.clone(), SubmissionSet::default()),
+        0,
+        output,
+    )
 }

@@ -12,7 +12,8 @@ use super::manifest::{
     EpochHoldings, Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions,
     describe_holdings, select_submissions,
 };
-use super::prepare::select_preparation;
+use super::preparation_pool::MAX_POOL_SIZE;
+use super::prepare::select_preparations;
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError, Holdings, HoldingsReport};
 use crate::entry::join_forwarded_pieces;
@@ -22,7 +23,7 @@ use crate::ledger::LedgerView;
 #[derive(Serialize, Deserialize)]
 struct Report {
     submissions: EpochHoldings,
-    preparation: Option<PreparationId>,
+    preparations: Vec<PreparationId>,
     has_mailboxes: bool,
 }
 
@@ -36,8 +37,8 @@ impl HoldingsReport for Report {
 #[derive(Serialize, Deserialize)]
 struct Inputs {
     submissions: Submissions,
-    /// The preparation and its holders.
-    preparation: Option<(PreparationId, ServerSet)>,
+    /// Each preparation and its holders.
+    preparations: Vec<(PreparationId, ServerSet)>,
     mailbox_holders: ServerSet,
 }
 
@@ -49,10 +50,10 @@ fn select_inputs(attempt: &Attempt<'_>, reports: &BTreeMap<ServerId, Report>) ->
     let submissions =
         select_submissions(attempt, &reports.iter().map(|(&id, report)| (id, &report.submissions)).collect());
     let submission_count = submissions.values().map(|selection| selection.inputs.len()).sum();
-    let preparations = reports.iter().filter_map(|(&id, report)| Some((id, report.preparation?)));
-    let preparation = select_preparation(attempt.state, preparations, submission_count);
+    let pools = reports.iter().map(|(&id, report)| (id, &report.preparations));
+    let preparations = select_preparations(attempt, pools, submission_count);
     let mailbox_holders = reports.iter().filter(|(_, report)| report.has_mailboxes).map(|(&id, _)| id).collect();
-    Inputs { submissions, preparation, mailbox_holders }
+    Inputs { submissions, preparations, mailbox_holders }
 }
 
 pub async fn run_shuffle(
@@ -69,17 +70,20 @@ pub async fn run_shuffle(
         rounds.context.observer.intercept_input_share(&mut share.elements);
     }
     let mailboxes = rounds.results.load_mailboxes(state).await;
-    let own_preparation = rounds.preparation.start_shuffle(round, state.get_last_sealed_round());
+    let pool = rounds.preparations.list_unused(state);
     let report = Report {
         submissions: describe_holdings(attempt, &rounds.entry, &joined),
-        preparation: own_preparation.as_ref().map(Preparation::get_id),
+        preparations: pool.iter().map(Preparation::get_id).collect(),
         has_mailboxes: mailboxes.is_some(),
     };
     let manifest = attempt.agree_on_manifest(&report, |reports| Ok(select_inputs(attempt, reports))).await?;
-    let (participants, Inputs { submissions, preparation, mailbox_holders }) =
+    let (participants, Inputs { submissions, preparations, mailbox_holders }) =
         (&manifest.participants, &manifest.inputs);
     check_submissions(attempt, participants, submissions, &report.submissions)
         .map_err(|reason| manifest.describe_refusal(reason))?;
+    if preparations.len() > MAX_POOL_SIZE {
+        return Err(manifest.describe_refusal("it names more preparations than a server keeps"));
+    }
     let mailbox_holders = mailbox_holders.intersection(participants);
     let destination = build_destination(state, (round, &list_submissions(submissions)), mailbox_holders, mailboxes)?;
     #[cfg(feature = "lab")]
@@ -88,14 +92,20 @@ pub async fn run_shuffle(
         .observer
         .observe_inputs(&Vec::from_iter(submissions.values().flat_map(|selection| selection.inputs.iter())));
     let groups = build_input_groups(attempt, submissions, &report.submissions, joined.held);
-    let preparation = preparation.clone().map(|(id, holders)| PreparedShuffle { id, holders, shares: own_preparation });
+    let serial = preparations.last().map_or(0, |(id, _)| id.serial);
+    let find_shares = |id| pool.iter().find(|own| own.get_id() == id).cloned();
+    let preparations = Vec::from_iter(preparations.iter().cloned().map(|(id, holders)| PreparedShuffle {
+        id,
+        holders,
+        shares: find_shares(id),
+    }));
 
-    tracing::debug!(round, is_prepared = preparation.is_some(), "manifest accepted");
+    tracing::debug!(round, preparation_count = preparations.len(), "manifest accepted");
     rounds.context.report_phase(round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest);
-    let shuffle = async { Ok(shuffle_cells(&mut session, lanes, groups, preparation, destination).await?) };
+    let shuffle = async { Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?) };
     let comparisons = compare_submissions(attempt, submissions, &report.submissions);
     let (output, rejections) = attempt.run_with_comparison::<Report, _>(manifest.leader, comparisons, shuffle).await?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
-    build_result(attempt, manifest.participants, (round, accepted, rejected), output)
+    build_result(attempt, manifest.participants, (round, accepted, rejected), serial, output)
 }

@@ -41,18 +41,28 @@ fn count_step(steps: &[String], name: &str) -> usize {
 }
 
 #[test]
-fn permutations_and_polls_are_outside_the_time_before_the_commit() {
-    let mut fleet = Fleet::start_network(1, 10, ParameterChanges::default());
+fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_serves_four_rounds() {
+    let (mut fleet, mut batch_count) = (Fleet::start_network(1, 10, ParameterChanges::default()), 0);
     fleet.simulation.run_for(ROUND * 9 / 10).unwrap();
-    for _ in 0..2 {
+    for _ in 0..8 {
         let [critical_steps, other_steps] = record_round(&mut fleet);
         assert!(count_step(&critical_steps, "validation") > 0, "{critical_steps:?}");
-        assert_eq!(count_step(&critical_steps, "poll_selectors"), 0);
-        for step in ["powers", "power_sums", "poll_value_check"] {
+        for step in ["powers", "power_sums", "poll_selectors", "poll_endorsement"] {
             assert_eq!(count_step(&critical_steps, step), 0, "step {step}");
-            assert!(count_step(&other_steps, step) > 0, "step {step}");
         }
+        assert_eq!(count_step(&other_steps, "poll_endorsement"), 1);
+        batch_count += count_step(&other_steps, "power_sums");
     }
+    assert_eq!(batch_count, 2);
+}
+
+#[test]
+fn failed_batches_leave_the_next_shuffles_prepared() {
+    let mut fleet = Fleet::start_network(1, 10, ParameterChanges::default());
+    withhold_steps(&fleet, 1..10, &["powers"]);
+    let commit_count = fleet.servers[0].log.lock().commits.len();
+    fleet.run_rounds(5);
+    assert_eq!(fleet.servers[0].log.lock().commits[commit_count..].iter().filter(|commit| commit.1 == 1).count(), 5);
 }
 
 #[test]

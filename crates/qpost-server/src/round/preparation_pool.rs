@@ -1,0 +1,46 @@
+//! The preparations that no commit has used. They are kept in memory only.
+
+use qpost_mpc::Preparation;
+use tokio::sync::watch;
+
+use crate::ledger::LedgerState;
+
+/// The most preparations that a server keeps.
+pub const MAX_POOL_SIZE: usize = 8;
+
+#[derive(Default)]
+struct PoolState {
+    is_batch_running: bool,
+    /// In ascending order of their serial numbers.
+    preparations: Vec<Preparation>,
+}
+
+#[derive(Default)]
+pub struct PreparationPool(watch::Sender<PoolState>);
+
+impl PreparationPool {
+    /// Adds the results of `batch`, and drops the oldest preparations beyond [`MAX_POOL_SIZE`].
+    pub async fn add_batch(&self, batch: impl Future<Output = Vec<Preparation>>) {
+        self.0.send_modify(|pool| pool.is_batch_running = true);
+        let batch = batch.await;
+        self.0.send_modify(|PoolState { is_batch_running, preparations }| {
+            *is_batch_running = false;
+            preparations.extend(batch);
+            preparations.drain(..preparations.len().saturating_sub(MAX_POOL_SIZE));
+        });
+    }
+
+    /// Drops the preparations up to the latest that a commit of `state` has used, and returns the others.
+    pub fn list_unused(&self, state: &LedgerState) -> Vec<Preparation> {
+        let is_unused = |preparation: &Preparation| preparation.get_id().serial > state.extension.preparation_serial;
+        self.0.send_modify(|pool| pool.preparations.retain(is_unused));
+        self.0.borrow().preparations.clone()
+    }
+
+    /// Waits for a running batch if the pool is empty.
+    pub async fn wait_if_empty(&self, state: &LedgerState) {
+        if self.list_unused(state).is_empty() {
+            _ = self.0.subscribe().wait_for(|pool| !pool.is_batch_running).await;
+        }
+    }
+}
