@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use qpost_field::{Fp, Matrix, PackedDealer, compute_interpolation_matrix, dot_product, get_lane_point};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::keys::{Secret, SigningKey};
-use qpost_protocol::{Digest, ServerId, ServerSet};
+use qpost_protocol::{ServerId, ServerSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::Notify;
@@ -107,7 +107,6 @@ impl State {
 /// One server's connection to a [`MemoryNetwork`].
 pub struct MemoryChannel {
     own_id: ServerId,
-    label: Digest,
     keys: Arc<SessionKeys>,
     state: Arc<Mutex<State>>,
     notify: Arc<Notify>,
@@ -116,9 +115,8 @@ pub struct MemoryChannel {
 impl MemoryChannel {
     /// Renews the signature of a dealing that the interceptor has altered, since the interceptor acts as its sender.
     fn sign_altered_dealing(&self, original: &[u8], envelope: &mut Envelope) -> Option<()> {
-        let (header, signed) = original.split_first_chunk::<HEADER_BYTES>().filter(|_| original != envelope.payload)?;
-        let sequence = u16::from_le_bytes([header[1], header[2]]);
-        let id = DealingId { label: self.label, sequence, dealer: self.own_id, receiver: envelope.receiver };
+        let (_, signed) = original.split_first_chunk::<HEADER_BYTES>().filter(|_| original != envelope.payload)?;
+        let id = DealingId { transcript: *signed.first_chunk()?, dealer: self.own_id, receiver: envelope.receiver };
         let body_start = original.len() - id.verify_body(&self.keys, Purpose::Dealing, signed)?.len();
         let signed = id.sign_body(&self.keys.signing_key, Purpose::Dealing, envelope.payload.get(body_start..)?);
         envelope.payload.splice(HEADER_BYTES.., signed);
@@ -285,12 +283,12 @@ impl MemoryNetwork {
         };
         (self.configure_session)(&mut config);
         let notify = self.state.lock().endpoints.entry(own_id).or_default().notify.clone();
-        let channel = MemoryChannel { own_id, label, keys, state: self.state.clone(), notify };
+        let channel = MemoryChannel { own_id, keys, state: self.state.clone(), notify };
         Session::new(channel, config, ChaCha20Rng::from_seed(hash_value("memory rng", &(label, own_id))))
     }
 }
 
-fn derive_signing_key(server: ServerId) -> SigningKey {
+pub(crate) fn derive_signing_key(server: ServerId) -> SigningKey {
     SigningKey::from_seed(&Secret::from_bytes(hash_value("memory key", &server)))
 }
 

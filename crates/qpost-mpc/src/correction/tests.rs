@@ -5,6 +5,8 @@ use rand_chacha::ChaCha20Rng;
 use qpost_field::get_party_point;
 
 use super::*;
+use crate::inbox::HEADER_BYTES;
+use crate::layer::ELEMENT_BYTES;
 use crate::memory::{Action, MemoryNetwork, share_tensor};
 
 const ROW_COUNT: usize = 3;
@@ -231,6 +233,8 @@ async fn correct_mixed_sharings(has_third_nonce: bool) -> (Vec<usize>, usize) {
     let steps = std::sync::Arc::new(parking_lot::Mutex::new(Vec::new()));
     let recorded_steps = steps.clone();
     network.set_interceptor(move |envelope| {
+        let check_bytes = HEADER_BYTES + CHALLENGE_COUNT * ELEMENT_BYTES;
+        assert!(envelope.step != Step::DegreeCheck || envelope.payload.len() == check_bytes, "a layer opens syndromes");
         recorded_steps.lock().extend(((envelope.sender.0, envelope.receiver.0) == (18, 19)).then_some(envelope.step));
         Action::Deliver
     });

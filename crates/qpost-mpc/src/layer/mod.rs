@@ -105,14 +105,17 @@ pub(crate) async fn try_requests<C: Channel>(
     Ok(checked.has_zero_syndromes.then(|| plan.combine_dealings(checked)))
 }
 
-/// Has all holders deal `requests`, whose values must not be checked, and verifies the degrees. Returns the dealers,
+/// Has all holders deal `requests`, and verifies only the degrees. Returns the dealers,
 /// the dealings of each request, and the coin.
 pub(crate) async fn collect_all_dealings<C: Channel>(
     session: &mut Session<C>,
     step: Step,
     requests: Vec<Request>,
 ) -> Result<(ServerSet, Vec<Shared<Dealings>>, Coin), MpcError> {
-    let checked = Plan::new(session, step, &requests, true)?.deal_and_check(session).await?;
+    let mut plan = Plan::new(session, step, &requests, true)?;
+    // Honest dealers may hold two sharings of one client, and a syndrome would reveal their difference.
+    plan.parts.iter_mut().for_each(|part| part.has_syndromes = false);
+    let checked = plan.deal_and_check(session).await?;
     Ok((checked.dealers, checked.dealings.unzip_all().skip(1).collect(), checked.coin))
 }
 
@@ -195,6 +198,7 @@ impl<'a> Plan<'a> {
 
     /// Deals and checks. If that locates dealers of wrong shares, a robust session checks the other dealings again.
     async fn run_exchanges<C: Channel>(&self, session: &mut Session<C>) -> Result<Checked, MpcError> {
+        session.extend_transcript(&self.parts);
         let mut received = ReceivedDealings::new(session, &self.parts);
         let agreed = Agreement::new(session, self, &mut received).deal_and_agree(session).await?;
         let dealers = agreed.0.clone();

@@ -30,12 +30,12 @@ pub(super) struct ReceivedDealings<'a> {
 impl<'a> ReceivedDealings<'a> {
     /// Prepares to receive `parts` in the current exchange.
     pub fn new<C: Channel>(session: &Session<C>, parts: &'a [Part]) -> Self {
-        let (config, sequence) = (&session.config, session.inbox.get_sequence());
+        let (config, transcript) = (&session.config, session.get_transcript());
         Self {
             parts,
             seed_order: SeedOrder::new(config),
             keys: config.is_robust.then(|| config.keys.clone()),
-            own_dealing: DealingId { label: config.label, sequence, dealer: config.own_id, receiver: config.own_id },
+            own_dealing: DealingId { transcript, dealer: config.own_id, receiver: config.own_id },
             shares: BTreeMap::new(),
             signed_dealings: BTreeMap::new(),
             dealers: ServerSet::default(),

@@ -193,3 +193,39 @@ impl Relays {
         Some(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::codec::decode;
+
+    use super::*;
+    use crate::layer::Request;
+    use crate::memory::{MemoryNetwork, derive_signing_key};
+
+    /// Server 0 leads and receives. The dealing of server 1 has no valid length, as if its layer had other parts.
+    #[tokio::test(start_paused = true)]
+    async fn receiver_complains_only_about_an_answer_of_its_own_transcript() {
+        let (servers, [receiver, dealer]): (ServerSet, _) = ((0..5).map(ServerId).collect(), [0, 1].map(ServerId));
+        for is_same_transcript in [true, false] {
+            let protocol = async |session: &mut Session<_>| {
+                let parts = [Request::randomize([1; 3], 1).describe_part(&servers, 1)];
+                let (mut received, mut endpoint) = (ReceivedDealings::new(session, &parts), RelayEndpoint::default());
+                endpoint.handle_message(
+                    session,
+                    &mut received,
+                    &RelayMessage::Inquiry { dealers: ServerSet::from_iter([dealer]) },
+                );
+                let mut id = received.get_id(dealer, receiver);
+                id.transcript[0] ^= u8::from(!is_same_transcript);
+                let answer = [endpoint.secrets[&dealer].get_public_key().0, [9; 32], [0; 32]].concat();
+                let mut signed = id.sign_body(&derive_signing_key(dealer), Purpose::RelayedDealing, &answer);
+                signed[..32].copy_from_slice(&session.get_transcript());
+                endpoint.handle_message(session, &mut received, &RelayMessage::ForwardedAnswer { dealer, signed });
+                let mut messages = std::iter::from_fn(|| decode(&session.take_message(Kind::Relay)?.1?).ok());
+                Ok(messages.any(|message| matches!(message, RelayMessage::Complaint { .. })))
+            };
+            let results = MemoryNetwork::new(1).run_attempt(&servers, receiver, 1, protocol).await;
+            assert_eq!(results[&receiver], Ok(is_same_transcript));
+        }
+    }
+}

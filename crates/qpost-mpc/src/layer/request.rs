@@ -88,7 +88,7 @@ impl Request {
 }
 
 /// The public description of the sharings that each dealer contributes to one request.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize)]
 pub(super) struct Part {
     /// The layout of the result.
     pub layout: Layout,

@@ -29,10 +29,9 @@ pub(crate) enum Purpose {
 /// Identifies the dealing of one dealer to one receiver.
 #[derive(Clone, Copy, Serialize)]
 pub(crate) struct DealingId {
-    /// The label of the session.
-    pub label: Digest,
-    /// The sequence number of the exchange.
-    pub sequence: u16,
+    /// The transcript at the start of the layer, which includes its parts. A dealing of another transcript may be
+    /// malformed under this one although its dealer is honest, so its signature must not count.
+    pub transcript: Digest,
     pub dealer: ServerId,
     pub receiver: ServerId,
 }
@@ -42,15 +41,16 @@ impl DealingId {
         hash_value("dealing signature", &(self, purpose, blake3::hash(body).as_bytes()))
     }
 
-    /// Returns the signature of `body`, followed by `body`.
+    /// Returns the transcript, the signature of `body`, and `body`.
     pub fn sign_body(&self, key: &SigningKey, purpose: Purpose, body: &[u8]) -> Vec<u8> {
-        [&key.sign_bytes(&self.hash_message(purpose, body)).to_bytes()[..], body].concat()
+        [&self.transcript[..], &key.sign_bytes(&self.hash_message(purpose, body)).to_bytes(), body].concat()
     }
 
     /// Returns the body of a result of [`Self::sign_body`], or `None` if its signature is invalid.
     pub fn verify_body<'a>(&self, keys: &SessionKeys, purpose: Purpose, signed: &'a [u8]) -> Option<&'a [u8]> {
         let signer = if matches!(purpose, Purpose::RelayKey) { self.receiver } else { self.dealer };
-        let ((signature, body), key) = (signed.split_first_chunk()?, keys.verifying_keys.get(&signer)?);
+        let ((signature, body), key) =
+            (signed.strip_prefix(&self.transcript)?.split_first_chunk()?, keys.verifying_keys.get(&signer)?);
         key.verify_bytes(&self.hash_message(purpose, body), &Signature::from_bytes(signature)).then_some(body)
     }
 }

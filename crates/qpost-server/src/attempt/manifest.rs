@@ -92,8 +92,12 @@ impl Attempt<'_> {
         if !participants.contains(leader) || participants.intersection(&members).len() < self.quorum {
             return Err(refuse("it names too few members"));
         }
-        // A server that has just joined may be missing from `state`, but not from the latest state.
-        if !participants.is_subset(&members.union(&self.context.get_view().state.get_member_set())) {
+        // A server that has just joined may be missing from `state`. It must get no shares below the threshold that its
+        // join has raised.
+        let latest = &self.context.get_view().state;
+        let newcomers =
+            if latest.threshold <= self.state.threshold { latest.get_member_set() } else { ServerSet::default() };
+        if !participants.is_subset(&members.union(&newcomers)) {
             return Err(refuse("it names servers outside the membership"));
         }
         Ok(manifest)
