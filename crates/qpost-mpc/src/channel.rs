@@ -12,6 +12,9 @@ pub trait Channel: Send {
     /// Requests the messages that server `from` has sent and that have not arrived, on another path than the direct one.
     fn pull(&self, from: ServerId);
 
+    /// Returns whether this server's link has been busy since the previous call. Awaited messages are then probably queued.
+    fn is_congested(&mut self) -> bool;
+
     /// Waits for the next event. The future must be cancel-safe.
     fn receive(&mut self) -> impl Future<Output = Event> + Send;
 

@@ -85,6 +85,7 @@ struct State {
     interceptor: Interceptor,
     endpoints: BTreeMap<ServerId, Endpoint>,
     failed: ServerSet,
+    congestion_end: Instant,
     event_count: u64,
     sent_bytes: BTreeMap<(ServerId, Step), u64>,
     evidence: Vec<(ServerId, Evidence)>,
@@ -158,6 +159,10 @@ impl Channel for MemoryChannel {
         stalled.into_iter().flatten().for_each(|event| state.enqueue_event(sender, self.own_id, Duration::ZERO, event));
     }
 
+    fn is_congested(&mut self) -> bool {
+        Instant::now() < self.state.lock().congestion_end
+    }
+
     async fn receive(&mut self) -> Event {
         loop {
             let next_time = {
@@ -192,11 +197,17 @@ impl MemoryNetwork {
             interceptor: Box::new(|_| Action::Deliver),
             endpoints: BTreeMap::new(),
             failed: ServerSet::default(),
+            congestion_end: Instant::now(),
             event_count: 0,
             sent_bytes: BTreeMap::new(),
             evidence: Vec::new(),
         };
         Self { seed, run_count: 0, configure_session: Box::new(|_| {}), state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Makes every channel report congestion for `duration` from now.
+    pub fn set_congestion(&mut self, duration: Duration) {
+        self.state.lock().congestion_end = Instant::now() + duration;
     }
 
     /// Passes the default settings of every later session to `configure_session`.

@@ -57,6 +57,8 @@ pub(crate) struct Wait {
     idle_start: Duration,
     next_pull: Duration,
     pull_interval: Duration,
+    /// The value of `elapsed` at the end of the last tick with a busy link.
+    congestion_end: Duration,
     overdue_factor: u32,
     has_voted: bool,
 }
@@ -70,6 +72,12 @@ impl Wait {
     /// Returns the duration of the completed ticks since the expected end of the transfer and the last progress.
     pub fn get_idle_time(&self) -> Duration {
         self.elapsed.saturating_sub(self.idle_start.max(self.transfer_time))
+    }
+
+    /// Like [`Self::get_idle_time`], since the link was last busy. Reactions that add traffic wait for this, because
+    /// they would worsen a congestion.
+    pub fn get_stalled_time(&self) -> Duration {
+        self.get_idle_time().min(self.elapsed - self.congestion_end)
     }
 
     /// Makes the wait overdue only after twice the session's timeout.
@@ -98,6 +106,7 @@ impl<C: Channel> Session<C> {
             idle_start: Duration::ZERO,
             next_pull: Duration::ZERO,
             pull_interval: tick,
+            congestion_end: Duration::ZERO,
             overdue_factor: 1,
             has_voted: false,
         }
@@ -122,7 +131,10 @@ impl<C: Channel> Session<C> {
         }
         wait.timer.as_mut().reset(now + wait.tick);
         wait.elapsed += wait.tick;
-        let is_overdue = wait.get_idle_time() >= wait.overdue_factor * self.config.timeouts.overdue;
+        if self.channel.is_congested() {
+            wait.congestion_end = wait.elapsed;
+        }
+        let is_overdue = wait.get_stalled_time() >= wait.overdue_factor * self.config.timeouts.overdue;
         if is_overdue && !std::mem::replace(&mut wait.has_voted, true) {
             self.broadcast_message(Step::Abort, Kind::Overdue, &[]);
         }
@@ -146,9 +158,9 @@ impl<C: Channel> Session<C> {
         }
     }
 
-    /// Pulls from `senders`, at intervals that double.
+    /// Pulls from `senders`, at intervals that double, unless the link is busy.
     pub(crate) fn pull_messages(&mut self, wait: &mut Wait, senders: &ServerSet) {
-        if wait.elapsed >= wait.next_pull && !senders.is_empty() {
+        if wait.elapsed >= wait.next_pull && wait.elapsed > wait.congestion_end && !senders.is_empty() {
             wait.next_pull = wait.elapsed + wait.pull_interval;
             wait.pull_interval = (2 * wait.pull_interval).min(self.config.timeouts.overdue / 4);
             senders.iter().filter(|&id| id != self.config.own_id).for_each(|id| self.channel.pull(id));

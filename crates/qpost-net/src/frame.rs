@@ -28,12 +28,18 @@ const MAX_HEADER_BYTES: usize = 6;
 /// The memory that a queued frame is charged in addition to its payload.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
-/// Frames of one priority keep their order. Normal frames overtake bulk frames.
+/// Frames of one priority keep their order, and overtake those of the priorities after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Priority {
+pub enum Priority {
+    /// The highest priority.
     Normal = 0,
-    Bulk = 1,
+    /// Work that may be delayed.
+    Background = 1,
+    /// Large transfers.
+    Bulk = 2,
 }
+
+pub(crate) const PRIORITIES: [Priority; 3] = [Priority::Normal, Priority::Background, Priority::Bulk];
 
 struct QueuedFrame {
     /// `None` once the header is encoded.
@@ -44,8 +50,8 @@ struct QueuedFrame {
 /// Packs queued frames into plaintexts.
 #[derive(Default)]
 pub(crate) struct FrameEncoder {
-    queues: [VecDeque<QueuedFrame>; 2],
-    queued_bytes: usize,
+    queues: [VecDeque<QueuedFrame>; PRIORITIES.len()],
+    queued_bytes: [usize; PRIORITIES.len()],
 }
 
 impl FrameEncoder {
@@ -53,26 +59,30 @@ impl FrameEncoder {
         if payload.len() > MAX_FRAME_BYTES {
             return Err(NetError::Misuse("a payload exceeds MAX_FRAME_BYTES"));
         }
-        self.queued_bytes += payload.len() + FRAME_OVERHEAD_BYTES;
+        self.queued_bytes[priority as usize] += payload.len() + FRAME_OVERHEAD_BYTES;
         let frame = QueuedFrame { header: Some((payload.len() as u32, topic)), remaining: payload };
         self.queues[priority as usize].push_back(frame);
         Ok(())
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
-        self.queued_bytes
+        self.queued_bytes.iter().sum()
+    }
+
+    pub(crate) fn get_priority_bytes(&self, priority: Priority) -> usize {
+        self.queued_bytes[priority as usize]
     }
 
     /// Returns the plaintext of the next record, or `None` if no frame is queued.
     pub(crate) fn pop_plaintext(&mut self) -> Option<Vec<u8>> {
-        self.pop_priority_plaintext(Priority::Normal).or_else(|| self.pop_priority_plaintext(Priority::Bulk))
+        PRIORITIES.into_iter().find_map(|priority| self.pop_priority_plaintext(priority))
     }
 
     /// Returns the plaintext of the next record of `priority`, or `None` if it has no frame queued.
     pub(crate) fn pop_priority_plaintext(&mut self, priority: Priority) -> Option<Vec<u8>> {
         let max_bytes = if priority == Priority::Normal { MAX_PLAINTEXT_BYTES } else { MAX_BULK_PLAINTEXT_BYTES };
         let queue = Some(&mut self.queues[priority as usize]).filter(|queue| !queue.is_empty())?;
-        let mut plaintext = Vec::with_capacity(self.queued_bytes.min(max_bytes));
+        let mut plaintext = Vec::with_capacity(self.queued_bytes[priority as usize].min(max_bytes));
         plaintext.push(priority as u8);
         while let Some(frame) = queue.front_mut().filter(|_| plaintext.len() + MAX_HEADER_BYTES <= max_bytes) {
             if plaintext.len() > 1 && frame.remaining.len() > MAX_APPENDED_FRAME_BYTES {
@@ -84,10 +94,10 @@ impl FrameEncoder {
             let chunk_bytes = frame.remaining.len().min(max_bytes - plaintext.len());
             plaintext.extend_from_slice(&frame.remaining[..chunk_bytes]);
             frame.remaining.advance(chunk_bytes);
-            self.queued_bytes -= chunk_bytes;
+            self.queued_bytes[priority as usize] -= chunk_bytes;
             if frame.remaining.is_empty() {
                 queue.pop_front();
-                self.queued_bytes -= FRAME_OVERHEAD_BYTES;
+                self.queued_bytes[priority as usize] -= FRAME_OVERHEAD_BYTES;
             }
         }
         if queue.is_empty() {
@@ -115,7 +125,7 @@ pub(crate) struct FrameDecoder {
     /// The unparsed end of the current plaintext.
     input: Bytes,
     priority_index: usize,
-    partial_frames: [Option<PartialFrame>; 2],
+    partial_frames: [Option<PartialFrame>; PRIORITIES.len()],
 }
 
 impl FrameDecoder {

@@ -11,7 +11,7 @@ mod traffic;
 
 pub use connection::{Connection, FrameReceiver, FrameSender, Guest, connect};
 pub use error::NetError;
-pub use frame::{MAX_FRAME_BYTES, Topic};
+pub use frame::{MAX_FRAME_BYTES, Priority, Topic};
 pub use handshake::{Credentials, MAX_HELLO_BYTES};
 pub use mesh::{Handler, Interceptor, Limits, MAX_LARGE_FRAMES, Mesh, Pacing, RELAY_TOPIC};
 pub use traffic::{Traffic, TrafficTotals};

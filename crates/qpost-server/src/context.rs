@@ -88,8 +88,7 @@ impl Context {
             self.observer.intercept_payload(to, step, &mut payload);
             *self.progress.lock().sent_bytes_by_step.entry(step).or_default() += payload.len() as u64;
         }
-        let send_frame = if topic.is_bulk() { Mesh::send_bulk } else { Mesh::send };
-        send_frame(&self.mesh, to, topic as u8, payload.into());
+        self.mesh.send_with_priority(to, topic.get_priority(), topic as u8, payload.into());
     }
 
     /// Sends `payload` to every connected server, including this one.

@@ -1,5 +1,7 @@
 //! The topics of the mesh.
 
+use qpost_net::Priority;
+
 /// The kinds of message between servers. The values are part of the wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
@@ -55,8 +57,12 @@ impl Topic {
         Self::Undeliverable,
     ];
 
-    /// Returns whether the topic's messages are large, and yield to those of attempts and of the ledger.
-    pub fn is_bulk(self) -> bool {
-        matches!(self, Self::Rows | Self::Reply)
+    /// Returns the priority of the topic's messages. The round that the ledger waits for has the highest.
+    pub fn get_priority(self) -> Priority {
+        match self {
+            Self::Rows | Self::Reply => Priority::Bulk,
+            Self::Preparation | Self::Poll | Self::Fetch => Priority::Background,
+            _ => Priority::Normal,
+        }
     }
 }

@@ -49,10 +49,7 @@ type DecisionMessage = Option<(Decision, Vec<Digest>)>;
 
 impl<'a, 'b> Agreement<'a, 'b> {
     pub fn new<C: Channel>(session: &Session<C>, plan: &'a Plan<'a>, received: &'a mut ReceivedDealings<'b>) -> Self {
-        let mut ranking = Ranking::new(session, &plan.quorum);
-        if plan.is_exhaustive {
-            ranking.add_reserves();
-        }
+        let ranking = Ranking::new(session, &plan.quorum, plan.is_exhaustive || session.config.is_robust);
         Self {
             plan,
             ranking,
@@ -153,9 +150,11 @@ impl<'a, 'b> Agreement<'a, 'b> {
                 wait.double_overdue_timeout();
             }
             let is_tick = wakeup == Wakeup::Tick;
-            let timeout_count = if has_quorum { UNDECIDED_TIMEOUT_COUNT } else { 1 };
-            if is_tick && wait.get_idle_time() >= timeout_count * session.config.timeouts.straggler {
-                self.ranking.add_reserves();
+            let reserve_timeout =
+                session.config.timeouts.straggler * if has_quorum { UNDECIDED_TIMEOUT_COUNT } else { 1 };
+            if is_tick && wait.get_stalled_time() >= reserve_timeout {
+                self.ranking
+                    .add_reserves(wait.get_stalled_time() >= reserve_timeout + 2 * session.config.timeouts.straggler);
             }
             self.selected = self.ranking.select_dealers(unavailable).clone();
             if self.selected.contains(session.config.own_id) && !std::mem::replace(&mut self.has_dealt, true) {

@@ -116,13 +116,14 @@ impl Leader {
         }
         // Dealers may be omitting dealings to these reporters. The reserves will deal, or else a robust retry settles it.
         let max_left_out_count = (session.config.threshold / LEFT_OUT_DIVISOR).max(1);
-        if !session.config.is_robust && self.reporters.len() - selection.receivers.len() > max_left_out_count {
+        let left_out = self.reporters.difference(&selection.receivers).difference(&session.config.light_servers);
+        if !session.config.is_robust && left_out.len() > max_left_out_count {
             return None;
         }
         if !has_quorum(session, plan, &selection.receivers) {
             // Later steps may need fewer servers than the session's quorum.
             let is_due = selection.receivers.len() >= plan.min_receiver_count
-                && 3 * wait.get_idle_time() >= 2 * timeouts.overdue;
+                && 3 * wait.get_stalled_time() >= 2 * timeouts.overdue;
             return is_due.then_some(selection);
         }
         let quorum_time = *self.quorum_time.get_or_insert(wait.get_elapsed());

@@ -21,34 +21,57 @@ pub fn get_spare_count(participant_count: usize) -> usize {
 pub(super) struct Ranking {
     order: Vec<ServerId>,
     quorum: Quorum,
+    light_servers: ServerSet,
+    /// The dealers beyond the quorum.
     spare_count: usize,
+    /// Those of them for which a light server steps in.
+    light_spare_count: usize,
     /// The result of the last call of [`Self::select_dealers`], and its argument.
     selection: Option<(ServerSet, ServerSet)>,
 }
 
 impl Ranking {
-    /// Ranks servers that were late in the last layer last, and light servers before them.
-    pub fn new<C: Channel>(session: &Session<C>, quorum: &Quorum) -> Self {
-        let mut order = Vec::from_iter(session.config.participants.iter());
+    /// Ranks light servers last, and before them those that were late in the last layer. If `needs_surplus`, all but the
+    /// light holders deal, and at least `threshold` beyond the quorum.
+    pub fn new<C: Channel>(session: &Session<C>, quorum: &Quorum, needs_surplus: bool) -> Self {
+        let (config, mut order) = (&session.config, Vec::from_iter(session.config.participants.iter()));
         let [low, high, ..] = session.get_transcript();
         let offset = usize::from(u16::from_le_bytes([low, high])) % order.len();
         order.rotate_left(offset);
-        order.sort_by_key(|&id| (!session.latest_receivers.contains(id), session.config.light_servers.contains(id)));
-        let spare_count = if session.config.is_robust { order.len() } else { session.config.spare_dealer_count };
-        Self { order, quorum: quorum.clone(), spare_count, selection: None }
+        order.sort_by_key(|&id| (config.light_servers.contains(id), !session.latest_receivers.contains(id)));
+        let (spare_count, light_spare_count) = if needs_surplus {
+            (order.len(), config.threshold)
+        } else {
+            (config.spare_dealer_count, config.spare_dealer_count / 4)
+        };
+        Self {
+            order,
+            quorum: quorum.clone(),
+            light_servers: config.light_servers.clone(),
+            spare_count,
+            light_spare_count,
+            selection: None,
+        }
     }
 
-    /// Selects all holders from now on.
-    pub fn add_reserves(&mut self) {
+    /// Selects all holders from now on, and the light ones if `includes_light`.
+    pub fn add_reserves(&mut self, includes_light: bool) {
         (self.spare_count, self.selection) = (self.order.len(), None);
+        if includes_light {
+            self.light_spare_count = self.order.len();
+        }
     }
 
     /// Returns the holders that have to deal if `unavailable` do not.
     pub fn select_dealers(&mut self, unavailable: ServerSet) -> &ServerSet {
         self.selection.take_if(|(_, previous)| *previous != unavailable);
         let select_holders = |(holders, required): &(ServerSet, usize)| {
-            let available = holders.difference(&unavailable);
-            self.order.iter().copied().filter(move |&id| available.contains(id)).take(required + self.spare_count)
+            let get_spare_count =
+                |id| if self.light_servers.contains(id) { self.light_spare_count } else { self.spare_count };
+            let available = self.order.iter().copied().filter(|&id| holders.contains(id) && !unavailable.contains(id));
+            Vec::from_iter(
+                available.zip(0..).take_while(|&(id, rank)| rank < required + get_spare_count(id)).map(|(id, _)| id),
+            )
         };
         let select_all = || (self.quorum.iter_requirements().flat_map(select_holders).collect(), unavailable.clone());
         &self.selection.get_or_insert_with(select_all).0

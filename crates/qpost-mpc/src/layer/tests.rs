@@ -178,6 +178,17 @@ async fn silent_leader_fails_the_attempt_after_two_overdue_timeouts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn congestion_causes_no_reserve_dealing_and_no_abort() {
+    let delay = 4 * TIMEOUTS.overdue;
+    let mut fixture =
+        Fixture::new(move |envelope| if envelope.step == STEPS[0] { Action::Delay(delay) } else { Action::Deliver });
+    fixture.network.set_configuration(|config| config.timeouts.step *= 10);
+    fixture.network.set_congestion(delay);
+    fixture.assert_success(0..0).await;
+    assert_eq!(fixture.find_senders(STEPS[0]).len(), 20 + 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn light_servers_receive_only_seeds_and_do_not_deal() {
     let mut fixture = Fixture::new(|envelope| {
         let is_light_dealing = STEPS[..2].contains(&envelope.step) && envelope.receiver.0 >= 34;

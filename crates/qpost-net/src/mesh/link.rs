@@ -37,8 +37,8 @@ async fn write_frames(shared: &Shared, peer: ServerId, queue: &SendQueue, sender
     let sender = &tokio::sync::Mutex::new(sender);
     let write_records = |priority| async move {
         loop {
-            let plaintext = queue.wait_for_plaintext(priority).await;
-            shared.pacer.wait_for_turn(peer, priority, plaintext.len(), queue.get_queued_bytes()).await;
+            let (plaintext, later_bytes) = queue.wait_for_plaintext(priority).await;
+            shared.pacer.wait_for_turn(peer, priority, plaintext.len(), later_bytes).await;
             shared.relaying.lock().add_written_bytes(plaintext.len());
             if let Err(error) = sender.lock().await.send_plaintext(plaintext).await {
                 return error;
@@ -48,6 +48,7 @@ async fn write_frames(shared: &Shared, peer: ServerId, queue: &SendQueue, sender
     tokio::select! {
         biased;
         error = write_records(Priority::Normal) => error,
+        error = write_records(Priority::Background) => error,
         error = write_records(Priority::Bulk) => error,
     }
 }

@@ -287,6 +287,11 @@ impl Mesh {
         self.0.shared.send_frame(to, Priority::Bulk, topic, payload);
     }
 
+    /// Like [`Self::send`], but the frame is written only while none of a higher priority waits.
+    pub fn send_with_priority(&self, to: ServerId, priority: Priority, topic: Topic, payload: Bytes) {
+        self.0.shared.send_frame(to, priority, topic, payload);
+    }
+
     /// Sends a frame to all connected peers and to this server.
     pub fn broadcast(&self, topic: Topic, payload: Bytes) {
         let shared = &self.0.shared;

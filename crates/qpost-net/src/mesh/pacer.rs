@@ -2,8 +2,8 @@
 //!
 //! An all-to-all step writes to hundreds of connections at once. Each is within its congestion window, so TCP sends them
 //! all, the uplink's queue overflows, and the step waits for retransmission timeouts. The pacer releases the records at
-//! the uplink's rate instead. Each server starts with its own successor, so that receivers get an even inflow too. Bulk
-//! records leave only while no normal record waits.
+//! the uplink's rate instead. Each server starts with its own successor, so that receivers get an even inflow too. A
+//! record leaves only while none of a higher priority waits.
 //!
 //! That inflow has the senders' rate, which would overflow the queue of a slower downlink. A record that waited behind b
 //! bytes has about b bytes from other senders ahead of it at its receiver, so it also waits for b bytes at that rate. The
@@ -18,7 +18,7 @@ use qpost_protocol::{ServerId, ServerSet};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::frame::Priority;
+use crate::frame::{PRIORITIES, Priority};
 
 /// The headers of the record, TCP and IP, and the acknowledgement of a record in the other direction.
 const RECORD_OVERHEAD_BYTES: usize = 130;
@@ -32,7 +32,8 @@ const PEER_BURST_DURATION: Duration = Duration::from_millis(200);
 pub struct Pacing {
     /// The rate for all peers together. It must not be 0.
     pub bytes_per_second: u64,
-    /// The rate rises if the queued bytes would take longer than this, so that pacing alone never causes a timeout.
+    /// The rate rises if the queued bytes would take longer than this, so that pacing alone never causes a timeout. Bulk
+    /// frames do not count: above the rate of the link, they would fill its queue ahead of all other frames.
     pub max_delay: Duration,
 }
 
@@ -44,7 +45,7 @@ struct Released {
 
 struct Waiter {
     record_bytes: usize,
-    /// Includes `record_bytes`.
+    /// The bytes that count toward [`Pacing::max_delay`].
     queued_bytes: usize,
     /// Receives `Class::released` from before this record.
     release: oneshot::Sender<Released>,
@@ -64,7 +65,7 @@ struct PacerState {
     /// The peers whose next record disregards `peer_rates`.
     exempt_peers: ServerSet,
     /// Indexed by priority.
-    classes: [Class; 2],
+    classes: [Class; PRIORITIES.len()],
     /// The sum over all waiters.
     queued_bytes: usize,
 }
@@ -72,7 +73,7 @@ struct PacerState {
 impl PacerState {
     /// Releases the first waiter of the highest priority after that priority's cursor, in cyclic order, and moves the
     /// cursor to it. Returns its record's bytes.
-    fn release_waiter(&mut self, cursors: &mut [ServerId; 2]) -> Option<usize> {
+    fn release_waiter(&mut self, cursors: &mut [ServerId; PRIORITIES.len()]) -> Option<usize> {
         let (Class { released, waiters }, cursor) =
             self.classes.iter_mut().zip(cursors).find(|(class, _)| !class.waiters.is_empty())?;
         let mut later_peers = waiters.range(*cursor..).filter(|&(peer, _)| peer != cursor);
@@ -134,12 +135,12 @@ impl Pacer {
             if state.pacing.is_none() {
                 return;
             }
-            let queued_bytes = record_bytes + later_bytes;
+            let queued_bytes = if priority == Priority::Bulk { 0 } else { record_bytes + later_bytes };
             // The waiter of a closed connection may still be there.
             let replaced =
                 state.classes[priority as usize].waiters.insert(peer, Waiter { record_bytes, queued_bytes, release });
             state.queued_bytes = state.queued_bytes + queued_bytes - replaced.map_or(0, |waiter| waiter.queued_bytes);
-            let is_exempt = priority == Priority::Normal && state.exempt_peers.contains(peer);
+            let is_exempt = priority != Priority::Bulk && state.exempt_peers.contains(peer);
             if is_exempt {
                 state.exempt_peers.remove(peer);
             }
@@ -157,7 +158,7 @@ impl Pacer {
 
     /// Releases the waiters. It never returns.
     pub(super) async fn release_waiters(self: Arc<Self>, own_id: ServerId) {
-        let (mut cursors, mut link_free_time, mut rate) = ([own_id; 2], Instant::now(), 0.0_f64);
+        let (mut cursors, mut link_free_time, mut rate) = ([own_id; PRIORITIES.len()], Instant::now(), 0.0_f64);
         loop {
             let next = {
                 let mut state = self.state.lock();
@@ -169,7 +170,7 @@ impl Pacer {
             let Some(record_bytes) = next else {
                 self.has_waiter.notified().await;
                 if link_free_time <= Instant::now() {
-                    (cursors, rate) = ([own_id; 2], 0.0);
+                    (cursors, rate) = ([own_id; PRIORITIES.len()], 0.0);
                 }
                 continue;
             };

@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::peer::Path;
-use crate::frame::{FrameEncoder, Priority};
+use crate::frame::{FrameEncoder, PRIORITIES, Priority};
 use crate::recovery::Recovery;
 use crate::{NetError, Topic};
 
@@ -16,7 +16,7 @@ use crate::{NetError, Topic};
 pub(super) struct SendQueue {
     state: Mutex<QueueState>,
     /// Indexed by priority.
-    has_work: [Notify; 2],
+    has_work: [Notify; PRIORITIES.len()],
     has_failed: Notify,
 }
 
@@ -100,12 +100,15 @@ impl SendQueue {
         self.has_work[Priority::Normal as usize].notify_one();
     }
 
-    /// Returns the plaintext of the next record of `priority`.
-    pub(super) async fn wait_for_plaintext(&self, priority: Priority) -> Vec<u8> {
+    /// Returns the plaintext of the next record of `priority`, and the bytes of that priority behind it.
+    pub(super) async fn wait_for_plaintext(&self, priority: Priority) -> (Vec<u8>, usize) {
         self.wait_for_state(&self.has_work[priority as usize], |state| {
             let keep_alive =
                 (priority == Priority::Normal && std::mem::take(&mut state.needs_keep_alive)).then(Vec::new);
-            state.encoder.pop_priority_plaintext(priority).or(keep_alive)
+            Some((
+                state.encoder.pop_priority_plaintext(priority).or(keep_alive)?,
+                state.encoder.get_priority_bytes(priority),
+            ))
         })
         .await
     }

@@ -1,11 +1,16 @@
 //! The connection between the multi-party computation and the mesh.
 
 use qpost_mpc::{Channel, Event, Step};
+use qpost_net::TrafficTotals;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::Attempt;
 use super::inbox::MessageKind;
+
+/// The part of its rate above which a link counts as busy.
+const CONGESTED_UTILIZATION: f64 = 0.25;
 
 /// Carries the computation messages of one attempt.
 pub struct AttemptChannel<'a> {
@@ -16,12 +21,21 @@ pub struct AttemptChannel<'a> {
     /// The participants that have left and are not reported yet.
     absent: Vec<ServerId>,
     seen_attempt_change_count: Option<u64>,
+    /// The time and the socket bytes of the last test for congestion.
+    traffic_sample: (Instant, TrafficTotals),
 }
 
 impl<'a> AttemptChannel<'a> {
     pub fn new(attempt: &'a Attempt<'a>, participants: ServerSet) -> Self {
         let connected = attempt.context.mesh.watch_connected();
-        Self { attempt, connected, present: participants, absent: Vec::new(), seen_attempt_change_count: None }
+        Self {
+            attempt,
+            connected,
+            present: participants,
+            absent: Vec::new(),
+            seen_attempt_change_count: None,
+            traffic_sample: (Instant::now(), attempt.context.traffic.get_totals()),
+        }
     }
 
     /// Returns the next queued message. A departure follows all the messages of that server.
@@ -52,6 +66,13 @@ impl Channel for AttemptChannel<'_> {
     #[cfg(feature = "lab")]
     fn get_interceptor(&self) -> &dyn qpost_mpc::lab::Interceptor {
         self.attempt.context.observer.get_session_interceptor()
+    }
+
+    fn is_congested(&mut self) -> bool {
+        let (context, totals) = (self.attempt.context, self.attempt.context.traffic.get_totals());
+        let (time, previous) = std::mem::replace(&mut self.traffic_sample, (Instant::now(), totals));
+        let byte_count = (totals.bytes_sent - previous.bytes_sent).max(totals.bytes_received - previous.bytes_received);
+        byte_count as f64 > CONGESTED_UTILIZATION * context.link_bytes_per_second as f64 * time.elapsed().as_secs_f64()
     }
 
     async fn receive(&mut self) -> Event {

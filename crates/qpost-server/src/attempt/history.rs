@@ -58,6 +58,8 @@ pub struct AttemptHistory {
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no
     /// connection, and would otherwise delay every attempt until the idle timeout.
     pub(super) silent_servers: Mutex<ServerSet>,
+    /// The servers that have most recently announced that they are slow.
+    pub(super) light_servers: Mutex<ServerSet>,
 }
 
 impl AttemptHistory {

@@ -100,6 +100,8 @@ impl Attempt<'_> {
         if !participants.is_subset(&members.union(&newcomers)) {
             return Err(refuse("it names servers outside the membership"));
         }
+        let links = self.driver.inbox.state.lock().collect_links(&members);
+        *self.driver.history.light_servers.lock() = links.select_light_servers(self.state.threshold);
         Ok(manifest)
     }
 
@@ -179,7 +181,9 @@ impl Attempt<'_> {
         };
         let has_quorum = self.wait_for_value(|state| (find_reporters(state).len() >= self.quorum).then_some(()));
         timeout(self.context.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
-        self.wait_for_stragglers(find_reporters).await;
+        // Light servers rarely deal, so their reports are not worth any delay.
+        let light_servers = self.driver.history.light_servers.lock().clone();
+        self.wait_for_stragglers(&light_servers, find_reporters).await;
         let reports = {
             let state = self.driver.inbox.state.lock();
             Vec::from_iter(

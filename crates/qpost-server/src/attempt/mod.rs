@@ -40,9 +40,6 @@ use crate::ledger::LedgerState;
 use crate::topic::Topic;
 use crate::{ServerError, ServerEvent};
 
-/// The factor of the straggler timeout outside the critical path, where each further holder is worth more than time.
-const BACKGROUND_STRAGGLER_FACTOR: u32 = 2;
-
 /// The reason that this server left an attempt.
 #[derive(Debug, thiserror::Error)]
 pub enum AttemptError {
@@ -172,11 +169,6 @@ impl<'a> Attempt<'a> {
 
     fn send_message(&self, to: ServerId, step: &'static str, kind: MessageKind, payload: &[u8]) {
         self.context.send_payload(to, self.driver.topic, step, encode_message(self.id, kind, payload));
-    }
-
-    fn get_straggler_timeout(&self) -> Duration {
-        self.context.timeouts.straggler
-            * if self.driver.topic == Topic::Round { 1 } else { BACKGROUND_STRAGGLER_FACTOR }
     }
 
     fn record_wait(&self, step: &str, duration: Duration, late_servers: &ServerSet) {

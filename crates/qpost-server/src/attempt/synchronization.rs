@@ -38,15 +38,20 @@ impl Attempt<'_> {
         }
     }
 
-    /// Waits until `find_arrived` returns all servers that are not silent, or none has arrived for the straggler timeout. It pulls
+    /// Waits until `find_arrived` returns all servers that are neither silent nor `ignored`, or none has arrived for the straggler timeout. It pulls
     /// their messages meanwhile. Returns the servers that are still missing.
-    pub(super) async fn wait_for_stragglers(&self, find_arrived: impl Fn(&InboxState) -> ServerSet) -> ServerSet {
+    pub(super) async fn wait_for_stragglers(
+        &self,
+        ignored: &ServerSet,
+        find_arrived: impl Fn(&InboxState) -> ServerSet,
+    ) -> ServerSet {
         let find_missing = |state: &InboxState| {
             self.get_candidates()
+                .difference(ignored)
                 .difference(&self.driver.history.silent_servers.lock())
                 .difference(&find_arrived(state))
         };
-        let (tick, straggler_timeout) = (self.context.timeouts.tick, self.get_straggler_timeout());
+        let (tick, straggler_timeout) = (self.context.timeouts.tick, self.context.timeouts.straggler);
         let (mut missing, mut idle_tick_count) = (find_missing(&self.driver.inbox.state.lock()), 0);
         for tick_count in 1u32.. {
             _ = timeout(tick, self.wait_for_value(|state| find_missing(state).is_empty().then_some(()))).await;
@@ -95,7 +100,9 @@ impl Attempt<'_> {
         }
         // Only a round has inputs that are forwarded just before the entry.
         let late_servers = match self.driver.topic {
-            Topic::Round => self.wait_for_stragglers(|state| self.find_ready_servers(state)).await,
+            Topic::Round => {
+                self.wait_for_stragglers(&ServerSet::default(), |state| self.find_ready_servers(state)).await
+            }
             _ => ServerSet::default(),
         };
         self.record_wait("ready", start.elapsed(), &late_servers);
