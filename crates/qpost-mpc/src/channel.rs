@@ -110,6 +110,8 @@ define_steps! {
     Decision = "decision",
     /// Opens a layer's masked degree check and its syndromes.
     DegreeCheck = "degree_check",
+    /// Endorses a robust layer's first decision, which the leader has confirmed.
+    Confirmation = "confirmation",
     /// Sends masked digests of each dealer's dealings to a server whose share of an opening is wrong.
     Digests = "digests",
     /// Shows all servers a signed dealing that is off its polynomial, in a robust session.

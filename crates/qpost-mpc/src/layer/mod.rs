@@ -209,6 +209,9 @@ impl<'a> Plan<'a> {
                 Agreement::new(session, self, &mut received).agree_again(session, &dealers, is_consistent).await?
             {
                 result = check_dealings(session, self, None, agreed).await;
+            } else if result.is_ok() {
+                // Otherwise the leader could give the other servers a second decision, and both transcripts would pass.
+                exchange_endorsements(session, Step::Confirmation).await?;
             }
         }
         Ok(result?.0)

@@ -333,6 +333,30 @@ async fn reserves_replace_dealers_that_omit_one_dealing_each_and_go_silent() {
     assert!(outcomes.values().filter(|&outcome| *outcome == Ok([true; 2])).count() >= 30, "{outcomes:?}");
 }
 
+/// A wrong share of the check makes the leader decide again, but it confirms its first decision to servers 1 to 9.
+#[tokio::test(start_paused = true)]
+async fn confirmed_and_repeated_decisions_cannot_both_yield_results() {
+    let mut informed = ServerSet::default();
+    let mut network =
+        Fixture::new_robust(move |envelope| match (envelope.sender.0, envelope.receiver.0, envelope.step) {
+            (39, 0, Step::DegreeCheck) => corrupt_body(envelope),
+            (0, 1..10, Step::Decision) if !informed.insert(envelope.receiver) => {
+                envelope.payload.splice(HEADER_BYTES.., encode(&None::<()>));
+                Action::Deliver
+            }
+            _ => Action::Deliver,
+        })
+        .network;
+    let protocol = async |session: &mut Session<_>| {
+        run_layer(session, STEPS[0], [Request::randomize(SHAPE, LANES)]).await.map(|_| session.get_transcript())
+    };
+    let transcripts = network.run_attempt(&collect_servers(0..SERVER_COUNT), ServerId(0), THRESHOLD, protocol).await;
+    assert!(
+        transcripts.iter().all(|(id, transcript)| transcript.is_err() == (1..10).contains(&id.0)),
+        "{transcripts:?}"
+    );
+}
+
 /// The leader alters the answers that it forwards. A complaint would let it decrypt the true ones.
 #[tokio::test(start_paused = true)]
 async fn receiver_reveals_no_key_for_an_answer_that_the_dealer_has_not_signed() {
