@@ -184,3 +184,19 @@ fn a_slow_link_downloads_a_large_directory_once() {
     network.simulation.run_for(Duration::from_secs(120)).unwrap();
     assert_eq!(network.get_status(0).directory_length, admissions.len());
 }
+
+#[test]
+fn a_sender_that_returns_too_late_for_a_confirmation_resends_and_is_read_once() {
+    let mut network = Network::new(2);
+    network.queue_message(0, 1, "text");
+    network.run_rounds(0.9);
+    network.simulation.crash_host(network.clients[0].host);
+    network.run_rounds(40.0);
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(8.0);
+    assert_eq!(network.servers.lock().list_cell_rounds(0, 1).len(), 2);
+    assert_eq!(
+        (network.list_texts(1), network.list_states(0)),
+        (vec!["text".to_owned()], vec![MessageState::Delivered])
+    );
+}
