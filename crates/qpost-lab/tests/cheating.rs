@@ -71,6 +71,8 @@ struct Outcome {
     verdict: Verdict,
     /// The most rounds from sending a message to reading it, or `None` if one was never read.
     max_latency: Option<u64>,
+    /// The most rounds from sending a message to its delivery. Unlike reading, it does not depend on the cell's column.
+    max_delivery_latency: u64,
     /// The participants of the last commit.
     participant_count: usize,
     /// The rounds that needed more than one attempt.
@@ -141,11 +143,17 @@ impl Scenario {
         let record = record.unwrap_or_else(|error| panic!("{self:?}: {error:#}"));
         let history = record.assemble_history();
         let verdict = check_history(&history);
-        let mut queue_rounds = BTreeMap::new();
+        let (mut queue_rounds, mut rounds_by_id, mut max_delivery_latency) = (BTreeMap::new(), BTreeMap::new(), 0);
         let (mut max_latency, mut participant_count, mut retried_round_count) = (0, 0, 0);
         for entry in &history.entries {
             match entry {
-                Entry::Queued { sha256, round, .. } => _ = queue_rounds.insert(sha256, round),
+                Entry::Queued { sha256, round, id, .. } => {
+                    queue_rounds.insert(sha256, round);
+                    rounds_by_id.insert(id, round);
+                }
+                Entry::Delivered { round, id, .. } => {
+                    max_delivery_latency = max_delivery_latency.max(round - rounds_by_id[id])
+                }
                 Entry::Read { sha256, round, .. } => max_latency = max_latency.max(round - queue_rounds[sha256]),
                 &Entry::Round { outcome: history::Outcome::Committed, attempts, live_servers, .. } => {
                     (participant_count, retried_round_count) =
@@ -156,6 +164,7 @@ impl Scenario {
         }
         Outcome {
             max_latency: (verdict.messages_read == verdict.messages_queued).then_some(max_latency),
+            max_delivery_latency,
             verdict,
             participant_count,
             retried_round_count,
@@ -248,10 +257,10 @@ fn leader_that_omits_or_replays_submissions_costs_an_attempt() {
 #[test]
 fn gateways_that_alter_or_withhold_shares_and_parts_delay_no_message() {
     for mode in [CorruptionMode::LastElement, CorruptionMode::Omit] {
-        // Each server is the gateway once in 10 rounds. Without faults, a message is read within three rounds.
+        // Each server is the gateway once in 10 rounds. Without faults, a message is delivered in the next round.
         for (cheater_count, step) in [(10, "relay"), (2, "forward")] {
             let scenario = Scenario { round_count: 10, ..Scenario::new(10, cheater_count, &[step], mode) };
-            assert_eq!(assert_delivery(&scenario).max_latency, Some(3), "{scenario:?}");
+            assert_eq!(assert_delivery(&scenario).max_delivery_latency, 1, "{scenario:?}");
         }
     }
 }
@@ -289,7 +298,7 @@ fn replies_that_every_gateway_alters_are_never_read() {
 #[test]
 fn whole_entry_committee_that_lies_causes_no_wrong_delivery() {
     let outcome = assert_integrity(&Scenario::new(10, 10, &["forward"], CorruptionMode::SecondHalf));
-    // Without faults, a message is read within three rounds.
+    // Without faults, a message is delivered in the next round.
     assert!(outcome.max_latency.is_none_or(|rounds| rounds > 2), "the corruption had no effect");
 }
 

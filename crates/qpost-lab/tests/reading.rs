@@ -118,8 +118,8 @@ const REPLY_STEPS: [&str; 2] = ["poll return", "mailbox return"];
 /// The most rounds from queuing to reading without a fault: one for the mailbox, and one for each half of the columns.
 const FAULTLESS_LATENCY: u64 = 3;
 
-/// Returns the most rounds from queuing to reading, if `fault` hits a fifth of the servers in round 2.
-fn measure_latency(server_count: usize, fault: &Value) -> u64 {
+/// Returns the rounds in which each message was queued and read, if `fault` hits a fifth of the servers in round 2.
+fn simulate_fault(server_count: usize, fault: &Value) -> Vec<(u64, u64)> {
     let create_event = |server| {
         let mut event = fault.clone();
         (event["round"], event["server"]) = (2.into(), json!(server));
@@ -127,7 +127,12 @@ fn measure_latency(server_count: usize, fault: &Value) -> u64 {
     };
     let send = |round, from| json!({"type": "send", "round": round, "from": from, "to": (from + 1) % 3, "bytes": 100});
     let sends = (0..8).step_by(2).flat_map(|round| (0..3).map(move |from| send(round, from)));
-    let rounds = simulate_events(server_count, 3, (0..server_count / 5).map(create_event).chain(sends).collect());
+    simulate_events(server_count, 3, (0..server_count / 5).map(create_event).chain(sends).collect())
+}
+
+/// Returns the most rounds from queuing to reading.
+fn measure_latency(server_count: usize, fault: &Value) -> u64 {
+    let rounds = simulate_fault(server_count, fault);
     let latency = rounds.iter().map(|(queue_round, read_round)| read_round - queue_round).max();
     println!("{server_count} servers, {fault}: at most {latency:?} rounds from queuing to reading");
     latency.expect("messages are read")
@@ -147,8 +152,10 @@ fn fifth_of_the_servers_that_withhold_or_alter_their_replies_delay_no_message_of
 /// A wide fetch corrects 5 of 30 servers, so the clients must change to narrow fetches.
 #[test]
 fn all_mail_is_read_although_more_servers_alter_their_replies_than_a_wide_fetch_corrects() {
-    let latency = measure_latency(30, &describe_corruption(&REPLY_STEPS, "second_half"));
-    assert!((FAULTLESS_LATENCY + 1..=FAULTLESS_LATENCY + 4).contains(&latency));
+    let rounds = simulate_fault(30, &describe_corruption(&REPLY_STEPS, "second_half"));
+    // The fetches of rounds 2 to 4 fail, and those of rounds 5 and 6 make the first narrow pass.
+    let resume_round = rounds.iter().map(|&(_, read_round)| read_round).filter(|&round| round > 2).min();
+    assert!(matches!(resume_round, Some(6 | 7)), "rounds is {rounds:?}");
 }
 
 #[test]
