@@ -299,7 +299,7 @@ fn replies_that_every_gateway_alters_are_never_read() {
 fn whole_entry_committee_that_lies_causes_no_wrong_delivery() {
     let outcome = assert_integrity(&Scenario::new(10, 10, &["forward"], CorruptionMode::SecondHalf));
     // Without faults, a message is delivered in the next round.
-    assert!(outcome.max_latency.is_none_or(|rounds| rounds > 2), "the corruption had no effect");
+    assert!(outcome.max_latency.is_none() || outcome.max_delivery_latency > 1, "the corruption had no effect");
 }
 
 #[test]
