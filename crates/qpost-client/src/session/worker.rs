@@ -189,9 +189,6 @@ impl Worker {
             return Ok(None);
         }
         let mut rng = context.environment.entropy.create_rng();
-        if let Some(last_expired_round) = round.checked_sub(self.reader.get_retention_rounds(&view)) {
-            records.apply_retention(self.secret.get_id(), last_expired_round)?;
-        }
         let mut queries = Vec::from_iter(self.get_mailbox(id).wire.unresolved.keys().copied());
         if queries.len() >= MAX_UNRESOLVED_SUBMISSIONS {
             self.record_outcomes(records, client, vec![(queries.remove(0), Outcome::Lost)])?;
@@ -212,6 +209,9 @@ impl Worker {
             false => usize::MAX,
         };
         let mail = if may_send_mail { records.take_frame(&self.secret, &directory, round, max_backlog)? } else { None };
+        if let Some(last_expired_round) = (round + 1).checked_sub(self.reader.get_retention_rounds(&view)) {
+            records.apply_retention(self.secret.get_id(), last_expired_round)?;
+        }
         // Nobody has the secret of a random key, so nobody recognizes a dummy's tag or decrypts its body.
         let dummy_recipient = Contact { id: client, name: String::new(), message_key: rng.random() };
         let (recipient, frame, cargo) = match mail {

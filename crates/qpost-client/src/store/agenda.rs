@@ -39,7 +39,8 @@ pub enum Task {
     SendFragment,
     /// By due round, for accepted peers.
     SendReceipts,
-    /// By the round of the oldest submission.
+    /// By the round of the oldest submission, unless a fragment is queued. Repeating a long message would otherwise keep
+    /// the next one from ever being sent.
     CheckRetention,
     /// Always due.
     CheckGaps,
@@ -58,15 +59,27 @@ impl Peer {
             || directory.list_namesakes(&self.contact)?.iter().any(|other| other.id > self.contact.id))
     }
 
-    fn list_agenda_keys(&self, has_receipts: bool) -> Vec<Key> {
+    fn is_scheduled(&self, task: Task) -> bool {
+        match task {
+            Task::SendReceipts => self.is_accepted(),
+            Task::CheckRetention => self.conversation.outgoing.find_queued_message().is_none(),
+            Task::SendFragment | Task::CheckGaps => true,
+        }
+    }
+
+    fn list_agenda_keys(&self, is_selected: impl Fn(Task) -> bool) -> Vec<Key> {
         let Conversation { outgoing, incoming } = &self.conversation;
         let tasks = [
             (Task::SendFragment, outgoing.find_queued_message()),
-            (Task::SendReceipts, incoming.get_receipt_due_round().filter(|_| has_receipts)),
+            (Task::SendReceipts, incoming.get_receipt_due_round()),
             (Task::CheckRetention, outgoing.find_oldest_round()),
             (Task::CheckGaps, incoming.is_blocked().then_some(0)),
         ];
-        tasks.into_iter().filter_map(|(task, due)| Some((task as u64, due?, self.contact.id.0.into()))).collect()
+        tasks
+            .into_iter()
+            .filter(|&(task, _)| is_selected(task))
+            .filter_map(|(task, due)| Some((task as u64, due?, self.contact.id.0.into())))
+            .collect()
     }
 }
 
@@ -114,10 +127,10 @@ impl Transaction<'_> {
         let key = (id.0.into(), 0, 0);
         let Some(mut peer) = self.find_peer(id)? else { return Ok(None) };
         let (old_conversation, old_state) = (peer.conversation.clone(), peer.state);
-        let (old_keys, was_accepted) = (peer.list_agenda_keys(true), peer.is_accepted());
+        let (old_keys, was_accepted) = (peer.list_agenda_keys(|_| true), peer.is_accepted());
         let output = function(self, &mut peer)?;
         if peer.conversation != old_conversation || peer.state != old_state {
-            self.replace_tasks(id, old_keys, peer.list_agenda_keys(peer.is_accepted()))?;
+            self.replace_tasks(id, old_keys, peer.list_agenda_keys(|task| peer.is_scheduled(task)))?;
             self.insert(PEERS, key, &peer)?;
             self.insert(PEER_STATES, key, &peer.state)?;
         }
@@ -129,7 +142,11 @@ impl Transaction<'_> {
 
     /// Removes the receipts for `peer` from the index, until its conversation changes.
     pub(super) fn skip_receipts(&mut self, peer: &Peer) -> Result<()> {
-        self.replace_tasks(peer.contact.id, peer.list_agenda_keys(true), peer.list_agenda_keys(false))
+        self.replace_tasks(
+            peer.contact.id,
+            peer.list_agenda_keys(|task| matches!(task, Task::SendReceipts)),
+            Vec::new(),
+        )
     }
 
     fn replace_tasks(&mut self, id: ClientId, old_keys: Vec<Key>, new_keys: Vec<Key>) -> Result<()> {
