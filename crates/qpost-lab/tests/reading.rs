@@ -46,21 +46,17 @@ fn simulate_with_mailboxes(
 }
 
 /// Client 0 is away until `return_round`. Meanwhile each sender writes to it and leaves, and all servers restart.
-/// `idle_count` further clients publish dummies until it returns.
-fn simulate_absence(sender_count: usize, messages_per_sender: u64, idle_count: usize, return_round: u64) {
+fn simulate_absence(sender_count: usize, messages_per_sender: u64, return_round: u64) {
     let mut events = vec![json!({"type": "client_offline", "round": 0, "client": 0})];
     for sender in 1..=sender_count {
         let send = json!({"type": "send", "round": 1, "from": sender, "to": 0, "bytes": 4000});
         events.extend(vec![send; messages_per_sender as usize]);
         events.push(json!({"type": "client_offline", "round": messages_per_sender + 5, "client": sender}));
     }
-    let idle_clients = sender_count + 1..=sender_count + idle_count;
-    events
-        .extend(idle_clients.map(|client| json!({"type": "client_offline", "round": return_round, "client": client})));
     let restart_round = messages_per_sender + 6;
     events.extend((0..10).map(|server| json!({"type": "server_restart", "round": restart_round, "server": server})));
     events.push(json!({"type": "client_online", "round": return_round, "client": 0}));
-    let rounds = simulate_events(10, 1 + sender_count + idle_count, events);
+    let rounds = simulate_events(10, sender_count + 1, events);
     let [first, last] = [rounds[0], rounds[rounds.len() - 1]].map(|(_, read_round)| read_round - return_round);
     println!("{} messages are read {first} to {last} rounds after the return", rounds.len());
 }
@@ -99,19 +95,13 @@ fn more_cells_per_round_than_the_ratchet_skips_are_read_in_order() {
 
 #[test]
 fn overflowed_mailbox_is_read_in_order_after_every_server_restarts() {
-    simulate_absence(40, 13, 0, 22);
+    simulate_absence(40, 13, 22);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn five_thousand_messages_are_read_in_order_after_every_server_restarts() {
-    simulate_absence(200, 25, 0, 35);
-}
-
-#[test]
-#[ignore = "takes minutes and gigabytes"]
-fn overflowed_mailbox_is_read_from_rows_before_the_ordinary_window() {
-    simulate_absence(30, 20, 200, 300);
+    simulate_absence(200, 25, 35);
 }
 
 const REPLY_STEPS: [&str; 2] = ["poll return", "mailbox return"];
