@@ -25,6 +25,16 @@ remove the person's next device. Orders now have the identifier and the name.
 A file has one signed order per target, and not one order with a list. A refused server revocation then does not hold back a
 client's, and clients still download one order per revoked client.
 
+A client first believed any order with an online key's signature, and stopped downloading at the ledger's count. A stolen key and one
+server could thus hide a real revocation behind a false one, also after the key was revoked.
+
+| option | result |
+|---|---|
+| Clients download the revoked keys | Rejected on paper: the server withholds those too, and a key that is not revoked yet still exceeds its limit. |
+| The committee reports a digest | Rejected on paper: 7 of its 15 members collude for about 2% of the clients. |
+| The certified epoch lists the revoked clients | Not built. It is exact, but changes a signed format and needs a new certificate for every revocation. |
+| **t + 1 key holders, or 17 of 32, send the order** | Exact up to t = 16, and otherwise wrong with a probability of 3.3e-5. It costs up to 17 downloads of a page per online revocation. |
+
 ## Unreachable servers
 
 The mesh connects if either end can dial, so a server with a closed port looked healthy until it met another. A dial by
@@ -45,3 +55,7 @@ In the simulation, 40 servers with t = 8 left gracefully until rounds stopped, a
 Notices beyond 20% were refused, and silent members are removed only by commits. Removing every member that gives notice would
 leave a handful after a shutdown of all servers. Notices now remove inactive members down to 4t + 1. Consensus among
 those needs about 2.7t servers, which is fewer than the 3t + 1 of a round.
+
+On processes, 12 servers grew to 40 and left until 23 remained. The offline machine then refused the order that the status named,
+because it knew of only 12 servers. Its bound now follows the invited servers too. Once signed, the order took effect in 0.2 s,
+and waiting mail was read two rounds later.

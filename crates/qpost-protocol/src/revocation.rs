@@ -78,22 +78,34 @@ impl Signed<Order> {
     }
 }
 
+/// The clients that one server reports as revoked, by the signer of their orders.
+#[derive(Default)]
+pub struct RevokedClients {
+    /// The signature proves these.
+    pub by_organizer: ClientSet,
+    /// The ledger may have refused these, because the key's permit was expired, revoked or used up.
+    pub by_online_keys: ClientSet,
+}
+
 /// Returns the clients that a page of `orders` revokes, up to the first order that is not authentic. An order with a
 /// name counts only if that is the name of the `admitted` client.
 pub fn list_revoked_clients(
     network: NetworkId,
     admitted: &BTreeSet<Target<ClientId>>,
     orders: &[Signed<Order>],
-) -> ClientSet {
-    let find_client = |order: &Signed<Order>| match &order.value {
-        Order::RevokeClient(id) => Some(*id),
-        Order::RevokeClientGrant(target, _) => admitted.contains(target).then_some(target.id),
-        _ => None,
-    };
-    orders
-        .iter()
-        .take(DIRECTORY_PAGE_ENTRIES)
-        .take_while(|order| order.is_authentic(network))
-        .filter_map(find_client)
-        .collect()
+) -> RevokedClients {
+    let mut clients = RevokedClients::default();
+    for order in orders.iter().take(DIRECTORY_PAGE_ENTRIES).take_while(|order| order.is_authentic(network)) {
+        match &order.value {
+            Order::RevokeClient(id) => clients.by_organizer.insert(*id),
+            Order::RevokeClientGrant(target, None) if admitted.contains(target) => {
+                clients.by_organizer.insert(target.id)
+            }
+            Order::RevokeClientGrant(target, Some(_)) if admitted.contains(target) => {
+                clients.by_online_keys.insert(target.id)
+            }
+            _ => continue,
+        };
+    }
+    clients
 }

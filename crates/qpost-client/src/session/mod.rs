@@ -10,6 +10,7 @@ mod health;
 mod link;
 mod prepared_rounds;
 mod reader;
+mod revocations;
 mod rounds;
 mod survey;
 mod sync;

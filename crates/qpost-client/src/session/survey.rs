@@ -52,6 +52,7 @@ pub struct Survey<'a> {
     hedge_delay: Duration,
     running: FuturesUnordered<BoxFuture<'a, Result<Exchange, String>>>,
     pub refusals: Vec<Refusal>,
+    max_refusal_count: usize,
     has_response: bool,
     last_error: Option<String>,
 }
@@ -59,10 +60,8 @@ pub struct Survey<'a> {
 impl<'a> Survey<'a> {
     /// Prepares to contact key holders of `view`, and after them `bootstrap` in order.
     pub fn new(session: &'a Session, view: Option<&View>, bootstrap: &[Endpoint], request: &Request) -> Self {
-        let mut rng = session.context.environment.entropy.create_rng();
         let mut candidates: Vec<Endpoint> = bootstrap.iter().rev().cloned().collect();
-        let holders = view.map_or(&[][..], |view| &view.epoch.holders);
-        candidates.extend(holders.sample(&mut rng, MAX_CANDIDATES).map(|holder| holder.endpoint.clone()));
+        candidates.extend(view.into_iter().flat_map(|view| sample_holders(session, view, MAX_CANDIDATES)));
         let hedge_delay = view.map_or(MAX_HEDGE_DELAY, |view| view.get_parameters().get_round_duration() / 6);
         let (running, refusals, has_response, last_error) = Default::default();
         Self {
@@ -72,8 +71,19 @@ impl<'a> Survey<'a> {
             hedge_delay: hedge_delay.min(MAX_HEDGE_DELAY),
             running,
             refusals,
+            max_refusal_count: MAX_REFUSALS,
             has_response,
             last_error,
+        }
+    }
+
+    /// Prepares to contact `sample_size` distinct key holders. The refusals of a minority do not end the survey.
+    pub fn with_sample_size(session: &'a Session, view: &View, sample_size: usize, request: &Request) -> Self {
+        let candidates = sample_holders(session, view, sample_size);
+        Self {
+            max_refusal_count: candidates.len().div_ceil(2),
+            candidates,
+            ..Self::new(session, Some(view), &[], request)
         }
     }
 
@@ -93,7 +103,7 @@ impl<'a> Survey<'a> {
 
     /// Returns the next response that is not a refusal, or `None` at the end of the survey.
     pub async fn receive_response(&mut self) -> Option<Exchange> {
-        while self.refusals.len() < MAX_REFUSALS {
+        while self.refusals.len() < self.max_refusal_count {
             if let Some(endpoint) = self.candidates.pop() {
                 self.running.push(Box::pin(send_request(self.session, endpoint, self.request.clone())));
             }
@@ -115,6 +125,11 @@ impl<'a> Survey<'a> {
         }
         None
     }
+}
+
+fn sample_holders(session: &Session, view: &View, sample_size: usize) -> Vec<Endpoint> {
+    let mut rng = session.context.environment.entropy.create_rng();
+    view.epoch.holders.sample(&mut rng, sample_size).map(|holder| holder.endpoint.clone()).collect()
 }
 
 /// Runs `future` with `timeout`, which starts again while the client's downlink is busy.

@@ -1,6 +1,5 @@
 //! Downloads of the epoch and the directory, whenever the public status shows that they have changed.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,13 +8,13 @@ use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::chain::{ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::revocation::list_revoked_clients;
-use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, PublicStatus, Request, Response};
+use qpost_protocol::wire::{PublicStatus, Request, Response};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::link::Backoff;
+use super::revocations::download_revocations;
 use super::survey::{MAX_CANDIDATES, Survey};
 use super::tally::{find_clock_error, find_majority_offset};
 use super::view::{View, verify_proof};
@@ -268,7 +267,7 @@ impl Synchronizer<'_> {
             self.download_admissions(view, &mut admissions, 0, target_length).await;
         }
         let has_all_revocations =
-            self.download_revocations(view, &admissions, &mut revoked, target_revoked_count).await;
+            download_revocations(self.session, view, &admissions, &mut revoked, target_revoked_count).await;
         if (admissions.len(), revoked.len()) != (old_length, old_revoked_count) {
             context.run_blocking(move |context| Directory::replace(&context.environment, &admissions, revoked)).await?;
         }
@@ -311,42 +310,6 @@ impl Synchronizer<'_> {
                 return Some(page);
             }
         }
-    }
-
-    /// Adds the clients that the organizer's orders revoke, until `revoked` has `target_count`. It starts at the
-    /// first page, since a server may have sent the known ones out of order.
-    ///
-    /// Returns false if it lacks some because too few servers answer. Otherwise a false count could stop all mail.
-    async fn download_revocations(
-        &self,
-        view: &View,
-        admissions: &[ClientAdmission],
-        revoked: &mut ClientSet,
-        target_count: usize,
-    ) -> bool {
-        let admitted: Arc<BTreeSet<_>> =
-            Arc::new(admissions.iter().map(|client| (&client.grant.value).into()).collect());
-        for start_index in (0..target_count).step_by(DIRECTORY_PAGE_ENTRIES) {
-            if revoked.len() >= target_count {
-                break;
-            }
-            let request = Request::GetRevocations { start_index: start_index as u32 };
-            let (mut survey, mut page) = (Survey::new(self.session, Some(view), &[], &request), ClientSet::default());
-            let mut answer_count = 0;
-            while page.len() < DIRECTORY_PAGE_ENTRIES.min(target_count - start_index) {
-                let Some(exchange) = survey.receive_response().await else {
-                    return 2 * answer_count > view.epoch.holders.len().min(MAX_CANDIDATES);
-                };
-                let Response::Revocations(orders) = exchange.response else { continue };
-                answer_count += 1;
-                let admitted = admitted.clone();
-                let verify_page =
-                    move |context: &Context| list_revoked_clients(context.identity.network, &admitted, &orders);
-                page = page.union(&self.session.context.run_blocking(verify_page).await);
-                *revoked = revoked.union(&page);
-            }
-        }
-        true
     }
 }
 

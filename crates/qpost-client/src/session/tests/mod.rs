@@ -5,6 +5,7 @@ mod local_faults;
 mod mailboxes;
 mod malformed;
 mod reading;
+mod revocations;
 mod servers;
 
 use std::collections::BTreeSet;

@@ -12,11 +12,12 @@ use qpost_protocol::chain::{ChainLink, ChainPosition, EpochCertificate, EpochPro
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::index::{STAMP_INDEX, encode_stamp};
-use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret};
+use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret, Signed};
 use qpost_protocol::mailbox::compute_power_sums;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, Parameters, get_input_lanes};
 use qpost_protocol::poll::{FetchUpload, list_gateways};
 use qpost_protocol::position::Position;
+use qpost_protocol::revocation::{RevocationPermit, Target};
 use qpost_protocol::submission::{EntryShare, SubmissionUpload, join_pieces};
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Outcome, PublicStatus, Refusal, Request, Response, ShareSource};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
@@ -79,6 +80,8 @@ pub struct Servers {
     pub expects_repeats: bool,
     /// The clients that servers report as revoked, under their own signatures, instead of `revoked`.
     pub forged_revoked: Option<ClientSet>,
+    /// The clients that each server reports as revoked by an online key, instead of `revoked`. With `None` it refuses.
+    pub online_revoked: BTreeMap<ServerId, Option<ClientSet>>,
     pub faults: BTreeMap<Round, Fault>,
     /// The status that acknowledgements carry instead of the true one.
     pub forged_status: Option<PublicStatus>,
@@ -102,6 +105,16 @@ pub struct Servers {
 
 fn get_seed(server: u16) -> IdentitySeed {
     IdentitySeed(Secret::from_bytes([3; 32]).derive_secret("server", &server))
+}
+
+fn sign_online_revocation(id: ClientId) -> Signed<Order> {
+    let key = get_seed(SERVER_COUNT).get_signing_key();
+    let permit = RevocationPermit { key: key.get_verifying_key(), expiry_unix_millis: u64::MAX, max_order_count: 100 };
+    let permit = get_organizer_key().sign_value(get_network(), permit);
+    key.sign_value(
+        get_network(),
+        Order::RevokeClientGrant(Target { id, name: format!("client{}", id.0) }, Some(permit)),
+    )
 }
 
 /// Odd servers keep their epoch key.
@@ -174,6 +187,7 @@ impl Servers {
             revoked,
             faults,
             forged_revoked: None,
+            online_revoked: BTreeMap::new(),
             page_length: 2,
             expects_repeats: false,
             forged_status: None,
@@ -300,6 +314,12 @@ impl Servers {
                 let admissions =
                     self.directory.iter().skip(start_index as usize).take(self.page_length).cloned().collect();
                 Response::Directory { start_index, admissions }
+            }
+            Request::GetRevocations { .. } if self.online_revoked.contains_key(&server) => {
+                match &self.online_revoked[&server] {
+                    Some(revoked) => Response::Revocations(revoked.iter().map(sign_online_revocation).collect()),
+                    None => Response::Refused(Refusal::OverQuota),
+                }
             }
             Request::GetRevocations { start_index } => {
                 let (signer, revoked) = match &self.forged_revoked {

@@ -127,7 +127,7 @@ fn revocation_affects_only_the_name_in_it() {
 
     let admitted = [create_target(ClientId(0), "ana"), create_target(ClientId(1), "cy")].into();
     let orders = [create_revocation(1, "ben"), create_revocation(0, "ana")].map(|order| sign_value(ORGANIZER, order));
-    assert!(list_revoked_clients(get_network(), &admitted, &orders).iter().eq([ClientId(0)]));
+    assert!(list_revoked_clients(get_network(), &admitted, &orders).by_organizer.iter().eq([ClientId(0)]));
 }
 
 #[test]

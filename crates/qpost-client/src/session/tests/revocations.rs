@@ -1,0 +1,41 @@
+//! Revocations that an online key has signed.
+
+use qpost_protocol::{ClientSet, ServerId};
+
+use super::*;
+
+/// Revokes client 0. `get_reported_id` maps a server to the client that it reports as revoked, or to `None` for a refusal.
+fn revoke_online(network: &Network, get_reported_id: impl Fn(u16) -> Option<u32>) {
+    let mut servers = network.servers.lock();
+    servers.revoked.insert(ClientId(0));
+    let create_report = |server| get_reported_id(server).map(|id| ClientSet::from_iter([ClientId(id)]));
+    servers.online_revoked = (0..10).map(|server| (ServerId(server), create_report(server))).collect();
+}
+
+#[test]
+fn stolen_online_key_and_t_servers_cannot_replace_a_revocation() {
+    let mut network = Network::new(20);
+    revoke_online(&network, |server| Some((server < 2).into()));
+    network.run_rounds(3.0);
+    for index in 2..20 {
+        let result = network.call_client(index, async |client| client.queue_message("client0", "text").await);
+        assert!(matches!(result, Err(ClientError::RevokedRecipient(_))), "client {index}");
+        network.queue_message(index, 1, "text");
+    }
+}
+
+#[test]
+fn unconfirmed_online_revocation_holds_mail_and_refusals_of_a_minority_do_not() {
+    let mut network = Network::new(3);
+    // Client 9 is not admitted, so eight servers answer without a revocation.
+    revoke_online(&network, |server| Some(if server < 2 { 0 } else { 9 }));
+    network.run_rounds(2.0);
+    [0, 1].into_iter().for_each(|recipient| network.queue_message(2, recipient, "text"));
+    let count_cells =
+        |network: &Network| [0, 1].map(|recipient| network.servers.lock().list_cell_rounds(2, recipient).len());
+    network.run_rounds(4.0);
+    assert_eq!(count_cells(&network), [0, 0]);
+    revoke_online(&network, |server| (server >= 4).then_some(0));
+    network.run_rounds(5.0);
+    assert_eq!(count_cells(&network), [0, 1]);
+}
