@@ -346,7 +346,8 @@ fn page_escapes_what_servers_send_and_loads_nothing() {
     let page = render_page(&Ok(summarize_reports(&membership, &vec![create_report(); 9])), 0);
     assert!(page.contains("&lt;img src=x&gt;") && page.contains("&lt;script&gt;") && page.contains("8 of 9 committed"));
     assert_eq!(page.matches("<svg").count(), 2);
-    assert!(["<script>", "<img", "<link", "href=", "url("].iter().all(|markup| !page.contains(markup)));
+    let page = page.replacen(r#"<script type="module" src="/page.js">"#, "", 1);
+    assert!(["<script", "<img", "<link", "href=", "url("].iter().all(|markup| !page.contains(markup)));
 }
 
 #[test]

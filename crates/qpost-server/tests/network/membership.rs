@@ -32,8 +32,15 @@ fn leaving_servers_hand_over_a_saved_message() {
     fleet.send_text(0, 1);
     fleet.wait_until_saved(1);
     fleet.stop_client(0);
+    let saved_round = (fleet.simulation.get_unix_millis() - fleet.start_unix_millis) / ROUND.as_millis() as u64;
     // Without the handover, the remaining 6 servers could not shuffle it.
     fleet.stop_servers(0..4, 2 * ROUND);
+    for server in 4..10 {
+        let status = fleet.get_status(server);
+        assert!(status.last_committed_round >= Some(saved_round) && status.missing_row_count == 0, "{status:#?}");
+    }
+    // A poll needs 7 endorsers. The seventh has an empty disk, so it adds no share of the message or of its row.
+    fleet.wipe_server(0);
     fleet.assert_all_read(5);
 }
 
@@ -165,10 +172,13 @@ fn order_lowers_the_threshold_after_quick_departures_have_stopped_the_rounds() {
     }
     fleet.send_text(0, 1);
     fleet.wait_for_status(0, 5, |status| status.last_committed_round < status.round.checked_sub(3));
+    assert_eq!((fleet.get_status(0).threshold, fleet.clients[1].1.lock().read_texts.len()), (4, 0));
     let order =
         fleet.network.organizer.set_parameters(&ParameterChanges { min_threshold: Some(2), ..Default::default() });
     fleet.submit_order(order.unwrap()).unwrap();
     fleet.assert_all_read(20);
+    // The order applies to the 4t + 1 = 17 remaining members, and 20% of them exceed its minimum.
+    assert_eq!(fleet.get_status(0).threshold, 3);
 }
 
 #[test]

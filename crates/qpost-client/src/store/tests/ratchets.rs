@@ -39,11 +39,17 @@ fn old_ratchet_records_are_unreadable() {
 
 #[test]
 fn a_backlog_in_shuffled_batches_needs_no_resend() {
+    [false, true].into_iter().for_each(check_shuffled_backlog);
+}
+
+fn check_shuffled_backlog(has_answer: bool) {
     // More than the 2,000 messages that the library can skip.
     const CELL_COUNT: u64 = 2304;
     let (alice, bob) = (Party::create(0), Party::create(1));
     // The answer makes all cells part of one chain, which the static prekey does not decrypt.
-    alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 0), None);
+    if has_answer {
+        alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 0), None);
+    }
     let mut cells = Vec::new();
     for round in 0..CELL_COUNT {
         cells.push(alice.send_message(&bob, &round.to_string(), round));
@@ -128,8 +134,14 @@ fn two_copies_of_a_sender_share_no_ciphertext_block_for_the_same_text() {
 
 #[test]
 fn cells_from_before_a_restore_are_read_first_in_every_fetch_order() {
+    [false, true].into_iter().for_each(check_order_across_restore);
+}
+
+fn check_order_across_restore(has_answer: bool) {
     let (alice, bob) = (Party::create(0), Party::create(1));
-    alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 0), None);
+    if has_answer {
+        alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 0), None);
+    }
     bob.receive_cell(&alice, &alice.send_message(&bob, "0", 0), None);
     let (alice_copy, bob_copy) = (alice.disk.copy_contents(), bob.disk.copy_contents());
     let mut cells = Vec::from_iter((1..3).map(|round| alice.send_message(&bob, &round.to_string(), round)));
