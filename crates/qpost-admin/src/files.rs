@@ -91,7 +91,10 @@ impl OutputFile {
     /// Prepares to write `path`, which must not exist.
     pub fn create(path: &Path) -> Result<Self, AdminError> {
         if path.exists() {
-            return Err(AdminError::InvalidInput(format!("output file {} already exists", path.display())));
+            return Err(AdminError::InvalidInput(format!(
+                "output file {} already exists; delete it or choose another --output",
+                path.display()
+            )));
         }
         Self::create_replacement(path)
     }

@@ -89,7 +89,9 @@ fn find_agreed_summary(reports: &BTreeMap<ExchangeKey, ServerReport>) -> Result<
     let agreed = counts.into_values().find(|(count, _)| 2 * count > reports.len());
     agreed.map(|(_, summary)| summary.clone()).ok_or_else(|| {
         AdminError::Unavailable(match reports.len() {
-            0 => "no server answered the survey: check the connection, and that the request has not expired".into(),
+            0 => "no server answered the survey: check the connection, and that the request has not expired; if its \
+                  servers have been replaced, run `qpost network import-members` and sign a new request"
+                .into(),
             count => format!("no majority of the {count} servers that answered has the same ledger state: try again"),
         })
     })
@@ -288,6 +290,16 @@ mod tests {
         ] {
             let plan = plan_restart(&create_survey(300, holder_count), Some(60)).unwrap();
             assert_eq!((plan.is_sealed_round_voided, plan.are_mailboxes_reset, plan.discarded_rows), expected);
+        }
+    }
+
+    #[test]
+    fn lost_rows_of_the_latest_round_void_it_and_discard_no_older_row() {
+        for (holder_count, is_voided) in [(132, false), (131, true)] {
+            let mut survey = create_survey(300, holder_count);
+            survey.ledger = LedgerSummary { rows: 0..50, latest_row_count: 40, sealed_degree: None, ..survey.ledger };
+            let plan = plan_restart(&survey, Some(60)).unwrap();
+            assert_eq!((plan.is_sealed_round_voided, plan.discarded_rows), (is_voided, 0..0));
         }
     }
 

@@ -1,6 +1,8 @@
 //! The online key, which can only revoke clients.
 
-use qpost_client::compute_name_key;
+use std::collections::BTreeSet;
+
+use qpost_client::{SearchQuery, compute_name_key};
 use qpost_protocol::admission::Order;
 use qpost_protocol::keys::{Secret, Signed, SigningKey};
 use qpost_protocol::revocation::RevocationPermit;
@@ -10,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::AdminError;
 use crate::monitor::{MonitorCredential, query_admissions};
 use crate::order::{Confirmers, OrderFile};
+
+const MAX_SUGGESTIONS: usize = 5;
 
 /// Lets its holder revoke clients without the organizer's directory.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,11 +40,34 @@ impl RevocationKey {
                 orders.push(key.sign_value(network, order));
             }
             if orders.len() == earlier_count {
-                return Err(AdminError::InvalidInput(format!(
-                    "no client named {name:?} has joined, so nobody was revoked"
-                )));
+                let admitted_names = admissions.clients.iter().map(|grant| grant.value.name.as_str());
+                return Err(AdminError::InvalidInput(describe_unknown_name(name, admitted_names.collect())));
             }
         }
         Ok(OrderFile { network, orders, confirmers: Confirmers::Membership(Box::new(self.credential.clone())) })
+    }
+}
+
+fn describe_unknown_name(name: &str, admitted_names: BTreeSet<&str>) -> String {
+    let query = SearchQuery::new(name);
+    let suggestions =
+        Vec::from_iter(admitted_names.into_iter().filter(|name| query.matches_text(name)).take(MAX_SUGGESTIONS));
+    let advice = if suggestions.is_empty() {
+        String::new()
+    } else {
+        format!("; use a complete name, such as one of {suggestions:?}")
+    };
+    format!("no client named {name:?} has joined, so nobody was revoked{advice}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unknown_name_lists_the_names_that_contain_it() {
+        let describe_name = |name| describe_unknown_name(name, ["Ana Silva", "Łukasz Nowak"].into());
+        assert!(describe_name("lukasz").ends_with("one of [\"Łukasz Nowak\"]"));
+        assert!(describe_name("ben").ends_with("nobody was revoked"));
     }
 }

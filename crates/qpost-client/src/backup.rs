@@ -11,10 +11,10 @@ use zeroize::Zeroizing;
 use crate::cipher::{decrypt_bytes, encrypt_bytes};
 use crate::client::Context;
 use crate::error::{ClientError, Result};
-use crate::identity::{EPOCH_FILE, Identity, read_protected_identity};
+use crate::identity::{EPOCH_FILE, Identity, read_protected_identity, refuse_existing_client};
 use crate::passphrase::Protected;
-use crate::store::{DATABASE_FILE, ExportedRecord, Store};
-use crate::{BOOTSTRAP_FILE, DIRECTORY_FILE, IDENTITY_FILE, Passphrase};
+use crate::store::{ExportedRecord, Store};
+use crate::{BOOTSTRAP_FILE, DIRECTORY_FILE, Passphrase};
 
 const BACKUP_VERSION: u8 = 1;
 /// The files that hold only what every client knows.
@@ -58,9 +58,7 @@ pub fn restore_backup(
     bytes: &[u8],
     get_passphrase: impl FnOnce() -> Result<Passphrase>,
 ) -> Result<()> {
-    if environment.disk.list_files("")?.iter().any(|name| name == IDENTITY_FILE || name == DATABASE_FILE) {
-        return Err(ClientError::AlreadyInitialized);
-    }
+    refuse_existing_client(environment)?;
     let to_error = |cause| ClientError::Damaged { name: "the backup", cause };
     let backup: Backup = decode_record(BACKUP_VERSION, bytes).map_err(to_error)?;
     let mut passphrase = None;

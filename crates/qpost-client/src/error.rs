@@ -15,7 +15,7 @@ pub enum ClientError {
     #[error("the directory holds no client; create one with `qpost client init`")]
     NotInitialized,
     /// The directory already has an identity file.
-    #[error("the directory already holds a client, whose keys are never overwritten")]
+    #[error("the directory already holds a client, whose keys and messages are never overwritten; use a new --dir")]
     AlreadyInitialized,
     /// The client has a passphrase, and none was supplied.
     #[error("the client is encrypted; run the command on a terminal, or set QPOST_PASSPHRASE or QPOST_PASSPHRASE_FILE")]
@@ -41,7 +41,10 @@ pub enum ClientError {
     #[error("the client is already running in this directory")]
     AlreadyRunning,
     /// The directory of clients has no authentic entry with this name.
-    #[error("unknown recipient {0:?}: the list of admitted clients has no such name; search it with `qpost contacts`")]
+    #[error(
+        "unknown recipient {0:?}: the list of admitted clients has no such name; search it with `qpost contacts`, \
+         and note that a name appears only after its owner has joined"
+    )]
     UnknownRecipient(String),
     /// No client has this name, but some names contain it.
     #[error("unknown recipient {name:?}: use a complete name, such as one of {suggestions:?}")]

@@ -14,6 +14,7 @@ use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
 use crate::mailboxes::derive_mailbox_keys;
 use crate::passphrase::{Passphrase, Protected};
+use crate::store::DATABASE_FILE;
 
 /// The file that holds the client's private keys and admission.
 pub const IDENTITY_FILE: &str = "identity.key";
@@ -91,6 +92,14 @@ pub fn init_client(environment: &Environment, invitation: &Invitation<ClientId>)
     init_protected_client(environment, invitation, || Ok(None))
 }
 
+/// Refuses a directory with an identity, or with a store, which only its own identity can decrypt.
+pub(crate) fn refuse_existing_client(environment: &Environment) -> Result<()> {
+    if environment.disk.list_files("")?.iter().any(|name| name == IDENTITY_FILE || name == DATABASE_FILE) {
+        return Err(ClientError::AlreadyInitialized);
+    }
+    Ok(())
+}
+
 /// Generates a client's keys, binds them to `invitation`, and stores them under the passphrase that
 /// `choose_passphrase` returns.
 pub fn init_protected_client(
@@ -98,9 +107,7 @@ pub fn init_protected_client(
     invitation: &Invitation<ClientId>,
     choose_passphrase: impl FnOnce() -> Result<Option<Passphrase>>,
 ) -> Result<ClientAdmission> {
-    if environment.disk.read_file(IDENTITY_FILE)?.is_some() {
-        return Err(ClientError::AlreadyInitialized);
-    }
+    refuse_existing_client(environment)?;
     let network = invitation.network;
     let mut rng = environment.entropy.create_rng();
     let seed = IdentitySeed(Secret::generate(&mut rng));

@@ -261,7 +261,11 @@ pub struct ClientStatus {
 
 impl ClientStatus {
     /// Returns the time until every queued cell is delivered if no round fails. It includes the wait for the next round.
+    /// There is no estimate before the first epoch, or while the client reports a problem.
     pub fn estimate_send_duration(&self) -> Option<Duration> {
+        if self.network.as_ref().is_some_and(|network| network.problem.is_some()) {
+            return None;
+        }
         let round_count = self.queued_cell_count.div_ceil(self.cells_per_round.max(1)) + DELIVERY_ROUNDS;
         Some(Duration::from_millis(self.round_millis?.saturating_mul(round_count)))
     }

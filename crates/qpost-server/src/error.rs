@@ -40,7 +40,10 @@ pub enum ServerError {
     #[error("the genesis is not signed by the organizer who issued this server's invitation")]
     ForeignGenesis,
     /// The server knows neither the first state of the ledger nor a server that has it.
-    #[error("the server has neither a genesis nor a bootstrap server: install the organizer's genesis file")]
+    #[error(
+        "the server has neither a genesis nor a bootstrap server: install the organizer's genesis file, or if the \
+         network already runs, set bootstrap in server.toml"
+    )]
     NoGenesis,
     /// Every bootstrap server that answered refused the admission.
     #[error("the network refuses this server: {0}")]

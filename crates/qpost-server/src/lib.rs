@@ -28,6 +28,7 @@ pub use identity::{
     GENESIS_FILE, IDENTITY_FILE, change_address, init_server, init_slot_server, install_genesis, prefill_dropbox,
     read_admission,
 };
+pub use membership::REACHABILITY_ACTION;
 pub use monitoring::{ContactSummary, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};
 pub use server::{ServerOptions, run_server};

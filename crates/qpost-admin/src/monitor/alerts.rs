@@ -59,7 +59,7 @@ fn find_shrinkage_alert(health: &NetworkHealth) -> Option<Alert> {
             "the network has shrunk to {live_count} live servers, and its privacy threshold of {threshold} stops rounds below {quorum}"
         ),
         action: format!(
-            "add servers, or let the threshold fall to 20% of the members: submit the order of `qpost network set-parameters --min-threshold {suited_threshold}`"
+            "add servers, or let the threshold fall to 20% of the members: submit the order of `qpost network set-parameters --min-threshold {suited_threshold} --dir organizer --output order.txt`"
         ),
     })
 }

@@ -26,8 +26,8 @@ pub enum ServerState {
     CatchingUp,
     /// It lacks this many dropbox rows.
     Repairing(u64),
-    /// It is a member, and is asked from the next epoch on.
-    Joining,
+    /// It is a member without a key in this epoch, and so is not asked. It has just joined, or has stopped.
+    Inactive,
     /// It has left the membership, or was removed for its absence. It may return.
     Stopped,
     /// It is revoked, or left more than a retention period ago.
@@ -45,7 +45,7 @@ impl ServerState {
     }
 
     pub(super) fn has_answered(&self) -> bool {
-        !self.has_left() && !matches!(self, Self::Unreachable(_) | Self::Joining)
+        !self.has_left() && !matches!(self, Self::Unreachable(_) | Self::Inactive)
     }
 }
 
@@ -58,7 +58,7 @@ impl std::fmt::Display for ServerState {
             Self::ClockOffset(millis) => write!(formatter, "clock offset {:+.1} s", *millis as f64 / 1000.0),
             Self::CatchingUp => write!(formatter, "catching up with the ledger"),
             Self::Repairing(row_count) => write!(formatter, "repairing {row_count} dropbox rows"),
-            Self::Joining => write!(formatter, "joining"),
+            Self::Inactive => write!(formatter, "not serving: it is joining or has stopped"),
             Self::Stopped => write!(formatter, "stopped"),
             Self::Retired => write!(formatter, "revoked or retired"),
         }
@@ -123,7 +123,7 @@ pub(super) fn list_servers(
         let (id, address) =
             (admitted.grant.value.id, admitted.endpoint.as_ref().map(|endpoint| endpoint.address.clone()));
         let server =
-            servers.entry(id).or_insert_with(|| create_server(id, address.unwrap_or_default(), ServerState::Joining));
+            servers.entry(id).or_insert_with(|| create_server(id, address.unwrap_or_default(), ServerState::Inactive));
         (server.operator, server.departure_round) = (Some(admitted.grant.value.name.clone()), admitted.departure_round);
         if !admitted.is_member {
             server.state = if admitted.endpoint.is_some() { ServerState::Stopped } else { ServerState::Retired };

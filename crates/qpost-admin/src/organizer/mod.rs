@@ -230,7 +230,7 @@ impl Organizer {
             let FoundingOptions { round_duration, start_unix_millis, client_capacity, row_count, changes } = *options;
             record_admissions(registry, network, &servers)?;
             let mut parameters = derive_parameters(servers.len(), client_capacity, round_duration, start_unix_millis)?;
-            changes.apply_changes(&mut parameters, servers.len())?;
+            changes.apply_changes(&mut parameters, servers.len(), servers.len())?;
             registry.check_operator_limits()?;
             registry.parameters = Some(parameters.clone());
             let threshold = get_threshold(servers.len()).max(parameters.min_threshold);
@@ -249,7 +249,8 @@ impl Organizer {
         let parameters = self.update_registry(|registry| {
             let mut parameters = registry.get_parameters()?.clone();
             parameters.serial = parameters.serial.saturating_add(1);
-            changes.apply_changes(&mut parameters, registry.list_endpoints().len())?;
+            let invited_count = registry.servers.iter().filter(|server| !server.is_revoked()).count();
+            changes.apply_changes(&mut parameters, registry.list_endpoints().len(), invited_count)?;
             Ok(registry.parameters.insert(parameters).clone())
         })?;
         Ok(self.sign_orders(vec![Order::SetParameters(self.signing_key.sign_value(self.get_network(), parameters))]))

@@ -198,7 +198,10 @@ impl Registry {
             index.find_name(&name).map_err(AdminError::InvalidInput)?;
             index.insert_name(&name);
             if !active_keys.insert(compute_name_key(&name)) {
-                return Err(AdminError::InvalidInput(format!("a client named {name:?} is already invited")));
+                return Err(AdminError::InvalidInput(format!(
+                    "a client named {name:?} is already invited; `qpost network reissue` replaces an unused invitation, and a \
+                     new device needs `qpost network revoke` first, or `import-members` after `revoke-online`"
+                )));
             }
             ids.push(ClientId(self.clients.len() as u32));
             self.clients

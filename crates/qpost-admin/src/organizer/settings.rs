@@ -52,8 +52,14 @@ pub struct ParameterChanges {
 }
 
 impl ParameterChanges {
-    /// Applies the changes, and refuses values with which `server_count` servers cannot run a round.
-    pub(super) fn apply_changes(&self, parameters: &mut Parameters, server_count: usize) -> Result<(), AdminError> {
+    /// Applies the changes, and refuses values with which `server_count` servers cannot run a round. More of the
+    /// `invited_count` servers may have joined since the latest import, so their default threshold is allowed too.
+    pub(super) fn apply_changes(
+        &self,
+        parameters: &mut Parameters,
+        server_count: usize,
+        invited_count: usize,
+    ) -> Result<(), AdminError> {
         parameters.min_threshold = self.min_threshold.unwrap_or(parameters.min_threshold);
         parameters.threshold_serial = self.min_threshold.map_or(parameters.threshold_serial, |_| parameters.serial);
         parameters.epoch_rounds = self.epoch_rounds.unwrap_or(parameters.epoch_rounds);
@@ -71,9 +77,12 @@ impl ParameterChanges {
         let min_budget_bytes = row_bytes.saturating_mul(parameters.get_min_retention_rounds());
         let is_storage_changed = self.retention_rounds.or(self.storage_budget_bytes).is_some();
         // A checked product needs 3t + 1 servers.
-        let max_threshold = server_count.saturating_sub(1) / 3;
+        let max_threshold = (server_count.saturating_sub(1) / 3).max(get_threshold(invited_count));
         let message = if let Some(value) = self.min_threshold.filter(|value| !(1..=max_threshold).contains(value)) {
-            format!("min_threshold must be 1 to {max_threshold} for {server_count} confirmed servers, but is {value}")
+            format!(
+                "min_threshold must be 1 to {max_threshold} for {server_count} confirmed servers, but is {value}; if \
+                 more have joined, run `qpost network import-members` first"
+            )
         } else if parameters.epoch_rounds < MIN_EPOCH_ROUNDS {
             format!("epoch_rounds must be at least {MIN_EPOCH_ROUNDS}, but is {}", parameters.epoch_rounds)
         } else if parameters.retention_rounds == 0 || parameters.storage_budget_bytes == 0 {
@@ -117,7 +126,7 @@ mod tests {
 
     fn apply_to_defaults(changes: ParameterChanges) -> Result<Parameters, String> {
         let mut parameters = derive_parameters(10, 30, Duration::from_secs(60), 0).unwrap();
-        changes.apply_changes(&mut parameters, 10).map(|()| parameters).map_err(|error| error.to_string())
+        changes.apply_changes(&mut parameters, 10, 10).map(|()| parameters).map_err(|error| error.to_string())
     }
 
     #[test]

@@ -118,6 +118,15 @@ fn client_invitations_are_unique_bounded_and_atomic() {
 }
 
 #[test]
+fn threshold_that_the_shrinkage_alert_names_needs_no_import_of_the_grown_membership() {
+    let mut organizer = create_founded_organizer();
+    organizer.invite_operators(&Vec::from_iter((0..15).map(|index| (format!("group {index}"), 2)))).unwrap();
+    let create_changes = |threshold| ParameterChanges { min_threshold: Some(threshold), ..Default::default() };
+    assert_error(organizer.set_parameters(&create_changes(9)), "import-members");
+    organizer.set_parameters(&create_changes(8)).unwrap();
+}
+
+#[test]
 fn orders_are_signed_and_omit_revoked_servers() {
     let mut organizer = create_founded_organizer();
     let changes = ParameterChanges { min_threshold: Some(4), ..Default::default() };

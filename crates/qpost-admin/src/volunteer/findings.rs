@@ -1,7 +1,7 @@
 //! What a server's operator should fix, derived from the server's status.
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
-use qpost_server::{ContactSummary, ServerStatus};
+use qpost_server::{ContactSummary, REACHABILITY_ACTION, ServerStatus};
 use serde::Serialize;
 
 /// The rounds without a status, or without a commit, after which the absence is reported.
@@ -76,7 +76,10 @@ fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
     let ServerStatus { connected_count, member_count, quorum, .. } = *status;
     let idle_rounds = status.round.saturating_sub(status.last_committed_round.unwrap_or(0));
     let reason = status.waiting_reason.as_ref().map_or(String::new(), |reason| format!(": {}", reason.escape_debug()));
-    Some(if !status.is_member {
+    let is_isolated = !status.is_member || connected_count < quorum;
+    Some(if let Some(cause) = reason.strip_suffix(REACHABILITY_ACTION).filter(|_| is_isolated) {
+        create_problem(cause.trim_matches([':', ';', ' ']), REACHABILITY_ACTION)
+    } else if !status.is_member {
         let action = "wait a few rounds; if this lasts, send this output to the organizer";
         create_problem(format!("the server is not in the membership{reason}"), action)
     } else if connected_count < quorum {
@@ -116,7 +119,7 @@ pub(super) fn list_status_findings(status: &ServerStatus, unix_millis: u64, addr
         let rounds = status.contacts.rounds_without_inbound;
         findings.push(create_problem(
             format!("no server has reached {address} for {rounds} rounds, so clients cannot either"),
-            "check the firewall, the port forwarding, the DNS record and listen_address",
+            REACHABILITY_ACTION,
         ));
     }
     if status.is_member && !status.is_key_holder {
@@ -223,6 +226,15 @@ mod tests {
         assert_cause(|status| status.contacts.clock_offset_millis = Some(300_000), "300.0 s ahead of");
         assert_cause(|status| status.contacts.refusal = Some(Refusal::Revoked), "revoked");
         assert_cause(|status| status.disk_failure = Some("no space".into()), "disk is full or failing: no space");
+    }
+
+    #[test]
+    fn closed_port_replaces_the_counts_of_an_outdated_membership() {
+        let findings = list_changed_findings(|status| {
+            status.connected_count = 1;
+            status.waiting_reason = Some(format!("3 of 3 servers cannot connect; {REACHABILITY_ACTION}"));
+        });
+        assert_eq!(findings, [create_problem("3 of 3 servers cannot connect", REACHABILITY_ACTION)]);
     }
 
     #[test]

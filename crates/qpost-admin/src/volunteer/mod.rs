@@ -132,7 +132,9 @@ fn open_server_directory(directory: &Path) -> Result<Environment, AdminError> {
     let path = directory.join(IDENTITY_FILE);
     if !path.try_exists().with_path("read", &path)? {
         let path = path.display();
-        return Err(AdminError::InvalidState(format!("{path} does not exist: run `qpost server init` first")));
+        return Err(AdminError::InvalidState(format!(
+            "{path} does not exist: check --dir, restore that file, or run `qpost server init` in a new directory"
+        )));
     }
     open_environment(directory)
 }

@@ -32,6 +32,7 @@ use crate::chain::LinkStore;
 use crate::context::Context;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState, LedgerView, Transaction};
 use crate::limits::derive_limits;
+pub use reachability::REACHABILITY_ACTION;
 
 /// The known servers that one attempt to join tries.
 const MAX_SPONSOR_CANDIDATES: usize = 16;

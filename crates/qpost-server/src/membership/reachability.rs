@@ -16,6 +16,8 @@ use tokio::time::timeout;
 use super::presence::INTRODUCTION_TIMEOUT;
 use crate::context::Context;
 
+/// What the operator of an unreachable server should do. It ends that server's waiting reason.
+pub const REACHABILITY_ACTION: &str = "check the firewall, the port forwarding, the DNS record and listen_address";
 /// The equal answers that end a test before a join.
 pub const JOIN_ANSWER_COUNT: usize = 3;
 /// The same for a member. It withdraws only without any positive answer, which a coalition of 20% causes with
@@ -39,8 +41,7 @@ impl Reachability {
 
     pub fn describe_failure(self, address: &str) -> String {
         format!(
-            "{} of {} servers cannot connect to {address}; check the firewall, the port forwarding, the DNS record and \
-             listen_address",
+            "{} of {} servers cannot connect to {address}; {REACHABILITY_ACTION}",
             self.failure_count,
             self.success_count + self.failure_count
         )

@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use indicatif::DecimalBytes;
 use qpost_admin::volunteer::{
-    ADMISSION_FILE, CONFIG_FILE, ServerConfig, ServerDiagnosis, change_server_address, diagnose_server,
-    init_server_directory, init_slot_directory, install_server_genesis, run_server_directory,
+    ADMISSION_FILE, ServerConfig, ServerDiagnosis, change_server_address, diagnose_server, init_server_directory,
+    init_slot_directory, install_server_genesis, run_server_directory,
 };
 use qpost_admin::{OperatorGrant, ServerToken, load_server_token, load_token};
 use qpost_protocol::ServerId;
@@ -147,7 +147,8 @@ fn run_init(
         format!(
             "Initialized server {id}. Send {admission_path} to the organizer.\n\
              Next, with the organizer's reply: qpost server install-genesis --dir {directory} genesis.txt\n\
-             If the network already runs, set bootstrap in {CONFIG_FILE} instead."
+             If the network already runs, delete {directory} instead, and repeat this command with --bootstrap and the \
+             endpoint that `qpost server status` prints on any running server."
         )
     } else {
         format!("Initialized server {id}. Next: qpost server run --dir {directory}")

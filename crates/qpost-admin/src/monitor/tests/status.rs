@@ -38,6 +38,10 @@ async fn stopped_servers_are_listed_and_raise_an_alert_unless_they_were_replaced
     let server = &health.servers[12];
     assert_eq!((server.operator.as_deref(), &server.state), (Some("operator 12"), &ServerState::Stopped));
 
+    // A server that has stopped can leave the epoch before it leaves the membership.
+    let servers = crate::monitor::servers::list_servers(&survey, &list_admissions(&fleet, 11, CURRENT_ROUND), 0);
+    assert!(servers[10].state.to_string().starts_with("not serving"));
+
     // The membership had the same size before the departures.
     let mut history = History::default();
     summarize(&mut history, CURRENT_ROUND - 1);

@@ -143,3 +143,13 @@ proptest! {
         prop_assert!(count_messages().unwrap() == 2);
     }
 }
+
+#[test]
+fn store_without_its_identity_gets_no_new_one() {
+    let (environments, _) = crate::testing::create_clients(1);
+    let environment = &environments[0];
+    drop(Client::open(environment.clone(), std::sync::Arc::new(())).unwrap());
+    environment.disk.remove_file(crate::identity::IDENTITY_FILE).unwrap();
+    let result = crate::init_client(environment, &crate::testing::create_invitation(ClientId(1), "other".into()));
+    assert!(matches!(result, Err(crate::ClientError::AlreadyInitialized)));
+}

@@ -7,6 +7,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use qpost_admin::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest, survey_network};
 use qpost_admin::{OutputFile, encode_token, load_token};
+use qpost_protocol::parameters::get_round_quorum;
 use qpost_runtime::{Environment, MemoryDisk};
 
 use super::arguments::SigningArgs;
@@ -55,7 +56,10 @@ pub fn run_restart(command: RestartCommand) -> Result<()> {
             drop(spinner);
             output.commit_content(&format!("{}\n", encode_token(&survey)))?;
             let (answer_count, member_count) = (survey.holdings.len(), survey.ledger.members.len());
-            print_line(format!("{answer_count} of {member_count} members answered."))
+            print_line(format!(
+                "{answer_count} of {member_count} members answered. Run `qpost network restart sign` with this survey on the \
+                 offline machine."
+            ))
         }
         RestartCommand::Sign { signing, survey, min_threshold, discard_shares } => {
             write_signed(&signing, |organizer| {
@@ -72,14 +76,27 @@ fn describe_plan(survey: &Survey, plan: &RestartPlan) -> String {
     let (ledger, row_count) = (&survey.ledger, plan.discarded_rows.end.saturating_sub(plan.discarded_rows.start));
     let describe_shares =
         |degree: Option<usize>, is_lost, loss| degree.map_or("none", |_| if is_lost { loss } else { "kept" });
+    let spare_count = plan.survivors.len().saturating_sub(get_round_quorum(plan.survivors.len(), plan.threshold));
     let mut lines = vec![
         format!("Members: {} of {} stay", plan.survivors.len(), ledger.members.len()),
         format!("Privacy threshold: {}, was {}", plan.threshold, ledger.threshold),
+        format!("Further servers that may fail: {spare_count}"),
         format!(
             "Latest round: {}",
-            describe_shares(ledger.sealed_degree.or(ledger.mailbox_degree), plan.is_sealed_round_voided, "voided")
+            describe_shares(
+                ledger.sealed_degree.or(ledger.mailbox_degree),
+                plan.is_sealed_round_voided,
+                "voided, and its senders resend"
+            )
         ),
-        format!("Mailboxes: {}", describe_shares(ledger.mailbox_degree, plan.are_mailboxes_reset, "reset")),
+        format!(
+            "Mailboxes: {}",
+            describe_shares(
+                ledger.mailbox_degree,
+                plan.are_mailboxes_reset,
+                "reset, so unread mail takes longer to find"
+            )
+        ),
         format!("Dropbox: {row_count} of {} rows discarded", ledger.rows.end.saturating_sub(ledger.rows.start)),
     ];
     if plan.is_reencoding_needed {
