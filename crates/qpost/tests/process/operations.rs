@@ -64,7 +64,8 @@ fn check_status_page(root: &Path) {
     BufReader::new(daemon.0.stdout.as_mut().expect("a pipe")).read_line(&mut line).expect("the URL is printed");
     let url = line.trim().trim_start_matches("Open ");
     let page = fetch_page(url);
-    assert!(page.contains("default-src 'none'") && page.contains("10 of 10; a round needs"), "{page}");
+    let expected_texts = ["default-src 'none'", "10 of 10 members", "3 more; a round needs 7"];
+    assert!(expected_texts.iter().all(|text| page.contains(text)), "{page}");
     assert!(fetch_page(&format!("{url}0")).starts_with("HTTP/1.0 404"));
     let port = url.split(['/', ':']).nth(4).expect("the URL has a port");
     assert_failure(root, &format!("network status-page monitor.txt --port {port}"), "in use");
