@@ -19,7 +19,7 @@ against a model of 5,000 online clients, unless they are marked as calculated.
 | Windows of such a client | 64 passes for every row, which read all that its mailboxes can hold. | All rows in every fetch. 300 such mailboxes would ask for a calculated 3.5 times the budget. |
 | The half after a lost reply | The same half again, so a loss costs every cell 1 round. It depends only on whether a reply arrived, which the gateway knows. | Strict alternation, where it costs half of the cells 2 rounds. One loss could then make a single cell take 5. |
 | Ordinary passes | 12, which fit a short window when all are online. A burst of 60 took a mean of 20 rounds with 12, and 43 with 10. | 16, which would make every window long. |
-| Sweeps | The newest 200,000 rows, in one pass of 97. | All rows (see below). Rotating parts or geometric depths: at the same scan cost they give a row the same 2.4 further passes, only later and from disk. |
+| Sweeps | The newest 200,000 rows, in one pass of 97. Every 17th sweep has all rows, so that no cell is out of reach. | All rows in every sweep (see below). Rotating parts or geometric depths: at the same scan cost they give a row the same 2.4 further passes, only later and from disk. |
 | Small networks | At least 4,096 rows in every window. | All rows throughout: 50 clients on 10 servers store a calculated 11 GB in 30 days, which each server would read in every round. |
 | Matches of an index search | Polled at once. | Withheld until the search ends, which only secret columns required. |
 
@@ -42,7 +42,7 @@ against a model of 5,000 online clients, unless they are marked as calculated.
 
 ## What is still slow
 
-- An online client with one mailbox and the standard profile reads only 168 of a burst of 400.
+- An online client with one mailbox and the standard profile reads only about 200 of a burst of 400 within retention.
 - After an overflow, 5,000 cells of one day take 6,889 rounds. Index pages list dummies too.
 - If 2,200 clients return at once after 3 days, the budget is exhausted for 2,358 rounds. Each owes 64 passes, although
   most need 5. A smaller debt would strand the few with much mail, and a client cannot say which kind it is.

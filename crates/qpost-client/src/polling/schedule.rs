@@ -25,6 +25,9 @@ pub const MIN_WINDOW_ROWS: u64 = 4096;
 /// The rows of a sweep. With 5,000 clients online, each pass over every row costs a server 0.8 billion multiplications
 /// per round, and sweeps add 2.4 such passes. With 400 online they add 30.
 const SWEEP_ROWS: u64 = 200_000;
+/// The sweeps of one pass in this many cover all rows, so no cell is out of reach. Those passes are the same for all
+/// clients, so servers rarely read their whole disk. It is coprime to the other periods.
+const FULL_SWEEP_PERIOD_PASSES: u64 = 17;
 /// The last of the ordinary passes, which are dropped if they would need a long window.
 const OPTIONAL_PASSES: u64 = 8;
 /// An absence is owed one further pass for this many of its rounds.
@@ -42,7 +45,7 @@ pub const REPLY_ROUNDS: u64 = 2;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ReadingProfile {
-    /// Windows cover recent rows and the client's absences.
+    /// Windows cover recent rows and the client's absences, and rarely all rows.
     #[default]
     Standard,
     /// Every window covers all rows, so a backlog of any age is read at the full rate.
@@ -154,11 +157,12 @@ impl Schedule {
     }
 
     fn find_start_row(&self, inputs: &PublicInputs, is_upper_half: bool) -> u64 {
-        if inputs.profile == ReadingProfile::Long {
+        let pass = inputs.round / 2;
+        let is_sweep = (pass + u64::from(inputs.mailbox.0) / SWEEP_GROUP_SIZE).is_multiple_of(SWEEP_PERIOD_PASSES);
+        if inputs.profile == ReadingProfile::Long || (is_sweep && pass.is_multiple_of(FULL_SWEEP_PERIOD_PASSES)) {
             return 0;
         }
-        let phase = inputs.round / 2 + u64::from(inputs.mailbox.0) / SWEEP_GROUP_SIZE;
-        let min_row_count = if phase.is_multiple_of(SWEEP_PERIOD_PASSES) { SWEEP_ROWS } else { MIN_WINDOW_ROWS };
+        let min_row_count = if is_sweep { SWEEP_ROWS } else { MIN_WINDOW_ROWS };
         let debts = self.debts.iter().filter(|debt| debt.fetch_counts[usize::from(is_upper_half)] > 0);
         debts.fold(self.version.saturating_sub(min_row_count), |start, debt| start.min(debt.start_row))
     }

@@ -64,11 +64,12 @@ pub fn simulate_network(round_count: u64, get_return_round: impl Fn(u32) -> Opti
 }
 
 #[test]
-fn sweeps_and_editors_leave_two_thirds_of_the_budget_to_returning_clients() {
+fn sweeps_and_editors_use_under_a_quarter_of_the_budget_on_average_and_never_all() {
     let rounds = simulate_network(200, |_| None);
-    let max_cost: u64 = rounds.iter().map(|fetches| fetches.iter().map(|fetch| fetch.1).sum()).max().unwrap();
-    println!("at most {}% of the budget is used", 100 * max_cost / get_budget());
-    assert!(max_cost <= get_budget() / 3);
+    let percents = rounds.iter().map(|fetches| 100 * fetches.iter().map(|fetch| fetch.1).sum::<u64>() / get_budget());
+    let (mean, max) = (percents.clone().sum::<u64>() / rounds.len() as u64, percents.max().unwrap());
+    println!("a mean of {mean}% of the budget is used, and at most {max}%");
+    assert!(mean < 25 && max <= 80);
 }
 
 #[test]

@@ -117,3 +117,17 @@ fn burst_that_outlasts_the_sweeps_is_read_after_a_switch_to_the_long_profile() {
     model.inputs.profile = ReadingProfile::Long;
     assert!(model.drain_backlog(0) <= 80 && model.unread.is_empty());
 }
+
+#[test]
+fn standard_profile_reaches_cells_of_any_age_and_reports_the_rest_of_a_burst_as_expired() {
+    for seed in 0..5 {
+        let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
+        model.run_round(400);
+        model.run_rounds(500);
+        let old_cell_count = model.unread.len();
+        model.drain_backlog(0);
+        println!("{} of 400 cells expire", model.unread.len());
+        assert!(model.unread.len() + 18 <= old_cell_count, "seed is {seed}");
+        assert_eq!(model.backlog.count_expired_cells(), model.unread.len() as u64);
+    }
+}
