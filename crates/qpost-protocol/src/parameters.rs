@@ -223,9 +223,10 @@ pub fn get_publish_lanes(live_count: usize, threshold: usize, sealed_lanes: usiz
 
 /// Returns l_in, the lanes of a client's sharing among `holder_count` key holders.
 ///
-/// Two thirds of them reshare it, so it survives a fifth that withhold it and the tenth whose departure ends an epoch.
+/// At most two thirds of them reshare it. It survives `threshold` that withhold it, and the departure of 13%, which is
+/// more than the tenth that ends an epoch.
 pub fn get_input_lanes(holder_count: usize, threshold: usize) -> usize {
-    (2 * holder_count / 3).saturating_sub(2 * threshold).max(1)
+    (2 * holder_count / 3).min((13 * holder_count / 15).saturating_sub(threshold)).saturating_sub(2 * threshold).max(1)
 }
 
 /// Returns the degree of a fresh sharing with `lanes` lanes.

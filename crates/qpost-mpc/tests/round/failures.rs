@@ -77,7 +77,7 @@ async fn time_shuffle(victims: ServerSet, action: Action) -> (Results<Shuffled>,
                     session,
                     world.lanes,
                     Vec::new(),
-                    None,
+                    Vec::new(),
                     create_destination(session.get_config().own_id),
                 )
                 .await,

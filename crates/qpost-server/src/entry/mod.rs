@@ -25,7 +25,7 @@ use self::release::UndeliverableTally;
 pub use self::release::{deliver_undeliverable_report, release_epochs};
 pub use self::retention::restrict_epoch_keys;
 pub use self::store::EntryStore;
-pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, get_outcome, save_submission};
+pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, save_submission};
 pub use self::undeliverable::report_undeliverable;
 use crate::ServerError;
 use crate::attempt::BatchInbox;

@@ -1,4 +1,4 @@
-//! The durable shares of pending submissions, and the archive of delivered ones.
+//! The durable shares of pending submissions.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_protocol::submission::EntryShare;
-use qpost_protocol::{ClientId, ClientSet, Round, SubmissionId, SubmissionSet};
+use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_runtime::{Environment, open_database};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ const DATABASE_FILE: &str = "submissions.redb";
 const CACHE_BYTES: usize = 4 << 20;
 /// Maps a client and a round to a [`SavedShare`].
 const SHARES: TableDefinition<(u32, Round), &[u8]> = TableDefinition::new("shares");
-/// Maps a round to the [`ClientSet`] whose submissions of that round were delivered.
+/// The delivered submissions, which only version 0.1.0 kept.
 const DELIVERED: TableDefinition<Round, &[u8]> = TableDefinition::new("delivered");
 
 /// This server's share of one submission.
@@ -42,8 +42,6 @@ type Shares = BTreeMap<(ClientId, Round), Arc<SavedShare>>;
 struct WriteBatch {
     insertions: Vec<(SubmissionId, Arc<SavedShare>)>,
     removals: Vec<SubmissionId>,
-    delivered: SubmissionSet,
-    first_archived_round: Round,
     /// Each is told once the transaction is durable.
     waiters: Vec<oneshot::Sender<()>>,
 }
@@ -112,7 +110,7 @@ impl EntryStore {
         durable.await.is_ok()
     }
 
-    /// Removes the shares of submissions that are final in `state`, and archives its latest commit.
+    /// Removes the shares of submissions that are final in `state`.
     pub fn settle_submissions(&self, state: &LedgerState) {
         let mut batch = self.next_batch.lock();
         self.shares.lock().retain(|&(client, round), share| {
@@ -122,17 +120,7 @@ impl EntryStore {
             batch.removals.extend((!is_pending).then_some(id));
             is_pending
         });
-        if let Some(committed) = &state.committed {
-            batch.delivered = batch.delivered.union(&committed.delivered);
-        }
-        batch.first_archived_round = state.round.saturating_sub(state.get_parameters().retention_rounds);
         self.batch_changed.notify_one();
-    }
-
-    /// Returns whether the archive shows that `id` was delivered.
-    pub fn is_archived(&self, id: SubmissionId) -> bool {
-        let read_clients = || read_delivered(&self.database.begin_read()?.open_table(DELIVERED)?, id.round);
-        catch_corruption(read_clients).is_ok_and(|clients| clients.contains(id.client))
     }
 
     /// Writes the queued changes, at most one transaction per `batch_interval`.
@@ -187,10 +175,6 @@ fn read_shares(database: &Database) -> Result<Shares, redb::Error> {
     Ok(shares)
 }
 
-fn read_delivered(table: &impl ReadableTable<Round, &'static [u8]>, round: Round) -> Result<ClientSet, redb::Error> {
-    Ok(table.get(round)?.and_then(|record| decode_record(SUBMISSION_VERSION, record.value()).ok()).unwrap_or_default())
-}
-
 fn write_batch(database: &Database, batch: &WriteBatch) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     {
@@ -201,12 +185,7 @@ fn write_batch(database: &Database, batch: &WriteBatch) -> Result<(), redb::Erro
         for id in &batch.removals {
             shares.remove((id.client.0, id.round))?;
         }
-        let mut delivered = transaction.open_table(DELIVERED)?;
-        for (round, clients) in batch.delivered.iter_rounds() {
-            let clients = clients.union(&read_delivered(&delivered, round)?);
-            delivered.insert(round, &*encode_record(SUBMISSION_VERSION, &clients))?;
-        }
-        delivered.retain_in(..batch.first_archived_round, |_, _| false)?;
+        transaction.delete_table(DELIVERED)?;
     }
     Ok(transaction.commit()?)
 }
@@ -222,17 +201,18 @@ mod tests {
         EntryStore::open(&Environment::from_disk(Arc::new(disk.clone())))
     }
 
-    /// Returns a disk whose archive holds the submissions of client 3 in rounds 0 to 999.
-    fn create_archive() -> MemoryDisk {
+    /// Returns a disk that holds submissions of client 3 in rounds 0 to 999.
+    fn create_database() -> MemoryDisk {
         let disk = MemoryDisk::new();
-        let delivered = (0..1000).map(|round| SubmissionId { round, client: ClientId(3) }).collect();
-        write_batch(&open_store(&disk).unwrap().database, &WriteBatch { delivered, ..WriteBatch::default() }).unwrap();
+        let share = Arc::new(SavedShare { epoch: 1, share: qpost_protocol::codec::decode(&[0]).unwrap() });
+        let insertions = (0..1000).map(|round| (SubmissionId { round, client: ClientId(3) }, share.clone())).collect();
+        write_batch(&open_store(&disk).unwrap().database, &WriteBatch { insertions, ..WriteBatch::default() }).unwrap();
         disk
     }
 
     #[test]
-    fn damaged_database_opens_and_invents_no_delivery() {
-        let (original, mut rng) = (create_archive().read_file(DATABASE_FILE).unwrap().unwrap(), Rng::seed_from_u64(1));
+    fn damaged_database_opens_and_invents_no_share() {
+        let (original, mut rng) = (create_database().read_file(DATABASE_FILE).unwrap().unwrap(), Rng::seed_from_u64(1));
         let used_indices: Vec<_> = (0..original.len()).filter(|&index| original[index] != 0).collect();
         for case in 0..60 {
             let (disk, mut content) = (MemoryDisk::new(), original.clone());
@@ -245,17 +225,17 @@ mod tests {
             }
             disk.replace_file(DATABASE_FILE, &content).unwrap();
             let store = open_store(&disk).unwrap_or_else(|error| panic!("case {case}: {error}"));
-            assert!((0..1000).all(|round| !store.is_archived(SubmissionId { round, client: ClientId(2) })));
+            assert!((0..1000).all(|round| store.find_share(SubmissionId { round, client: ClientId(2) }).is_none()));
             write_batch(&store.database, &WriteBatch::default()).unwrap();
         }
     }
 
     #[test]
     fn full_disk_does_not_discard_the_database() {
-        let disk = create_archive();
+        let disk = create_database();
         disk.set_capacity(Some(0));
         assert!(open_store(&disk).err().is_none_or(|error| error.is_disk_failure()));
         disk.set_capacity(None);
-        assert!(open_store(&disk).unwrap().is_archived(SubmissionId { round: 999, client: ClientId(3) }));
+        assert!(open_store(&disk).unwrap().find_share(SubmissionId { round: 999, client: ClientId(3) }).is_some());
     }
 }

@@ -6,7 +6,7 @@ use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::MAX_PENDING_SUBMISSIONS;
 use qpost_protocol::submission::EntryShare;
-use qpost_protocol::wire::{Outcome, Refusal};
+use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId, SubmissionId};
 use serde::{Deserialize, Serialize};
 
@@ -89,10 +89,4 @@ pub async fn save_submission(entry: &Entry, header: SubmissionHeader, share: Ent
         entry.context.report_phase(id.round, Phase::Submit);
     }
     Ok(())
-}
-
-/// Returns what became of the submission `id`.
-pub fn get_outcome(entry: &Entry, state: &LedgerState, id: SubmissionId) -> Outcome {
-    let read_archive = || if entry.store.is_archived(id) { Outcome::Delivered } else { Outcome::Unknown };
-    state.find_outcome(id).unwrap_or_else(read_archive)
 }

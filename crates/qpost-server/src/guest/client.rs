@@ -7,7 +7,7 @@ use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::submission::ShareDigest;
 use qpost_protocol::wire::{
-    DIRECTORY_PAGE_ENTRIES, MAX_OUTCOME_QUERIES, PublicStatus, Refusal, Request, Response, ShareSource,
+    DIRECTORY_PAGE_ENTRIES, MAX_OUTCOME_QUERIES, Outcome, PublicStatus, Refusal, Request, Response, ShareSource,
 };
 use qpost_protocol::{Round, SubmissionId};
 use qpost_runtime::Clock;
@@ -17,7 +17,7 @@ use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, receive_request, send_response};
 use crate::chain::read_proof;
-use crate::entry::{SubmissionHeader, check_header, get_outcome, relay_upload, save_submission};
+use crate::entry::{SubmissionHeader, check_header, relay_upload, save_submission};
 use crate::ledger::{LedgerState, Transaction};
 
 /// The responses that may wait for a client that reads slowly. Further replies are dropped.
@@ -70,7 +70,7 @@ fn build_acknowledgement(
 ) -> Response {
     let state = &inbound.context.get_view().state;
     let queried = queries.iter().take(MAX_OUTCOME_QUERIES).map(|&round| SubmissionId { round, ..id });
-    let outcomes = queried.map(|id| get_outcome(&inbound.entry, state, id)).collect();
+    let outcomes = queried.map(|id| state.find_outcome(id).unwrap_or(Outcome::Unknown)).collect();
     Response::Acknowledgement {
         round: id.round,
         result,

@@ -91,6 +91,7 @@ pub async fn run_settlement(
     // A commit from before this process started was reported by an earlier one.
     let initial_digest = get_commit_digest(&rounds.context.get_view().state);
     let (mut reported_digest, mut stored_digest): (Option<Digest>, Option<Digest>) = (initial_digest, None);
+    let mut row_count = rounds.received_row_count.subscribe();
     loop {
         let view = rounds.context.get_view();
         let (state, digest) = (&view.state, get_commit_digest(&view.state));
@@ -99,7 +100,8 @@ pub async fn run_settlement(
             report_commit(rounds, state);
         }
         if digest != stored_digest {
-            let committed = store_commit(rounds, state).await?;
+            // A mailbox reply confirms deliveries, and a restart can void a commit until its rows exist.
+            let committed = store_commit(rounds, state).await?.filter(|_| rounds.has_rows(state));
             if committed.is_some() {
                 stored_digest = digest;
                 rounds.context.progress.lock().rounds_served += u64::from(digest != initial_digest);
@@ -114,6 +116,7 @@ pub async fn run_settlement(
         tokio::select! {
             biased;
             _ = rounds.context.ledger.wait_for_block(state.height) => {}
+            _ = row_count.changed() => {}
             () = rounds.results.result_saved.notified() => {}
         }
     }

@@ -104,7 +104,6 @@ fn restart_voids_the_round_and_resets_the_mailboxes_when_too_few_hold_them() {
     fleet.send_text(0, 1);
     fleet.wait_until_saved(2);
     wait_for_next_shuffle(&mut fleet);
-    fleet.stop_client(0);
     fleet.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(RowFilter)));
     fleet.simulation.run_for(ROUND / 2).unwrap();
     (0..6).for_each(|server| fleet.wipe_server(server));
@@ -115,7 +114,7 @@ fn restart_voids_the_round_and_resets_the_mailboxes_when_too_few_hold_them() {
     assert!(plan.has_consensus_quorum && plan.is_sealed_round_voided && plan.are_mailboxes_reset, "{plan:?}");
     assert!(plan.discarded_rows.is_empty() && plan.threshold == 2, "{plan:?}");
     fleet.submit_order(order).unwrap();
-    (0..2).for_each(|client| fleet.start_client(client));
+    fleet.start_client(1);
     fleet.assert_all_read(25);
     assert!(fleet.clients[0].1.lock().resend_count > 0);
 }
