@@ -30,6 +30,8 @@ pub struct Destination {
     pub first_row: u64,
     /// Replaces the last element of every body. See [`qpost_protocol::index::encode_stamp`].
     pub stamp: Fp,
+    /// The receivers beyond the commit quorum for which the layers of the results wait.
+    pub spare_holder_count: usize,
 }
 
 /// The verified outcome of a round's attempt. Servers with the same `transcript` agree on every public field.
@@ -74,7 +76,7 @@ pub(crate) async fn run_second_stage<C: Channel>(
     lanes: Lanes,
     SecondStage { cells, permutations, mut checks }: SecondStage,
     cell_layout: CellLayout,
-    Destination { mailboxes, client_capacity, first_row, stamp }: Destination,
+    Destination { mailboxes, client_capacity, first_row, stamp, spare_holder_count }: Destination,
 ) -> Result<RoundOutput, MpcError> {
     let previous = mailboxes.as_ref().map(|mailboxes| (mailboxes.layout, &mailboxes.holders));
     require_argument(previous.is_none_or(|(layout, _)| layout.is_valid()), "the mailbox layout is out of range")?;

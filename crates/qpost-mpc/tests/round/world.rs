@@ -202,7 +202,7 @@ impl World {
             let (holders, shares) = (all.keys().copied().collect(), all.get(&own_id).cloned());
             let mailboxes =
                 all.values().next().map(|any| PreviousMailboxes { layout: any.get_layout(), holders, shares });
-            Destination { mailboxes, client_capacity, first_row, stamp: STAMP }
+            Destination { mailboxes, client_capacity, first_row, stamp: STAMP, spare_holder_count: 0 }
         }
     }
 

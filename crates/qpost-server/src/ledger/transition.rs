@@ -82,6 +82,9 @@ impl LedgerState {
         self.extension.body_layout = Some(result.body_layout);
         self.extension.first_retained_row = self.find_first_pollable_row(result.round + 1);
         self.extension.preparation_serial = self.extension.preparation_serial.max(result.preparation_serial);
+        if action.attempt_count > 2 {
+            self.extension.repeated_failure_round = Some(result.round);
+        }
         self.extension.row_senders = result.row_senders.clone();
     }
 

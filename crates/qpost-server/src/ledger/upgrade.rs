@@ -40,6 +40,8 @@ pub struct Extension {
     pub first_retained_row: u64,
     /// The highest serial number of a preparation that a commit has used.
     pub preparation_serial: u64,
+    /// The latest round whose commit followed two failed attempts.
+    pub repeated_failure_round: Option<Round>,
     /// The holders of the latest commit's bodies that send shares of the rows unasked.
     pub row_senders: qpost_protocol::ServerSet,
     /// The grants of the servers that have departed or were revoked.

@@ -13,8 +13,15 @@ use crate::ledger::{Action, ActionKind, LedgerState, RoundResult};
 /// The action of a finished attempt, and this server's shares unless it was too late to receive them.
 pub type AttemptResult = (Action, Option<RoundShares>);
 
-/// The rounds after which attempts stop using the reduced lanes of the previous commit.
-const REDUCED_LANE_ROUNDS: Round = 8;
+/// The rounds for which the attempts after a commit with two failures expect them again.
+const FAILURE_MEMORY_ROUNDS: Round = 8;
+
+/// Returns whether this round or a recent one has had two failed attempts.
+fn has_recent_failures(attempt: &Attempt<'_>) -> bool {
+    let failure_round = attempt.state.extension.repeated_failure_round;
+    attempt.id.index >= 2
+        || failure_round.is_some_and(|round| attempt.id.round.saturating_sub(round) <= FAILURE_MEMORY_ROUNDS)
+}
 
 /// Returns the lanes of `attempt`. Those of its products never depend on earlier failures.
 ///
@@ -25,10 +32,7 @@ fn choose_lanes(attempt: &Attempt<'_>, participant_count: usize) -> Lanes {
     let reduced_count = participant_count.min(member_count - member_count / 5 - member_count.div_ceil(20));
     let [lanes, Lanes { body, mailbox, .. }] =
         [participant_count, reduced_count].map(|count| Lanes::choose(member_count, count, state.threshold));
-    let was_reduced = mailbox < lanes.mailbox
-        && state.committed.as_ref().is_some_and(|committed| committed.mailbox_layout.lanes == mailbox)
-        && !attempt.id.round.is_multiple_of(REDUCED_LANE_ROUNDS);
-    if attempt.id.index >= 2 || was_reduced { Lanes { body, mailbox, ..lanes } } else { lanes }
+    if has_recent_failures(attempt) { Lanes { body, mailbox, ..lanes } } else { lanes }
 }
 
 /// Returns the session and its lanes.
@@ -52,11 +56,12 @@ pub fn check_holders(
 
 /// Returns the destination of the `submissions` of `round`. `holders` hold the mailboxes, and this server has `shares`.
 pub fn build_destination(
-    state: &LedgerState,
+    attempt: &Attempt<'_>,
     (round, submissions): (Round, &SubmissionSet),
     holders: ServerSet,
     shares: Option<MailboxShares>,
 ) -> Result<Destination, AttemptError> {
+    let state = attempt.state;
     let layout = state.committed.as_ref().map(|committed| committed.mailbox_layout);
     layout.iter().try_for_each(|layout| check_holders(state, "mailboxes", &holders, layout.degree))?;
     let first_round = submissions.iter_rounds().map(|(round, _)| round).fold(round, Round::min);
@@ -65,6 +70,7 @@ pub fn build_destination(
         client_capacity: state.get_parameters().client_capacity,
         first_row: state.rows.end,
         stamp: encode_stamp(first_round..=round),
+        spare_holder_count: if attempt.id.index > 0 || has_recent_failures(attempt) { state.threshold } else { 0 },
     })
 }
 

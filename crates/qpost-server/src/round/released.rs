@@ -29,7 +29,7 @@ pub async fn run_completion(
     let [holders, mailbox_holders] =
         manifest.inputs.each_ref().map(|holders| holders.intersection(&manifest.participants));
     check_holders(state, "sealed shares", &holders, seal.layout.get_degree())?;
-    let destination = build_destination(state, (seal.round, &seal.accepted), mailbox_holders, mailboxes)?;
+    let destination = build_destination(attempt, (seal.round, &seal.accepted), mailbox_holders, mailboxes)?;
 
     rounds.context.report_phase(seal.round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest);

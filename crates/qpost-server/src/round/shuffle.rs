@@ -85,7 +85,7 @@ pub async fn run_shuffle(
         return Err(manifest.describe_refusal("it names more preparations than a server keeps"));
     }
     let mailbox_holders = mailbox_holders.intersection(participants);
-    let destination = build_destination(state, (round, &list_submissions(submissions)), mailbox_holders, mailboxes)?;
+    let destination = build_destination(attempt, (round, &list_submissions(submissions)), mailbox_holders, mailboxes)?;
     #[cfg(feature = "lab")]
     rounds
         .context
