@@ -87,7 +87,7 @@ pub(crate) async fn run_second_stage<C: Channel>(
     let body_lanes = balance_lanes(block_size, lanes.body);
     let commit_quorum =
         get_commit_quorum(session.config.member_count, session.config.threshold, body_lanes, lanes.mailbox);
-    session.require_holders(session.config.participants.clone(), commit_quorum);
+    session.require_holders(session.config.participants.clone(), commit_quorum + spare_holder_count);
 
     let sources = cells.zip(permutations);
     let bodies = sources.as_ref().map(|(cells, permutations)| {
@@ -103,7 +103,7 @@ pub(crate) async fn run_second_stage<C: Channel>(
     let requests = Vec::from_iter(mailboxes.map(|mailboxes| delivery.request_previous(mailboxes)));
     let mut results = checks.run_layer(session, Step::SecondStage, products, requests).await?;
     let bodies = results.remove(0);
-    session.require_holders(bodies.get_holders().clone(), commit_quorum);
+    session.require_holders(bodies.get_holders().clone(), commit_quorum + spare_holder_count);
 
     let positions = (0..block_size * block_count)
         .map(|index| Position { row: first_row + (index / COLUMN_COUNT) as u64, column: index % COLUMN_COUNT });

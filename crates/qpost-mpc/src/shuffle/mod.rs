@@ -70,9 +70,8 @@ async fn run_shuffle<C: Channel>(
         let [first, second] = generate_permutations(session, grid, lanes, 1).await?;
         (grid, first, vec![second])
     } else {
-        combine_preparations(preparations, client_capacity, threshold)?
+        combine_preparations(preparations, submission_count, client_capacity, threshold)?
     };
-    require_argument(submission_count <= grid.get_slot_count(), "preparations must have a slot for each submission")?;
     let cell_layout = CellLayout::from_capacity(client_capacity);
     let Inputs { cells, permutations, slots, mut invalid, unproven, coin } =
         reshare_inputs(session, (grid, cell_layout, lanes), groups, &first_permutations).await?;

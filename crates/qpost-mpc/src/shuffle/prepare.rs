@@ -100,6 +100,7 @@ pub fn add_slot_margin(submission_count: usize) -> usize {
 /// `[j, b; i]`, and the second stage's `[m, j; b]` of each preparation, which permute only its own blocks.
 pub(super) fn combine_preparations(
     preparations: Vec<PreparedShuffle>,
+    submission_count: usize,
     client_capacity: usize,
     threshold: usize,
 ) -> Result<(Grid, Shared, Vec<Shared>), MpcError> {
@@ -107,6 +108,13 @@ pub(super) fn combine_preparations(
     let are_compatible = ids.iter().all(|id| id.is_valid(client_capacity, threshold))
         && ids.is_sorted_by(|left, right| left.serial < right.serial && left.is_compatible(right));
     require_argument(are_compatible, "preparations must be valid, ascending and compatible")?;
+    // Every slot is published, so a leader must not add any that are unneeded.
+    let count_slots = |ids: &[PreparationId]| ids.iter().map(PreparationId::get_slot_count).sum::<usize>();
+    let is_last_needed = ids.len() == 1 || count_slots(&ids[..ids.len() - 1]) < submission_count;
+    require_argument(
+        is_last_needed && submission_count <= count_slots(&ids),
+        "preparations must be the fewest that have a slot for each submission",
+    )?;
     let block_count = ids.iter().map(|id| id.get_grid().block_count).sum();
     let (first, second): (Vec<_>, Vec<_>) =
         preparations.into_iter().map(|each| each.into_permutations().into()).unzip();

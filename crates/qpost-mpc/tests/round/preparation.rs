@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qpost_mpc::memory::Action;
-use qpost_mpc::{MpcError, Step};
+use qpost_mpc::{MpcError, Preparation, PreparedShuffle, Step, shuffle_cells};
 
 use crate::world::*;
 
@@ -72,4 +72,22 @@ async fn two_preparations_shuffle_a_backlog_together() {
     let group = world.share_messages(&messages);
     let results = world.run_prepared_shuffle(&[group], &preparations).await;
     assert_eq!(world.try_commit_round(results, &messages), world.servers);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shuffle_refuses_a_preparation_that_it_does_not_need() {
+    let mut world = World::new(10, 4, 1);
+    let (preparations, create_destination) =
+        (get_successes(world.run_preparation(4).await), world.build_destination_factory());
+    let results = world.network.run_attempt(&world.servers, get_server(0), world.threshold, async |session| {
+        let own_id = session.get_config().own_id;
+        let describe_preparation = |own: &Preparation| PreparedShuffle {
+            id: own.get_id(),
+            holders: world.servers.clone(),
+            shares: Some(own.clone()),
+        };
+        let both = preparations[&own_id].iter().map(describe_preparation).collect();
+        shuffle_cells(session, world.lanes, Vec::new(), both, create_destination(own_id)).await
+    });
+    assert!(results.await.values().all(|result| matches!(result, Err(MpcError::InvalidArgument(_)))));
 }
