@@ -113,7 +113,10 @@ pub(super) async fn generate_permutations<C: Channel>(
     let [first_sums, second_sums] = open(session, Step::PowerSums, sums.each_ref()).await?;
     let requests = tables.map(|powers| lanes.request_factor(powers));
     let [first_powers, second_powers] = run_layer(session, Step::Permutations, requests).await?;
-    Ok([sort_keys(first_powers, &first_sums)?, sort_keys(second_powers, &second_sums)?])
+    let permutations = [sort_keys(first_powers, &first_sums)?, sort_keys(second_powers, &second_sums)?];
+    #[cfg(feature = "lab")]
+    let permutations = permutations.map(|stage| crate::lab::weaken_permutations(session, stage));
+    Ok(permutations)
 }
 
 #[cfg(test)]

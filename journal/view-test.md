@@ -1,0 +1,42 @@
+# Testing that the view is independent of the mail
+
+## Problem
+
+The linking test passed release 0.1.0 at 500 servers and over 200 rounds, with attacks at 0.49 to 0.52. Yet one server with
+admitted clients linked pairs with accuracy 0.99, from the columns that polls named. The test also passed a build without a shuffle
+whose tags were the pair in the clear. Its coalition had no clients, no attack read a body, and two controls rewrote the
+record, so they planted exactly the feature that their attack read.
+
+## Options
+
+| option | finding |
+|---|---|
+| More attacks | Added: markers, exclusion and published bodies. A classifier finds only the leaks that somebody has thought of, and 50 trials detect no less than +0.33. |
+| Compare a list of public fields | It would miss each field that a later change adds. Not built. |
+| Compare everything, and excuse only bytes that differ like random ones | Chosen. It needs no knowledge of a message's schema, and one differing bit of a header fails it. |
+
+The runs proceed side by side, through bounded queues, so no view is stored.
+
+## What it took to make two runs equal
+
+- Mail consumes randomness. With one seeded sequence per client, that would shift every later nonce, and with it the coins,
+  committees and leaders. Each call site therefore has its own stream in this test.
+- The lab derives a text from its index among all sends, so the colluders' own messages differed: 21 false differences.
+- A simulated crash drops tasks in an unspecified order, which reordered two events in one of 20 seeds.
+- Rows that are published in two codes counted as two rounds with the same order: a false alarm in two of 20 seeds.
+
+None of these was a leak.
+
+## The missing shuffle
+
+With every cell published and private reads, a build without a shuffle gives equal views. It only loses the second defense. So the
+test separately predicts each cell's position from its public input slot: 206 hits without the shuffle, against 15.6 expected.
+
+A later rewrite of the preparation dropped the call that disables the shuffle. A model's review noticed it. The test of the
+controls, which requires each to differ in the field that it weakens, fails in that state.
+
+## Keeping the hooks out of `qpost`
+
+Cargo unifies features across a workspace build, so a `lab` feature that the lab enables would also be compiled into `qpost`.
+The lab therefore depends on packages of its own, in `crates/qpost-lab/builds`, which compile the same sources with that feature.
+The price is a second build of three crates, and a copy of their dependency lists.
