@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use qpost_protocol::{ServerId, ServerSet};
-use qpost_runtime::Rng;
+use qpost_runtime::{Backoff, Rng};
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 /// A timer that fires while a condition holds, at intervals that double up to a limit.
 pub struct RetryTimer {
-    interval: Duration,
+    backoff: Backoff,
     max_interval: Duration,
     /// The time of the first firing since the condition became true.
     start_time: Option<Instant>,
@@ -19,7 +19,7 @@ pub struct RetryTimer {
 
 impl RetryTimer {
     pub fn new(interval: Duration, max_interval: Duration) -> Self {
-        Self { interval, max_interval, start_time: None, retry_time: None }
+        Self { backoff: Backoff::new(interval), max_interval, start_time: None, retry_time: None }
     }
 
     /// Returns whether the timer fires now. `delay` is the wait before the first firing, or `None`
@@ -29,8 +29,7 @@ impl RetryTimer {
         self.start_time = delay.map(|delay| self.start_time.map_or(now + delay, |time| time.min(now + delay)));
         let is_due = self.get_deadline().is_some_and(|deadline| deadline <= now);
         if is_due {
-            self.retry_time = Some(now + self.interval);
-            self.interval = self.max_interval.min(2 * self.interval);
+            self.retry_time = Some(now + self.backoff.take_delay(self.max_interval));
         }
         is_due
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use qpost_protocol::{ServerId, ServerSet};
-use tokio::time::Instant;
+use qpost_runtime::RateLimiter;
 
 use crate::MAX_BLOCK_BYTES;
 use crate::validators::ValidatorSet;
@@ -32,8 +32,7 @@ struct Peer {
     /// The peer's latest vote, unverified. Only the peer itself is told it.
     last_vote: Option<Vote>,
     future_votes: VecDeque<Vote>,
-    /// The time at which the replies so far are within the sustained rate.
-    reply_time: Option<Instant>,
+    reply_limiter: RateLimiter,
 }
 
 #[derive(Default)]
@@ -116,13 +115,12 @@ impl Peers {
 
     /// Returns whether `id` is within its rate limit for replies.
     pub fn is_reply_allowed(&self, id: ServerId) -> bool {
-        self.peers.get(&id).and_then(|peer| peer.reply_time).is_none_or(|time| time < Instant::now() + REPLY_BURST)
+        self.peers.get(&id).is_none_or(|peer| peer.reply_limiter.get_delay(REPLY_BURST).is_zero())
     }
 
     pub fn charge_reply(&mut self, id: ServerId, byte_count: usize) {
-        let (now, peer) = (Instant::now(), self.peers.entry(id).or_default());
         let cost = Duration::from_secs(byte_count.max(MIN_REPLY_BYTES) as u64) / REPLY_BYTES_PER_SECOND;
-        peer.reply_time = Some(peer.reply_time.map_or(now, |time| time.max(now)) + cost);
+        self.peers.entry(id).or_default().reply_limiter.charge_cost(cost);
     }
 }
 

@@ -1,19 +1,23 @@
 #![doc = include_str!("../README.md")]
 
+mod backoff;
 mod clock;
 mod database;
 mod disk;
 mod entropy;
+mod rate_limiter;
 mod sockets;
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use backoff::Backoff;
 pub use clock::Clock;
 pub use database::open_database;
 pub use disk::{DirectoryDisk, Disk, File, MemoryDisk};
 pub use entropy::{Entropy, Rng};
+pub use rate_limiter::RateLimiter;
 pub use sockets::{CONNECT_TIMEOUT, Listener, Reader, Sockets, Socks5Sockets, Stream, TcpSockets, Writer};
 
 /// Everything outside the process that protocol code may use.

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use qpost_protocol::schedule::STATUS_TIME;
-use qpost_runtime::{Clock, Disk, Environment, File};
+use qpost_runtime::{Backoff, Clock, Disk, Environment, File};
 use tokio::time::{Instant, sleep};
 
 use crate::ledger::LedgerView;
@@ -60,20 +60,22 @@ pub fn track_disk_users(environment: &Environment) -> (Environment, Weak<dyn Dis
 }
 
 pub struct RestartBackoff {
-    delay: Duration,
+    delays: Backoff,
     start_time: Instant,
 }
 
 impl RestartBackoff {
     pub fn new() -> Self {
-        Self { delay: RESTART_DELAYS.0, start_time: Instant::now() }
+        Self { delays: Backoff::new(RESTART_DELAYS.0), start_time: Instant::now() }
     }
 }
 
 /// Waits until the previous tasks have released the disk, and it accepts writes.
 pub async fn wait_for_disk(environment: &Environment, users: Weak<dyn Disk>, backoff: &mut RestartBackoff) {
-    let delay = if backoff.start_time.elapsed() >= STABLE_DURATION { RESTART_DELAYS.0 } else { backoff.delay };
-    sleep(delay).await;
+    if backoff.start_time.elapsed() >= STABLE_DURATION {
+        *backoff = RestartBackoff::new();
+    }
+    sleep(backoff.delays.take_delay(RESTART_DELAYS.1)).await;
     loop {
         let disk = environment.disk.clone();
         if users.strong_count() == 0 && environment.run_blocking(move || probe_disk(&*disk)).await.is_ok() {
@@ -81,7 +83,7 @@ pub async fn wait_for_disk(environment: &Environment, users: Weak<dyn Disk>, bac
         }
         sleep(PROBE_INTERVAL).await;
     }
-    *backoff = RestartBackoff { delay: (2 * delay).min(RESTART_DELAYS.1), start_time: Instant::now() };
+    backoff.start_time = Instant::now();
     tracing::info!("the disk accepts writes again");
 }
 

@@ -22,19 +22,19 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Exponential backoff with jitter.
 pub struct Backoff {
-    delay: Duration,
+    delays: qpost_runtime::Backoff,
     rng: Rng,
 }
 
 impl Backoff {
     pub fn new(session: &Session) -> Self {
-        Self { delay: FIRST_RETRY_DELAY, rng: session.context.environment.entropy.create_rng() }
+        let delays = qpost_runtime::Backoff::new(FIRST_RETRY_DELAY);
+        Self { delays, rng: session.context.environment.entropy.create_rng() }
     }
 
     /// Sleeps for between half of the current delay and all of it, and doubles the delay.
     pub async fn sleep(&mut self, max_delay: Duration) {
-        let delay = self.delay.min(max_delay);
-        self.delay = delay.saturating_mul(2);
+        let delay = self.delays.take_delay(max_delay);
         tokio::time::sleep(delay.mul_f64(self.rng.random_range(0.5..1.0))).await;
     }
 }

@@ -9,6 +9,7 @@ use qpost_field::{Elements, Matrix};
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::BODY_ELEMENTS;
+use qpost_runtime::RateLimiter;
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 
@@ -16,7 +17,7 @@ use super::cache::{is_decoder, save_lane_values};
 use super::channel::RequestKey;
 use super::codeword::{Codewords, compute_share};
 use super::fetch::{Download, fetch_shares};
-use super::limits::{RateLimiter, get_decoding_rate};
+use super::limits::get_decoding_rate;
 use super::message::{Query, Response, Span};
 use super::quorum::{UnverifiedShare, find_holders, verify_shares};
 use super::schedule::{get_first_recent_row, is_reencoded, list_sources};

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use qpost_protocol::code::Code;
-use tokio::time::Instant;
 
 use super::RepairView;
 use super::message::{Query, Request};
@@ -62,23 +61,5 @@ pub(super) fn get_request_cost(request: &Request) -> f64 {
         Query::Inventory(_) => SMALL_RESPONSE_COST,
         Query::Fingerprints { .. } => SMALL_RESPONSE_COST * (1.0 + chunk_count),
         Query::StoredShare(_) | Query::RepairedShare(_) => chunk_count,
-    }
-}
-
-/// A token bucket that allows debt, stored as the time at which it is full again. The bucket with less debt is smaller.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct RateLimiter {
-    refill_time: Option<Instant>,
-}
-
-impl RateLimiter {
-    /// Records work that uses the whole rate for `cost`.
-    pub fn charge_cost(&mut self, cost: Duration) {
-        self.refill_time = Some(Instant::now() + self.get_delay(Duration::ZERO) + cost);
-    }
-
-    /// Returns the time until the next work may start, if work may run `burst` ahead of the rate.
-    pub fn get_delay(&self, burst: Duration) -> Duration {
-        self.refill_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(Instant::now() + burst))
     }
 }

@@ -27,14 +27,14 @@ use parking_lot::Mutex;
 use qpost_net::{Mesh, Topic};
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::{ServerId, ServerSet};
-use qpost_runtime::{Environment, Rng};
+use qpost_runtime::{Environment, RateLimiter, Rng};
 use rand::RngExt;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
-use self::limits::{RateLimiter, get_download_rate, get_link_download_rate};
+use self::limits::{get_download_rate, get_link_download_rate};
 pub use self::responder::MAX_REPAIR_PAYLOAD_BYTES;
 use crate::{Dropbox, DropboxError, Encoding, ReleasedCode};
 

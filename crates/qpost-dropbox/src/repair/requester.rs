@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use qpost_protocol::code::Code;
 use qpost_protocol::{ServerId, ServerSet};
+use qpost_runtime::Backoff;
 use rangemap::{RangeMap, RangeSet};
 use tokio::time::{Instant, sleep};
 
@@ -31,9 +32,9 @@ const SPLIT_FAILURE_COUNT: u32 = 3;
 
 /// The exponential backoff of rows whose repair failed, which keeps them from blocking older rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Backoff {
+struct RetryState {
     retry_time: Instant,
-    delay: Duration,
+    delays: Backoff,
     failure_count: u32,
 }
 
@@ -42,7 +43,7 @@ struct Requester<'a> {
     context: &'a Context,
     store: Arc<CodeStore>,
     code: Code,
-    backoffs: RangeMap<u64, Backoff>,
+    backoffs: RangeMap<u64, RetryState>,
     /// The rows of the latest batch that a quorum claimed to hold.
     available_rows: RangeSet<u64>,
     /// Set for every other batch while rows fail, so that retries cannot use up the whole rate.
@@ -119,7 +120,7 @@ impl<'a> Requester<'a> {
 
     /// Returns the most rows of the next span that ends with `last_row`.
     fn get_span_rows(&self, last_row: u64) -> u64 {
-        let is_split = |backoff: &Backoff| backoff.failure_count.is_multiple_of(SPLIT_FAILURE_COUNT);
+        let is_split = |backoff: &RetryState| backoff.failure_count.is_multiple_of(SPLIT_FAILURE_COUNT);
         if self.backoffs.get(&last_row).is_some_and(is_split) { 1 } else { get_chunk_rows(self.code) }
     }
 
@@ -140,7 +141,7 @@ impl<'a> Requester<'a> {
             return Vec::new();
         }
         let span_count = ((context.get_download_rate(1.0) / 2.0) as usize).clamp(1, MAX_BATCH_SPANS);
-        let list_spans = |is_skipped: &dyn Fn(&Backoff) -> bool| -> Vec<Span> {
+        let list_spans = |is_skipped: &dyn Fn(&RetryState) -> bool| -> Vec<Span> {
             let skipped = self.backoffs.iter().filter(|(_, backoff)| is_skipped(backoff));
             let skipped_rows: RangeSet<u64> = skipped.map(|(rows, _)| rows.clone()).collect();
             (gaps.iter().flat_map(|gap| Vec::from_iter(skipped_rows.gaps(gap)).into_iter().rev()))
@@ -253,11 +254,12 @@ impl<'a> Requester<'a> {
             let is_recent = rows.start >= get_first_recent_row(view, self.code);
             let max_delay = if is_recent { round_duration / 2 } else { round_duration * MAX_BACKOFF_ROUNDS };
             let previous = self.backoffs.get(&(rows.end - 1));
-            let delay = previous.map_or(context.get_hedge_delay(), |backoff| backoff.delay * 2).min(max_delay);
+            let mut delays = previous.map_or(Backoff::new(context.get_hedge_delay()), |backoff| backoff.delays);
+let retry_time = now + delays.take_delay(max_delay);
             let lacks_quorum = !self.available_rows.contains(&rows.start);
             let failure_count =
                 previous.filter(|_| lacks_quorum).map_or(1, |backoff| backoff.failure_count.wrapping_add(1));
-            self.backoffs.insert(rows, Backoff { retry_time: now + delay, delay, failure_count });
+            self.backoffs.insert(rows, RetryState { retry_time, delays, failure_count });
         }
     }
 }

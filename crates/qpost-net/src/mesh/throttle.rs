@@ -6,8 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use qpost_runtime::RateLimiter;
 use tokio::sync::Mutex as FairMutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep;
 
 /// 500 handshakes per second use about an eighth of a core.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(2);
@@ -16,25 +17,26 @@ const BURST_DURATION: Duration = Duration::from_millis(500);
 
 /// Admits handshakes at a fixed rate, taking their source addresses in turn.
 pub(super) struct Throttle {
-    next_time: FairMutex<Instant>,
-    /// Only the holder of its source's lock waits for `next_time`, so each source has one entry in that queue.
+    limiter: FairMutex<RateLimiter>,
+    /// Only the holder of its source's lock waits for `limiter`, so each source has one entry in that queue.
     source_locks: Mutex<BTreeMap<IpAddr, Weak<FairMutex<()>>>>,
 }
 
 impl Throttle {
     pub(super) fn new() -> Self {
-        Self { next_time: FairMutex::new(Instant::now()), source_locks: Mutex::default() }
+        Self { limiter: FairMutex::default(), source_locks: Mutex::default() }
     }
 
     /// Waits until a handshake from `source` may proceed. Cancel-safe.
     pub(super) async fn wait_for_turn(&self, source: IpAddr) {
         let entry = self.register_source(source);
         let _source_guard = entry.lock.lock().await;
-        let mut next_time = self.next_time.lock().await;
-        if *next_time > Instant::now() + BURST_DURATION {
-            sleep_until(*next_time - BURST_DURATION).await;
+        let mut limiter = self.limiter.lock().await;
+        let delay = limiter.get_delay(BURST_DURATION);
+        if !delay.is_zero() {
+            sleep(delay).await;
         }
-        *next_time = (*next_time).max(Instant::now()) + HANDSHAKE_INTERVAL;
+        limiter.charge_cost(HANDSHAKE_INTERVAL);
     }
 
     fn register_source(&self, source: IpAddr) -> SourceEntry<'_> {
@@ -64,6 +66,7 @@ impl Drop for SourceEntry<'_> {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
+    use tokio::time::Instant;
 
     use super::*;
 
