@@ -29,6 +29,8 @@ read: the round state machine and the vote keeper.
 | A precommit prunes the polkas of earlier rounds. | The voter asks the machine for a polka, and feeds it again before a proposal that names it. |
 | `decide` panics on a failed verification of its own certificate. | That effect always succeeds, and the engine takes decisions from the pool. |
 | It reads the system clock only with a target time. | There is none. |
+| It expects the precommit timeout to run after any quorum, so that a lock's polka spreads within its round. | It is skipped only after a quorum of nil prevotes too, which rules out a polka. |
+| From round 10, a validator that locks broadcasts its polka and proposal. | Peers fetch both, from round 0. See [consensus-outages.md](consensus-outages.md). |
 | Thresholds are strictly above 2/3 and 1/3. | The same. |
 
 ## snow
@@ -52,6 +54,22 @@ rests on the file system calls of `DirectoryDisk`.
 | After a failed sync, the page cache may show data that is not on the disk. | The index lists a row only after a successful sync. Each slot has a checksum. |
 | A torn write can damage a whole page. | Slots share no page. |
 | `rangemap` panics on an empty range. | Stored ranges are filtered, and empty queries return early. |
+
+## Libraries added after 0.1.0
+
+Only the functions that qpost calls were read.
+
+| the library | qpost |
+|---|---|
+| `hyper`: `header_read_timeout` panics without a timer, and does not cover the body. | A timer is set, and the body has its own timeout. |
+| `hyper-util`: `GracefulShutdown::shutdown` waits for every watched connection, without a timeout. | The daemon aborts it after its drain timeout. |
+| `tracing-appender` drops lines when its queue is full. Its guard flushes for 1 s, or prints to standard output if the queue stays full. | Dropping is intended. Each command holds the guard. |
+| `jiff`: `TimeZone::system` falls back to UTC. | The zone is printed with the time. |
+| `deunicode_char` returns `None` for an unknown character, and may return capitals. | Both are handled. |
+| `unicode-security`: `skeleton` does not fold case. | Names are folded before and after it. |
+| `icu_properties`: the group `Other` includes unassigned code points. | Characters newer than its tables count as unprintable in names. |
+| `statrs`: `sf(x)` excludes x. | The limit is the least count whose excess is improbable. |
+| `rustix`: `setpriority_process` is the bare system call. | It is called only on Linux, where it affects one thread. |
 
 ## Dependencies
 

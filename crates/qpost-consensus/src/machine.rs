@@ -214,7 +214,7 @@ fn handle_effect(effect: Effect<Context>, outputs: &mut Vec<Output>) -> Resume<C
         // The engine logs the inputs, and publishes each signed message after the fsync.
         | Effect::WalAppend(..)
         | Effect::PublishConsensusMsg(..)
-        // Peers fetch these on demand.
+        // Peers fetch these on demand, the polka and proposal of a hidden lock by `Pool::find_hidden_locks`.
         | Effect::PublishLivenessMsg(..)
         | Effect::RepublishVote(..)
         | Effect::RepublishRoundCertificate(..)

@@ -42,11 +42,17 @@ pub struct Peers {
     own_height: u64,
     /// The peers that claim more than `own_height`.
     ahead: ServerSet,
+    /// The peers that have voted at `own_height` or above.
+    recent_voters: ServerSet,
 }
 
 impl Peers {
     pub fn get_ahead(&self) -> &ServerSet {
         &self.ahead
+    }
+
+    pub fn get_recent_voters(&self) -> &ServerSet {
+        &self.recent_voters
     }
 
     /// Counts the validators that claim more than `height`, which is at least the own height.
@@ -73,6 +79,9 @@ impl Peers {
     /// Records a vote of `id`, and keeps it if it is for a future height.
     pub fn record_vote(&mut self, id: ServerId, vote: Vote) {
         self.record_activity(id, vote.height);
+        if vote.height >= self.own_height {
+            self.recent_voters.insert(id);
+        }
         let peer = self.peers.entry(id).or_default();
         peer.last_vote = peer.last_vote.into_iter().chain([vote]).max_by_key(Vote::get_sequence_key);
         if vote.height > self.own_height + 1 && !peer.future_votes.contains(&vote) {
@@ -102,6 +111,8 @@ impl Peers {
         let next_height = height + 1;
         self.own_height = height;
         self.ahead = self.peers.iter().filter(|(_, peer)| peer.height > height).map(|(&id, _)| id).collect();
+        let has_voted = |peer: &Peer| peer.last_vote.is_some_and(|vote| vote.height >= height);
+        self.recent_voters = self.peers.iter().filter(|(_, peer)| has_voted(peer)).map(|(&id, _)| id).collect();
         let mut messages = Vec::new();
         for (&id, peer) in &mut self.peers {
             let votes = peer.future_votes.iter().filter(|vote| vote.height == next_height);

@@ -1,10 +1,11 @@
 //! Requests for decisions, snapshots and missed messages, and the replies to them.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
 use qpost_protocol::certificate::VoteKind;
-use qpost_protocol::codec::encode;
+use qpost_protocol::codec::{encode, hash_value};
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::Instant;
 
@@ -12,6 +13,12 @@ use super::Engine;
 use crate::fetcher::RetryTimer;
 use crate::wire::{Content, Decision, Message, RoundSummary};
 use crate::{Application, Error, Timeouts, Verdict};
+
+/// The expected number of servers that start to ask one source per vote timeout.
+const REQUESTERS_PER_SOURCE: usize = 4;
+
+/// The most vote timeouts by which a request is postponed. It exceeds the propose timeout.
+const MAX_STAGGER_TIMEOUTS: usize = 8;
 
 /// One timer per reason for a request, so that a false claim cannot back off the others.
 pub struct FetchTimers {
@@ -21,37 +28,60 @@ pub struct FetchTimers {
     block: RetryTimer,
     /// The pool lacks the proposal or the polka of the current round.
     gap: RetryTimer,
+    /// A validator has precommitted a value whose polka the pool lacks.
+    lock: RetryTimer,
 }
 
 impl FetchTimers {
     pub fn new(timeouts: &Timeouts) -> Self {
         let create_timer = || RetryTimer::new(timeouts.vote / 2, 4 * timeouts.vote);
-        Self { lag: create_timer(), block: create_timer(), gap: create_timer() }
+        Self { lag: create_timer(), block: create_timer(), gap: create_timer(), lock: create_timer() }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        [&self.lag, &self.block, &self.gap].into_iter().filter_map(RetryTimer::get_deadline).min()
+        [&self.lag, &self.block, &self.gap, &self.lock].into_iter().filter_map(RetryTimer::get_deadline).min()
     }
 }
 
 impl<A: Application> Engine<A> {
     pub(super) fn poll_fetch_timers(&mut self) {
-        let (pool, timers) = (&self.instance.pool, &mut self.instance.fetch_timers);
-        let vote_timeout = self.config.timeouts.vote;
+        let (pool, vote_timeout) = (&self.instance.pool, self.config.timeouts.vote);
         let ahead = self.peers.get_ahead().intersection(&self.connected);
+        let (gap_sources, lock_holders) = (pool.find_gap_sources(), pool.find_hidden_locks());
         let is_decided = pool.find_decided_value().is_some();
         // With the proposal at hand, the precommits that a faster peer has seen are likely in flight.
         let has_proposal = pool.iter_proposals(pool.get_round()).next().is_some();
-        let lag_delay = if has_proposal { vote_timeout / 4 } else { Duration::ZERO };
-        let is_lag_due = timers.lag.poll_timer((!ahead.is_empty()).then_some(lag_delay));
+        let lag_delay = self.stagger_request(&ahead, if has_proposal { vote_timeout / 4 } else { Duration::ZERO });
+        // Once more than a third have the proposal, this server's relay is late.
+        let gap_divisor = if pool.validators.exceeds_third(gap_sources.len()) { 4 } else { 2 };
+        let gap_delay = self.stagger_request(&gap_sources, vote_timeout / gap_divisor).filter(|_| !is_decided);
+        // The next proposer needs the polka before this round ends.
+        let is_next_proposer =
+            || pool.validators.select_proposer(pool.get_round().saturating_add(1)) == self.config.own_id;
+        let lock_delay = self.stagger_request(&lock_holders, vote_timeout / 4);
+        let lock_delay = lock_delay.map(|delay| if is_next_proposer() { vote_timeout / 4 } else { delay });
+
+        let timers = &mut self.instance.fetch_timers;
         let is_block_due = timers.block.poll_timer(is_decided.then_some(Duration::ZERO));
-        let is_gap_due = timers.gap.poll_timer((!is_decided && pool.find_gap().is_some()).then_some(vote_timeout / 2));
-        if is_block_due || is_gap_due {
-            self.send_request(&self.instance.pool.find_gap_sources());
+        for (is_due, sources) in [
+            (timers.gap.poll_timer(gap_delay) || is_block_due, gap_sources),
+            (timers.lag.poll_timer(lag_delay), ahead),
+            (timers.lock.poll_timer(lock_delay), lock_holders),
+        ] {
+            if is_due {
+                self.send_request(&sources);
+            }
         }
-        if is_lag_due {
-            self.send_request(&ahead);
-        }
+    }
+
+    /// Returns the wait before the first request to one of `sources`, or `None` if there is none. Every server may lack
+    /// the same data, so while the sources are few, the servers ask in groups that are a vote timeout apart.
+    fn stagger_request(&self, sources: &ServerSet, min_delay: Duration) -> Option<Duration> {
+        let group_size = NonZeroUsize::new(REQUESTERS_PER_SOURCE * sources.len())?;
+        let pool = &self.instance.pool;
+        let digest = hash_value("request order", &(pool.validators.height, pool.get_round(), self.config.own_id));
+        let rank = usize::from(u16::from_le_bytes([digest[0], digest[1]])) % pool.validators.members.len();
+        Some(min_delay + self.config.timeouts.vote * (rank / group_size).min(MAX_STAGGER_TIMEOUTS) as u32)
     }
 
     /// Asks one of `candidates` for all that this server lacks.

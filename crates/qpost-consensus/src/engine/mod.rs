@@ -124,6 +124,15 @@ impl<A: Application> Engine<A> {
         self.instance.pool.validators.height - 1
     }
 
+    /// Returns the connected servers, except those that have voted at neither the previous height nor this one.
+    fn find_responsive_servers(&self) -> ServerSet {
+        let validators = &self.instance.pool.validators;
+        let mut voters = self.peers.get_recent_voters().intersection(&validators.ids);
+        voters.insert(self.config.own_id);
+        // A server that fetched the previous block has not seen who voted.
+        if validators.is_quorum(voters.len()) { voters.intersection(&self.connected) } else { self.connected.clone() }
+    }
+
     fn replay_log(&mut self) -> Result<(), Error> {
         let next_height = self.get_height() + 1;
         if let Some(height) = self.store.recovery.damaged_height {
@@ -169,7 +178,7 @@ impl<A: Application> Engine<A> {
         let Instance { pool, voter, fetch_timers, resend_timer, .. } = &self.instance;
         let voter = voter.as_ref().filter(|_| self.gate.is_voting_allowed(&pool.validators));
         let deadlines = [
-            voter.and_then(|voter| voter.get_deadline(pool, &self.connected)),
+            voter.and_then(|voter| voter.get_deadline(pool, &self.find_responsive_servers())),
             self.gate.get_deadline(update_time),
             fetch_timers.get_deadline(),
             resend_timer.get_deadline(),
@@ -182,6 +191,7 @@ impl<A: Application> Engine<A> {
     /// The voter adds its messages to the pool, from which requests are served. No request is
     /// handled before this function returns, so none of them leaves the server before the fsync.
     async fn advance_height(&mut self) -> Result<(), Error> {
+        let responsive = self.find_responsive_servers();
         let Instance { pool, voter, .. } = &mut self.instance;
         let mut outbox = None;
         if let Some(voter) = voter {
@@ -189,7 +199,7 @@ impl<A: Application> Engine<A> {
                 self.gate.abstain_through(pool.validators.height);
             }
             if self.gate.is_voting_allowed(&pool.validators) {
-                outbox = voter.advance_machine(pool, &mut self.application, &self.connected)?;
+                outbox = voter.advance_machine(pool, &mut self.application, &responsive)?;
             }
         }
         let decision = pool.find_decision();

@@ -52,6 +52,14 @@ impl Pool {
         voters.chain([self.validators.select_proposer(round)]).collect()
     }
 
+    /// Returns the validators that have precommitted a value in the current round, if the pool lacks its polka.
+    pub fn find_hidden_locks(&self) -> ServerSet {
+        let ballot = self.get_ballot(self.round, VoteKind::Precommit);
+        let ballot = ballot.filter(|_| !self.has_quorum(self.round, VoteKind::Prevote));
+        let votes = ballot.into_iter().flat_map(|ballot| ballot.collect_votes(&ServerSet::default()));
+        votes.filter(|(_, vote)| vote.value_id.is_some()).map(|(signer, _)| signer).collect()
+    }
+
     pub fn summarize_rounds(&self) -> Vec<RoundSummary> {
         let gap_rounds =
             [self.find_decided_value(), self.find_missing_polka()].into_iter().flatten().map(|(round, _)| round);

@@ -4,4 +4,5 @@ mod byzantine;
 mod cluster;
 mod faults;
 pub mod fixtures;
+mod outages;
 mod scenarios;

@@ -16,8 +16,8 @@ use crate::pool::Pool;
 use crate::wire::{Proposal, VOTE_KINDS, Vote};
 use crate::{Application, Config, Error, MAX_BLOCK_BYTES, Verdict};
 
-/// The fraction of the propose timeout that a disconnected proposer gets.
-const DISCONNECTED_PROPOSER_DIVISOR: u32 = 8;
+/// The fraction of the propose timeout that an unresponsive proposer gets.
+const UNRESPONSIVE_PROPOSER_DIVISOR: u32 = 8;
 
 /// The fraction of the propose timeout for which a proposer waits for work of its own.
 const IDLE_PROPOSER_DIVISOR: u32 = 4;
@@ -98,7 +98,7 @@ impl Voter {
         &mut self,
         pool: &mut Pool,
         application: &mut impl Application,
-        connected: &ServerSet,
+        responsive: &ServerSet,
     ) -> Result<Option<Outbox>, Error> {
         if !self.is_started() && (pool.is_started() || application.has_work()) {
             self.feed_input(Input::Start, pool)?;
@@ -109,7 +109,7 @@ impl Voter {
                 .or_else(|| self.select_votes(round, pool).map(|input| vec![input]))
                 .or_else(|| self.select_polka(round, pool).map(|input| vec![input]))
                 .or_else(|| self.build_block(application).map(|input| vec![input]))
-                .or_else(|| self.select_timeout(pool, connected).map(|input| vec![input]));
+                .or_else(|| self.select_timeout(pool, responsive).map(|input| vec![input]));
             let Some(inputs) = inputs else { break };
             inputs.into_iter().try_for_each(|input| self.feed_input(input, pool))?;
         }
@@ -181,29 +181,30 @@ impl Voter {
         None
     }
 
-    fn select_timeout(&self, pool: &Pool, connected: &ServerSet) -> Option<Input> {
+    fn select_timeout(&self, pool: &Pool, responsive: &ServerSet) -> Option<Input> {
         let now = Instant::now();
-        self.iter_deadlines(pool, connected)
+        self.iter_deadlines(pool, responsive)
             .find(|&(_, deadline)| deadline <= now)
             .map(|(step, _)| Input::Timeout(step))
     }
 
     /// Iterates over the running timeouts. One that can no longer change the round's outcome expires
     /// at once, which is safe because Tendermint's safety does not depend on time.
-    fn iter_deadlines(&self, pool: &Pool, connected: &ServerSet) -> impl Iterator<Item = (Step, Instant)> {
+    fn iter_deadlines(&self, pool: &Pool, responsive: &ServerSet) -> impl Iterator<Item = (Step, Instant)> {
         let (round, timeouts) = (self.machine.get_round().unwrap_or(0), self.config.timeouts);
         let validators = &pool.validators;
         let is_polka_impossible = validators.exceeds_third(pool.count_nil_votes(round, VoteKind::Prevote));
+        // Nil precommits alone leave room for a lock, whose polka must spread during the precommit timeout. A quorum of
+        // nil prevotes proves that there is none.
+        let is_round_nil = VOTE_KINDS.into_iter().all(|kind| validators.is_quorum(pool.count_nil_votes(round, kind)));
         let is_proposer_absent =
-            !connected.contains(validators.select_proposer(round)) && pool.iter_proposals(round).next().is_none();
+            !responsive.contains(validators.select_proposer(round)) && pool.iter_proposals(round).next().is_none();
         self.timeout_starts.iter().map(move |(&step, &start)| {
             let base = match step {
                 Step::Propose | Step::Prevote if is_polka_impossible => return (step, start),
                 Step::Propose if pool.has_invalid_proposal(round) => return (step, start),
-                Step::Precommit if validators.is_quorum(pool.count_nil_votes(round, VoteKind::Precommit)) => {
-                    return (step, start);
-                }
-                Step::Propose if is_proposer_absent => timeouts.propose / DISCONNECTED_PROPOSER_DIVISOR,
+                Step::Precommit if is_round_nil => return (step, start),
+                Step::Propose if is_proposer_absent => timeouts.propose / UNRESPONSIVE_PROPOSER_DIVISOR,
                 Step::Propose => timeouts.propose,
                 Step::Prevote | Step::Precommit => timeouts.vote,
             };
@@ -212,8 +213,8 @@ impl Voter {
     }
 
     /// Returns the time at which [`Self::advance_machine`] must run without a further message.
-    pub fn get_deadline(&self, pool: &Pool, connected: &ServerSet) -> Option<Instant> {
-        self.iter_deadlines(pool, connected).map(|(_, deadline)| deadline).chain(self.get_block_deadline()).min()
+    pub fn get_deadline(&self, pool: &Pool, responsive: &ServerSet) -> Option<Instant> {
+        self.iter_deadlines(pool, responsive).map(|(_, deadline)| deadline).chain(self.get_block_deadline()).min()
     }
 
     fn feed_input(&mut self, input: Input, pool: &mut Pool) -> Result<(), Error> {

@@ -14,7 +14,7 @@ struct Validator {
     pool: Pool,
     chain: Chain,
     world: Arc<Mutex<World>>,
-    connected: ServerSet,
+    responsive: ServerSet,
     log: Vec<Vec<u8>>,
 }
 
@@ -24,11 +24,11 @@ impl Validator {
     fn new() -> Self {
         let (pool, world) = (Pool::new(create_validator_set(1, 4)), Arc::<Mutex<World>>::default());
         let (voter, chain) = (Voter::new(Arc::new(create_config(0)), &pool), Chain::new(0, 4, world.clone()));
-        Self { voter, chain, world, connected: pool.validators.ids.clone(), pool, log: Vec::new() }
+        Self { voter, chain, world, responsive: pool.validators.ids.clone(), pool, log: Vec::new() }
     }
 
     fn advance_voter(&mut self) -> Vec<CastVote> {
-        let outbox = self.voter.advance_machine(&mut self.pool, &mut self.chain, &self.connected).unwrap();
+        let outbox = self.voter.advance_machine(&mut self.pool, &mut self.chain, &self.responsive).unwrap();
         let Some(Outbox { batch, .. }) = outbox else { return Vec::new() };
         self.log.push(encode(&batch));
         batch.votes.iter().map(|vote| (vote.round, vote.kind, vote.value_id)).collect()
@@ -89,13 +89,13 @@ async fn unendorsed_proposal_draws_a_nil_prevote_but_its_polka_a_precommit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn disconnected_proposer_gets_a_shorter_timeout() {
+async fn unresponsive_proposer_gets_a_shorter_timeout() {
     let mut validator = Validator::new();
     validator.world.lock().target_height = 1;
     validator.advance_voter();
-    tokio::time::advance(TIMEOUTS.propose / DISCONNECTED_PROPOSER_DIVISOR).await;
+    tokio::time::advance(TIMEOUTS.propose / UNRESPONSIVE_PROPOSER_DIVISOR).await;
     assert_eq!(validator.advance_voter(), []);
-    validator.connected.remove(ServerId(1));
+    validator.responsive.remove(ServerId(1));
     assert_eq!(validator.advance_voter(), [(0, Prevote, None)]);
 }
 
@@ -112,6 +112,27 @@ async fn proposer_without_work_waits_before_it_builds() {
 async fn voter_skips_to_a_distant_round() {
     let votes = Validator::new().receive_votes(&[1, 2], (50, Prevote, None));
     assert_eq!(votes, [(50, Prevote, None), (50, Precommit, None)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn polka_that_follows_a_quorum_of_nil_precommits_is_proposed_again() {
+    let mut validator = Validator::new();
+    validator.receive_votes(&[1, 2], (2, Precommit, None));
+    let value_id = validator.add_proposal(2, 100);
+    validator.receive_votes(&[3], (2, Precommit, None));
+    validator.receive_votes(&[1, 2], (2, Prevote, Some(value_id)));
+    tokio::time::advance(2 * TIMEOUTS.vote).await;
+    assert_eq!(validator.advance_voter(), [(3, Prevote, Some(value_id))]);
+    assert_eq!(validator.pool.get_proposal(3, value_id).unwrap().polka_round, Some(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn precommit_timeout_is_skipped_only_after_a_quorum_of_nil_prevotes() {
+    let mut validator = Validator::new();
+    validator.receive_votes(&[1, 2, 3], (0, Precommit, None));
+    assert_eq!(validator.pool.get_round(), 0);
+    validator.receive_votes(&[1, 2, 3], (0, Prevote, None));
+    assert_eq!(validator.pool.get_round(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -142,6 +163,7 @@ async fn fetched_polka_overrides_an_equivocator_and_unlocks_a_repeated_proposal(
     validator.receive_votes(&[2, 3], (0, Precommit, None));
     validator.receive_votes(&[3], (0, Prevote, None));
     validator.receive_votes(&[1], (0, Precommit, None));
+    tokio::time::advance(TIMEOUTS.vote).await;
     let (fresh, value_id) = create_proposal(&validator.pool.validators, 1, 100);
     let repeated = Proposal::sign_proposal(&create_config(2), 1, 1, Some(0), fresh.block);
     assert!(validator.pool.add_proposal(&repeated, false, &mut validator.chain).unwrap());
