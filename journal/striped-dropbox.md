@@ -25,7 +25,9 @@ Simulated newcomers, in multiples of their data, before the decoding limit below
 | 60, 2,000 | 1.08 to 1.12 | 6.7 | 1.08 |
 | 500, 100 | 1.06 | 73 | 11.9 |
 
-The 11.9 was not traced. The likely cause is the first batch, which starts before the newcomer is connected to every first decoder.
+The cause of the 11.9 was the first batch. It started once k + t of the 500 connections were open, so its chunks went to later decoders with cold
+caches, at k times the data each. Postponing the chunks whose first decoder is not connected yet took the second newcomer from 10.4 (with the decoding
+limit) to 1.8, in the same 0.4 rounds. The rest equals the decoding of one chunk of the 100, and a newcomer becomes the first decoder of 1 / n of them.
 
 ## What failed
 

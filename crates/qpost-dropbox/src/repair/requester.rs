@@ -48,6 +48,8 @@ struct Requester<'a> {
     available_rows: RangeSet<u64>,
     /// Set for every other batch while rows fail, so that retries cannot use up the whole rate.
     prefers_first_attempts: bool,
+    /// The time since which this server has been connected to a quorum.
+    quorum_time: Option<Instant>,
 }
 
 /// Repairs one batch of spans at a time, those of the polled code first. Returns only if the disk fails.
@@ -115,6 +117,7 @@ impl<'a> Requester<'a> {
             backoffs: RangeMap::new(),
             available_rows: RangeSet::new(),
             prefers_first_attempts: false,
+            quorum_time: None,
         }
     }
 
@@ -124,9 +127,28 @@ impl<'a> Requester<'a> {
         if self.backoffs.get(&last_row).is_some_and(is_split) { 1 } else { get_chunk_rows(self.code) }
     }
 
+    /// Returns the decoders of `span` in the order in which every server asks them.
+    fn rank_decoders(&self, view: &RepairView, light_servers: &ServerSet, span: Span) -> Vec<ServerId> {
+        let mut decoders = select_decoders(&view.members, span.get_chunk(self.code));
+        decoders.sort_by_key(|&server| light_servers.contains(server));
+        decoders
+    }
+
     /// Returns the next missing spans that the rate limit and their backoffs allow.
-    fn select_batch(&self, view: &RepairView, is_yielding: bool) -> Vec<Span> {
-        let context = self.context;
+    fn select_batch(&mut self, view: &RepairView, is_yielding: bool) -> Vec<Span> {
+        let (context, usable_servers) = (self.context, self.context.get_usable_servers());
+        if view.list_encodings().into_iter().all(|encoding| usable_servers.len() < context.get_quorum(encoding)) {
+            self.quorum_time = None;
+            return Vec::new();
+        }
+        // A decoder that is not connected yet has the chunk in its cache, and the next one would decode it again.
+        let is_connecting = self.quorum_time.get_or_insert_with(Instant::now).elapsed() < context.get_request_timeout();
+        let light_servers = (context.config.get_load)().light_servers;
+        let has_first_decoder = |span| {
+            self.rank_decoders(view, &light_servers, span)
+                .first()
+                .is_some_and(|&server| usable_servers.contains(server))
+        };
         // The burst makes up for the part of each round in which old rows yield.
         let is_limited = context.download_limiter.lock().get_delay(context.config.round_duration / 3) > Duration::ZERO;
         let mut ranges = list_repair_ranges(view, self.code, context.config.own_id);
@@ -136,10 +158,6 @@ impl<'a> Requester<'a> {
         }
         let gaps: Vec<_> =
             ranges.into_iter().flat_map(|range| self.store.find_missing_rows(range).into_iter().rev()).collect();
-        let has_quorum = |encoding| context.get_usable_servers().len() >= context.get_quorum(encoding);
-        if gaps.is_empty() || !view.list_encodings().into_iter().any(has_quorum) {
-            return Vec::new();
-        }
         let span_count = ((context.get_download_rate(1.0) / 2.0) as usize).clamp(1, MAX_BATCH_SPANS);
         let list_spans = |is_skipped: &dyn Fn(&RetryState) -> bool| -> Vec<Span> {
             let skipped = self.backoffs.iter().filter(|(_, backoff)| is_skipped(backoff));
@@ -148,6 +166,7 @@ impl<'a> Requester<'a> {
                 .flat_map(|rows| split_rows(rows, get_chunk_rows(self.code)).rev())
                 .flat_map(|(_, rows)| split_rows(rows.clone(), self.get_span_rows(rows.end - 1)).rev())
                 .map(|(_, rows)| Span::from_rows(rows))
+                .filter(|&span| !is_connecting || has_first_decoder(span))
                 .take(span_count)
                 .collect()
         };
@@ -189,9 +208,8 @@ impl<'a> Requester<'a> {
         let (usable_servers, slow_servers) = (context.get_usable_servers(), context.find_slow_servers());
         let light_servers = (context.config.get_load)().light_servers;
         let downloads = spans.iter().map(|&span| {
-            let mut candidates: Vec<ServerId> = select_decoders(&view.members, span.get_chunk(self.code));
+            let mut candidates = self.rank_decoders(view, &light_servers, span);
             candidates.retain(|&server| usable_servers.contains(server));
-            candidates.sort_by_key(|&server| light_servers.contains(server));
             // This server can decode any span, at k times the traffic.
             if !candidates.contains(&context.config.own_id) {
                 candidates.push(context.config.own_id);
@@ -255,7 +273,7 @@ impl<'a> Requester<'a> {
             let max_delay = if is_recent { round_duration / 2 } else { round_duration * MAX_BACKOFF_ROUNDS };
             let previous = self.backoffs.get(&(rows.end - 1));
             let mut delays = previous.map_or(Backoff::new(context.get_hedge_delay()), |backoff| backoff.delays);
-let retry_time = now + delays.take_delay(max_delay);
+            let retry_time = now + delays.take_delay(max_delay);
             let lacks_quorum = !self.available_rows.contains(&rows.start);
             let failure_count =
                 previous.filter(|_| lacks_quorum).map_or(1, |backoff| backoff.failure_count.wrapping_add(1));

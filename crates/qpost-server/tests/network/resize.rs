@@ -61,9 +61,10 @@ fn waiting_mail_survives_growth_with_a_crash_and_a_wiped_disk_and_then_shrinkage
 fn every_round_of_a_reencoding_delivers_and_answers_polls() {
     let mut fleet = Fleet::start_network(2, 13, ParameterChanges::default());
     fleet.add_server();
-    for _ in 0..14 {
+    for sent_count in 1..=14usize {
         fleet.send_text(0, 1);
         fleet.run_rounds(1);
+        assert!(fleet.clients[1].1.lock().read_texts.len() + 3 >= sent_count, "message {sent_count}");
     }
     wait_for_code(&mut fleet, 0..14, 2, 1);
     assert!(fleet.servers[0].log.lock().commits.iter().all(|&(_, attempt_count)| attempt_count == 1));

@@ -7,12 +7,13 @@ mod reencoding;
 use std::time::Duration;
 
 use qpost_protocol::ServerId;
+use qpost_protocol::parameters::Parameters;
 use qpost_runtime::{Disk, MemoryDisk};
 use rand::RngExt;
 
 use self::cluster::{Cluster, Fault, TOPIC, create_set, get_host};
 use super::cache::NAME_PREFIX;
-use super::message::{Query, Request, Span, encode_request};
+use super::message::{Query, Request, Span, encode_request, get_chunk_rows};
 use crate::{DropboxError, Encoding, NetworkLoad};
 
 const ALL_FAULTS: [Fault; 5] = [
@@ -27,7 +28,7 @@ const ALL_FAULTS: [Fault; 5] = [
 fn a_missed_round_is_repaired_within_half_a_round() {
     for server_count in [10, 20, 60] {
         let mut cluster = Cluster::start(1, server_count.into(), 3);
-        cluster.commit_rows(20, &create_set(server_count / 5..server_count));
+        cluster.commit_rows(20 * get_chunk_rows(cluster.get_code()), &create_set(server_count / 5..server_count));
         cluster.wait_for_repair(&create_set(0..server_count), 0.5);
     }
 }
@@ -99,7 +100,8 @@ fn silent_servers_delay_only_the_first_repair() {
 #[test]
 fn later_newcomers_cost_little_more_than_their_data() {
     let mut cluster = Cluster::start(3, 60, 840);
-    for (id, max_cost_factor) in [(60, 7.5), (61, 1.6)] {
+    // The first newcomer finds the caches cold: each chunk costs k - 1 stored shares and the repaired one.
+    for (id, max_cost_factor) in [(60, cluster.get_code().get_lanes() as f64 + 1.5), (61, 1.6)] {
         let bytes_before = cluster.sum_bytes_sent();
         cluster.add_server();
         cluster.wait_for_repair(&create_set(id..id + 1), 4.0);
@@ -109,12 +111,43 @@ fn later_newcomers_cost_little_more_than_their_data() {
 }
 
 #[test]
+fn a_newcomer_whose_connections_open_slowly_uses_the_warm_caches() {
+    let mut cluster = Cluster::start(17, 60, 360);
+    cluster.add_server();
+    cluster.wait_for_repair(&create_set(60..61), 4.0);
+    let bytes_before = cluster.sum_payload_bytes_sent();
+    let newcomer = get_host(cluster.add_server());
+    cluster.simulation.partition_hosts(&[newcomer], &Vec::from_iter(create_set(0..30).iter().map(get_host)));
+    cluster.simulation.run_for(Duration::from_secs(1)).unwrap();
+    cluster.simulation.heal_partitions();
+    cluster.wait_for_repair(&create_set(61..62), 4.0);
+    let cost_factor = (cluster.sum_payload_bytes_sent() - bytes_before) as f64 / (360 * cluster.get_row_bytes()) as f64;
+    assert!(cost_factor < 1.6, "the newcomer cost {cost_factor} times its data");
+}
+
+#[test]
+fn a_newcomer_downloads_at_the_urgent_rate_only_while_many_members_lack_the_rows() {
+    let [normal_count, urgent_count] = [0, 3].map(|crashed_count| {
+        // In shorter rounds, the round trips of each batch limit the rate.
+        let parameters = Parameters::derive_defaults(10, 1, Duration::from_secs(20), 0);
+        let mut cluster = Cluster::start_with_parameters(13, 10, 1100, parameters);
+        create_set(0..crashed_count).iter().for_each(|server| cluster.simulation.crash_host(get_host(server)));
+        let newcomer = cluster.add_server();
+        cluster.run_rounds(4);
+        1100 - cluster.count_missing_rows(newcomer)
+    });
+    // The normal rate is 70 rows per round, and a batch has 35. The newcomer decodes an eighth of the rows, which
+    // count at the normal rate, so 4 urgent rounds allow 280 / (1/4 + 1/8) rows.
+    assert!((245..=350).contains(&normal_count) && urgent_count > 747, "{normal_count} and {urgent_count} rows");
+}
+
+#[test]
 fn each_fault_on_a_fifth_of_the_servers_only_delays_repair() {
     for (seed, fault) in (0..).zip(ALL_FAULTS) {
         for server_count in [10, 30] {
             let mut cluster = Cluster::start(seed, server_count.into(), 0);
             create_set(0..server_count / 5).iter().for_each(|server| cluster.set_fault(server, fault));
-            cluster.commit_rows(70, &create_set(0..server_count - 2));
+            cluster.commit_rows(70 * get_chunk_rows(cluster.get_code()), &create_set(0..server_count - 2));
             cluster.wait_for_repair(&create_set(server_count - 2..server_count), 8.0);
         }
     }
@@ -127,7 +160,7 @@ fn mixed_faults_only_delay_repair() {
         .iter()
         .zip(ALL_FAULTS.into_iter().cycle())
         .for_each(|(server, fault)| cluster.set_fault(server, fault));
-    cluster.commit_rows(100, &create_set(0..54));
+    cluster.commit_rows(100 * get_chunk_rows(cluster.get_code()), &create_set(0..54));
     cluster.wait_for_repair(&create_set(54..60), 10.0);
 }
 
@@ -160,7 +193,7 @@ fn crashes_pauses_and_power_losses_during_repair_store_nothing_wrong() {
     for seed in 0..3 {
         let mut cluster = Cluster::start(seed, 20, 0);
         let mut rng = cluster.simulation.create_rng();
-        cluster.commit_rows(150, &create_set(4..20));
+        cluster.commit_rows(150 * get_chunk_rows(cluster.get_code()), &create_set(4..20));
         cluster.simulation.pause_host(get_host(ServerId(18)));
         cluster.simulation.power_off_host(get_host(ServerId(19)));
         for _ in 0..12 {
@@ -240,7 +273,7 @@ fn a_flooding_peer_gets_only_its_quota_and_delays_nobody() {
 
 #[test]
 fn all_rows_survive_two_complete_turnovers_with_retention() {
-    let mut cluster = Cluster::start(11, 20, 120);
+    let mut cluster = Cluster::start(11, 20, 240);
     for departing in 0..40 {
         cluster.remove_server(ServerId(departing));
         let holders = cluster.view.members.clone();

@@ -15,7 +15,7 @@ use crate::{Encoding, ReleasedCode};
 
 #[test]
 fn lanes_rise_and_fall_with_faults_on_a_fifth_of_the_servers() {
-    let mut cluster = Cluster::start(1, 25, 40);
+    let mut cluster = Cluster::start(1, 25, 240);
     create_set(0..5).iter().zip(ALL_FAULTS).for_each(|(server, fault)| cluster.set_fault(server, fault));
     for target_lanes in [6, 1, 2] {
         cluster.set_target_lanes(target_lanes);
@@ -27,7 +27,7 @@ fn lanes_rise_and_fall_with_faults_on_a_fifth_of_the_servers() {
 
 #[test]
 fn reencoding_survives_crashes_wiped_disks_and_replaced_servers() {
-    let mut cluster = Cluster::start(2, 20, 200);
+    let mut cluster = Cluster::start(2, 20, 600);
     let mut rng = cluster.simulation.create_rng();
     cluster.set_target_lanes(3);
     for step in 0..12 {
