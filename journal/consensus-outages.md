@@ -25,3 +25,14 @@ Only the bold ones were built.
 | **Fetching the polka of a precommit** | It works from round 0. Byzantine precommits without a polka can waste these requests, so they have their own timer. |
 | Always running the precommit timeout | Each dead proposer would cost one more vote timeout, 2 s at 60 s rounds. |
 | **Skipping it only after a quorum of nil prevotes** | That quorum and a polka would share an honest validator, so no lock exists. |
+
+## At 500 servers
+
+`measure_outage_of_a_fifth`, one seed, with all changes together. The first block of the outage got slightly worse. The 3,370 ms were not traced.
+
+| step | before | after |
+|---|---|---|
+| healthy block | 240 ms, 1,256 KB | the same |
+| first block of the outage | 230 ms, 1,256 KB | 270 ms, 1,306 KB |
+| block whose first proposer is dead | 3,370 ms, 1,532 KB | 950 ms, 1,535 KB |
+| return | 590 ms, 444 KB | 540 ms, 299 KB |
