@@ -1,4 +1,4 @@
-# Reviews of the six invariants
+# Reviews of the invariants
 
 These are reviews by language models that wrote none of the code that they reviewed. **They are no audit**, and the protocol
 has no security proof. They compare the code with the [invariants](../docs/threat-model.md#invariants). The adversary is any t
@@ -11,9 +11,30 @@ clients. A finding without a test was confirmed only by reading.
 | Computation | M1 to M7 | The joint computation, after its optimizations | Other models |
 | Ledger | L1 to L8 | The ledger, the chain, entry and the client | Other models |
 | Fixes | R1 to R5 | The fixes of the M and L findings, and the changes made beside them | Other models |
+| Protocol 2 | P1 to P13 | Layers, public windows, and the round with one decision | Other models |
 
 Every review found violations, and several were in the fix of an earlier one: M3, M4, L2, L3 and R3. Expect further flaws,
 above all in the newest parts.
+
+## Findings in protocol 2
+
+| finding | severity | flaw | fix |
+|---|---|---|---|
+| P1 | critical | A dealing's signature omitted the transcript. A leader could relay dealings between two forks, and decrypt them with the keys in the receivers' complaints. | Sign the transcript. |
+| P2 | high | A correction opened syndromes before it had compared nonces, which revealed the difference of a copied client's sharings. | Open none before that test. |
+| P3 | high | After a few joins, two attempts of one round's polls could both be endorsed. | A server's endorsement ends its attempts of that round. |
+| P4 | high | A committee could confirm a delivery older than 32 rounds, and could age it by setting the clock. | Only mailbox replies confirm. |
+| P5 | medium | A delivery was confirmed before its rows existed, although a restart could still void it. | Reply only with the rows. |
+| P6 | medium | The input quorum assumed that t falls with the key holders. | Subtract the real t. |
+| P7 | medium | A committee could claim that all rows had expired, and so empty a client's windows. | Take the first row from the mailbox reply. |
+| P8 | low | A manifest could add new servers under an older, lower t. | Allow them only if t is unchanged. |
+| P9 | low | After a restart, a server that still stored a voided row replied off the codeword. | Scan voided rows as zeros. |
+| P10 | checker | The read deadline grew for delayed and excluded servers. | Remove that allowance. |
+| P11 | critical | A leader could confirm a decision to some servers and repeat it to others. Both forks then used the same masks, which exposed addresses. | A confirmed decision needs endorsements. |
+| P12 | medium | A leader could use all 8 preparations in one round, and so multiply its rows. | Refuse more than the submissions need. |
+| P13 | limit | With sweeps of at most 200,000 rows, part of a large burst was never read. | Every 17th sweep has all rows. Part can [still expire](../docs/threat-model.md#loss-of-mail). |
+
+The rest of this file is about release 0.1.0, which had six invariants.
 
 ## Open findings
 

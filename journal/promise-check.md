@@ -62,6 +62,21 @@ No promise was broken. Rounds lasted 2 s, on a 32-core machine with a load avera
 
 The last column counts only intervals without a server fault, and restarts when the recipient's inbox grows.
 
+## The last runs before release 0.1.0
+
+Each kept every promise that its checker covers.
+
+| run | size | commit | result |
+|---|---|---|---|
+| Simulation, seeds 0 to 1,999 | 10 servers | 0b1169e | All pass. |
+| `turnover`, `mass-kill`, `mass-pause`, `committee-kill`, `rolling-restart`, `phase-kills`, `partition`, `combined` | 25 servers | 0b1169e | Every message was read. |
+| `resize` | 10 to 40 to 10 servers | aaf23db | 277 of 277 messages read. |
+| `five_thousand_messages` | 10 servers | 5264451 | All read in order. |
+| A dropbox of 5.7 GB, with a wiped disk and restarts | 10 servers | 5264451 | 185 of 185 messages read, with at most 35 MB of memory per server. |
+| The black-box test, seeds 31 and 32 | 20 servers | 0b1169e | Both pass. |
+| Power loss on 5 machines and later on all, a 50/50 partition, and 4 machines destroyed, at saturated load with 100 ms round trips | 36 machines | aaf23db | 5,069 of 5,069 messages read. |
+| Typical load, and two mass kills | 500 servers | aaf23db, d236a1d | 1,671 and 31,000 messages read, and no round aborted. |
+
 ## The lab's checker
 
 | rule | finding |

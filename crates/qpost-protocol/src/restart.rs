@@ -38,7 +38,7 @@ pub struct StateId {
 pub struct LedgerSummary {
     /// The state.
     pub id: StateId,
-    /// The number of seals, commits and restarts so far.
+    /// The number of the ledger's actions and restarts so far.
     pub stage: u64,
     /// t, the privacy threshold.
     pub threshold: usize,

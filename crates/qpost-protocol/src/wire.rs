@@ -204,7 +204,7 @@ pub struct PublicStatus {
 /// What became of a submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Outcome {
-    /// It can still be shuffled, or its round is sealed but not committed.
+    /// It can still be shuffled, or 0.1.0 has sealed its round but not committed it.
     Pending,
     /// A committed round holds it.
     Delivered,

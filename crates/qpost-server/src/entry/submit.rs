@@ -70,7 +70,7 @@ fn check_submission(entry: &Entry, header: SubmissionHeader, saved: &SavedShare)
     if state.is_storage_full() {
         return Err(Refusal::StorageFull);
     }
-    // A share that a seal passed over was never saved by enough members, and must not block its client.
+    // A share that a commit passed over was never saved by enough members, and must not block its client.
     let first_unsealed_round = state.get_last_sealed_round().map_or(0, |round| round + 1);
     if entry.store.count_shares(id.client, first_unsealed_round) >= MAX_PENDING_SUBMISSIONS {
         return Err(Refusal::Backlog);

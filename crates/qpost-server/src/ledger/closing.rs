@@ -19,7 +19,7 @@ use super::state::LedgerState;
 /// The most rounds by which a submission may be ahead of the latest block that its committee member knows. It bounds
 /// the rounds that a member which is cut off can accept for an epoch that has meanwhile been superseded.
 pub const MAX_LEDGER_LAG_ROUNDS: Round = 60;
-/// The fewest seals, also under a shorter retention, after which absent servers count as gone for good.
+/// The fewest commits, also under a shorter retention, after which absent servers count as gone for good.
 pub(super) const MIN_ABSENCE_SEALS: u64 = 1440;
 /// Bounds the size of the state. It exceeds the 720 epochs of a default retention period.
 const MAX_EARLIER_EPOCHS: usize = 1024;
@@ -48,7 +48,7 @@ pub struct OpenEpoch {
     pub end_round: Round,
     /// The key holders whose [`EpochRelease`] is on the ledger.
     pub released: ServerSet,
-    /// All seals since `end_round`.
+    /// All commits since `end_round`.
     seal_count: u64,
 }
 
@@ -88,7 +88,7 @@ impl LedgerState {
             || self.earlier_epochs.iter().any(has_round)
     }
 
-    /// Returns whether [`RESEND_COMMITS`] seals could have included a submission of `round`.
+    /// Returns whether [`RESEND_COMMITS`] commits could have included a submission of `round`.
     pub(super) fn is_round_overdue(&self, round: Round) -> bool {
         self.recent_seal_rounds.len() == RESEND_COMMITS && self.recent_seal_rounds.iter().all(|&sealed| sealed >= round)
     }
@@ -108,7 +108,7 @@ impl LedgerState {
         }
     }
 
-    /// Counts a seal of `round` for each superseded epoch.
+    /// Counts a commit of `round` for each superseded epoch.
     pub(super) fn record_seal(&mut self, round: Round) {
         self.earlier_epochs.iter_mut().for_each(|open| open.seal_count += 1);
         self.recent_seal_rounds.drain(..self.recent_seal_rounds.len().saturating_sub(RESEND_COMMITS - 1));

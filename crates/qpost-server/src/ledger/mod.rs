@@ -1,4 +1,4 @@
-//! The replicated record of the membership, the epochs, and each round's seal and commit.
+//! The replicated record of the membership, the epochs, and each round's commit.
 
 mod admission_list;
 mod application;

@@ -98,7 +98,7 @@ impl Proposals {
     }
 
     /// Returns whether a transaction needs a block of its own. A routine key change, a release or an encoding report
-    /// waits for the next seal or commit.
+    /// waits for the next commit.
     pub fn has_urgent_transaction(&self, state: &LedgerState, round: Round) -> bool {
         self.iter_transactions().any(|pooled| {
             let is_routine = match &pooled.transaction {

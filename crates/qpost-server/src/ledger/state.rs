@@ -82,7 +82,7 @@ pub struct LedgerState {
     pub chain: ChainState,
     /// The latest joint coin.
     pub coin: Digest,
-    /// The number of seals, commits and restarts so far.
+    /// The number of actions and restarts so far.
     pub stage: u64,
     pub sealed: Option<SealedRound>,
     pub committed: Option<CommittedRound>,
@@ -92,7 +92,7 @@ pub struct LedgerState {
     pub delivered: SubmissionSet,
     /// The invalid and the voided submissions of the same rounds.
     pub rejected: SubmissionSet,
-    /// The rounds of the latest seals, oldest first.
+    /// The rounds of the latest commits, or seals of 0.1.0, oldest first.
     pub recent_seal_rounds: Vec<Round>,
     /// The stored dropbox rows: those within retention, and those that left it in the last few rounds.
     pub rows: Range<u64>,
@@ -222,7 +222,7 @@ impl LedgerState {
         self.iter_open_epochs().find(|epoch| epoch.number == number)
     }
 
-    /// Returns the round of the latest seal.
+    /// Returns the round of the latest commit, or seal of 0.1.0.
     pub fn get_last_sealed_round(&self) -> Option<Round> {
         let committed_round = self.committed.as_ref().map(|committed| committed.round);
         self.sealed.as_ref().map(|sealed| sealed.seal.round).or(committed_round)

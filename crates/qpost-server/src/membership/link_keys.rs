@@ -23,7 +23,7 @@ fn find_unprepared_key(keys: &EpochKeys, own_id: ServerId, state: &LedgerState) 
 
 /// Derives the link keys of the open epochs at once, and spreads those of the next epoch over one round.
 ///
-/// A new key reaches the ledger with a seal or a commit. All servers are in lockstep then, so a burst on one would
+/// A new key reaches the ledger with a commit. All servers are in lockstep then, so a burst on one would
 /// delay the publication or the polls of all.
 pub async fn run_link_key_derivation(membership: &Membership) -> Result<Infallible, ServerError> {
     loop {

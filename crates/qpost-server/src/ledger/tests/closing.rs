@@ -6,7 +6,7 @@ use super::*;
 use crate::ledger::EpochRelease;
 use crate::ledger::closing::{MIN_ABSENCE_SEALS, MIN_EARLIER_EPOCHS};
 
-/// A submission of epoch 0 that no seal includes.
+/// A submission of epoch 0 that no commit includes.
 const STUCK_ID: SubmissionId = SubmissionId { round: 2, client: ClientId(7) };
 
 fn get_all_servers() -> ServerSet {

@@ -140,7 +140,7 @@ fn state_stays_flat_over_thousands_of_rounds_without_releases() {
         };
         (0..1500).map(measure_bytes).max().unwrap()
     };
-    // Without releases, the first epoch closes after 1,440 seals.
+    // Without releases, the first epoch closes after 1,440 commits.
     measure_peak_bytes();
     let (first_bytes, second_bytes) = (measure_peak_bytes(), measure_peak_bytes());
     assert!(second_bytes <= first_bytes + 100, "{first_bytes} bytes, then {second_bytes}");
