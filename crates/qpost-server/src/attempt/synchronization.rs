@@ -13,6 +13,8 @@ use crate::topic::Topic;
 
 /// The most straggler timeouts for which a wait continues while further servers keep arriving.
 const MAX_STRAGGLER_TIMEOUTS: u32 = 2;
+/// The factor on the straggler timeout in a robust attempt, whose quorums may need every honest server.
+const ROBUST_TIMEOUT_FACTOR: u32 = 4;
 
 impl Attempt<'_> {
     /// Returns the connected servers that the ledger's latest state does not exclude.
@@ -38,8 +40,8 @@ impl Attempt<'_> {
         }
     }
 
-    /// Waits until `find_arrived` returns all servers that are neither silent nor `ignored`, or none has arrived for the straggler timeout. It pulls
-    /// their messages meanwhile. Returns the servers that are still missing.
+    /// Waits until `find_arrived` returns all servers that are neither silent nor `ignored`, or none has arrived for
+    /// the straggler timeout. It pulls their messages meanwhile. Returns the servers that are still missing.
     pub(super) async fn wait_for_stragglers(
         &self,
         ignored: &ServerSet,
@@ -51,7 +53,8 @@ impl Attempt<'_> {
                 .difference(&self.driver.history.silent_servers.lock())
                 .difference(&find_arrived(state))
         };
-        let (tick, straggler_timeout) = (self.context.timeouts.tick, self.context.timeouts.straggler);
+        let factor = if self.expects_deviations() { ROBUST_TIMEOUT_FACTOR } else { 1 };
+        let (tick, straggler_timeout) = (self.context.timeouts.tick, factor * self.context.timeouts.straggler);
         let (mut missing, mut idle_tick_count) = (find_missing(&self.driver.inbox.state.lock()), 0);
         for tick_count in 1u32.. {
             _ = timeout(tick, self.wait_for_value(|state| find_missing(state).is_empty().then_some(()))).await;

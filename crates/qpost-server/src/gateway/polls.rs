@@ -146,7 +146,8 @@ pub async fn run_polls(
             opened_fetches.send_replace(None);
             forward_fetches(polls, &polls.context.get_view().state, id.round);
         }
-        wait_for_poll_start(polls, id.round, &mut stored).await;
+        // A server whose rows are withheld still enters with the others, since the manifest would otherwise omit it.
+        wait_for_due_attempt(&polls.driver, id, wait_for_poll_start(polls, id.round, &mut stored)).await;
         let view = polls.context.get_view();
         let update_fetches = || {
             let batch_count = polls.forwarded_fetches.count_senders(id.round);
@@ -166,6 +167,7 @@ pub async fn run_polls(
         drop(attempt);
         earliest = match result {
             Ok(Some(scan)) => {
+                wait_for_poll_start(polls, id.round, &mut stored).await;
                 answer_short_windows(polls, scan).await;
                 AttemptId::from_round(0, id.round + 1)
             }
