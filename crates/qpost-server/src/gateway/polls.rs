@@ -145,6 +145,8 @@ pub async fn run_polls(
             // The next commit's mailboxes answer this round's fetches, and need not answer the previous round's too.
             opened_fetches.send_replace(None);
             forward_fetches(polls, &polls.context.get_view().state, id.round);
+            // After a stall, the attempt would otherwise start before the other gateways' batches arrive.
+            tokio::time::sleep(polls.context.timeouts.grace).await;
         }
         // A server whose rows are withheld still enters with the others, since the manifest would otherwise omit it.
         wait_for_due_attempt(&polls.driver, id, wait_for_poll_start(polls, id.round, &mut stored)).await;

@@ -105,7 +105,8 @@ fn silent_server_delays_only_one_synchronization() {
     let mut fleet = Fleet::start_network(3, 10, ParameterChanges::default());
     fleet.simulation.run_for(ROUND * 45 / 100).unwrap();
     fleet.simulation.power_off_host(fleet.servers[5].host);
-    fleet.simulation.run_for(ROUND * 55 / 100).unwrap();
+    // The next shuffle is the first attempt to miss it.
+    fleet.simulation.run_for(ROUND * 155 / 100).unwrap();
     let log = fleet.servers[0].log.clone();
     fleet.simulation.run_until(GRACE, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
 }
