@@ -10,7 +10,7 @@ use crate::coin::CHALLENGE_COUNT;
 use crate::layer::{ELEMENT_BYTES, get_spare_count};
 use crate::publish::Delivery;
 use crate::shuffle::{Grid, TERM_COUNT, list_power_counts};
-use crate::{BodyLayout, Lanes, Layout, Step, balance_lanes};
+use crate::{BodyLayout, Lanes, Layout, MAX_BATCH_SIZE, Step, balance_lanes};
 
 /// The mean of what a server sends in the joint computations of a round, without message headers.
 #[derive(Clone, Debug)]
@@ -89,7 +89,9 @@ impl Traffic {
         (self.layer_count, self.opening_count) = (self.layer_count + 2, self.opening_count + 1);
     }
 
+    /// The rounds of a batch share its exchanges.
     fn add_preparation(&mut self, grid: Grid) {
+        let (layer_count, opening_count) = (self.layer_count, self.opening_count);
         for (size, count) in [(grid.block_size, grid.block_count), (grid.block_count, grid.block_size)] {
             for counts in list_power_counts(size, grid).windows(2).filter(|counts| counts[1] > counts[0]) {
                 self.add_factor(Step::Powers, [counts[0], size, count]);
@@ -100,7 +102,7 @@ impl Traffic {
         }
         self.add_product_check();
         (self.layer_count, self.opening_count) =
-            (self.layer_count + list_power_counts(1, grid).len() + 1, self.opening_count + 1);
+            (layer_count + (list_power_counts(1, grid).len() + 3).div_ceil(MAX_BATCH_SIZE as usize), opening_count + 1);
     }
 
     /// Adds the preparation, the shuffle, the delivery and the rows of `cell_count` cells with `input_lanes` lanes.

@@ -33,8 +33,11 @@ const LEDGER_BYTES_PER_PEER: f64 = 240.0;
 const LAYER_BYTES_PER_PEER: f64 = 80.0;
 /// The fraction of the servers that is replaced in an hour.
 const HOURLY_CHURN: f64 = 0.1;
-/// The fraction of an ordinary client's fetches that cover all rows.
+/// The fraction of an ordinary client's fetches that are sweeps.
 const SWEEP_FRACTION: f64 = 1.0 / 97.0;
+/// The rows of a sweep, except for the one in [`FULL_SWEEP_PERIOD`] that covers all.
+const SWEEP_ROWS: u64 = 200_000;
+const FULL_SWEEP_PERIOD: usize = 17;
 const SECONDS_PER_MONTH: f64 = 30.0 * 24.0 * 3600.0;
 
 /// Bytes by protocol step.
@@ -115,7 +118,8 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     let sweep_count = (ordinary_count as f64 * SWEEP_FRACTION).round() as usize;
     let fetches = [
         (scheme.get_max_short_rows(), ordinary_count - sweep_count),
-        (MAX_WINDOW_ROWS, presence.long_count + sweep_count),
+        (SWEEP_ROWS, sweep_count - sweep_count / FULL_SWEEP_PERIOD),
+        (MAX_WINDOW_ROWS, presence.long_count + sweep_count / FULL_SWEEP_PERIOD),
     ];
     let fetches =
         fetches.map(|(rows, count)| (Window { start: 0, end: rows.min(retained_rounds * rows_per_round) }, count));

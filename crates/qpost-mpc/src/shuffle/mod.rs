@@ -15,7 +15,9 @@ use self::input::{Inputs, reshare_inputs, select_input_planes};
 use self::permutation::generate_permutations;
 pub(crate) use self::permutation::list_power_counts;
 use self::prepare::combine_preparations;
-pub use self::prepare::{Preparation, PreparationId, PreparedShuffle, add_slot_margin, prepare_shuffles};
+pub use self::prepare::{
+    MAX_BATCH_SIZE, Preparation, PreparationId, PreparedShuffle, add_slot_margin, prepare_shuffles,
+};
 pub use self::released::{ShuffledLayout, ShuffledShares, complete_sealed_round};
 pub(crate) use self::validate::TERM_COUNT;
 use self::validate::{discard_slots, find_invalid_cells, request_constraints};

@@ -12,6 +12,9 @@ use crate::error::require_argument;
 use crate::layer::Shared;
 use crate::{Channel, Lanes, Layout, MpcError, Session, Tensor, balance_lanes};
 
+/// The most preparations that one attempt computes.
+pub const MAX_BATCH_SIZE: u64 = 4;
+
 /// The public description of a [`Preparation`], which all its holders have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PreparationId {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use qpost_mpc::{Preparation, PreparationId, add_slot_margin, prepare_shuffles};
+use qpost_mpc::{MAX_BATCH_SIZE, Preparation, PreparationId, add_slot_margin, prepare_shuffles};
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::schedule::{LATEST_PREPARATION_ENTRY_TIME, LATEST_PREPARATION_START_TIME, PREPARATION_START_TIME};
 use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
@@ -16,8 +16,6 @@ use crate::ServerError;
 use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_due_attempt};
 use crate::ledger::LedgerState;
 
-/// The most preparations of one attempt.
-const MAX_BATCH_SIZE: u64 = 4;
 /// A server asks for a batch once it has fewer suitable preparations, which leaves time for two failed attempts.
 const MIN_POOL_SIZE: u64 = 4;
 
