@@ -18,21 +18,57 @@ above all in the newest parts.
 
 ## Findings in protocol 2
 
-| finding | severity | flaw | fix |
-|---|---|---|---|
-| P1 | critical | A dealing's signature omitted the transcript. A leader could relay dealings between two forks, and decrypt them with the keys in the receivers' complaints. | Sign the transcript. |
-| P2 | high | A correction opened syndromes before it had compared nonces, which revealed the difference of a copied client's sharings. | Open none before that test. |
-| P3 | high | After a few joins, two attempts of one round's polls could both be endorsed. | A server's endorsement ends its attempts of that round. |
-| P4 | high | A committee could confirm a delivery older than 32 rounds, and could age it by setting the clock. | Only mailbox replies confirm. |
-| P5 | medium | A delivery was confirmed before its rows existed, although a restart could still void it. | Reply only with the rows. |
-| P6 | medium | The input quorum assumed that t falls with the key holders. | Subtract the real t. |
-| P7 | medium | A committee could claim that all rows had expired, and so empty a client's windows. | Take the first row from the mailbox reply. |
-| P8 | low | A manifest could add new servers under an older, lower t. | Allow them only if t is unchanged. |
-| P9 | low | After a restart, a server that still stored a voided row replied off the codeword. | Scan voided rows as zeros. |
-| P10 | checker | The read deadline grew for delayed and excluded servers. | Remove that allowance. |
-| P11 | critical | A leader could confirm a decision to some servers and repeat it to others. Both forks then used the same masks, which exposed addresses. | A confirmed decision needs endorsements. |
-| P12 | medium | A leader could use all 8 preparations in one round, and so multiply its rows. | Refuse more than the submissions need. |
-| P13 | limit | With sweeps of at most 200,000 rows, part of a large burst was never read. | Every 17th sweep has all rows. Part can [still expire](../docs/threat-model.md#loss-of-mail). |
+One model traced each finding in the code, and read its fix once. It ran no attack and no test. No test or simulation had shown
+any of P1 to P12. The view test could not show P1 to P3 or P11: in each of them every single value is uniformly random.
+
+| | severity, invariant | finding | fix | state |
+|---|---|---|---|---|
+| P1 | critical, 1 | **One server and one client could read every poll.** A dealing's signature bound the attempt, but not the transcript. A leader could give two groups different plans, and relay dealings from one to the other. Each receiver found the length wrong, and revealed its key in a complaint. | The signature binds the transcript, which includes the layer's parts. | fixed |
+| P2 | high, 1 | The layer of a correction opened syndromes before the nonces were compared. For a copied or restored client, they showed the difference of two sharings. | That layer checks only degrees. | fixed |
+| P3 | high, 1 | Each poll attempt counted endorsers in its own membership. After 3 joins, quorums of 301 and 302 could overlap in Byzantine servers only, and two transcripts were answered under the same pads. | An endorser joins no retry, which then lacks dealers. | fixed |
+| P4 | high, 5 | A client believed 7 committee members that a submission older than 32 rounds was delivered. Eight could also advance its clock that far, and so fake "Safe to go offline". | Only a mailbox reply confirms. Anything else is resent. | fixed |
+| P5 | medium, 5 | Mailbox replies confirmed a delivery before any row existed, while a restart could still void it. | A server replies only once it has the rows. | fixed |
+| P6 | medium, 5 | The input quorum assumed that t falls with the key holders. With 400 holders and t = 100, withholding and 40 departures stranded all pending mail. | The quorum allows for the real t and 13% of departures. | fixed |
+| P7 | medium, 5 | Seven committee members could claim that all rows had expired. That emptied the windows, and used up the passes owed for an absence. | The mailbox reply states the first retained row. | fixed |
+| P8 | low, 2 | A leader could give shares at the old t to new servers whose joins had raised t. | It may name them only if t is unchanged. | fixed |
+| P9 | low, 1 | After a restart, a server that had not yet erased a voided row replied off the codeword, by an error that depended on the selector. | The plan lists those rows, and scans read them as zeros. | fixed |
+| P10 | checker | With a tenth of the servers delayed or corrupt, one cell was due in 21 rounds instead of 4. Clients with several mailboxes got the allowance for sweeps too early. Two fault tests were weakened, and one of those hid P5. | The allowances are removed, and both tests are strict again. | fixed |
+| P11 | critical, 4 | **A leader and t servers could unmask addresses.** In a robust layer it could confirm its first decision to 199 honest servers, and give 201 a second. Both groups then opened the constraints under masks from the same dealings. | A confirmation needs a quorum of endorsements. | fixed |
+| P12 | medium, 7 | A leader could use all 8 preparations for one round, which multiplied its work and its rows. | Servers refuse a preparation that is not needed. | fixed |
+| P13 | medium, loss | Sweeps were cut to 200,000 rows to save scans. The rest of a large burst was then read only after a public change of the profile. | Every 17th sweep covers all rows. | partly fixed |
+
+P13 remains a [limit](../docs/threat-model.md#loss-of-mail): with 5,000 clients online, about half of a burst of 400 cells to one
+standard mailbox expires, which is reported. Its test once required that all are read, and no longer does. P11 to P13 were in
+changes made during the review, so later changes need the same reading.
+
+### What else remains
+
+| subject | state |
+|---|---|
+| Saved mail | Five Byzantine members of a committee can still lose it. Only `delivered` holds against any t servers. |
+| Delivered mail | A confirmation shows that d + 1 honest servers have the rows, usually 157. Repair against t that withhold needs 172. The difference matters only if more holders are lost during the exchange of rows than its margin, which is 0 below 50 servers. |
+| Copies of a client | A confirmation names a round and no nonce, so one copy can take the other's delivery for its own. |
+| Sending time | One worker builds requests and processes the replies of all mailboxes. A gateway can time its reply so that this work, which depends on mail, shares the 4.8 s before the sending. The margin is not measured for an editor that searches index pages. |
+| Invariant 7 | A correction and a robust attempt still cost more than the attempt that failed. |
+| Overflow | The simulated test of an overflow before the ordinary window was deleted. Only the schedule's model covers that case. |
+
+### Checked in protocol 2 without a finding
+
+| subject | result |
+|---|---|
+| Coins | A server uses a dealing only under a coin with its own later nonce. Nodes have 32 bytes, and paths a fixed depth. |
+| The layer's check | Late servers send no share. Its quorum admits one polynomial and one transcript. The masks suffice for one coin per server. |
+| Products | Factors have a verified degree. Their test opens only dealers' own errors, and precedes the power sums and the commit. |
+| Polls | Syndromes and values are checked before any reply. A server without its selector or a row is silent. Pad syndromes are exactly those of the code, and a reply under another t has other pads. |
+| Mailboxes | Pads and MACs bind the whole format. The gateway gets no syndromes. |
+| Publication | Bodies leave a server only after the commit. The ledger records the preparation that it used. Tags bind both mailboxes. |
+| Requests | No header, query, gateway or change of committee depends on a polled cell, or on whether a cell is real. |
+| Pulls and tunnels | A resent record repeats its ciphertext, pulls have their own nonces, and a tunnel carries the ordinary handshake. |
+
+The review read the protocol code of `qpost-mpc`; the server's `round`, `gateway` and `entry`, and most of `attempt` and `ledger`; the
+polls, replies and submissions of `qpost-protocol`; the client's `session`, `polling` and `conversation`; the mesh's relays; the
+verification of repair; and the checker. It compared the fault tests of the lab, the server and the rounds with those of 0.1.0.
+It did not read consensus, the chain, membership, the organizer's tools, the field kernels, or most of the migrations.
 
 The rest of this file is about release 0.1.0, which had six invariants.
 
