@@ -114,8 +114,17 @@ pub struct Outgoing {
 
 impl Outgoing {
     /// Appends a message of `byte_count` bytes, which is at most `MAX_TEXT_BYTES`. `nonce` must be random.
-    pub fn queue_message(&mut self, outbox_id: u64, nonce: u32, byte_count: usize, sent_unix_millis: u64) {
-        let seconds = self.last_id.map_or(0, |id| (id >> 32) + 1).max(sent_unix_millis / 1000);
+    ///
+    /// The identifier follows `local_unix_millis`, because a restore can undo the correction of `sent_unix_millis`.
+    pub fn queue_message(
+        &mut self,
+        outbox_id: u64,
+        nonce: u32,
+        byte_count: usize,
+        local_unix_millis: u64,
+        sent_unix_millis: u64,
+    ) {
+        let seconds = self.last_id.map_or(0, |id| (id >> 32) + 1).max(local_unix_millis / 1000);
         let id = seconds << 32 | u64::from(nonce);
         let cells = vec![None; count_fragments(byte_count)];
         let (sequence, previous_id) = (self.next_sequence, self.last_id.replace(id));

@@ -26,7 +26,13 @@ struct Party {
 impl Party {
     fn queue_message(&mut self, text: &str) {
         let nonce = u32::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().unwrap());
-        self.conversation.outgoing.queue_message(self.outbox.len() as u64, nonce, text.len(), self.unix_millis);
+        self.conversation.outgoing.queue_message(
+            self.outbox.len() as u64,
+            nonce,
+            text.len(),
+            self.unix_millis,
+            self.unix_millis,
+        );
         self.outbox.push((text.to_owned(), MessageState::Queued));
     }
 

@@ -138,6 +138,8 @@ pub struct Records<Raw> {
     raw: Raw,
     /// The corrected time at which the transaction began.
     unix_millis: u64,
+    /// The same by the device's clock.
+    local_unix_millis: u64,
     run_id: u64,
     is_modified: bool,
     events: Vec<Event>,
@@ -160,6 +162,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         Self {
             raw,
             unix_millis: store.get_corrected_clock().get_unix_millis(),
+            local_unix_millis: store.environment.clock.get_unix_millis(),
             run_id: store.run_id,
             rng: store.environment.entropy.create_rng(),
             key_file: store.key_file.clone(),

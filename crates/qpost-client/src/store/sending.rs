@@ -54,7 +54,7 @@ impl Transaction<'_> {
 
     /// Appends `text` to the outbox, and returns its outbox identifier.
     pub fn queue_message(&mut self, to: Contact, text: String, nonce: u32) -> Result<u64> {
-        let unix_millis = self.unix_millis;
+        let (local_unix_millis, unix_millis) = (self.local_unix_millis, self.unix_millis);
         let id = self.update_counters(|counters| {
             counters.unsent_count += 1;
             counters.outbox_count += 1;
@@ -63,7 +63,7 @@ impl Transaction<'_> {
         })?;
         self.add_contact(&to)?;
         self.update_peer(to.id, |_, peer| {
-            peer.conversation.outgoing.queue_message(id, nonce, text.len(), unix_millis);
+            peer.conversation.outgoing.queue_message(id, nonce, text.len(), local_unix_millis, unix_millis);
             Ok(())
         })?;
         self.append_to_timeline(&to, MessageReference::Outbox(id))?;

@@ -79,8 +79,8 @@ fn mutated_payloads_of_a_peer_cause_no_panic() {
     let (mut sender, mut recipient) = (Conversation::default(), Conversation::default());
     let (mut rng, mut decoded_count) = (Simulation::new(1).create_rng(), 0);
     for round in 0..3000 {
-        sender.outgoing.queue_message(round, round as u32, 4, 0);
-        recipient.outgoing.queue_message(round, round as u32, 4, 0);
+        sender.outgoing.queue_message(round, round as u32, 4, 0, 0);
+        recipient.outgoing.queue_message(round, round as u32, 4, 0, 0);
         let mut payload = sender.take_payload(round, |_| Ok::<_, ()>("text".to_owned())).unwrap();
         payload.receipts[0] = Some(crate::conversation::Receipt { id: round, first_sequence: 0 });
         sender.record_result(&payload.list_fragment_indices(), round, crate::conversation::CellResult::Saved);
