@@ -25,5 +25,9 @@ With 12 mailboxes, the simulated burst of 600 is read in 11 rounds. The polls al
 ## What the first design missed
 
 A cell that was ahead of its predecessors waited only for lower rows. That is enough for one cell per round. The shuffle puts the M
-cells of one round in any rows, and the ratchet keeps only 40 skipped keys. A cell from such a sender now waits for every cell
-that was known when it arrived. A test sends 100 cells in one round.
+cells of one round in any rows, and the ratchet keeps only 40 skipped keys. A cell from such a sender now waits for all rows
+that its commit can have. A test sends 100 cells in one round.
+
+A single mailbox had the same flaw. One commit can hold a sender's cells from before and after a restore, and the later one was read
+first if it had the lower row. The workload of seed 825 broke the order under 5 of 80 seeds. The wait now also applies if the cell's stamp
+shows that its commit has rounds from before the sender's start.

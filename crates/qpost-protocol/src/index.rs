@@ -54,7 +54,7 @@ pub fn encode_stamp(rounds: RangeInclusive<Round>) -> Fp {
 }
 
 /// Returns the rounds of `stamp`, unless it is malformed or its newest round is outside `plausible_rounds`.
-fn decode_stamp(stamp: Fp, plausible_rounds: &RangeInclusive<Round>) -> Option<RangeInclusive<Round>> {
+pub fn decode_stamp(stamp: Fp, plausible_rounds: &RangeInclusive<Round>) -> Option<RangeInclusive<Round>> {
     let value = stamp.value().checked_sub(STAMP_MARKER)?;
     let span_exponent = Some(value % (1 << SPAN_EXPONENT_BITS)).filter(|&exponent| exponent <= MAX_SPAN_EXPONENT)?;
     let age = plausible_rounds.end().wrapping_sub((value >> SPAN_EXPONENT_BITS).into()) % STAMP_ROUND_PERIOD;

@@ -268,9 +268,9 @@ impl Backlog {
         self.gaps.retain(|gap| gap.find_lowest_row(0).is_some());
     }
 
-    /// Returns the highest row of an unread cell.
-    pub fn find_highest_row(&self) -> Option<u64> {
-        self.cells.keys().map(|position| position.row).max()
+    /// Returns the highest of `rows` that has an unread cell.
+    pub fn find_highest_row(&self, rows: Range<u64>) -> Option<u64> {
+        self.iter_cells(rows).map(|(position, _)| position.row).max()
     }
 
     /// Removes a cell that has been decrypted.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use qpost_field::Fp;
 use qpost_protocol::codec::encode;
-use qpost_protocol::index::{IndexEntry, TagKey, find_tagged_rows};
-use qpost_protocol::parameters::FETCH_CELLS;
+use qpost_protocol::index::{IndexEntry, STAMP_INDEX, TagKey, decode_stamp, find_tagged_rows};
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::poll::{FetchScheme, FetchSecrets, split_fetch};
 use qpost_protocol::reply::{MailboxReply, PollOutcome, PollReply, Polled};
 use qpost_protocol::wire::{PublicStatus, Request};
@@ -16,7 +16,7 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
-use crate::conversation::Arrival;
+use crate::conversation::{Arrival, Frame};
 use crate::envelope::{MessageSecret, bind_receiving_mailbox};
 use crate::error::Result;
 use crate::polling::{Backlog, Extent, MailboxReading, Poll, PublicInputs, REPLY_ROUNDS, Schedule};
@@ -291,13 +291,36 @@ impl Reader {
         };
         let Some(sender) = sender else { return Ok(CellVerdict::UnknownSender) };
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
-        // The shuffle orders the cells of one round at random, so an earlier cell of such a sender can be in a later row.
-        let row = match context.open_directory()?.list_extra_mailboxes(sender.id)?.is_empty() {
-            true => arrival.row,
-            false => arrival.row.max(self.backlog.find_highest_row().unwrap_or(0)),
+        let row = match &frame {
+            Frame::Message(message) => {
+                self.find_last_predecessor_row(context, sender.id, message.order.run_round.into(), arrival, body)?
+            }
+            _ => arrival.row,
         };
         records.record_frame(&self.secret, &sender, frame, Arrival { row, ..arrival })?;
         Ok(CellVerdict::Accepted)
+    }
+
+    /// Returns the last row that must be read before a cell of `sender` may skip its predecessors.
+    ///
+    /// The shuffle orders the cells of one commit at random. Later rows thus matter if the commit can hold many cells of
+    /// `sender`, or one from before a restore in `run_round`.
+    fn find_last_predecessor_row(
+        &self,
+        context: &Context,
+        sender: ClientId,
+        run_round: Round,
+        Arrival { round, row }: Arrival,
+        body: &[Fp],
+    ) -> Result<u64> {
+        let rounds = body.get(STAMP_INDEX).and_then(|&stamp| decode_stamp(stamp, &(0..=round + REPLY_ROUNDS)));
+        let (Some(rounds), directory) = (rounds, context.open_directory()?) else { return Ok(row) };
+        if *rounds.start() >= run_round && directory.list_extra_mailboxes(sender)?.is_empty() {
+            return Ok(row);
+        }
+        // The factor allows for the empty slots of a shuffle.
+        let max_commit_rows = 2 * directory.get_length().div_ceil(COLUMN_COUNT) * rounds.count();
+        Ok(self.backlog.find_highest_row(row..row.saturating_add(max_commit_rows as u64)).unwrap_or(row))
     }
 
     fn read_messages(&self, context: &Context, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
