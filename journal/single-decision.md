@@ -69,6 +69,6 @@ than 32 rounds, but eight can also move its clock. Now such a cell is resent, an
 
 ## What remains
 
-`qpost plan` predicts 28 MB per server and round for 500 servers and 5,000 clients online, of which the steps from the preparation to
+`qpost plan` predicts 27 MB per server and round for 500 servers and 5,000 clients online, of which the steps from the preparation to
 the rows are 11. The second stage is 3.4 MB, twice the first: the digits, replicated over a rectangle of mailboxes, are as many
 sharings as the bodies. With a fifth Byzantine and 5% more down, commits need two or three attempts, and can exceed a round.
