@@ -108,6 +108,21 @@ fn joined_server_without_an_epoch_key_aborts_no_attempt_that_it_leads() {
 }
 
 #[test]
+fn messages_are_read_within_five_rounds_while_a_fifth_of_the_servers_stall() {
+    let lines = [
+        r#"{"type":"header","servers":20,"clients":4,"rounds":4}"#,
+        r#"{"type":"network_stall","servers":[2,7,12,17],"stop_millis":350,"period_millis":360,"round":0}"#,
+        r#"{"type":"send","from":0,"to":1,"bytes":10,"round":1}"#,
+        r#"{"type":"send","from":2,"to":3,"bytes":10,"round":3}"#,
+    ];
+    let history = simulate_lines(&lines).assemble_history();
+    check_history(&history).require_success().unwrap();
+    let reads = history.entries.iter().filter(|entry| matches!(entry, Entry::Read { .. }));
+    let read_rounds = Vec::from_iter(reads.map(Entry::get_round));
+    assert!(matches!(read_rounds[..], [..=6, ..=8]), "{read_rounds:?}");
+}
+
+#[test]
 fn seed_determines_every_observation() {
     let options = SimulationOptions { clients: 6, rounds: 6, ..SimulationOptions::default() };
     let records = simulate_records(4..5, &options);
