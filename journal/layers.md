@@ -1,0 +1,106 @@
+# Rounds that wait only for quorums
+
+Notation as in [reshare-checks.md](reshare-checks.md). The rules are in [computation](../docs/protocol/computation.md) and
+[disputes](../docs/protocol/disputes.md).
+
+## The problem
+
+In 0.1.0 about 50 barriers lay between the deadline and the commit, and each waited for every server. Among 250,000 pairs of
+servers some always have a retransmission timeout, so 0.5% packet loss overran the round at 500 servers. Shorter timeouts made it
+worse, because a server that missed one barrier left the attempt.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Shorter timeouts under the old barriers | Each barrier removes servers, until the quorum is lost. |
+| Asynchronous verifiable sharing and a common subset (on paper) | Needs no leader, but bivariate sharings and n agreements for each reshare. |
+| A coin from shared randomness, which saves the reports (on paper) | Unsound. A dealer knows it before a late receiver has its dealing. |
+| **A leader decides from reports, and the coin is the Merkle root of their nonces** | Four hops. A late server skips one layer. |
+| Keep a dealer set for each [slice](sliced-reshares.md) | Each slice needs its own spares and its own quorum. |
+| **One rotating dealer set for each layer, with reserves** | One quorum. The bytes are even over several layers, but not within one. |
+| Pull dealings under a one-time key (on paper) | Needs a key exchange, and the same again for reports, decisions and manifests. |
+| **Pull the connection's encrypted records, and tunnel unconnectable pairs** | Covers every topic, and needs no new cryptography. |
+
+Witnesses, the second coin and [merged sources](merged-reshares.md) were deleted.
+
+## Review of the design
+
+The design was read against the invariants before it was built, and the code was then read again. Both readers were language
+models. Nothing here is proved, and no cryptographer has reviewed it.
+
+| flaw in the design | fix |
+|---|---|
+| One mask for each dealer and repetition is too few if the leader forks the coin. At l = 1 there are t + 1 honest masks for 4t openings. | The number of masks follows from the number of servers. |
+| A mask whose weight is a product of challenges gets the weight zero after 2^29 trial coins. | Each mask has its own weight. |
+| Screening at a dealer's point would open an honest dealer's shares of the factors. | Only the masked difference is opened. |
+| A leader that influences the ledger's coin can appoint its successor. | The first attempt ranks by a public hash, and only retries by the coin. |
+| Excluding an accuser together with the accused lets t Byzantine servers remove t honest ones. | Only a conviction excludes. |
+| A late server cannot follow the correction of clients' sharings. | The flags are opened to all participants. |
+
+| flaw in the first implementation | fix |
+|---|---|
+| Dealings were signed with the attempt, not the transcript. A leader could relay them across a fork, and learn their keys from the complaints. | They are signed with the transcript. |
+| The correction's own layer opened syndromes before conflicting shares were erased, which revealed the difference of a copied client's sharings. | It opens none. |
+| A leader could confirm a decision to some servers and replace it for others. Both groups then opened values under the same masks. | A server either endorses the first decision or joins the second check. |
+| A manifest could name new members whose joining had raised t, under the old threshold. | Such a manifest is refused. |
+
+The first three of these have a regression test.
+
+## Measurements
+
+All are from the [simulator](simulation.md), with one run of 3 to 8 rounds each. Unless stated otherwise, rounds last 60 s and round
+trips 100 ms, links have 4 Mbit/s (1 for a tenth), and processor time is modelled. Times are seconds from the deadline to the commit.
+
+**Loss.** 100 servers and 200 clients. The gain includes the new pipelines, which have fewer exchanges.
+
+| median (worst) at a loss of | 0 | 0.5% | 1% | 2% |
+|---|---|---|---|---|
+| 0.1.0 | 16.1 (16.4) | 23.2 (24.2) | 27.1 (28.6) | 32.4 (41.6) |
+| Layers | 8.7 (8.7) | 10.2 (10.3) | 10.8 (11.1) | 11.5 (11.7) |
+
+**Faults.** The same size, with 1% loss.
+
+| median (worst) | first version | final version |
+|---|---|---|
+| 20% killed during a round, and restarted two rounds later | 27.6 (67), and one round without a commit | 11.0 (13.1) |
+| 20% stopped for 1.5 s of every 3, and 1% of pairs unconnected | 47 (58) | 23.9 (25.0) |
+
+**Each mechanism's own gain.** 50 servers and 50 clients, on an intermediate version with one mechanism disabled.
+
+| mechanism | conditions | median with | median without | MB that the median server sends per round, with and without |
+|---|---|---|---|---|
+| Tunnels | 1% loss, 1% of pairs unconnected | 7.9 | 75.7, and one round without a commit | 2.5, 3.0 |
+| Light servers | 1% loss | 7.6 | 9.6 | 2.5, 3.0 |
+| Pulls | 1% loss | 7.6 | 7.2 | 2.5, 2.3 |
+| Pulls | 5% loss | 10.0 | 10.9 | 2.6, 2.2 |
+| Low priority for rows and replies | 1% loss | 7.6 | 7.4 | 2.5, 2.5 |
+
+Pulls and priorities gain nothing at this size and 1% loss. A receiver among 500 servers needs ten times as many dealings, so pulls
+should matter more there. That comparison was not run.
+
+**Stalls and deviations.** 40 servers, without bandwidth limits or processor time. Every message was read within 4 rounds.
+
+| conditions | round | median (worst) |
+|---|---|---|
+| 8 stopped for 350 ms of every 360, with 20 ms round trips | 6 s | 0.7 (1.3) |
+| 8 each omit their dealings to one receiver, and send no checks, votes, rows or replies | 20 s | 4.4 (4.5), in one attempt |
+| The same, and 2 others are down | 20 s | 8.9 (10.4), in three attempts |
+
+## What went wrong on the way
+
+The first version was fast with loss, but not with faults:
+
+- The quorum of holders was the intersection over all layers, so each stalled server counted against it for the whole round. Only
+  the last two layers need common receivers.
+- Servers gave up on a leader sooner than the leader gave up on its stragglers.
+- The first retry was robust, and took 53 s. A crash is far more common than a cheater, so it now takes two failures.
+- On slow links, reports queued behind rows and replies. Those now have a lower priority.
+
+On 125 machines with 500 servers and 5,000 clients, the next version committed after 16.6, 20.3 and 44 s, and then not at all. Each remedy for a late
+message added traffic when the cause was congestion: pulls of data that was only queued, reserve dealers, and retries. The pacer also
+exceeded the link's rate under a backlog. A server with a busy link now does none of the three, and a bulk backlog does not raise the rate.
+
+## Limits
+
+[Disputes](../docs/protocol/disputes.md) lists what Byzantine servers can still do. Robust attempts and stalls were measured only in the simulator.
