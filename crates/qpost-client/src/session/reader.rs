@@ -41,6 +41,7 @@ struct Fetch {
     view: Arc<View>,
     inputs: PublicInputs,
     secrets: FetchSecrets,
+    is_narrow: bool,
     /// By column. They are removed when their reply arrives.
     polls: [Option<Poll>; FETCH_CELLS],
 }
@@ -122,7 +123,7 @@ impl Reader {
         let mut rng = context.environment.entropy.create_rng();
         let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys[&id.client], header, &targets, &mut rng);
         let frame = encode(&Request::Fetch { epoch: view.epoch.number, round, upload });
-        self.fetches.insert(id, Fetch { view, inputs, secrets, polls });
+        self.fetches.insert(id, Fetch { view, inputs, secrets, is_narrow: header.is_narrow, polls });
         Ok(frame)
     }
 
@@ -199,11 +200,11 @@ impl Reader {
         id: SubmissionId,
         reply: &PollReply,
     ) -> Result<()> {
-        let Some(Fetch { view, inputs, secrets, polls }) = self.fetches.get_mut(&id) else { return Ok(()) };
+        let Some(Fetch { view, inputs, secrets, is_narrow, polls }) = self.fetches.get_mut(&id) else { return Ok(()) };
         let (view, polls, schedule) =
             (view.clone(), std::mem::take(polls), self.schedules.entry(id.client).or_default());
         if reply.outcome != PollOutcome::Deferred {
-            schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&view.epoch));
+            schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&view.epoch, *is_narrow));
         }
         let Some(results) = secrets.open_polls(&view.epoch, &view.keys[&id.client], reply) else { return Ok(()) };
         #[cfg(feature = "lab")]

@@ -37,7 +37,9 @@ pub fn select_deferred_fetches(costs: &[(SubmissionId, u64)], mut budget: u64) -
     let mut costs = Vec::from_iter(costs.iter().copied().filter(|&(_, cost)| cost > 0));
     costs.sort_by_cached_key(|&(id, cost)| {
         let [low_byte, high_byte, ..] = hash_value("long fetch order", &id);
-        cost.saturating_mul(1 + u64::from(u16::from_le_bytes([low_byte, high_byte])))
+        // A fetch fits only while its predecessors use at most `budget - cost`. This factor compensates for that.
+        let weight = u128::from(cost) * u128::from(budget.saturating_sub(cost).max(budget.div_ceil(2)));
+        weight.saturating_mul(1 + u128::from(u16::from_le_bytes([low_byte, high_byte])))
     });
     let mut deferred = BTreeSet::new();
     for (rank, (id, cost)) in costs.into_iter().enumerate() {
@@ -56,18 +58,19 @@ mod tests {
     use crate::ClientId;
 
     #[test]
-    fn parts_of_the_budget_are_within_a_factor_of_two_whatever_clients_ask_for() {
+    fn clients_get_similar_parts_of_the_budget_whatever_they_ask_for() {
         let (costs, mut totals) = ([0, 10, 100, 100, 200, 200, 300, 300, 300, 300, 300, 300], [0; 12]);
         for round in 0..1000 {
             let ids = (0..).map(|client| SubmissionId { round, client: ClientId(client) });
             let fetches = Vec::from_iter(ids.zip(costs));
             let deferred = select_deferred_fetches(&fetches, 700);
             let answered = fetches.iter().filter(|(id, _)| !deferred.contains(id));
-            assert!(answered.clone().map(|(_, cost)| cost).sum::<u64>() <= 700);
+            let used_budget: u64 = answered.clone().map(|(_, cost)| cost).sum();
+            assert!(used_budget <= 700);
+            assert!(deferred.iter().all(|id| used_budget + costs[id.client.0 as usize] > 700), "a deferred fetch fits");
             answered.for_each(|(id, cost)| totals[id.client.0 as usize] += cost);
         }
-        let max_total = totals.into_iter().max().unwrap();
-        assert!(totals[1] > 9900 && totals[2..].iter().all(|total| 2 * total > max_total), "{totals:?}");
+        assert!(totals[1] > 9900 && totals[2..].iter().all(|total| (45_000..85_000).contains(total)), "{totals:?}");
     }
 
     #[test]

@@ -56,10 +56,15 @@ impl PollOutcome {
     ///
     /// t servers that move their shares to another codeword make some honest shares look wrong instead of their own.
     /// Those are all honest shares but fewer than a reply quorum, so fewer wrong shares rule that out.
-    pub fn needs_narrow_fetch(self, epoch: &Epoch) -> bool {
+    ///
+    /// The bound is halved if the fetch `is_narrow`. Its gateway replies before it has all shares, and so undercounts the
+    /// wrong ones, which would make the client alternate with wide fetches that fail.
+    pub fn needs_narrow_fetch(self, epoch: &Epoch, is_narrow: bool) -> bool {
         let quorum = FetchScheme::from_epoch(epoch).get_reply_quorum(false);
+        let max_wrong_count =
+            epoch.holders.len().saturating_sub(epoch.threshold + quorum) / if is_narrow { 2 } else { 1 };
         match self {
-            Self::Decoded { wrong_count } => wrong_count > epoch.holders.len().saturating_sub(epoch.threshold + quorum),
+            Self::Decoded { wrong_count } => wrong_count > max_wrong_count,
             Self::Undecodable => true,
             Self::Deferred => false,
         }

@@ -125,8 +125,10 @@ fn errors_that_decode_to_another_codeword_cause_a_narrow_fetch_which_corrects_th
         }
         let (outcome, is_read) = exchange.relay_polls(&shares);
         assert_eq!((outcome, is_read), (PollOutcome::Decoded { wrong_count: expected_wrong_count }, is_narrow));
-        assert!(outcome.needs_narrow_fetch(&exchange.fixture.epoch));
-        assert!(!PollOutcome::Decoded { wrong_count: 58 }.needs_narrow_fetch(&exchange.fixture.epoch));
+        let needs_narrow_fetch = |outcome: PollOutcome| outcome.needs_narrow_fetch(&exchange.fixture.epoch, is_narrow);
+        assert!(needs_narrow_fetch(outcome));
+        let votes = [29, 30, 58].map(|wrong_count| needs_narrow_fetch(PollOutcome::Decoded { wrong_count }));
+        assert_eq!(votes, [false, is_narrow, is_narrow]);
     }
 }
 
