@@ -209,6 +209,12 @@ pub trait Observer: Send + Sync {
     #[cfg(feature = "lab")]
     fn observe_rows(&self, _code: Code, _first_row: u64, _shares: &[Fp]) {}
 
+    /// Returns the time that fault injection adds to the scan of `tier`. Tier 0 has the short windows.
+    #[cfg(feature = "lab")]
+    fn get_scan_delay(&self, _tier: u32) -> Option<std::time::Duration> {
+        None
+    }
+
     /// Returns the hooks of the joint computation.
     #[cfg(feature = "lab")]
     fn get_session_interceptor(&self) -> &dyn qpost_mpc::lab::Interceptor {

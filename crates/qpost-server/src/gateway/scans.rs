@@ -36,6 +36,10 @@ fn get_tier(fetch: &PlannedFetch) -> u32 {
 
 async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
     let (reader, _scan_guard) = open_row_reader(polls.dropbox.open_code(scan.plan.get_code()));
+    #[cfg(feature = "lab")]
+    if let Some(delay) = polls.context.observer.get_scan_delay(tier) {
+        tokio::time::sleep(delay).await;
+    }
     let (shared, environment) = (scan.clone(), &polls.context.environment);
     let scan_tier = move || scan_windows(&shared.plan, &shared.selectors, |fetch| get_tier(fetch) == tier, &reader);
     let replies =

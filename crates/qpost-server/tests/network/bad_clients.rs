@@ -133,7 +133,7 @@ fn undecodable_inputs_abort_nothing_while_a_fifth_of_the_servers_are_down() {
         fleet.crash_servers(8..10);
         let round = fleet.network.genesis.value.parameters.value.get_round_at(fleet.simulation.get_unix_millis());
         fleet.send_text(0, 1);
-        fleet.assert_all_read(LATENCY_ROUNDS + 1);
+        fleet.assert_all_read(LATENCY_ROUNDS);
         let log = fleet.servers[0].log.lock();
         assert_eq!(log.abort_reasons, Vec::<String>::new());
         let delivered_count =

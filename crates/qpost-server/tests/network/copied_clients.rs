@@ -79,12 +79,12 @@ fn run_mixed_rounds(mixed_count: u16) -> (Vec<String>, bool) {
 #[test]
 fn member_that_mixes_two_sharings_gets_no_nonzero_syndrome() {
     // Five mixed holders leave no sharing with a majority, so the submission stays pending for the next round.
-    for mixed_count in [1, 3, 5] {
+    for mixed_count in 1..=5 {
         let (steps, is_delivered) = run_mixed_rounds(mixed_count);
         let context = format!("mixed_count is {mixed_count}, and steps is {steps:?}");
         assert!(is_delivered, "{context}");
-        // With this many mixed holders, the others suffice as dealers.
-        for (reshare_step, spare_count) in [("input", 3), ("poll_selectors", 1)] {
+        // With this many mixed holders, the others suffice as dealers: 6 of the 9 for a cell, and 7 for a fetch.
+        for (reshare_step, spare_count) in [("input", 3), ("poll_selectors", 2)] {
             let corrections = steps.split_inclusive(|step| step == "input" || step == "poll_selectors");
             let corrections = Vec::from_iter(corrections.filter(|steps| steps.ends_with(&[reshare_step.to_owned()])));
             let count_steps = |steps: &[String], name| steps.iter().filter(|step| *step == name).count();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use qpost_field::{Elements, Fp};
 use qpost_net::{Credentials, NetError, Traffic, connect};
@@ -237,7 +238,7 @@ pub async fn run_crafted_client(
             }
         }
     };
-    let mut previous = None;
+    let (mut previous, mut connections) = (None, FuturesUnordered::new());
     loop {
         let request = Request::GetEpoch { next_position: Default::default() };
         let epoch = match send_requests(bootstrap.clone(), vec![request]).await {
@@ -259,8 +260,9 @@ pub async fn run_crafted_client(
         let responses =
             futures::future::join_all(requests.map(|(endpoint, requests)| send_requests(endpoint, requests)));
         // The connections to gateways stay open for the replies.
+        connections.push(timeout(ROUND * 5 / 2, responses));
         let next_time = parameters.get_round_time(id.round + 1, 0.5);
         let duration = std::time::Duration::from_millis(next_time - environment.clock.get_unix_millis());
-        _ = futures::future::join(timeout(duration, responses), sleep(duration)).await;
+        _ = futures::future::join(timeout(duration, connections.by_ref().count()), sleep(duration)).await;
     }
 }

@@ -49,6 +49,10 @@ pub struct ServerLog {
     pub fetch_times: BTreeMap<(Round, ClientId), Vec<Instant>>,
     /// The fetches whose polled cells it has decoded and sent as the gateway.
     pub answered_polls: BTreeSet<(Round, ClientId)>,
+    /// The time from each of those fetches to that reply.
+    pub poll_delays: BTreeMap<(Round, ClientId), Duration>,
+    /// The poll replies in which it has reported wrong shares as the gateway.
+    pub wrong_reply_count: usize,
 }
 
 /// An observer whose `intercept_payload` a running server calls.
@@ -84,8 +88,15 @@ impl Observer for LogObserver {
     }
 
     fn observe_response(&self, client: ClientId, response: &Response) {
-        if let &Response::Polls { round, reply: PollReply { outcome: PollOutcome::Decoded { .. }, .. } } = response {
-            self.0.lock().answered_polls.insert((round, client));
+        if let &Response::Polls { round, reply: PollReply { outcome, .. } } = response {
+            let mut log = self.0.lock();
+            log.wrong_reply_count +=
+                usize::from(!matches!(outcome, PollOutcome::Decoded { wrong_count: 0 } | PollOutcome::Deferred));
+            if matches!(outcome, PollOutcome::Decoded { .. }) {
+                let delay = log.fetch_times[&(round, client)][0].elapsed();
+                log.answered_polls.insert((round, client));
+                log.poll_delays.insert((round, client), delay);
+            }
         }
         if let &Response::Mailbox { round, .. } = response {
             self.0.lock().fetch_times.entry((round, client)).or_default().push(Instant::now());
@@ -96,6 +107,10 @@ impl Observer for LogObserver {
         if self.0.lock().corrupts_input_shares {
             share.iter_mut().for_each(|element| *element *= *element);
         }
+    }
+
+    fn get_scan_delay(&self, tier: u32) -> Option<Duration> {
+        self.1.lock().as_ref()?.get_scan_delay(tier)
     }
 
     fn observe_status(&self, status: &ServerStatus) {

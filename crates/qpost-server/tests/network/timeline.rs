@@ -42,18 +42,22 @@ fn count_step(steps: &[String], name: &str) -> usize {
 
 #[test]
 fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_serves_four_rounds() {
-    let (mut fleet, mut batch_count) = (Fleet::start_network(1, 10, ParameterChanges::default()), 0);
+    let (mut fleet, mut all_steps) = (Fleet::start_network(1, 10, ParameterChanges::default()), Vec::new());
+    let uncritical_steps = ["powers", "power_sums", "permutations", "poll_selectors", "poll_endorsement"];
     fleet.simulation.run_for(ROUND * 9 / 10).unwrap();
     for _ in 0..8 {
         let [critical_steps, other_steps] = record_round(&mut fleet);
         assert!(count_step(&critical_steps, "validation") > 0, "{critical_steps:?}");
-        for step in ["powers", "power_sums", "poll_selectors", "poll_endorsement"] {
+        for step in uncritical_steps {
             assert_eq!(count_step(&critical_steps, step), 0, "step {step}");
         }
         assert_eq!(count_step(&other_steps, "poll_endorsement"), 1);
-        batch_count += count_step(&other_steps, "power_sums");
+        all_steps.extend(other_steps);
     }
-    assert_eq!(batch_count, 2);
+    for step in uncritical_steps {
+        assert!(count_step(&all_steps, step) > 0, "step {step}");
+    }
+    assert_eq!(count_step(&all_steps, "power_sums"), 2, "batch count");
 }
 
 #[test]
