@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use qpost_client::{MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, SWEEP_PERIOD_PASSES};
-use qpost_protocol::parameters::{CELL_TEXT_BYTES, COLUMN_COUNT, MAILBOX_ELEMENTS};
+use qpost_protocol::parameters::{CELL_TEXT_BYTES, COLUMN_COUNT, FETCH_CELLS, MAILBOX_ELEMENTS};
 use statrs::distribution::{Binomial, DiscreteCDF};
 
 use super::messages::{Conversations, Message};
@@ -18,6 +18,8 @@ use crate::workload::Action;
 const TAIL_PROBABILITY: f64 = 1e-7;
 /// The answered fetches of a pass.
 const PASS_ROUNDS: u64 = 2;
+/// The most rounds that server faults add to the limit of a backlog of at most [`FETCH_CELLS`] cells.
+const MAX_FAULT_ROUNDS: u64 = 4;
 /// The fewest rows of an index page, up to 1,000 servers.
 const MIN_PAGE_ROWS: u64 = 94;
 
@@ -118,16 +120,36 @@ impl<'a> Deadlines<'a> {
         let duplicates = inbox.resends.iter().filter(|&&(round, _)| {
             round <= delivered && (round >= oldest_round || self.count_fetch_rounds(client, round..start) < owed_rounds)
         });
-        let other_cell_count = count_cells_through(if is_overflowed { read } else { delivered }).saturating_sub(1)
-            + duplicates.map(|(_, cell_count)| cell_count).sum::<u64>()
+        let overhead_cell_count = duplicates.map(|(_, cell_count)| cell_count).sum::<u64>()
             + inbox.receipt_counts.range(start + 1..=read).map(|(_, count)| count).sum::<u64>();
+        let other_cell_count =
+            count_cells_through(if is_overflowed { read } else { delivered }).saturating_sub(1) + overhead_cell_count;
 
-        let earlier_pass_count = compute_upper_quantile(other_cell_count, 1.0 / COLUMN_COUNT as f64) / mailbox_count;
-        let lossless_deadline = start + MAX_READ_ROUNDS + PASS_ROUNDS * (earlier_pass_count + page_count);
-        // `MAX_READ_ROUNDS` includes one lost fetch.
-        let is_sufficient =
-            |end: &u64| end - lossless_deadline + 1 >= self.count_lost_fetches(start.saturating_sub(1)..=*end);
-        let deadline = (lossless_deadline..read).find(is_sufficient).unwrap_or(read);
+        let add_passes = |first_round: u64, earlier_cell_count: u64, max_fault_rounds: u64| {
+            let lossless_deadline =
+                first_round + MAX_READ_ROUNDS + PASS_ROUNDS * (earlier_cell_count / mailbox_count + page_count);
+            // `MAX_READ_ROUNDS` includes one lost fetch.
+            let is_sufficient = |end: &u64| {
+                let lost_count = self.count_lost_fetches(first_round.saturating_sub(1)..=*end);
+                end - lossless_deadline >= lost_count.saturating_sub(1).min(max_fault_rounds)
+            };
+            (lossless_deadline..read).find(is_sufficient).unwrap_or(read)
+        };
+        let backlog = unread.iter().filter(|message| message.queued <= start);
+        let mut read_rounds = Vec::from_iter(backlog.map(|message| message.read.unwrap_or(u64::MAX)));
+        read_rounds.sort_unstable();
+        let remainder_start = *read_rounds.iter().nth_back(FETCH_CELLS).unwrap_or(&start);
+        // The last cells of a backlog tend to share a column, so each may cost a pass.
+        let remainder_deadlines = (remainder_start..read).filter_map(|round| {
+            let is_waiting =
+                |message: &&&Message| message.queued <= round && message.read.is_none_or(|read| read > round);
+            let waiting = unread.iter().filter(is_waiting).take(FETCH_CELLS + 1);
+            let cell_count = waiting.map(|message| count_cells(message)).sum::<u64>() + overhead_cell_count;
+            (cell_count <= FETCH_CELLS as u64)
+                .then(|| add_passes(round, cell_count.saturating_sub(1), MAX_FAULT_ROUNDS))
+        });
+        let earlier_cell_count = compute_upper_quantile(other_cell_count, 1.0 / COLUMN_COUNT as f64);
+        let deadline = remainder_deadlines.fold(add_passes(start, earlier_cell_count, u64::MAX), u64::min);
         if self.count_rows(oldest_round..=deadline) <= MIN_WINDOW_ROWS {
             return deadline;
         }

@@ -335,6 +335,25 @@ fn each_round_with_a_server_failure_after_the_first_allows_one_more_round_for_a_
 }
 
 #[test]
+fn server_faults_in_every_round_allow_at_most_four_more_rounds_for_a_read() {
+    let mut history = build_history(&["a"], &["a"]);
+    for round in 0..20 {
+        add_events(&mut history, f64::from(round), kill_servers(0..1));
+        add_events(&mut history, f64::from(round) + 0.5, [Action::ServerRestart { server: 0, disk: DiskState::Keep }]);
+    }
+    assert_read_deadline(history, 10);
+}
+
+#[test]
+fn last_cell_of_a_backlog_is_due_four_rounds_after_the_others_are_read() {
+    for (round, expected) in [(7, vec![]), (8, vec![Promise::ReadLatency])] {
+        let mut history = build_history(&["a"; 15], &["a"; 14]);
+        history.entries.push(Entry::Read { round, from: 0, to: 1, sha256: "a".into() });
+        assert_eq!(list_broken_promises(&history), expected, "round is {round}");
+    }
+}
+
+#[test]
 fn delayed_servers_allow_no_further_round_for_a_read() {
     let mut history = build_history(&["a"], &["a"]);
     add_events(&mut history, 0.0, [Action::NetworkDelay { servers: (0..20).collect(), millis: 5 }]);

@@ -132,3 +132,15 @@ fn backlog_that_is_read_at_one_message_per_round_is_late() {
         assert_eq!(!check_latency(&record).violations.is_empty(), is_late);
     }
 }
+
+#[test]
+fn last_message_of_a_backlog_must_be_read_within_five_rounds_of_the_others() {
+    let message = SentMessage { sender: 1, id: 0, recipient: 0, digest: 7, byte_count: 2, is_saved: true };
+    let entry = InboxEntry { sender: 1, digest: 7, missing_count: 0 };
+    let build_inbox = |length| Event::Inbox { client: 0, entries: vec![entry.clone(); length] };
+    for (observation_count, is_late) in [(6, false), (7, true)] {
+        let sends = (0..6).map(|id| Event::Sent(SentMessage { id, ..message.clone() }));
+        let record = build_record(sends.chain([build_inbox(0)]).chain(vec![build_inbox(5); observation_count]));
+        assert_eq!(!check_latency(&record).violations.is_empty(), is_late);
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! The limit restarts, with no time for recovery, when a server fault ends or the observing client starts. The limit
 //! for reading grows by one pass for each cell that can precede the message in its column, as `docs/promises.md` derives.
+//! A second limit restarts when the inbox grows, and counts only the cells that are still unread.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,6 +61,8 @@ pub fn check_latency(record: &Record) -> LatencyResult {
     let mut running_since: BTreeMap<usize, f64> = BTreeMap::new();
     let mut sent: BTreeSet<MessageKey> = BTreeSet::new();
     let mut saved_since: BTreeMap<MessageKey, f64> = BTreeMap::new();
+    // The length of each inbox, and the round in which it was first observed.
+    let mut inbox_lengths: BTreeMap<usize, (usize, f64)> = BTreeMap::new();
     // By message: the most cells that were unread together with it.
     let (mut backlogs, receipt_rounds) = (BTreeMap::new(), find_receipt_rounds(record));
     for &Entry { start_round, end_round, ref event } in &record.entries {
@@ -92,6 +95,10 @@ pub fn check_latency(record: &Record) -> LatencyResult {
                 }
             }
             Event::Inbox { client, ref entries } => {
+                let (length, length_since) = inbox_lengths.entry(client).or_default();
+                if *length != entries.len() {
+                    (*length, *length_since) = (entries.len(), end_round);
+                }
                 let unread = list_unread(record, client, entries);
                 let cell_count: usize = (unread.iter())
                     .filter(|message| sent.contains(&(message.sender, message.id)))
@@ -108,6 +115,10 @@ pub fn check_latency(record: &Record) -> LatencyResult {
                         receipts.filter(|(_, round)| (since..start_round + 1.0).contains(round)).count();
                     let limit = compute_read_limit(*backlog - 1 + receipt_count);
                     measure_wait(&mut result.max_unread_rounds, key, since, limit, "unread");
+                    // The last cells of a backlog tend to share a column, so each may cost a pass.
+                    let limit =
+                        MAX_LATENCY_ROUNDS + PASS_ROUNDS * (cell_count.saturating_sub(1) + receipt_count) as f64;
+                    measure_wait(&mut result.max_unread_rounds, key, since.max(*length_since), limit, "unread");
                 }
             }
             _ => {}
