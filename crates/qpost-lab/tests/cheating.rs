@@ -1,16 +1,20 @@
 //! Runs the real servers and clients on virtual time, while some servers corrupt their messages.
 
+mod read_model;
+
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
 
 use qpost_lab::check::{MAX_DELIVERY_ROUNDS, Promise, Verdict, check_history};
-use qpost_lab::history::{self, Entry};
-use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
+use qpost_lab::history::{self, Entry, History};
+use qpost_lab::simulate::{ReadTrace, SimulationOptions, simulate_traced_workload};
 use qpost_lab::workload::{Action, Corruption, CorruptionMode, DiskState, Workload};
 use qpost_mpc::Step;
+use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_server::GUEST_STEPS;
 use rayon::prelude::*;
 use serde_json::json;
+
+use self::read_model::{FetchFault, assert_timely_reads};
 
 /// The steps that are not part of a multi-party computation.
 const SERVER_STEPS: [&str; 11] = [
@@ -79,6 +83,8 @@ struct Outcome {
     retried_round_count: usize,
     /// The raw record, which has the reason of each abort.
     record_text: String,
+    history: History,
+    trace: ReadTrace,
 }
 
 impl Scenario {
@@ -135,12 +141,9 @@ impl Scenario {
     }
 
     fn simulate(&self) -> Outcome {
-        let options =
-            SimulationOptions { max_drain_rounds: 12, threads: Some(NonZeroUsize::MIN), ..Default::default() };
-        let seeds = self.seed..self.seed + 1;
-        let (_, record) =
-            simulate_seeds(seeds, Some(&self.build_workload()), &options, |_, _, record| record).remove(0);
-        let record = record.unwrap_or_else(|error| panic!("{self:?}: {error:#}"));
+        let options = SimulationOptions { max_drain_rounds: 12, ..Default::default() };
+        let (record, trace) = simulate_traced_workload(&self.build_workload(), &options, self.seed)
+            .unwrap_or_else(|error| panic!("{self:?}: {error:#}"));
         let history = record.assemble_history();
         let verdict = check_history(&history);
         let (mut queue_rounds, mut rounds_by_id, mut max_delivery_latency) = (BTreeMap::new(), BTreeMap::new(), 0);
@@ -169,6 +172,8 @@ impl Scenario {
             participant_count,
             retried_round_count,
             record_text: format!("{record:?}"),
+            history,
+            trace,
         }
     }
 }
@@ -257,10 +262,12 @@ fn leader_that_omits_or_replays_submissions_costs_an_attempt() {
 #[test]
 fn gateways_that_alter_or_withhold_shares_and_parts_delay_no_message() {
     for mode in [CorruptionMode::LastElement, CorruptionMode::Omit] {
-        // Each server is the gateway once in 10 rounds. Without faults, a message is delivered in the next round.
+        // Each server is the gateway once in 10 rounds.
         for (cheater_count, step) in [(10, "relay"), (2, "forward")] {
             let scenario = Scenario { round_count: 10, ..Scenario::new(10, cheater_count, &[step], mode) };
-            assert_eq!(assert_delivery(&scenario).max_delivery_latency, 1, "{scenario:?}");
+            let outcome = assert_delivery(&scenario);
+            assert_eq!(outcome.max_delivery_latency, 1, "{scenario:?}");
+            assert_timely_reads(&outcome.history, &outcome.trace, |_| FetchFault::default());
         }
     }
 }
@@ -277,21 +284,41 @@ fn wiped_server_rejoins_although_a_fifth_corrupt_consensus_repair_and_snapshots(
 #[test]
 fn gateways_and_committee_members_that_lie_to_clients_only_delay_mail() {
     for mode in [CorruptionMode::SecondHalf, CorruptionMode::LastElement, CorruptionMode::Omit] {
-        // Gateways are drawn independently, so a cell can meet the cheater twice. Each time costs a pass of two rounds.
-        let Outcome { verdict, max_latency, .. } =
+        let Outcome { verdict, history, trace, .. } =
             Scenario { client_count: 12, ..Scenario::new(10, 1, &GUEST_STEPS, mode) }.simulate();
         assert!(verdict.violations.is_empty(), "{mode:?}: {:#?}", verdict.violations);
-        assert!(max_latency.is_some_and(|rounds| rounds <= 3 + 2 * 2), "{mode:?}: latency {max_latency:?}");
+        // Server 9 cheats. It may cost a client only the fetches whose gateway it is.
+        assert_timely_reads(&history, &trace, |fetch| FetchFault {
+            affects_mailbox: fetch.gateway == 9,
+            affects_polls: fetch.gateway == 9,
+        });
     }
 }
 
 #[test]
 fn replies_that_every_gateway_alters_are_never_read() {
+    let alter_step = |step| assert_integrity(&Scenario::new(10, 10, &[step], CorruptionMode::SecondHalf));
+    assert_eq!(alter_step("mailbox reply").verdict.messages_read, 0);
+
+    // The corruption alters the last three cells of each poll reply.
+    let Outcome { history, trace, .. } = alter_step("poll reply");
+    let altered_cells = Vec::from_iter(trace.cells.iter().filter(|cell| cell.column % FETCH_CELLS >= FETCH_CELLS / 2));
+    let mut altered_hashes = Vec::new();
+    for entry in &history.entries {
+        match entry {
+            &Entry::Queued { round, from, ref sha256, .. } => {
+                let is_altered = altered_cells.iter().any(|cell| (cell.round, cell.from) == (round, from));
+                altered_hashes.extend(is_altered.then_some(sha256));
+            }
+            Entry::Read { sha256, .. } => assert!(!altered_hashes.contains(&sha256), "{entry:?} is of an altered cell"),
+            _ => {}
+        }
+    }
+    assert!(!altered_hashes.is_empty());
+
     for step in ["mailbox reply", "poll reply"] {
-        let outcome = assert_integrity(&Scenario::new(10, 10, &[step], CorruptionMode::SecondHalf));
-        // The first half of a poll reply has three intact cells.
-        let max_read_count = if step == "poll reply" { outcome.verdict.messages_queued / 2 } else { 0 };
-        assert!(outcome.verdict.messages_read <= max_read_count, "{step}: {}", outcome.verdict);
+        let outcome = assert_integrity(&Scenario::new(10, 10, &[step], CorruptionMode::AfterHeader));
+        assert_eq!(outcome.verdict.messages_read, 0, "{step}");
     }
 }
 

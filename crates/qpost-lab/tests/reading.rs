@@ -1,12 +1,16 @@
 //! Runs the real servers and clients on virtual time, with long absences and with wrong replies.
 
+mod read_model;
+
 use std::collections::BTreeMap;
 
 use qpost_lab::check::check_history;
-use qpost_lab::history::Entry;
-use qpost_lab::simulate::{SimulationOptions, simulate_seeds};
+use qpost_lab::history::{Entry, History};
+use qpost_lab::simulate::{SimulationOptions, TracedFetch, simulate_seeds, simulate_traced_workload};
 use qpost_lab::workload::Workload;
 use serde_json::{Value, json};
+
+use self::read_model::{FetchFault, assert_timely_reads};
 
 /// Asserts that every message is read and every promise kept. Returns the rounds in which each
 /// message was queued and read.
@@ -14,25 +18,36 @@ fn simulate_events(server_count: usize, client_count: usize, events: Vec<Value>)
     simulate_with_mailboxes(server_count, client_count, 1, events)
 }
 
-/// Like [`simulate_events`], where client 0 has `mailbox_count` mailboxes.
-fn simulate_with_mailboxes(
-    server_count: usize,
-    client_count: usize,
-    mailbox_count: u8,
-    mut events: Vec<Value>,
-) -> Vec<(u64, u64)> {
+fn build_workload(server_count: usize, client_count: usize, mailbox_count: u8, mut events: Vec<Value>) -> Workload {
     events.sort_by_key(|event| event["round"].as_u64());
     let round_count = events.last().and_then(|event| event["round"].as_u64()).expect("events have rounds") + 1;
     let header = json!({"type": "header", "servers": server_count, "clients": client_count, "rounds": round_count,
         "mailbox_counts": {"0": mailbox_count}});
     let lines: Vec<String> = [header].iter().chain(&events).map(Value::to_string).collect();
-    let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).expect("the workload is valid");
-    let options = SimulationOptions { round_seconds: 6, max_drain_rounds: 2000, ..Default::default() };
-    let (_, record) = simulate_seeds(0..1, Some(&workload), &options, |_, _, record| record).remove(0);
-    let history = record.expect("the simulation runs").assemble_history();
-    let verdict = check_history(&history);
+    Workload::parse_bytes(lines.join("\n").as_bytes()).expect("the workload is valid")
+}
+
+fn create_options() -> SimulationOptions {
+    SimulationOptions { round_seconds: 6, max_drain_rounds: 2000, ..Default::default() }
+}
+
+fn assert_all_read(history: &History) {
+    let verdict = check_history(history);
     assert!(verdict.violations.is_empty(), "{:#?}", verdict.violations);
     assert!(verdict.messages_queued > 0 && verdict.messages_read == verdict.messages_queued, "{verdict}");
+}
+
+/// Like [`simulate_events`], where client 0 has `mailbox_count` mailboxes.
+fn simulate_with_mailboxes(
+    server_count: usize,
+    client_count: usize,
+    mailbox_count: u8,
+    events: Vec<Value>,
+) -> Vec<(u64, u64)> {
+    let workload = build_workload(server_count, client_count, mailbox_count, events);
+    let (_, record) = simulate_seeds(0..1, Some(&workload), &create_options(), |_, _, record| record).remove(0);
+    let history = record.expect("the simulation runs").assemble_history();
+    assert_all_read(&history);
 
     let (mut queue_rounds, mut rounds) = (BTreeMap::new(), Vec::new());
     for entry in &history.entries {
@@ -108,21 +123,19 @@ const REPLY_STEPS: [&str; 2] = ["poll return", "mailbox return"];
 /// The most rounds from queuing to reading without a fault: one for the mailbox, and one for each half of the columns.
 const FAULTLESS_LATENCY: u64 = 3;
 
-/// Returns the rounds in which each message was queued and read, if `fault` hits a fifth of the servers in round 2.
-fn simulate_fault(server_count: usize, fault: &Value) -> Vec<(u64, u64)> {
+fn create_ring_sends(round: u64) -> [Value; 3] {
+    [0, 1, 2].map(|from| json!({"type": "send", "round": round, "from": from, "to": (from + 1) % 3, "bytes": 100}))
+}
+
+/// Returns the most rounds from queuing to reading, if `fault` hits a fifth of the servers in round 2.
+fn measure_latency(server_count: usize, fault: &Value) -> u64 {
     let create_event = |server| {
         let mut event = fault.clone();
         (event["round"], event["server"]) = (2.into(), json!(server));
         event
     };
-    let send = |round, from| json!({"type": "send", "round": round, "from": from, "to": (from + 1) % 3, "bytes": 100});
-    let sends = (0..8).step_by(2).flat_map(|round| (0..3).map(move |from| send(round, from)));
-    simulate_events(server_count, 3, (0..server_count / 5).map(create_event).chain(sends).collect())
-}
-
-/// Returns the most rounds from queuing to reading.
-fn measure_latency(server_count: usize, fault: &Value) -> u64 {
-    let rounds = simulate_fault(server_count, fault);
+    let sends = (0..8).step_by(2).flat_map(create_ring_sends);
+    let rounds = simulate_events(server_count, 3, (0..server_count / 5).map(create_event).chain(sends).collect());
     let latency = rounds.iter().map(|(queue_round, read_round)| read_round - queue_round).max();
     println!("{server_count} servers, {fault}: at most {latency:?} rounds from queuing to reading");
     latency.expect("messages are read")
@@ -132,20 +145,36 @@ fn describe_corruption(steps: &[&str], mode: &str) -> Value {
     json!({"type": "server_corrupt", "steps": steps, "mode": mode})
 }
 
+/// Has a fifth of the servers corrupt all their reply shares from round 4 on, which starts with the fetches of round 3.
+fn assert_timely_reads_with_liars(server_count: usize, mode: &str, get_fault: impl Fn(&TracedFetch) -> FetchFault) {
+    let create_event =
+        |server| json!({"type": "server_corrupt", "round": 4, "server": server, "steps": REPLY_STEPS, "mode": mode});
+    let events = (0..server_count / 5).map(create_event).chain((0..14).flat_map(create_ring_sends));
+    let workload = build_workload(server_count, 3, 1, events.collect());
+    let (record, trace) = simulate_traced_workload(&workload, &create_options(), 0).expect("the simulation runs");
+    let history = record.assemble_history();
+    assert_all_read(&history);
+    assert_timely_reads(&history, &trace, get_fault);
+}
+
 #[test]
 fn fifth_of_the_servers_that_withhold_or_alter_their_replies_delay_no_message_of_a_small_network() {
-    for (server_count, mode) in [(10, "last_element"), (10, "second_half"), (20, "second_half"), (20, "omit")] {
-        assert!(measure_latency(server_count, &describe_corruption(&REPLY_STEPS, mode)) <= FAULTLESS_LATENCY);
+    for (server_count, mode) in
+        [(10, "last_element"), (10, "second_half"), (10, "omit"), (20, "second_half"), (20, "omit")]
+    {
+        println!("{server_count} servers, {mode}");
+        assert_timely_reads_with_liars(server_count, mode, |_| FetchFault::default());
     }
 }
 
 /// A wide fetch corrects 5 of 30 servers, so the clients must change to narrow fetches.
 #[test]
 fn all_mail_is_read_although_more_servers_alter_their_replies_than_a_wide_fetch_corrects() {
-    let rounds = simulate_fault(30, &describe_corruption(&REPLY_STEPS, "second_half"));
-    // The fetches of rounds 2 to 4 fail, and those of rounds 5 and 6 make the first narrow pass.
-    let resume_round = rounds.iter().map(|&(_, read_round)| read_round).filter(|&round| round > 2).min();
-    assert!(matches!(resume_round, Some(6 | 7)), "rounds is {rounds:?}");
+    assert_timely_reads_with_liars(30, "second_half", |fetch| {
+        // The polls of rounds 3 to 5 fail, and their three reports make every later fetch narrow.
+        assert_eq!(fetch.header.is_narrow, fetch.round > 5, "{fetch:?}");
+        FetchFault { affects_mailbox: false, affects_polls: (3..=5).contains(&fetch.round) }
+    });
 }
 
 #[test]

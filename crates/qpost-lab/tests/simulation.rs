@@ -1,5 +1,7 @@
 //! Runs the real servers and clients on virtual time under random faults.
 
+mod read_model;
+
 use std::borrow::Borrow;
 use std::fs;
 use std::ops::Range;
@@ -10,8 +12,10 @@ use qpost_lab::check::check_history;
 use qpost_lab::history::Entry;
 use qpost_lab::json_lines::read_file;
 use qpost_lab::record::Record;
-use qpost_lab::simulate::{Fault, SimulationOptions, simulate_seeds};
+use qpost_lab::simulate::{Fault, SimulationOptions, simulate_seeds, simulate_traced_workload};
 use qpost_lab::workload::Workload;
+
+use self::read_model::{FetchFault, assert_timely_reads};
 
 /// The saved seeds whose faults can let one message expire unread after its sender is restored without it.
 const EXPIRY_SEEDS: [u64; 2] = [1346, 1914];
@@ -84,14 +88,12 @@ fn polls_do_not_stall_while_rows_expire() {
     let header = r#"{"type":"header","servers":10,"clients":4,"rounds":24,"retention_rounds":8}"#.to_owned();
     let send = |round| format!(r#"{{"type":"send","from":{},"to":0,"bytes":10,"round":{round}}}"#, 1 + round % 3);
     let lines = Vec::from_iter([header].into_iter().chain((8..24).map(send)));
-    let history = simulate_lines(&lines).assemble_history();
+    let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).unwrap();
+    let (record, trace) = simulate_traced_workload(&workload, &SimulationOptions::default(), 0).unwrap();
+    let history = record.assemble_history();
     check_history(&history).require_success().unwrap();
-    let reads = history.entries.iter().filter(|entry| matches!(entry, Entry::Read { .. }));
-    let read_rounds = Vec::from_iter(reads.map(Entry::get_round));
-    assert_eq!(read_rounds.len(), 16);
-    // A cell is read 2 or 3 rounds after it is queued, unless the previous one still waits in its column.
-    let is_timely = |((&read, &previous), queued): ((&u64, &u64), u64)| read <= (queued + 3).max(previous + 2);
-    assert!(read_rounds.iter().zip([0].iter().chain(&read_rounds)).zip(8..).all(is_timely), "{read_rounds:?}");
+    assert_eq!(history.entries.iter().filter(|entry| matches!(entry, Entry::Read { .. })).count(), 16);
+    assert_timely_reads(&history, &trace, |_| FetchFault::default());
 }
 
 /// A server holds no fetches until an epoch has its key, so the manifest of a poll attempt that it leads omits it.

@@ -76,7 +76,7 @@ impl ClientNode {
 
     /// Opens the client and executes commands. It returns only after it has reported a failure.
     pub async fn run_client(self: Arc<Self>, mut environment: Environment) {
-        if self.instrumentation.create_recorder.is_some() {
+        if self.instrumentation.has_split_entropy {
             // Runs with different mail must draw the same nonces.
             environment.entropy = environment.entropy.split_by_caller();
         }

@@ -20,6 +20,7 @@ pub(super) fn corrupt_payload(payload: &mut Vec<u8>, mode: CorruptionMode) {
     let length = payload.len();
     match mode {
         CorruptionMode::SecondHalf => flip_bits(&mut payload[length / 2..]),
+        CorruptionMode::AfterHeader => flip_bits(&mut payload[length / 16..]),
         CorruptionMode::LastElement => flip_bits(&mut payload[length.saturating_sub(ELEMENT_BYTES)..]),
         CorruptionMode::Omit => payload.clear(),
         CorruptionMode::OmitSenders => replace_submissions(payload, |submissions| submissions.iter().take(1).collect()),

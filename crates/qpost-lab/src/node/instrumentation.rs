@@ -44,6 +44,10 @@ pub(crate) struct Instrumentation {
     /// The clients that replace their bodies with ones that do not decrypt.
     pub crafting_clients: BTreeSet<usize>,
     pub create_recorder: Option<Box<RecorderFactory>>,
+    /// Whether a client's random values are independent of its mail.
+    pub has_split_entropy: bool,
+    /// The recipient of each submission that is no dummy.
+    pub recipients: Mutex<BTreeMap<SubmissionId, ClientId>>,
     /// The tag of each submission.
     pub tags: Arc<Mutex<BTreeMap<SubmissionId, u32>>>,
 }
@@ -70,6 +74,7 @@ impl Interceptor for Instrumentation {
                 _ => body[100] += Fp::ONE,
             }
         }
+        self.recipients.lock().extend(recipient.map(|recipient| (id, recipient)));
         self.tags.lock().insert(id, body[0].value());
     }
 }

@@ -5,6 +5,7 @@ mod fleet;
 mod links;
 mod logging;
 mod resize;
+mod trace;
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -22,6 +23,7 @@ use self::fleet::SimulatedFleet;
 pub use self::links::LinkOptions;
 pub(crate) use self::logging::create_server_log_dispatch;
 pub use self::logging::init_logging;
+pub use self::trace::{ReadTrace, TracedCell, TracedFetch, simulate_traced_workload};
 use crate::driver::{DriverOptions, replay_workload};
 use crate::node::instrumentation::Instrumentation;
 use crate::record::{Record, Shard};

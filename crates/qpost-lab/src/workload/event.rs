@@ -52,6 +52,8 @@ pub enum CorruptionMode {
     OmitSenders,
     /// Adds the previous round's submissions to a shuffle's manifest.
     ReplaySubmissions,
+    /// Alters all but the first sixteenth of the payload, and so every cell of a poll reply.
+    AfterHeader,
 }
 
 /// One side of a partition. A client that is not on it reaches every server.

@@ -1,0 +1,115 @@
+//! Records the column of each cell and the gateway of each fetch, which determine the round in which a message is read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use qpost_field::Fp;
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
+use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::wire::Request;
+use qpost_protocol::{ClientId, SubmissionId};
+use qpost_server::Observer;
+
+use super::{SimulationOptions, simulate_workload, spawn_simulation_thread};
+use crate::node::instrumentation::Instrumentation;
+use crate::node::published::RowDecoder;
+use crate::record::Record;
+use crate::workload::Workload;
+
+/// A published cell with a message or a receipt.
+#[derive(Clone, Copy, Debug)]
+pub struct TracedCell {
+    /// The round of its submission.
+    pub round: u64,
+    /// The sending mailbox.
+    pub from: usize,
+    /// The receiving mailbox.
+    pub to: usize,
+    /// Its column in the dropbox.
+    pub column: usize,
+}
+
+/// A fetch that a gateway received.
+#[derive(Clone, Copy, Debug)]
+pub struct TracedFetch {
+    /// The round in which it was sent.
+    pub round: u64,
+    /// The mailbox that sent it.
+    pub client: usize,
+    /// The server that received it.
+    pub gateway: usize,
+    /// Its window and columns.
+    pub header: FetchHeader,
+}
+
+/// The cells and fetches of a run, with the workload's round numbers.
+#[derive(Debug)]
+pub struct ReadTrace {
+    /// In the order of their rows.
+    pub cells: Vec<TracedCell>,
+    /// In the order of their rounds.
+    pub fetches: Vec<TracedFetch>,
+}
+
+#[derive(Default)]
+struct Observations {
+    row_decoder: RowDecoder,
+    /// By the first row of a commit: the tags of its cells.
+    tags: BTreeMap<u64, Vec<u32>>,
+    /// The gateway and the header of each fetch.
+    fetches: BTreeMap<SubmissionId, (usize, FetchHeader)>,
+}
+
+struct Recorder {
+    server: usize,
+    observations: Arc<Mutex<Observations>>,
+}
+
+impl Observer for Recorder {
+    fn observe_request(&self, client: ClientId, request: &Request) {
+        if let &Request::Fetch { round, ref upload, .. } = request {
+            self.observations.lock().fetches.insert(SubmissionId { round, client }, (self.server, upload.get_header()));
+        }
+    }
+
+    fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
+        let mut observations = self.observations.lock();
+        if let Some(cells) = observations.row_decoder.add_shares(self.server, code, first_row, shares) {
+            observations.tags.insert(first_row, cells.chunks(BODY_ELEMENTS).map(|body| body[0].value()).collect());
+        }
+    }
+}
+
+/// Simulates `workload` without random faults, and returns its record with its trace.
+pub fn simulate_traced_workload(
+    workload: &Workload,
+    options: &SimulationOptions,
+    seed: u64,
+) -> Result<(Record, ReadTrace)> {
+    let observations = Arc::<Mutex<Observations>>::default();
+    let shared = observations.clone();
+    let instrumentation = Arc::new(Instrumentation {
+        create_recorder: Some(Box::new(move |server, _| Arc::new(Recorder { server, observations: shared.clone() }))),
+        ..Instrumentation::default()
+    });
+    let run_simulation = || simulate_workload(workload, options, false, seed, instrumentation.clone());
+    let result = std::thread::scope(|scope| spawn_simulation_thread(scope, run_simulation).join());
+    let record = result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+
+    let (observations, recipients) = (observations.lock(), instrumentation.recipients.lock());
+    let submissions = BTreeMap::from_iter(instrumentation.tags.lock().iter().map(|(&id, &tag)| (tag, id)));
+    let cells = observations.tags.values().flatten().enumerate().filter_map(|(index, tag)| {
+        let id = submissions.get(tag)?;
+        let (round, to) = (record.timeline.to_workload_round(id.round)?, recipients.get(id)?.0 as usize);
+        Some(TracedCell { round, from: id.client.0 as usize, to, column: index % COLUMN_COUNT })
+    });
+    let fetches = observations.fetches.iter().filter_map(|(id, &(gateway, header))| {
+        let round = record.timeline.to_workload_round(id.round)?;
+        Some(TracedFetch { round, client: id.client.0 as usize, gateway, header })
+    });
+    let trace = ReadTrace { cells: cells.collect(), fetches: fetches.collect() };
+    Ok((record, trace))
+}

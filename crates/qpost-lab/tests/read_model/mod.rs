@@ -1,0 +1,79 @@
+//! A model of an online client with one mailbox, which gives each message a deadline without any margin.
+//!
+//! The fetch of round r polls the oldest known cell in each column of its half. Its replies arrive in round r + 1, and
+//! their mailbox names the cells that were submitted through round r.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use qpost_lab::history::{Entry, History};
+use qpost_lab::simulate::{ReadTrace, TracedCell, TracedFetch};
+use qpost_protocol::parameters::COLUMN_COUNT;
+
+/// The replies to one fetch that the injected fault may alter or withhold.
+#[derive(Clone, Copy, Default)]
+pub struct FetchFault {
+    pub affects_mailbox: bool,
+    pub affects_polls: bool,
+}
+
+#[derive(Default)]
+struct Column<'a> {
+    /// The known cells without a deadline, oldest first.
+    cells: VecDeque<&'a TracedCell>,
+    /// The successful polls since a failed one. A failure can reorder `cells`, so all are due with the last.
+    unordered_read_count: Option<usize>,
+}
+
+impl<'a> Column<'a> {
+    /// Returns the cells that are certain to be read after a further poll.
+    fn apply_poll(&mut self, is_faulty: bool) -> Vec<&'a TracedCell> {
+        match &mut self.unordered_read_count {
+            _ if self.cells.is_empty() => {}
+            read_count if is_faulty => _ = read_count.get_or_insert(0),
+            Some(read_count) if *read_count + 1 < self.cells.len() => *read_count += 1,
+            read_count => return self.cells.drain(..=read_count.take().unwrap_or(0)).collect(),
+        }
+        Vec::new()
+    }
+}
+
+/// Returns the round by which the recipient of `target` has fetched it.
+fn compute_deadline(trace: &ReadTrace, target: &TracedCell, get_fault: impl Fn(&TracedFetch) -> FetchFault) -> u64 {
+    let mut unknown_cells = trace.cells.iter().filter(|cell| cell.to == target.to).peekable();
+    let (mut columns, mut expected_half, mut round) = (<[Column; COLUMN_COUNT]>::default(), None, 0);
+    while let Some(fetch) = trace.fetches.iter().find(|fetch| (fetch.round, fetch.client) == (round, target.to)) {
+        round += 1;
+        let (fault, header) = (get_fault(fetch), fetch.header);
+        assert!(expected_half.is_none_or(|half| half == header.is_upper_half), "{fetch:?} repeats an answered half");
+        expected_half = (!fault.affects_polls).then_some(!header.is_upper_half);
+        let mut cells =
+            columns[header.get_columns()].iter_mut().flat_map(|column| column.apply_poll(fault.affects_polls));
+        if cells.any(|cell| (cell.round, cell.from) == (target.round, target.from)) {
+            break;
+        }
+        while let Some(cell) = unknown_cells.next_if(|cell| cell.round <= fetch.round && !fault.affects_mailbox) {
+            columns[cell.column].cells.push_back(cell);
+        }
+    }
+    round
+}
+
+/// Asserts that each message is published from the round in which it was queued, and read no later than the model reads it.
+pub fn assert_timely_reads(history: &History, trace: &ReadTrace, get_fault: impl Fn(&TracedFetch) -> FetchFault) {
+    let mut pair_deadlines = BTreeMap::new();
+    for entry in &history.entries {
+        let &Entry::Queued { round, from, to, sha256: ref expected_hash, .. } = entry else { continue };
+        let cell = trace.cells.iter().find(|cell| (cell.round, cell.from, cell.to) == (round, from, to));
+        let cell = cell.unwrap_or_else(|| panic!("{entry:?} has no published cell"));
+        // A message is read after its predecessors.
+        let deadline = pair_deadlines.entry((from, to)).or_insert(0);
+        *deadline = compute_deadline(trace, cell, &get_fault).max(*deadline);
+        let is_read_entry = |entry: &&Entry| matches!(entry, Entry::Read { sha256, .. } if sha256 == expected_hash);
+        let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
+        assert!(
+            read_round.is_some_and(|round| round <= *deadline),
+            "{cell:?}: read_round is {read_round:?}, expected at most {deadline}, with the fetches {:?}",
+            Vec::from_iter(trace.fetches.iter().filter(|fetch| fetch.client == to))
+        );
+    }
+}
