@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_points, get_party_point};
 use qpost_protocol::code::Code;
 
+type SharesByServer = BTreeMap<usize, Vec<Fp>>;
+
 /// The shares of each range of rows by its first row and code, or `None` once it is decoded.
 #[derive(Default)]
-pub(crate) struct RowDecoder(BTreeMap<(u64, Code), Option<BTreeMap<usize, Vec<Fp>>>>);
+pub(crate) struct RowDecoder(BTreeMap<(u64, Code), Option<SharesByServer>>);
 
 impl RowDecoder {
     /// Adds the `shares` of `server`. Returns the concatenated bodies when they are first determined.
