@@ -57,7 +57,8 @@ pub(super) enum ChildConfig {
 pub(super) enum ChildCommand {
     SetFaultPlan(FaultPlan),
     CommandClient(usize, ClientCommand),
-    SetPartitions(Vec<Partition>),
+    /// The partitions, and the pairs of servers that cannot connect.
+    SetPartitions(Vec<Partition>, Vec<[usize; 2]>),
 }
 
 /// Runs the child that `config` describes, until it fails, the parent process ends, or a server gets SIGTERM.
@@ -139,7 +140,7 @@ fn spawn_command_reader(
             match command {
                 ChildCommand::SetFaultPlan(new_plan) => *plan.lock() = new_plan,
                 ChildCommand::CommandClient(client, command) => clients[&client].apply_command(command),
-                ChildCommand::SetPartitions(partitions) => table.lock().set_partitions(partitions),
+                ChildCommand::SetPartitions(partitions, pairs) => table.lock().set_partitions(partitions, &pairs),
             }
         }
         std::process::exit(1)

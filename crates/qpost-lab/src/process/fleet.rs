@@ -39,6 +39,7 @@ pub(super) struct ProcessFleet<'a> {
     killed_servers: BTreeMap<usize, ChildHandle>,
     client_processes: Vec<ChildHandle>,
     partitions: Vec<Partition>,
+    disconnected_pairs: Vec<[usize; 2]>,
     stall: Stall,
     sender: mpsc::Sender<TimedObservation>,
     receiver: mpsc::Receiver<TimedObservation>,
@@ -67,6 +68,7 @@ impl<'a> ProcessFleet<'a> {
             killed_servers: BTreeMap::new(),
             client_processes: Vec::new(),
             partitions: Vec::new(),
+            disconnected_pairs: Vec::new(),
             stall: Stall::default(),
             sender,
             receiver,
@@ -94,7 +96,7 @@ impl<'a> ProcessFleet<'a> {
     fn spawn_child(&self, config: &ChildConfig, log_name: &str) -> Result<ChildHandle> {
         let log_path = self.options.directory.join(format!("logs/{log_name}.log"));
         let mut child = ChildHandle::spawn_child(self.executable, config, log_path, self.sender.clone())?;
-        child.send_command(&ChildCommand::SetPartitions(self.partitions.clone()));
+        child.send_command(&ChildCommand::SetPartitions(self.partitions.clone(), self.disconnected_pairs.clone()));
         Ok(child)
     }
 
@@ -219,10 +221,11 @@ impl Fleet for ProcessFleet<'_> {
         match action {
             Action::NetworkPartition(partition) => self.partitions.push(partition.clone()),
             Action::NetworkHeal => self.partitions.clear(),
+            Action::NetworkDisconnect { pairs } => self.disconnected_pairs = pairs.clone(),
             Action::NetworkStall(stall) => self.stall = stall.clone(),
             _ => bail!("real processes do not support {action:?}"),
         }
-        let command = ChildCommand::SetPartitions(self.partitions.clone());
+        let command = ChildCommand::SetPartitions(self.partitions.clone(), self.disconnected_pairs.clone());
         self.client_processes
             .iter_mut()
             .chain(self.servers.values_mut())

@@ -1,6 +1,7 @@
 //! Partitions between real processes. Only the side that dials a connection knows its peer, so that side holds
 //! back both directions.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -25,12 +26,15 @@ pub(super) enum Dialer {
 #[derive(Default)]
 pub(super) struct PartitionTable {
     partitions: Vec<Partition>,
+    disconnected_pairs: BTreeSet<[usize; 2]>,
     /// The tasks that a partition blocks.
     wakers: Vec<Waker>,
 }
 
 impl PartitionTable {
-    pub fn set_partitions(&mut self, partitions: Vec<Partition>) {
+    pub fn set_partitions(&mut self, partitions: Vec<Partition>, disconnected_pairs: &[[usize; 2]]) {
+        self.disconnected_pairs =
+            disconnected_pairs.iter().flat_map(|&[left, right]| [[left, right], [right, left]]).collect();
         self.partitions = partitions;
         self.wakers.drain(..).for_each(Waker::wake);
     }
@@ -57,7 +61,9 @@ impl Path {
 
     fn poll_open(&self, context: &Context) -> Poll<()> {
         let mut table = self.table.lock();
-        if !table.partitions.iter().any(|partition| self.is_blocked_by(partition)) {
+        let is_disconnected =
+            matches!(self.dialer, Dialer::Server(server) if table.disconnected_pairs.contains(&[server, self.server]));
+        if !is_disconnected && !table.partitions.iter().any(|partition| self.is_blocked_by(partition)) {
             return Poll::Ready(());
         }
         if !table.wakers.iter().any(|waker| waker.will_wake(context.waker())) {
@@ -152,12 +158,12 @@ mod tests {
     #[test]
     fn held_bytes_arrive_after_the_partition_heals() {
         let table: Arc<Mutex<PartitionTable>> = Arc::default();
-        table.lock().set_partitions(vec![Partition { servers: vec![0], ..Partition::default() }]);
+        table.lock().set_partitions(vec![Partition { servers: vec![0], ..Partition::default() }], &[]);
         let path = Path { table: table.clone(), dialer: Dialer::Server(0), server: 1, is_outbound: false };
         let mut reader = GatedHalf(&[7_u8][..], path);
         assert!(reader.read_u8().now_or_never().is_none());
         assert_eq!(table.lock().wakers.len(), 1);
-        table.lock().set_partitions(Vec::new());
+        table.lock().set_partitions(Vec::new(), &[]);
         assert_eq!(reader.read_u8().now_or_never().unwrap().unwrap(), 7);
     }
 }

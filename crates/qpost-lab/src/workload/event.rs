@@ -126,7 +126,7 @@ pub enum Action {
     NetworkHeal,
     /// Simulation only: servers lose this many in 1,000 of the packets that they send, until the next such action.
     NetworkLoss { per_mille: u32 },
-    /// Simulation only: the servers of each pair cannot reach each other, until the next such action.
+    /// The servers of each pair cannot reach each other, until the next such action.
     NetworkDisconnect { pairs: Vec<[usize; 2]> },
     /// Servers are stopped repeatedly, until the next such action.
     NetworkStall(Stall),
@@ -186,7 +186,6 @@ impl Action {
                 | Self::ClientRestore { .. }
                 | Self::NetworkDelay { .. }
                 | Self::NetworkLoss { .. }
-                | Self::NetworkDisconnect { .. }
         )
     }
 }
