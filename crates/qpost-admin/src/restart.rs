@@ -57,6 +57,12 @@ pub struct Survey {
 
 impl Token for Survey {
     const KIND: &'static str = "survey";
+    const VERSION: u8 = 3;
+
+    /// A survey of 0.1.0 describes a ledger before its upgrade, and must be taken again.
+    fn decode_released(record: &[u8]) -> Result<Self, qpost_protocol::codec::DecodeError> {
+        Self::decode_current(record)
+    }
 }
 
 async fn request_reports(

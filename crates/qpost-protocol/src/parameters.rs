@@ -209,18 +209,6 @@ pub fn get_lanes(live_count: usize, threshold: usize) -> usize {
     ((9 * live_count).saturating_sub(30 * threshold) / 20).max(1)
 }
 
-/// Returns the most lanes with which an attempt of `live_count` servers survives the loss of 5%. A first attempt to
-/// shuffle exceeds [`get_lanes`] up to this, but only as far as that saves tiles.
-pub fn get_max_lanes(live_count: usize, threshold: usize) -> usize {
-    ((19 * live_count).saturating_sub(60 * threshold) / 40).max(1)
-}
-
-/// Returns the lanes of a first attempt to publish cells that were sealed with `sealed_lanes`. With fewer lanes than
-/// those, it would have to reshare all cells.
-pub fn get_publish_lanes(live_count: usize, threshold: usize, sealed_lanes: usize) -> usize {
-    sealed_lanes.clamp(get_lanes(live_count, threshold), get_max_lanes(live_count, threshold))
-}
-
 /// Returns l_in, the lanes of a client's sharing among `holder_count` key holders.
 ///
 /// At most two thirds of them reshare it. It survives `threshold` that withhold it, and the departure of 13%, which is

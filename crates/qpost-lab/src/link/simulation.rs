@@ -127,7 +127,8 @@ fn run_network(
         Observation::Failure { cause } => *sink_failure.lock() = Some(cause),
         _ => {}
     });
-    let instrumentation = Arc::new(Instrumentation { weakness, ..Instrumentation::default() });
+    let instrumentation =
+        Arc::new(Instrumentation { weakness, has_coupled_entropy: true, ..Instrumentation::default() });
     let nodes = Vec::from_iter(
         (0..scenario.client_count).map(|client| ClientNode::new(client, seed, sink.clone(), instrumentation.clone())),
     );

@@ -40,6 +40,8 @@ type RecorderFactory = dyn Fn(usize, Environment) -> Arc<dyn Observer> + Send + 
 #[derive(Default)]
 pub(crate) struct Instrumentation {
     pub prefilled_row_count: u64,
+    /// Whether clients draw the same nonces in runs with different mail.
+    pub has_coupled_entropy: bool,
     pub weakness: Option<Weakness>,
     /// The clients that replace their bodies with ones that do not decrypt.
     pub crafting_clients: BTreeSet<usize>,

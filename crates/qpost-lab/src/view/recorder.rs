@@ -184,6 +184,7 @@ pub(super) fn record_view(
     });
     let (recorder_run, log_run) = (run.clone(), Arc::downgrade(&run));
     let instrumentation = Arc::new(Instrumentation {
+        has_coupled_entropy: true,
         weakness,
         crafting_clients: scenario.list_crafting_clients(),
         has_split_entropy: true,
