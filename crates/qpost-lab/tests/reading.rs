@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use qpost_lab::check::check_history;
 use qpost_lab::history::{Entry, History};
-use qpost_lab::simulate::{SimulationOptions, TracedFetch, simulate_seeds, simulate_traced_workload};
+use qpost_lab::simulate::{ReadTrace, SimulationOptions, TracedFetch, simulate_seeds, simulate_traced_workload};
 use qpost_lab::workload::Workload;
 use serde_json::{Value, json};
 
@@ -146,15 +146,15 @@ fn describe_corruption(steps: &[&str], mode: &str) -> Value {
 }
 
 /// Has a fifth of the servers corrupt all their reply shares from round 4 on, which starts with the fetches of round 3.
-fn assert_timely_reads_with_liars(server_count: usize, mode: &str, get_fault: impl Fn(&TracedFetch) -> FetchFault) {
+fn simulate_liars(server_count: usize, mode: &str, seed: u64) -> (History, ReadTrace) {
     let create_event =
         |server| json!({"type": "server_corrupt", "round": 4, "server": server, "steps": REPLY_STEPS, "mode": mode});
     let events = (0..server_count / 5).map(create_event).chain((0..14).flat_map(create_ring_sends));
     let workload = build_workload(server_count, 3, 1, events.collect());
-    let (record, trace) = simulate_traced_workload(&workload, &create_options(), 0).expect("the simulation runs");
+    let (record, trace) = simulate_traced_workload(&workload, &create_options(), seed).expect("the simulation runs");
     let history = record.assemble_history();
     assert_all_read(&history);
-    assert_timely_reads(&history, &trace, get_fault);
+    (history, trace)
 }
 
 #[test]
@@ -163,18 +163,32 @@ fn fifth_of_the_servers_that_withhold_or_alter_their_replies_delay_no_message_of
         [(10, "last_element"), (10, "second_half"), (10, "omit"), (20, "second_half"), (20, "omit")]
     {
         println!("{server_count} servers, {mode}");
-        assert_timely_reads_with_liars(server_count, mode, |_| FetchFault::default());
+        let (history, trace) = simulate_liars(server_count, mode, 0);
+        assert_timely_reads(&history, &trace, |_| FetchFault::default());
     }
 }
 
 /// A wide fetch corrects 5 of 30 servers, so the clients must change to narrow fetches.
 #[test]
 fn all_mail_is_read_although_more_servers_alter_their_replies_than_a_wide_fetch_corrects() {
-    assert_timely_reads_with_liars(30, "second_half", |fetch| {
-        // The polls of rounds 3 to 5 fail, and their three reports make every later fetch narrow.
-        assert_eq!(fetch.header.is_narrow, fetch.round > 5, "{fetch:?}");
-        FetchFault { affects_mailbox: false, affects_polls: (3..=5).contains(&fetch.round) }
-    });
+    for seed in 0..2 {
+        let (history, trace) = simulate_liars(30, "second_half", seed);
+        // Servers 0 to 5 do not corrupt their own share as gateways, so they decode a wide fetch.
+        let is_undecodable = |fetch: &TracedFetch| fetch.round >= 3 && !fetch.header.is_narrow && fetch.gateway >= 6;
+        let mut vote_counts = [0_u64; 3];
+        for fetch in &trace.fetches {
+            // An excess of three undecodable replies makes every later fetch narrow.
+            let count = &mut vote_counts[fetch.client];
+            assert_eq!(fetch.header.is_narrow, *count == 3, "seed {seed}: {fetch:?}");
+            if !fetch.header.is_narrow {
+                *count = if is_undecodable(fetch) { *count + 1 } else { count.saturating_sub(1) };
+            }
+        }
+        assert_timely_reads(&history, &trace, |fetch| FetchFault {
+            affects_mailbox: false,
+            affects_polls: is_undecodable(fetch),
+        });
+    }
 }
 
 #[test]
