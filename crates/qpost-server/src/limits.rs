@@ -55,6 +55,7 @@ pub fn derive_limits(parameters: &Parameters, member_count: usize, threshold: us
 mod tests {
     use std::time::Duration;
 
+    use qpost_admin::plan::{Usage, compute_plan};
     use qpost_mpc::Step;
     use qpost_mpc::cost::Traffic;
     use qpost_protocol::parameters::{get_input_lanes, get_round_quorum, get_threshold};
@@ -96,6 +97,24 @@ mod tests {
                 }
             }
             println!("{server_count} servers, {client_count} clients: {limits:?}");
+        }
+    }
+
+    #[test]
+    fn polls_of_all_clients_fit() {
+        for (server_count, client_count) in SIZES {
+            let parameters = Parameters::derive_defaults(server_count, client_count, Duration::from_secs(60), 0);
+            let threshold = get_threshold(server_count);
+            let limits =
+                derive_limits(&parameters, server_count, threshold, Code::from_membership(server_count, threshold));
+            let plan = compute_plan(server_count, client_count, Duration::from_secs(60), Usage::default()).unwrap();
+            for step in [Step::PollSelectors, Step::PollProducts] {
+                // The plan has the mean over all servers, of which at least half deal.
+                let sent_bytes = 2 * plan.cost.server_bytes_per_round.by_step[step.get_name()] as usize;
+                let frame_bytes = sent_bytes / (server_count - threshold - 1);
+                let max_bytes = limits.frame_bytes[&(Topic::Poll as u8)];
+                assert!(frame_bytes <= max_bytes, "{step:?} with {server_count} servers: {frame_bytes} > {max_bytes}");
+            }
         }
     }
 

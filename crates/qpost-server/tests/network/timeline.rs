@@ -109,9 +109,11 @@ fn silent_server_delays_only_one_synchronization() {
     let mut fleet = Fleet::start_network(3, 10, ParameterChanges::default());
     fleet.simulation.run_for(ROUND * 45 / 100).unwrap();
     fleet.simulation.power_off_host(fleet.servers[5].host);
-    // The next shuffle is the first attempt to miss it.
-    fleet.simulation.run_for(ROUND * 155 / 100).unwrap();
-    let log = fleet.servers[0].log.clone();
+    fleet.simulation.run_for(ROUND * 55 / 100).unwrap();
+    let (log, deadline) = (fleet.servers[0].log.clone(), fleet.simulation.get_elapsed());
+    // No preparation precedes this shuffle, so it is the first attempt to miss the server, and waits one grace period.
+    fleet.simulation.run_until(2 * GRACE, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
+    fleet.simulation.run_for(deadline + ROUND - fleet.simulation.get_elapsed()).unwrap();
     fleet.simulation.run_until(GRACE, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
 }
 
