@@ -202,3 +202,41 @@ one recipient can still fail it.
 The numbers of 16 seeds that failed before rows got their grace period were not recorded. Seeds 0 to 78 on that version found
 two, 19 and 71, which are saved. `polls_do_not_stall_while_rows_expire` has the cause as an explicit schedule: that version
 read its messages up to 4 rounds after they were queued, and the test allows 2.
+
+## Review of the tests that changed with the window schedule
+
+A model that wrote none of the system compared these tests with those of release 0.1.0, and then changed them. It is no audit,
+and nobody has reviewed its changes. A pass takes two fetches, so a read without faults can take one round longer than before, and
+each earlier cell of its column adds two.
+
+A fixed bound on a read is thus either loose or depends on the coins. The lab now traces each cell's column and each fetch's
+gateway, from which `tests/read_model` computes each message's deadline. With seeds 1 to 3, 981 of 1,015 reads were exactly at
+the deadline of its first version. Those seeds also showed two errors of the new tests, which now run them: a cell waits for all
+earlier cells of its sender, and a liar that is the gateway decodes a wide fetch.
+
+| test | verdict | now |
+|---|---|---|
+| `gateways_and_committee_members_that_lie` | **Loosened.** It gave every message 7 rounds instead of 5. | The model. Only the cheater's own fetches may fail. |
+| `replies_that_every_gateway_alters` | **Loosened.** Intact cells are rightly read, but any half of the messages passed. | No altered cell is read, and none at all if every cell is altered. |
+| `gateways_that_alter_or_withhold` | **Loosened.** Its exact bound no longer covered reading. | The model without faults. |
+| `whole_entry_committee` | `> 2` was vacuous, and had been replaced by the time of delivery, which is as strict. | Unchanged. |
+| Withheld or altered reply shares | **Loosened.** 12 messages instead of 42, and one case fewer. | The earlier workload and cases, and the model without faults. |
+| Narrow fetches | **Loosened, and it hid a bug.** A gateway replies before it has all shares, and so undercounts the wrong ones. A client then returned to wide fetches. | The vote's bound is halved for a narrow fetch. The test has the model, and requires fetches to stay narrow. |
+| `polls_do_not_stall_while_rows_expire` | **Loosened.** It accepted one read in two rounds, whatever the columns. | The model without faults. |
+| `cheater_is_excluded_again` | Wrong: it assumed that the first retry precedes round 0. | The two retries are exactly 17 rounds apart. |
+| `read_latency` | The binomial terms follow from the design. **Loosened** otherwise: the last cells of a backlog could stall, and faults could add over 4 rounds. | Both limits apply again to at most 6 cells. The saved seeds and seeds 0 to 99 pass. |
+| The black-box `Latency` | **Loosened** by the same stall. | A second limit restarts when the inbox grows. |
+| `bad_clients` | 4 rounds and the quorum of 6 follow from the design. One test allowed 5 rounds. | It allows 4. |
+| `copied_clients` | 4 rounds follow from the design. It stated a poll quorum of 8 instead of 7, and skipped the case that shows it. | Every count from 1 to 5. |
+| `timeline` | **Loosened.** It no longer covered `permutations`, that the steps occur, or the first shuffle without a silent server. The recovery from a late commit kept its limit. | All three are covered. |
+| The budget's fairness | **Loosened, and it hid a bug.** A large fetch fitted less often: totals were 43,500 to 76,000. | The order compensates, and the bound is 45,000 to 85,000 again. A fetch above half the budget still gets less. |
+| Frame limits | **Loosened.** Polls were no longer covered. | They are, from the plan's figures with all servers live. |
+| A client's bytes, from 64 to 80 KB | No fault test: the cost has risen. | Unchanged. |
+| `run_bad_epoch` | It keeps its assertions. | Unchanged. |
+
+The server's new `endorsement` test fails if an endorser may retry and ignores its record. Both `long_scans` tests fail if a long scan
+blocks the next round's polls.
+
+**Open failure.** The long black-box run with seed 31, 15 servers and 5 faults breaks `SavedIsFinal`, and no other rule. A sender was killed in round
+2 after its message was saved, returned in round 46, and resent it. The presumed cause is that a mailbox reply confirms only the last 32 submissions.
+The rule is unchanged.

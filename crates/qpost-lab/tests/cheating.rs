@@ -235,8 +235,13 @@ fn delivery_continues_although_a_fifth_of_the_servers_each_wrong_one_receiver_an
 fn cheater_is_excluded_again_after_its_exclusion_expires() {
     let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
     let outcome = assert_delivery(&Scenario { round_count: 20, ..scenario });
-    // The first retry is of the last warm-up round, which the history omits. The second follows the expiry.
-    assert_eq!((outcome.retried_round_count, outcome.participant_count), (1, 9));
+    let retried_rounds = Vec::from_iter(outcome.history.entries.iter().filter_map(|entry| match *entry {
+        Entry::Round { round, attempts: 2.., .. } => Some(round),
+        _ => None,
+    }));
+    // The first retry is of round 0 or of the last warm-up round, which the history omits. The second follows the expiry.
+    assert!(matches!(retried_rounds[..], [0, 17] | [16]), "retried_rounds is {retried_rounds:?}");
+    assert_eq!(outcome.participant_count, 9);
 }
 
 #[test]

@@ -89,11 +89,13 @@ fn polls_do_not_stall_while_rows_expire() {
     let send = |round| format!(r#"{{"type":"send","from":{},"to":0,"bytes":10,"round":{round}}}"#, 1 + round % 3);
     let lines = Vec::from_iter([header].into_iter().chain((8..24).map(send)));
     let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).unwrap();
-    let (record, trace) = simulate_traced_workload(&workload, &SimulationOptions::default(), 0).unwrap();
-    let history = record.assemble_history();
-    check_history(&history).require_success().unwrap();
-    assert_eq!(history.entries.iter().filter(|entry| matches!(entry, Entry::Read { .. })).count(), 16);
-    assert_timely_reads(&history, &trace, |_| FetchFault::default());
+    for seed in [0, 2] {
+        let (record, trace) = simulate_traced_workload(&workload, &SimulationOptions::default(), seed).unwrap();
+        let history = record.assemble_history();
+        check_history(&history).require_success().unwrap();
+        assert_eq!(history.entries.iter().filter(|entry| matches!(entry, Entry::Read { .. })).count(), 16);
+        assert_timely_reads(&history, &trace, |_| FetchFault::default());
+    }
 }
 
 /// A server holds no fetches until an epoch has its key, so the manifest of a poll attempt that it leads omits it.

@@ -3,7 +3,7 @@
 //! The fetch of round r polls the oldest known cell in each column of its half. Its replies arrive in round r + 1, and
 //! their mailbox names the cells that were submitted through round r.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use qpost_lab::history::{Entry, History};
 use qpost_lab::simulate::{ReadTrace, TracedCell, TracedFetch};
@@ -60,18 +60,18 @@ fn compute_deadline(trace: &ReadTrace, target: &TracedCell, get_fault: impl Fn(&
 
 /// Asserts that each message is published from the round in which it was queued, and read no later than the model reads it.
 pub fn assert_timely_reads(history: &History, trace: &ReadTrace, get_fault: impl Fn(&TracedFetch) -> FetchFault) {
-    let mut pair_deadlines = BTreeMap::new();
     for entry in &history.entries {
         let &Entry::Queued { round, from, to, sha256: ref expected_hash, .. } = entry else { continue };
         let cell = trace.cells.iter().find(|cell| (cell.round, cell.from, cell.to) == (round, from, to));
         let cell = cell.unwrap_or_else(|| panic!("{entry:?} has no published cell"));
-        // A message is read after its predecessors.
-        let deadline = pair_deadlines.entry((from, to)).or_insert(0);
-        *deadline = compute_deadline(trace, cell, &get_fault).max(*deadline);
+        // The ratchet decrypts a sender's cells in order, including its receipts and resends.
+        let required_cells =
+            trace.cells.iter().filter(|cell| (cell.from, cell.to) == (from, to) && cell.round <= round);
+        let deadline = required_cells.map(|cell| compute_deadline(trace, cell, &get_fault)).fold(0, u64::max);
         let is_read_entry = |entry: &&Entry| matches!(entry, Entry::Read { sha256, .. } if sha256 == expected_hash);
         let read_round = history.entries.iter().find(is_read_entry).map(Entry::get_round);
         assert!(
-            read_round.is_some_and(|round| round <= *deadline),
+            read_round.is_some_and(|round| round <= deadline),
             "{cell:?}: read_round is {read_round:?}, expected at most {deadline}, with the fetches {:?}",
             Vec::from_iter(trace.fetches.iter().filter(|fetch| fetch.client == to))
         );
