@@ -76,7 +76,7 @@ impl ClientNode {
 
     /// Opens the client and executes commands. It returns only after it has reported a failure.
     pub async fn run_client(self: Arc<Self>, mut environment: Environment) {
-        if self.instrumentation.has_split_entropy {
+        if self.instrumentation.has_coupled_entropy {
             environment.entropy = environment.entropy.split_by_caller();
         }
         let Err(error) = self.execute_commands(environment).await;

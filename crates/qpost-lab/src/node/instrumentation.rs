@@ -46,8 +46,6 @@ pub(crate) struct Instrumentation {
     /// The clients that replace their bodies with ones that do not decrypt.
     pub crafting_clients: BTreeSet<usize>,
     pub create_recorder: Option<Box<RecorderFactory>>,
-    /// Whether a client's random values are independent of its mail.
-    pub has_split_entropy: bool,
     /// The recipient of each submission that is no dummy.
     pub recipients: Mutex<BTreeMap<SubmissionId, ClientId>>,
     /// The tag of each submission.

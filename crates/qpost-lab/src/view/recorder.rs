@@ -187,7 +187,6 @@ pub(super) fn record_view(
         has_coupled_entropy: true,
         weakness,
         crafting_clients: scenario.list_crafting_clients(),
-        has_split_entropy: true,
         create_recorder: Some(Box::new(move |server, environment| {
             Arc::new(Recorder { run: recorder_run.clone(), server, environment, inputs: Mutex::default() })
         })),
