@@ -25,6 +25,8 @@ pub enum CellResult {
     Closed,
     Saved,
     Delivered,
+    /// Only its committee reports a delivery. The cell is resent as a precaution, and the message keeps its state.
+    Unconfirmed,
     /// It was refused, not saved or lost, or the servers have no record of it.
     Failed,
 }
@@ -249,7 +251,9 @@ impl Outgoing {
             CellResult::Saved => Some((Stage::Saved, round)),
             CellResult::Delivered => Some((Stage::Delivered, round)),
             CellResult::Closed if cell.is_some_and(|(stage, _)| stage == Stage::Saved) => return Vec::new(),
-            CellResult::Closed | CellResult::Failed => return vec![message.requeue_fragments(index..index + 1)],
+            CellResult::Closed | CellResult::Unconfirmed | CellResult::Failed => {
+                return vec![message.requeue_fragments(index..index + 1)];
+            }
         };
         [(Stage::Saved, MessageState::Saved), (Stage::Delivered, MessageState::Delivered)]
             .into_iter()

@@ -39,7 +39,7 @@ impl Confirmations {
     }
 
     /// Returns the committee's `outcomes` of `current_round`, without the deliveries that a mailbox reply can confirm.
-    /// An older delivery is `Unknown`, so that its cell is resent, but is no reason to change the committee.
+    /// An older delivery stays unconfirmed, which is no reason to change the committee.
     pub fn filter_outcomes(
         &mut self,
         current_round: Round,
@@ -47,9 +47,7 @@ impl Confirmations {
     ) -> Vec<(Round, Outcome)> {
         let is_recent = |round| current_round.saturating_sub(round) <= CONFIRMATION_ROUNDS;
         outcomes.retain(|&(round, outcome)| outcome != Outcome::Delivered || !is_recent(round));
-        let distrust_delivery =
-            |(round, outcome)| (round, if outcome == Outcome::Delivered { Outcome::Unknown } else { outcome });
-        self.record_failures(outcomes).into_iter().map(distrust_delivery).collect()
+        self.record_failures(outcomes)
     }
 
     fn record_failures(&mut self, outcomes: Vec<(Round, Outcome)>) -> Vec<(Round, Outcome)> {
@@ -78,7 +76,7 @@ mod tests {
         let mut confirmations = Confirmations::default();
         for commit_round in 100..112 {
             let reported = vec![(60, Outcome::Delivered), (100, Outcome::Delivered)];
-            assert_eq!(confirmations.filter_outcomes(commit_round + 1, reported), [(60, Outcome::Unknown)]);
+            assert_eq!(confirmations.filter_outcomes(commit_round + 1, reported), [(60, Outcome::Delivered)]);
             let delivered = 1 << (commit_round - 99);
             let format = MailboxFormat {
                 version: 0,

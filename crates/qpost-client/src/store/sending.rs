@@ -164,7 +164,7 @@ impl Transaction<'_> {
         result: CellResult,
     ) -> Result<()> {
         if cargo.is_request {
-            let is_failed = result == CellResult::Failed;
+            let is_failed = matches!(result, CellResult::Unconfirmed | CellResult::Failed);
             return if is_failed { self.schedule_request(cargo.peer, submission.round) } else { Ok(()) };
         }
         let transitions = self.update_peer(cargo.peer, |records, peer| {
@@ -180,7 +180,12 @@ impl Transaction<'_> {
             }
             Ok(peer.conversation.record_result(&cargo.fragments, submission.round, result))
         })?;
-        self.apply_transitions(own_id, transitions.unwrap_or_default())
+        let transitions = transitions.unwrap_or_default();
+        if result == CellResult::Unconfirmed {
+            self.events.extend(transitions.iter().map(|transition| Event::Resend { id: transition.outbox_id }));
+            return Ok(());
+        }
+        self.apply_transitions(own_id, transitions)
     }
 
     /// Resends or expires messages that have no receipt, and a cell of `last_expired_round` or earlier.

@@ -193,7 +193,10 @@ fn a_sender_that_returns_too_late_for_a_confirmation_resends_and_is_read_once() 
     network.simulation.crash_host(network.clients[0].host);
     network.run_rounds(40.0);
     network.simulation.restart_host(network.clients[0].host);
-    network.run_rounds(8.0);
+    for _ in 0..80 {
+        network.run_rounds(0.1);
+        assert!(!network.list_states(0)[0].is_unsent(), "the message stays saved while its copy is sent");
+    }
     assert_eq!(network.servers.lock().list_cell_rounds(0, 1).len(), 2);
     assert_eq!(
         (network.list_texts(1), network.list_states(0)),
