@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use qpost_field::{Elements, Fp, Matrix, compute_interpolation_matrix, get_lane_points, get_party_point};
-use qpost_mpc::MailboxShares;
+use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_points, get_party_point};
+use qpost_mpc::{MailboxShares, RoundShares};
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::decode_record;
 use qpost_protocol::mailbox::{MailboxDelta, decode_mailbox};
@@ -26,9 +26,7 @@ impl StoredMailboxes {
         for file_name in disk.list_files("results/")?.into_iter().rev() {
             let bytes = disk.read_file(&file_name)?.unwrap_or_default();
             let Some(&version) = bytes.first() else { continue };
-            if let Ok((_, _, shares)) =
-                decode_record::<(u64, BTreeMap<usize, Vec<Elements>>, MailboxShares)>(version, &bytes)
-            {
+            if let Ok(RoundShares { mailboxes: shares, .. }) = decode_record(version, &bytes) {
                 return Ok(Some(Self { file_name, shares }));
             }
         }
