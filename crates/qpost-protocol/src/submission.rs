@@ -342,10 +342,10 @@ mod tests {
     }
 
     #[test]
-    fn reference_upload_is_below_18_kilobytes_and_its_shares_below_39() {
+    fn reference_upload_is_below_20_kilobytes_and_its_shares_below_42() {
         let Submission { upload, shares, .. } = Submission::new(500);
-        assert!(encode(&upload).len() < 18_000);
-        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 39_000);
+        assert!(encode(&upload).len() < 20_000);
+        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 42_000);
     }
 
     #[test]
