@@ -25,9 +25,9 @@ pub enum CellResult {
     Closed,
     Saved,
     Delivered,
-    /// Only its committee reports a delivery. The cell is resent as a precaution, and the message keeps its state.
+    /// It is too old for a mailbox reply to confirm. The cell is resent as a precaution, and a saved message stays saved.
     Unconfirmed,
-    /// It was refused, not saved or lost, or the servers have no record of it.
+    /// It was refused, not saved, lost or overdue.
     Failed,
 }
 

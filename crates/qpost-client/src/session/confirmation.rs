@@ -32,14 +32,14 @@ impl Confirmations {
             let age = format.commit_round.checked_sub(round).filter(|&age| age < CONFIRMATION_ROUNDS)?;
             let is_overdue = self.commit_rounds.range(round..).count() == RESEND_COMMITS;
             let is_delivered = format.delivered >> age & 1 == 1;
-            is_delivered.then_some(Outcome::Delivered).or(is_overdue.then_some(Outcome::Unknown))
+            is_delivered.then_some(Outcome::Delivered).or(is_overdue.then_some(Outcome::Lost))
         };
         let outcomes = rounds.filter_map(|round| Some((round, find_outcome(round)?))).collect();
         self.record_failures(outcomes)
     }
 
     /// Returns the committee's `outcomes` of `current_round`, without the deliveries that a mailbox reply can confirm.
-    /// An older delivery stays unconfirmed, which is no reason to change the committee.
+    /// An older delivery is `Unknown`, so that its cell is resent, but is no reason to change the committee.
     pub fn filter_outcomes(
         &mut self,
         current_round: Round,
@@ -47,7 +47,9 @@ impl Confirmations {
     ) -> Vec<(Round, Outcome)> {
         let is_recent = |round| current_round.saturating_sub(round) <= CONFIRMATION_ROUNDS;
         outcomes.retain(|&(round, outcome)| outcome != Outcome::Delivered || !is_recent(round));
-        self.record_failures(outcomes)
+        let distrust_delivery =
+            |(round, outcome)| (round, if outcome == Outcome::Delivered { Outcome::Unknown } else { outcome });
+        self.record_failures(outcomes).into_iter().map(distrust_delivery).collect()
     }
 
     fn record_failures(&mut self, outcomes: Vec<(Round, Outcome)>) -> Vec<(Round, Outcome)> {
@@ -76,7 +78,7 @@ mod tests {
         let mut confirmations = Confirmations::default();
         for commit_round in 100..112 {
             let reported = vec![(60, Outcome::Delivered), (100, Outcome::Delivered)];
-            assert_eq!(confirmations.filter_outcomes(commit_round + 1, reported), [(60, Outcome::Delivered)]);
+            assert_eq!(confirmations.filter_outcomes(commit_round + 1, reported), [(60, Outcome::Unknown)]);
             let delivered = 1 << (commit_round - 99);
             let format = MailboxFormat {
                 version: 0,
@@ -88,7 +90,7 @@ mod tests {
                 lanes: 1,
             };
             let outcomes = confirmations.read_reply(format, [60, 99, 100, 120].into_iter());
-            let expected = [(99, Outcome::Delivered), (100, Outcome::Unknown)];
+            let expected = [(99, Outcome::Delivered), (100, Outcome::Lost)];
             assert_eq!(outcomes, expected[..if commit_round < 109 { 1 } else { 2 }]);
             assert_eq!(confirmations.take_committee_change(commit_round + 1), commit_round == 109);
         }

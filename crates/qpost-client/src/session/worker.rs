@@ -126,7 +126,7 @@ impl Worker {
             Job::RecordTally { view, id, is_saved, outcomes, status } => store.update(|records| {
                 let mut outcomes = worker.get_mailbox(id).confirmations.filter_outcomes(id.round, outcomes);
                 outcomes.extend((!is_saved).then_some((id.round, Outcome::Lost)));
-                worker.record_outcomes(records, id.client, outcomes, CellResult::Unconfirmed)?;
+                worker.record_outcomes(records, id.client, outcomes)?;
                 let Some(status) = status else { return Ok(()) };
                 worker.reader.record_status(status);
                 worker.reader.retry_deferred_cells(context, records, &view, id.round)
@@ -138,7 +138,7 @@ impl Worker {
                 }
                 let MailboxState { wire, confirmations } = worker.get_mailbox(id);
                 let outcomes = confirmations.read_reply(reply.format, wire.unresolved.keys().copied());
-                worker.record_outcomes(records, id.client, outcomes, CellResult::Delivered)
+                worker.record_outcomes(records, id.client, outcomes)
             })?,
             Job::OpenPolls { id, reply } => {
                 store.update(|records| worker.reader.open_polls(context, records, id, &reply))?
@@ -191,7 +191,7 @@ impl Worker {
         let mut rng = context.environment.entropy.create_rng();
         let mut queries = Vec::from_iter(self.get_mailbox(id).wire.unresolved.keys().copied());
         if queries.len() >= MAX_UNRESOLVED_SUBMISSIONS {
-            self.record_outcomes(records, client, vec![(queries.remove(0), Outcome::Lost)], CellResult::Unconfirmed)?;
+            self.record_outcomes(records, client, vec![(queries.remove(0), Outcome::Lost)])?;
         }
         // If the client stopped before its latest tally, possibly no server has that submission. Its
         // outcome would then stay `Pending` until it is overdue.
@@ -258,20 +258,20 @@ impl Worker {
         records.record_result(own_id, id, cargo, result)
     }
 
-    /// Resolves the submissions of `mailbox` that have a final outcome. `delivery_result` states what a reported delivery proves.
+    /// Resolves the submissions of `mailbox` that have a final outcome.
     fn record_outcomes(
         &mut self,
         records: &mut Transaction,
         mailbox: ClientId,
         outcomes: Vec<(Round, Outcome)>,
-        delivery_result: CellResult,
     ) -> Result<()> {
         for (round, outcome) in outcomes {
             let id = SubmissionId { round, client: mailbox };
             let result = match outcome {
                 Outcome::Pending => continue,
-                Outcome::Delivered => delivery_result,
-                Outcome::Lost | Outcome::Unknown => CellResult::Failed,
+                Outcome::Delivered => CellResult::Delivered,
+                Outcome::Unknown => CellResult::Unconfirmed,
+                Outcome::Lost => CellResult::Failed,
             };
             self.record_result(records, id, result)?;
             self.get_mailbox(id).wire.unresolved.remove(&round);

@@ -180,12 +180,15 @@ impl Transaction<'_> {
             }
             Ok(peer.conversation.record_result(&cargo.fragments, submission.round, result))
         })?;
-        let transitions = transitions.unwrap_or_default();
-        if result == CellResult::Unconfirmed {
-            self.events.extend(transitions.iter().map(|transition| Event::Resend { id: transition.outbox_id }));
-            return Ok(());
+        for transition in transitions.unwrap_or_default() {
+            let id = transition.outbox_id;
+            if result == CellResult::Unconfirmed && self.get_outbox_record(id)?.state == MessageState::Saved {
+                self.events.push(Event::Resend { id });
+            } else {
+                self.apply_transitions(own_id, vec![transition])?;
+            }
         }
-        self.apply_transitions(own_id, transitions)
+        Ok(())
     }
 
     /// Resends or expires messages that have no receipt, and a cell of `last_expired_round` or earlier.
