@@ -10,7 +10,7 @@ use qpost_lab::simulate::{ReadTrace, SimulationOptions, simulate_traced_workload
 use qpost_lab::workload::{Action, Corruption, CorruptionMode, DiskState, Workload};
 use qpost_mpc::Step;
 use qpost_protocol::parameters::FETCH_CELLS;
-use qpost_server::GUEST_STEPS;
+use qpost_server::INBOUND_STEPS;
 use rayon::prelude::*;
 use serde_json::json;
 
@@ -180,7 +180,7 @@ impl Scenario {
 
 /// Returns a scenario for each step in turn.
 fn list_step_scenarios(server_count: usize, cheater_count: usize, mode: CorruptionMode) -> Vec<Scenario> {
-    let steps = Step::ALL.iter().map(|step| step.get_name()).chain(SERVER_STEPS).chain(GUEST_STEPS);
+    let steps = Step::ALL.iter().map(|step| step.get_name()).chain(SERVER_STEPS).chain(INBOUND_STEPS);
     steps.map(|step| Scenario::new(server_count, cheater_count, &[step], mode)).collect()
 }
 
@@ -290,7 +290,7 @@ fn wiped_server_rejoins_although_a_fifth_corrupt_consensus_repair_and_snapshots(
 fn gateways_and_committee_members_that_lie_to_clients_only_delay_mail() {
     for mode in [CorruptionMode::SecondHalf, CorruptionMode::LastElement, CorruptionMode::Omit] {
         let Outcome { verdict, history, trace, .. } =
-            Scenario { client_count: 12, ..Scenario::new(10, 1, &GUEST_STEPS, mode) }.simulate();
+            Scenario { client_count: 12, ..Scenario::new(10, 1, &INBOUND_STEPS, mode) }.simulate();
         assert!(verdict.violations.is_empty(), "{mode:?}: {:#?}", verdict.violations);
         // Server 9 cheats. It may cost a client only the fetches whose gateway it is.
         assert_timely_reads(&history, &trace, |fetch| FetchFault {

@@ -13,7 +13,7 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 use crate::ServerError;
-use crate::chain::ensure_chain_key;
+use crate::epochs::ensure_chain_key;
 use crate::membership::store_new_epoch_key;
 use crate::storage::{read_record, write_record};
 

@@ -1,13 +1,13 @@
 #![doc = include_str!("../README.md")]
 
 mod attempt;
-mod chain;
 mod context;
 mod entry;
+mod epochs;
 mod error;
 mod gateway;
-mod guest;
 mod identity;
+mod inbound;
 mod ledger;
 mod limits;
 mod membership;
@@ -23,11 +23,11 @@ mod topic;
 
 pub use attempt::{AttemptTrace, Pipeline, StepWait};
 pub use error::ServerError;
-pub use guest::GUEST_STEPS;
 pub use identity::{
     GENESIS_FILE, IDENTITY_FILE, change_address, init_server, init_slot_server, install_genesis, prefill_dropbox,
     read_admission,
 };
+pub use inbound::INBOUND_STEPS;
 pub use membership::REACHABILITY_ACTION;
 pub use monitoring::{ContactSummary, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};

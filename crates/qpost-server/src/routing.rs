@@ -6,9 +6,9 @@ use bytes::Bytes;
 use qpost_dropbox::RepairHandle;
 use qpost_protocol::ServerId;
 
-use crate::chain::Chain;
 use crate::context::Context;
 use crate::entry::{Entry, answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
+use crate::epochs::Chain;
 use crate::gateway::Polls;
 use crate::round::{Rounds, deliver_row_message};
 use crate::topic::Topic;

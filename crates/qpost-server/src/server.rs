@@ -16,12 +16,12 @@ use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;
 
 use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations, run_on_thread};
-use crate::chain::{Chain, LinkStore, run_certification, run_signer};
 use crate::context::Context;
 use crate::entry::{Entry, run_early_forwarding};
+use crate::epochs::{Chain, LinkStore, run_certification, run_signer};
 use crate::gateway::{Polls, run_gateway, run_polls};
-use crate::guest::{GuestQueue, Inbound, serve_guests, serve_guests_in_standby};
 use crate::identity::{Identity, parse_port};
+use crate::inbound::{GuestQueue, Inbound, serve_guests, serve_guests_in_standby};
 use crate::ledger::{Ledger, LedgerApplication, LedgerView};
 use crate::membership::{
     EpochKeys, Membership, Presence, check_first_start, download_base_view, leave_network, read_base_view,

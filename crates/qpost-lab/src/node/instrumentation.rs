@@ -66,7 +66,7 @@ impl Interceptor for Instrumentation {
             body[0] = Fp::new(id.client.0 << 15 | recipient.0);
         }
         if self.crafting_clients.contains(&(id.client.0 as usize)) {
-            // A body that equals the filler, one that only starts like it, a constant, and a forged ciphertext.
+            // A body of zeros, one that only starts with zeros, a constant, and a forged ciphertext.
             match id.round % 4 {
                 0 => body.fill(Fp::ZERO),
                 1 => body[..8].fill(Fp::ZERO),

@@ -17,7 +17,7 @@ use super::proposals::{PooledTransaction, Proposals};
 use super::snapshot::DecidedBlock;
 use super::state::LedgerState;
 use super::view::LedgerView;
-use crate::chain::LinkStore;
+use crate::epochs::LinkStore;
 
 /// A valid block and its effect.
 struct Evaluation {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
 use super::upgrade::Extension;
-use crate::chain::LinkStore;
+use crate::epochs::LinkStore;
 
 const SNAPSHOT_VERSION: u8 = 9;
 /// The version of 0.1.0, which has no extension.

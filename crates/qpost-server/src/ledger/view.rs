@@ -9,7 +9,7 @@ use qpost_protocol::keys::{NetworkId, Signed};
 
 use super::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS, SnapshotError};
 use super::state::LedgerState;
-use crate::chain::LinkStore;
+use crate::epochs::LinkStore;
 
 /// What the ledger publishes to the server's other tasks after each block.
 #[derive(Clone)]

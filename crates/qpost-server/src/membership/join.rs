@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::Presence;
 use super::epoch_keys::is_epoch_key_stored;
 use crate::ServerError;
-use crate::chain::LinkStore;
+use crate::epochs::LinkStore;
 use crate::identity::{GENESIS_FILE, Identity, read_genesis};
 use crate::ledger::{LedgerState, LedgerView, SnapshotError};
 use crate::storage::quarantine_file;

@@ -5,7 +5,7 @@ use qpost_protocol::epoch::ThresholdBound;
 use qpost_runtime::{Disk, MemoryDisk};
 
 use super::*;
-use crate::chain::LinkStore;
+use crate::epochs::LinkStore;
 
 pub fn open_links(checkpoint: Option<Checkpoint>) -> LinkStore {
     LinkStore::open(Arc::new(MemoryDisk::new()), get_network(), checkpoint).unwrap()

@@ -8,7 +8,7 @@ use qpost_runtime::{Clock, Environment, MemoryDisk};
 
 use super::chain::open_links;
 use super::*;
-use crate::chain::LinkStore;
+use crate::epochs::LinkStore;
 use crate::ledger::chain::STATEMENT_INTERVAL_BLOCKS;
 use crate::ledger::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS};
 use crate::ledger::{LedgerApplication, LedgerView, SnapshotError};

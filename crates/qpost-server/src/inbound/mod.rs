@@ -21,9 +21,9 @@ use tokio::time::timeout;
 
 use self::quota::Quotas;
 pub use self::standby::serve_guests_in_standby;
-use crate::chain::Chain;
 use crate::context::Context;
 use crate::entry::Entry;
+use crate::epochs::Chain;
 use crate::gateway::Polls;
 use crate::membership::Presence;
 use crate::monitoring::Monitoring;
@@ -70,7 +70,7 @@ enum GuestError {
 }
 
 /// The names under which fault injection sees the responses to guests.
-pub const GUEST_STEPS: [&str; 7] =
+pub const INBOUND_STEPS: [&str; 7] =
     ["acknowledgement", "mailbox reply", "poll reply", "epoch", "directory", "snapshot", "answer"];
 
 async fn send_response(
@@ -78,7 +78,7 @@ async fn send_response(
     sender: &mut FrameSender,
     response: &Response,
 ) -> Result<(), GuestError> {
-    let [acknowledgement, mailbox, polls, epoch, directory, snapshot, answer] = GUEST_STEPS;
+    let [acknowledgement, mailbox, polls, epoch, directory, snapshot, answer] = INBOUND_STEPS;
     let step = match response {
         Response::Acknowledgement { .. } => acknowledgement,
         Response::Mailbox { .. } => mailbox,

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, SEND_TIMEOUT, send_response};
-use crate::chain::ensure_chain_key;
+use crate::epochs::ensure_chain_key;
 use crate::ledger::{LedgerView, Transaction};
 use crate::migration::find_absent_rows;
 

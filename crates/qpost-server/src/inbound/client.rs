@@ -16,8 +16,8 @@ use tokio::sync::{mpsc, watch};
 use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, receive_request, send_response};
-use crate::chain::read_proof;
 use crate::entry::{SubmissionHeader, check_header, relay_upload, save_submission};
+use crate::epochs::read_proof;
 use crate::ledger::{LedgerState, Transaction};
 
 /// The responses that may wait for a client that reads slowly. Further replies are dropped.

@@ -11,7 +11,7 @@ use qpost_protocol::wire::Refusal;
 use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{GuestError, send_payload};
-use crate::chain::read_proof;
+use crate::epochs::read_proof;
 use crate::membership::send_introduction;
 use crate::monitoring::build_health_report;
 
