@@ -63,10 +63,12 @@ impl Attempt<'_> {
     }
 
     /// Sends `report` to the leader, which derives the inputs from all reports with `select_inputs`. Returns the
-    /// manifest, which names a quorum of members including this server.
+    /// manifest, which names a quorum of members including this server. The leader waits longer for further reports
+    /// while `are_sufficient` does not hold for those of its quorum.
     pub async fn agree_on_manifest<Report, Inputs>(
         &self,
         report: &Report,
+        are_sufficient: impl Fn(&BTreeMap<ServerId, Report>) -> bool,
         select_inputs: impl FnOnce(&BTreeMap<ServerId, Report>) -> Result<Inputs, AttemptError>,
     ) -> Result<Manifest<Inputs>, AttemptError>
     where
@@ -77,7 +79,7 @@ impl Attempt<'_> {
         let (leader, manifest) = tokio::select! {
             biased;
             received = self.wait_for_manifest(report) => received?,
-            Err(error) = self.send_manifest(select_inputs) => return Err(error),
+            Err(error) = self.send_manifest(are_sufficient, select_inputs) => return Err(error),
         };
         let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
         let manifest = decode::<Manifest<Inputs>>(&manifest).ok().filter(|manifest| manifest.leader == leader);
@@ -148,6 +150,7 @@ impl Attempt<'_> {
     /// Sends the manifest once this server has reported to itself, and a quorum has too.
     async fn send_manifest<Report: DeserializeOwned, Inputs: Serialize>(
         &self,
+        are_sufficient: impl Fn(&BTreeMap<ServerId, Report>) -> bool,
         select_inputs: impl FnOnce(&BTreeMap<ServerId, Report>) -> Result<Inputs, AttemptError>,
     ) -> Result<(), AttemptError> {
         let leader = self.context.id;
@@ -155,7 +158,12 @@ impl Attempt<'_> {
             state.peers.get(&leader).is_some_and(|own| own.attempt == self.id && own.report.is_some())
         };
         self.driver.inbox.wait_for_value(|state| has_own_report(state).then_some(())).await;
-        let reports = self.collect_reports().await?;
+        let mut reports = self.collect_reports().await?;
+        let deadline = Instant::now() + self.context.timeouts.pieces;
+        while !are_sufficient(&reports) && reports.len() < self.get_candidates().len() && Instant::now() < deadline {
+            tokio::time::sleep(self.context.timeouts.tick).await;
+            reports = self.decode_reports();
+        }
         let (participants, light_servers) = {
             let state = self.driver.inbox.state.lock();
             let ready = self.find_ready_servers(&state).intersection(&self.state.get_member_set());
@@ -173,24 +181,29 @@ impl Attempt<'_> {
         Ok(())
     }
 
+    fn find_reporters(&self, state: &InboxState, members: &ServerSet) -> ServerSet {
+        let reporters = state.find_peers(|peer| peer.attempt == self.id && peer.report.is_some());
+        reporters.intersection(members).intersection(&self.get_candidates())
+    }
+
     async fn collect_reports<Report: DeserializeOwned>(&self) -> Result<BTreeMap<ServerId, Report>, AttemptError> {
         let members = self.state.get_member_set();
-        let find_reporters = |state: &InboxState| {
-            let reporters = state.find_peers(|peer| peer.attempt == self.id && peer.report.is_some());
-            reporters.intersection(&members).intersection(&self.get_candidates())
-        };
+        let find_reporters = |state: &InboxState| self.find_reporters(state, &members);
         let has_quorum = self.wait_for_value(|state| (find_reporters(state).len() >= self.quorum).then_some(()));
         timeout(self.context.timeouts.step, has_quorum).await.or(Err(AttemptError::Timeout("the reports")))?;
         // Light servers rarely deal, so their reports are not worth any delay.
         let light_servers = self.driver.history.light_servers.lock().clone();
         self.wait_for_stragglers(&light_servers, find_reporters).await;
+        Ok(self.decode_reports())
+    }
+
+    fn decode_reports<Report: DeserializeOwned>(&self) -> BTreeMap<ServerId, Report> {
         let reports = {
             let state = self.driver.inbox.state.lock();
-            Vec::from_iter(
-                find_reporters(&state).iter().filter_map(|id| Some((id, state.peers.get(&id)?.report.clone()?))),
-            )
+            let reporters = self.find_reporters(&state, &self.state.get_member_set());
+            Vec::from_iter(reporters.iter().filter_map(|id| Some((id, state.peers.get(&id)?.report.clone()?))))
         };
-        Ok(reports.into_iter().filter_map(|(id, report)| Some((id, decode(&report).ok()?))).collect())
+        reports.into_iter().filter_map(|(id, report)| Some((id, decode(&report).ok()?))).collect()
     }
 
     /// Asks all servers for the reports that they sent to the leader. Returns none without a quorum of them.

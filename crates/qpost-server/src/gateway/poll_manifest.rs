@@ -93,6 +93,12 @@ impl Quorums {
     }
 }
 
+/// Returns whether an honest server holds fetches, but fewer than `holder_count` of `reports` do. A quorum of reports
+/// can include members without a key of the epoch.
+pub fn lacks_holders(reports: &BTreeMap<ServerId, PollReport>, holder_count: usize, threshold: usize) -> bool {
+    (threshold + 1..holder_count).contains(&reports.values().filter(|report| !report.fetches.inputs.is_empty()).count())
+}
+
 /// `rows` is the leader's latest view of the dropbox.
 pub fn select_poll_inputs(
     attempt: AttemptId,

@@ -18,7 +18,7 @@ use super::endorsement::record_endorsement;
 use super::fetches::{OpenedFetch, OpenedFetches, forward_fetches, open_fetches};
 use super::headers::{EPOCH_PERIOD, broadcast_headers};
 use super::poll_manifest::{
-    PollInputs, PollReport, Quorums, build_report, check_manifest, compare_fetches, select_poll_inputs,
+    PollInputs, PollReport, Quorums, build_report, check_manifest, compare_fetches, lacks_holders, select_poll_inputs,
 };
 use super::scans::{Scan, answer_short_windows};
 use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded};
@@ -92,7 +92,8 @@ async fn run_attempt(
             opened.select_code(attempt.state).get_lanes(),
         ))
     };
-    let manifest = attempt.agree_on_manifest(&report, select_inputs).await?;
+    let are_sufficient = |reports: &_| !lacks_holders(reports, quorums.holder_count, attempt.state.threshold);
+    let manifest = attempt.agree_on_manifest(&report, are_sufficient, select_inputs).await?;
     let inputs = &manifest.inputs;
     let fetches = check_manifest(attempt, inputs, opened, &report).map_err(|reason| {
         if inputs.holders.contains(polls.context.id) {

@@ -46,7 +46,7 @@ async fn compute_batch(rounds: &Rounds, attempt: &Attempt<'_>) -> Result<Vec<Pre
     let is_batch_needed =
         |reports: &BTreeMap<ServerId, bool>| Ok(2 * reports.values().filter(|&&is_low| is_low).count() > reports.len());
     let is_low = count_suitable_preparations(rounds, attempt.state) < MIN_POOL_SIZE;
-    let manifest = attempt.agree_on_manifest(&is_low, is_batch_needed).await?;
+    let manifest = attempt.agree_on_manifest(&is_low, |_| true, is_batch_needed).await?;
     let ((mut session, lanes), (last_count, client_count)) =
         (start_session(attempt, &manifest), count_clients(attempt.state));
     let first_serial = attempt.id.round * MAX_BATCH_SIZE + 1;

@@ -25,7 +25,7 @@ pub async fn run_completion(
     let state = attempt.state;
     let (shares, mailboxes) =
         (rounds.results.load_shuffled_shares(state).await, rounds.results.load_mailboxes(state).await);
-    let manifest = attempt.agree_on_manifest(&[shares.is_some(), mailboxes.is_some()], list_holders).await?;
+    let manifest = attempt.agree_on_manifest(&[shares.is_some(), mailboxes.is_some()], |_| true, list_holders).await?;
     let [holders, mailbox_holders] =
         manifest.inputs.each_ref().map(|holders| holders.intersection(&manifest.participants));
     check_holders(state, "sealed shares", &holders, seal.layout.get_degree())?;

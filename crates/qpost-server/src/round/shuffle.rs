@@ -76,7 +76,7 @@ pub async fn run_shuffle(
         preparations: pool.iter().map(Preparation::get_id).collect(),
         has_mailboxes: mailboxes.is_some(),
     };
-    let manifest = attempt.agree_on_manifest(&report, |reports| Ok(select_inputs(attempt, reports))).await?;
+    let manifest = attempt.agree_on_manifest(&report, |_| true, |reports| Ok(select_inputs(attempt, reports))).await?;
     let (participants, Inputs { submissions, preparations, mailbox_holders }) =
         (&manifest.participants, &manifest.inputs);
     check_submissions(attempt, participants, submissions, &report.submissions)
