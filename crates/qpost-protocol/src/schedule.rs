@@ -49,7 +49,7 @@ pub struct Timeouts {
     pub pieces: Duration,
     /// The longest that a step waits for its quorum or its leader.
     pub step: Duration,
-    /// The deadline of a whole attempt.
+    /// The deadline of a whole attempt. That of a retry or a robust attempt is twice as long.
     pub attempt: Duration,
 }
 

@@ -20,6 +20,8 @@ use super::{Attempt, AttemptError};
 const MAX_FAILED_LEADERS: usize = 4;
 /// The consecutive failures after which attempts are robust. A single one is usually a crash, and must not add work.
 const ROBUST_FAILURE_COUNT: u32 = 2;
+/// One in this many consecutive attempts is ordinary. Robust ones send far more, and can fail for that reason alone.
+const ORDINARY_ATTEMPT_PERIOD: u32 = 3;
 /// Attempts are robust if more servers have open accusations than the threshold divided by this.
 const TOLERATED_VICTIM_DIVISOR: usize = 4;
 
@@ -43,6 +45,10 @@ impl<Inputs> Manifest<Inputs> {
     }
 }
 
+fn is_robust_after(failure_count: u32) -> bool {
+    failure_count >= ROBUST_FAILURE_COUNT && !failure_count.is_multiple_of(ORDINARY_ATTEMPT_PERIOD)
+}
+
 impl Attempt<'_> {
     /// Returns the members in the order in which they lead.
     ///
@@ -58,7 +64,7 @@ impl Attempt<'_> {
     /// Returns whether this server makes the attempt robust if it leads. Victims of wrong shares count too: they lack the
     /// results of an attempt that succeeds, and only a robust one lets them prove that.
     pub(super) fn expects_deviations(&self) -> bool {
-        *self.driver.failure_count.lock() >= ROBUST_FAILURE_COUNT
+        is_robust_after(*self.driver.failure_count.lock())
             || self.state.exclusions.count_accusers() > self.state.threshold / TOLERATED_VICTIM_DIVISOR
     }
 
@@ -225,6 +231,19 @@ impl Attempt<'_> {
             let (report, senders) = self.driver.inbox.wait_for_value(find_queries).await;
             senders.iter().for_each(|to| self.send_message(to, "manifest", MessageKind::Report, report));
             answered = answered.union(&senders);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_three_consecutive_attempts_include_an_ordinary_and_a_robust_one() {
+        for first_count in 0..20 {
+            let robust_count = (first_count..first_count + 3).filter(|&count| is_robust_after(count)).count();
+            assert!((1..=2).contains(&robust_count), "{robust_count} robust attempts after {first_count} failures");
         }
     }
 }

@@ -150,7 +150,10 @@ impl<'a> Attempt<'a> {
     pub async fn run_work<T>(&self, work: impl Future<Output = Result<T, AttemptError>>) -> Result<T, AttemptError> {
         let run = async {
             self.synchronize_servers().await?;
-            timeout(self.context.timeouts.attempt, work).await.or(Err(AttemptError::Timeout("the attempt")))?
+            // The leader's count of failures can differ, so any retry may be robust.
+            let is_retry = *self.driver.failure_count.lock() > 0;
+            let factor = if is_retry || self.expects_deviations() { 2 } else { 1 };
+            timeout(factor * self.context.timeouts.attempt, work).await.or(Err(AttemptError::Timeout("the attempt")))?
         };
         let result = tokio::select! {
             biased;
