@@ -103,4 +103,4 @@ exceeded the link's rate under a backlog. A server with a busy link now does non
 
 ## Limits
 
-[Disputes](../docs/protocol/disputes.md) lists what Byzantine servers can still do. Robust attempts and stalls were measured only in the simulator.
+[Disputes](../docs/protocol/disputes.md) lists what Byzantine servers can still do. [Real links](real-links.md) has the runs on separate machines, and their open failure.

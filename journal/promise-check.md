@@ -237,6 +237,6 @@ earlier cells of its sender, and a liar that is the gateway decodes a wide fetch
 The server's new `endorsement` test fails if an endorser may retry and ignores its record. Both `long_scans` tests fail if a long scan
 blocks the next round's polls.
 
-**Open failure.** The long black-box run with seed 31, 15 servers and 5 faults breaks `SavedIsFinal`, and no other rule. A sender was killed in round
-2 after its message was saved, returned in round 46, and resent it. The presumed cause is that a mailbox reply confirms only the last 32 submissions.
-The rule is unchanged.
+**Late senders.** The long black-box run with seed 31 broke `SavedIsFinal`. A sender returned 44 rounds after its message was saved, and showed it as
+`resending`, because a mailbox reply confirms only the last 32 rounds. The client still sends that second copy, but the message now stays `saved`.
+Seed 31 and three others pass. The rule is unchanged.

@@ -51,6 +51,8 @@ Seconds from the deadline to the commit for the protocol of 0.1.0, with 100 serv
 | median | 16.1 | 23.2 | 27.1 | 32.4 |
 | worst | 16.4 | 24.2 | 28.6 | 41.6 |
 
+With 500 servers, 5,000 clients and 0.5% loss, it gave 31.3 s, which is less than the machines took.
+
 ## Not modelled
 
 A crash never falls between a write and a sync inside one blocking call. Losses are independent, full queues drop nothing,
