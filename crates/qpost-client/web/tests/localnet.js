@@ -75,7 +75,7 @@ export class Localnet {
  */
 export function createFixture(name, variables) {
   const options = { cwd: WORKSPACE, env: { ...process.env, ...variables } };
-  return promisify(execFile)("cargo", ["test", "--workspace", "--lib", name, "--", "--ignored"], options);
+  return promisify(execFile)("cargo", ["test", "--workspace", "--tests", name, "--", "--ignored"], options);
 }
 
 /** Starts the browser that CHROMIUM names, or else the `chromium` on the PATH. */
