@@ -14,7 +14,7 @@ use qpost_runtime::Environment;
 
 use crate::identity::Identity;
 use crate::ledger::{Action, Ledger, LedgerView, Transaction};
-use crate::topic::Topic;
+use crate::transport::Topic;
 use crate::{Observer, Phase, ServerEvent};
 
 /// Counters for the status.

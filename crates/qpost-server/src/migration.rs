@@ -8,7 +8,7 @@ use qpost_protocol::code::Code;
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::LedgerState;
-use crate::round::ResultStore;
+use crate::pipelines::ResultStore;
 
 /// Waits until the ledger is upgraded. If 0.1.0 made the latest commit, its rows may be only in its result file, so
 /// they then move into the dropbox from which the servers re-encode.

@@ -9,9 +9,10 @@ use qpost_protocol::ServerId;
 use crate::context::Context;
 use crate::entry::{Entry, answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
 use crate::epochs::Chain;
-use crate::gateway::Polls;
-use crate::round::{Rounds, deliver_row_message};
-use crate::topic::Topic;
+use crate::pipelines::poll::Polls;
+use crate::pipelines::publish::deliver_row_message;
+use crate::pipelines::shuffle::Rounds;
+use crate::transport::Topic;
 
 /// The modules that receive messages from other servers.
 pub struct Router {
@@ -38,8 +39,8 @@ impl Router {
             Topic::PieceRequest => answer_piece_request(&self.entry, from, &message),
             Topic::Pieces => self.entry.requested_pieces.deliver_batch(from, message),
             Topic::Undeliverable => deliver_undeliverable_report(&self.entry, from, &message),
-            Topic::Rows => deliver_row_message(&self.rounds, from, &message),
-            Topic::Preparation => self.rounds.preparation_driver.deliver_message(from, &message),
+            Topic::Rows => deliver_row_message(&self.rounds.publisher, from, &message),
+            Topic::Preparation => self.rounds.preparations.driver.deliver_message(from, &message),
             Topic::Round => self.rounds.driver.deliver_message(from, &message),
             Topic::Fetch => self.polls.forwarded_fetches.deliver_batch(from, message),
             Topic::Poll => self.polls.driver.deliver_message(from, &message),

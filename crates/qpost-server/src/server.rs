@@ -19,7 +19,6 @@ use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusatio
 use crate::context::Context;
 use crate::entry::{Entry, run_early_forwarding};
 use crate::epochs::{Chain, LinkStore, run_certification, run_signer};
-use crate::gateway::{Polls, run_gateway, run_polls};
 use crate::identity::{Identity, parse_port};
 use crate::inbound::{GuestQueue, Inbound, serve_guests, serve_guests_in_standby};
 use crate::ledger::{Ledger, LedgerApplication, LedgerView};
@@ -30,12 +29,13 @@ use crate::membership::{
 use crate::migration::complete_upgrade;
 use crate::monitoring::{Monitoring, report_status, run_status_reports};
 use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
-use crate::round::{
-    ResultStore, Rounds, run_preparations, run_repair_updates, run_rounds, run_row_receiver, run_row_sender,
-    run_settlement,
-};
+use crate::pipelines::ResultStore;
+use crate::pipelines::poll::{Polls, run_gateway, run_polls};
+use crate::pipelines::prepare::{Preparations, run_preparations};
+use crate::pipelines::publish::{Publisher, run_repair_updates, run_row_receiver, run_row_sender, run_settlement};
+use crate::pipelines::shuffle::{Rounds, run_rounds};
 use crate::routing::Router;
-use crate::topic::Topic;
+use crate::transport::Topic;
 use crate::{Observer, ServerError};
 
 /// The most database transactions for saved submissions per round. Acknowledgements that arrive in
@@ -94,8 +94,9 @@ impl Instance {
         let last_round = entry.store.list_shares().iter().map(|(id, _)| id.round).max();
         loop {
             let state = &context.get_view().state;
-            let is_settled =
-                state.sealed.is_none() && state.get_last_sealed_round() >= last_round && rounds.has_rows(state);
+            let is_settled = state.sealed.is_none()
+                && state.get_last_sealed_round() >= last_round
+                && rounds.publisher.has_rows(state);
             let is_idle = !rounds.driver.inbox.is_active() && !polls.driver.inbox.is_active();
             // A gateway also needs this interval to relay the last replies.
             tokio::time::sleep(context.timeouts.grace).await;
@@ -282,7 +283,16 @@ async fn start_tasks(
     let create_driver = |topic| AttemptDriver::new(context.clone(), topic, evidence.clone(), history.clone());
     let chain = Arc::new(Chain::new(context.clone(), links.clone()));
     let entry = Arc::new(Entry::open(context.clone(), epoch_keys.clone(), presence.clone())?);
-    let rounds = Arc::new(Rounds::new(context.clone(), entry.clone(), dropbox.clone(), results.clone(), create_driver));
+    let preparations = Arc::new(Preparations::new(context.clone(), create_driver(Topic::Preparation)));
+    let publisher = Arc::new(Publisher::new(context.clone(), entry.clone(), dropbox.clone(), results.clone()));
+    let rounds = Arc::new(Rounds {
+        context: context.clone(),
+        entry: entry.clone(),
+        results: results.clone(),
+        preparations: preparations.clone(),
+        publisher: publisher.clone(),
+        driver: create_driver(Topic::Round),
+    });
     let polls = Arc::new(Polls::new(context.clone(), epoch_keys.clone(), dropbox.clone(), create_driver(Topic::Poll)));
     let monitoring = Arc::new(Monitoring::new(context.clone(), epoch_keys.clone(), dropbox.clone(), history));
     let membership = Arc::new(Membership { context: context.clone(), epoch_keys, presence: presence.clone(), links });
@@ -368,12 +378,14 @@ async fn start_tasks(
     spawn_task!(|membership| run_link_downloads(&membership));
     spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
     spawn_task!(|entry| run_early_forwarding(&entry));
-    spawn_after_upgrade!(|rounds, monitoring| run_settlement(&rounds, mailbox_sender, || report_status(&monitoring)));
-    spawn_pipeline!(|rounds| run_preparations(&rounds));
+    spawn_after_upgrade!(|publisher, monitoring| run_settlement(&publisher, mailbox_sender, || report_status(
+        &monitoring
+    )));
+    spawn_pipeline!(|preparations| run_preparations(&preparations));
     spawn_pipeline!(|rounds| run_rounds(&rounds));
-    spawn_after_upgrade!(|rounds| run_row_sender(&rounds));
-    spawn_after_upgrade!(|rounds| run_row_receiver(&rounds));
-    spawn_after_upgrade!(|rounds, monitoring| run_repair_updates(&rounds, repair_view_sender, || report_status(
+    spawn_after_upgrade!(|publisher| run_row_sender(&publisher));
+    spawn_after_upgrade!(|publisher| run_row_receiver(&publisher));
+    spawn_after_upgrade!(|publisher, monitoring| run_repair_updates(&publisher, repair_view_sender, || report_status(
         &monitoring
     )));
     spawn_task!(|context| run_accusations(&context, &evidence));

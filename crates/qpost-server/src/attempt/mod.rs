@@ -1,16 +1,14 @@
 //! The driver that preparations, rounds and polls have in common: the servers enter an attempt, a leader collects their
 //! reports, its manifest fixes participants and inputs, and they compute. No step waits for much more than a quorum.
 
-mod batches;
+mod agreement;
 mod channel;
-mod comparison;
 mod evidence;
 mod history;
 mod inbox;
 mod links;
 mod manifest;
 mod schedule;
-mod selection;
 mod session;
 mod synchronization;
 mod thread;
@@ -24,20 +22,17 @@ use qpost_mpc::MpcError;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::timeout;
 
-pub use self::batches::{BatchInbox, encode_batch};
-pub use self::comparison::{HoldingsReport, InputComparison};
 pub use self::evidence::{EvidenceStore, run_accusations, wait_for_accusations, wait_if_excluded};
 pub use self::history::{AttemptHistory, AttemptTrace, Pipeline, StepWait};
 pub use self::inbox::{AttemptId, AttemptInbox};
 use self::inbox::{MessageKind, encode_message};
 pub use self::manifest::Manifest;
 pub use self::schedule::wait_for_due_attempt;
-pub use self::selection::{Holdings, InputQuorum, Selection, select_dealers, select_inputs};
 pub use self::session::AttemptSession;
 pub use self::thread::run_on_thread;
 use crate::context::Context;
 use crate::ledger::LedgerState;
-use crate::topic::Topic;
+use crate::transport::Topic;
 use crate::{ServerError, ServerEvent};
 
 /// The reason that this server left an attempt.

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 use super::inbox::{InboxState, MessageKind};
 use super::links::LinkStatus;
 use super::{Attempt, AttemptError};
-use crate::topic::Topic;
+use crate::transport::Topic;
 
 /// The most straggler timeouts for which a wait continues while further servers keep arriving.
 const MAX_STRAGGLER_TIMEOUTS: u32 = 2;

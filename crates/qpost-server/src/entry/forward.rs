@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use super::Entry;
 use super::backoff::select_due_submissions;
 use super::store::SavedShare;
-use crate::attempt::encode_batch;
+use crate::inputs::encode_batch;
 use crate::ledger::LedgerView;
-use crate::topic::Topic;
+use crate::transport::Topic;
 
 /// The requests for pieces that a member answers per key holder and round: an early one, and one for each attempt.
 const MAX_PIECE_REQUESTS: usize = 5;

@@ -15,7 +15,7 @@ use super::budget::{SearchBudget, rotate_submissions};
 use super::forward::{Batch, PieceRequest};
 use super::listings::{Listings, Outcome};
 use crate::ledger::LedgerView;
-use crate::topic::Topic;
+use crate::transport::Topic;
 
 /// How often a key holder looks for the pieces that it has requested, within `Timeouts::pieces`.
 const ANSWER_CHECK_COUNT: u32 = 48;

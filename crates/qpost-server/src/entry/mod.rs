@@ -28,8 +28,8 @@ pub use self::store::EntryStore;
 pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, save_submission};
 pub use self::undeliverable::report_undeliverable;
 use crate::ServerError;
-use crate::attempt::BatchInbox;
 use crate::context::Context;
+use crate::inputs::BatchInbox;
 use crate::membership::{EpochKeys, Presence};
 
 /// The saved submissions, and what other servers have forwarded of theirs.

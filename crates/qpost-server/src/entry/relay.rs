@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 
 use super::Entry;
 use super::submit::{SubmissionHeader, check_header};
-use crate::topic::Topic;
+use crate::transport::Topic;
 
 #[derive(Serialize, Deserialize)]
 struct RelayedShare {

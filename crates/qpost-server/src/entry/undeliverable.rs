@@ -20,7 +20,7 @@ use super::forward::Batch;
 use super::join::collect_submissions;
 use super::release::{UndeliverableReport, iter_releasable_epochs};
 use crate::ledger::{LedgerState, LedgerView, OpenEpoch};
-use crate::topic::Topic;
+use crate::transport::Topic;
 
 /// The age in rounds from which no member acknowledges a submission, even if its clock lags by a round.
 const MIN_SUBMISSION_AGE: Round = 3;

@@ -20,7 +20,7 @@ use self::signatures::SignaturePool;
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{LedgerState, LedgerView, Transaction};
-use crate::topic::Topic;
+use crate::transport::Topic;
 
 /// The stored links, and the signatures of the pending statement.
 pub struct Chain {

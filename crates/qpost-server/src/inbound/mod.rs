@@ -24,10 +24,10 @@ pub use self::standby::serve_guests_in_standby;
 use crate::context::Context;
 use crate::entry::Entry;
 use crate::epochs::Chain;
-use crate::gateway::Polls;
 use crate::membership::Presence;
 use crate::monitoring::Monitoring;
-use crate::round::ResultStore;
+use crate::pipelines::ResultStore;
+use crate::pipelines::poll::Polls;
 use crate::{Observer, ServerError};
 
 /// The time in which a guest must read a response.

@@ -31,7 +31,7 @@ use crate::ServerError;
 use crate::context::Context;
 use crate::epochs::LinkStore;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState, LedgerView, Transaction};
-use crate::limits::derive_limits;
+use crate::transport::derive_limits;
 pub use reachability::REACHABILITY_ACTION;
 
 /// The known servers that one attempt to join tries.

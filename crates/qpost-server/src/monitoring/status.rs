@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use super::Monitoring;
 use super::run_monitoring;
 use crate::migration::count_missing_rows;
-use crate::topic::Topic;
+use crate::transport::Topic;
 use crate::{ByteCounts, ReencodingStatus, ServerError, ServerStatus};
 
 fn count_sent_bytes_by_step(monitoring: &Monitoring) -> BTreeMap<String, u64> {

@@ -13,7 +13,7 @@ use super::Polls;
 use super::fetches::{OpenedFetches, run_forwarding};
 use super::replies::{ReplyKind, send_reply_shares};
 use super::scans::run_long_scans;
-use crate::round::CommittedMailboxes;
+use crate::pipelines::publish::CommittedMailboxes;
 use crate::{Phase, ServerError};
 
 fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {

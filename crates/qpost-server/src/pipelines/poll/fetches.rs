@@ -11,10 +11,10 @@ use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 
 use super::Polls;
 use super::headers::{EPOCH_PERIOD, EpochHeader};
-use crate::attempt::encode_batch;
 use crate::entry::find_accepting_epoch;
+use crate::inputs::encode_batch;
 use crate::ledger::LedgerState;
-use crate::topic::Topic;
+use crate::transport::Topic;
 
 /// A client, the number of its epoch, and one key holder's part of its fetch.
 type ForwardedPart = (ClientId, u64, FetchPart);

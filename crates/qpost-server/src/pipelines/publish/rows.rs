@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-use super::Rounds;
+use super::Publisher;
 use crate::ledger::{CommittedRound, LedgerState};
-use crate::topic::Topic;
+use crate::transport::Topic;
 use crate::{Phase, ServerError};
 
 /// The elements that all senders together may have stored. Each member gets an equal part.
@@ -54,8 +54,8 @@ pub struct RowInbox {
 }
 
 /// Stores a request or the shares of a member.
-pub fn deliver_row_message(rounds: &Rounds, sender: ServerId, message: &[u8]) {
-    let (inbox, view, round) = (&rounds.row_inbox, rounds.context.get_view(), rounds.context.get_round());
+pub fn deliver_row_message(publisher: &Publisher, sender: ServerId, message: &[u8]) {
+    let (inbox, view, round) = (&publisher.row_inbox, publisher.context.get_view(), publisher.context.get_round());
     let Ok(RowMessage { stage, code, shares }) = decode(message) else { return };
     let stages = view.state.committed.as_ref().map_or(0, |committed| committed.stage)..=view.state.stage;
     if !stages.contains(&stage) || !view.state.members.contains_key(&sender) {
@@ -105,7 +105,7 @@ fn list_first_receivers(state: &LedgerState, sender: ServerId) -> Vec<ServerId> 
 
 /// Sends each of `receivers` this server's shares of its rows in the given code.
 async fn send_shares(
-    rounds: &Rounds,
+    publisher: &Publisher,
     (stage, layout): (u64, BodyLayout),
     bodies: &Arc<Elements>,
     receivers: BTreeSet<(Code, ServerId)>,
@@ -119,14 +119,14 @@ async fn send_shares(
             Some((receiver, encode(&RowMessage { stage, code, shares })))
         }))
     };
-    for (receiver, message) in rounds.context.environment.run_blocking(encode_messages).await {
-        rounds.context.send_payload(receiver, Topic::Rows, "rows", message);
+    for (receiver, message) in publisher.context.environment.run_blocking(encode_messages).await {
+        publisher.context.send_payload(receiver, Topic::Rows, "rows", message);
     }
 }
 
 /// Sends the shares of each commit that this server holds.
-pub async fn run_row_sender(rounds: &Rounds) -> Result<Infallible, ServerError> {
-    let (context, inbox) = (&rounds.context, &rounds.row_inbox);
+pub async fn run_row_sender(publisher: &Publisher) -> Result<Infallible, ServerError> {
+    let (context, inbox) = (&publisher.context, &publisher.row_inbox);
     let (initial_stage, mut held): (_, Option<(u64, Arc<Elements>)>) = (context.get_view().state.stage, None);
     loop {
         let view = context.get_view();
@@ -136,7 +136,7 @@ pub async fn run_row_sender(rounds: &Rounds) -> Result<Infallible, ServerError> 
             let requests = requests.into_iter().filter(|request| request.0 == stage && codes.contains(&request.1));
             let mut receivers = BTreeSet::from_iter(requests.map(|(_, code, receiver)| (code, receiver)));
             if held.as_ref().is_none_or(|&(held_stage, _)| held_stage != stage) {
-                held = rounds.results.load_round_shares(state).await.map(|shares| (stage, Arc::new(shares.bodies)));
+                held = publisher.results.load_round_shares(state).await.map(|shares| (stage, Arc::new(shares.bodies)));
                 if held.is_some() && stage >= initial_stage {
                     context.report_phase(round, Phase::Publish);
                     let members = list_first_receivers(state, context.id);
@@ -144,7 +144,7 @@ pub async fn run_row_sender(rounds: &Rounds) -> Result<Infallible, ServerError> 
                 }
             }
             if let Some((_, bodies)) = held.as_ref().filter(|_| !receivers.is_empty()) {
-                send_shares(rounds, (stage, layout), bodies, receivers).await;
+                send_shares(publisher, (stage, layout), bodies, receivers).await;
             }
         }
         tokio::select! {
@@ -157,16 +157,16 @@ pub async fn run_row_sender(rounds: &Rounds) -> Result<Infallible, ServerError> 
 
 /// Returns once this server has fsynced the rows of the latest commit of `state` in `code`, whether it has decoded or
 /// repaired them.
-async fn receive_rows(rounds: &Rounds, state: &LedgerState, code: Code) -> Result<(), ServerError> {
+async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) -> Result<(), ServerError> {
     let Some((&CommittedRound { stage, ref participants, .. }, layout)) = state.find_committed_bodies() else {
         return Ok(());
     };
-    let (context, threshold, store) = (&rounds.context, state.threshold, rounds.dropbox.open_code(code));
+    let (context, threshold, store) = (&publisher.context, state.threshold, publisher.dropbox.open_code(code));
     let (first_row, quorum) = (state.rows.end - layout.get_row_count(), get_dealer_quorum(threshold, layout.degree));
     let (mut received, mut required_count) = (Arc::new(BTreeMap::new()), quorum);
     let mut request_time = Instant::now() + context.timeouts.grace;
     while !store.has_rows(first_row.max(state.rows.start)..state.rows.end) {
-        rounds.row_inbox.take_shares(stage, code, Arc::make_mut(&mut received));
+        publisher.row_inbox.take_shares(stage, code, Arc::make_mut(&mut received));
         let mut rng = context.environment.entropy.create_rng();
         if received.len() >= required_count {
             // Each failure costs a decoding, so the next one waits for several further shares or for the timeout.
@@ -177,7 +177,7 @@ async fn receive_rows(rounds: &Rounds, state: &LedgerState, code: Code) -> Resul
                 rows.map_or(Ok(()), |rows| store.write_rows(first_row, &rows.concat()))
             };
             context.environment.run_blocking(store_rows).await?;
-        } else if timeout_at(request_time, rounds.row_inbox.shares_added.notified()).await.is_err()
+        } else if timeout_at(request_time, publisher.row_inbox.shares_added.notified()).await.is_err()
             || Instant::now() >= request_time
         {
             (request_time, required_count) = (Instant::now() + context.timeouts.grace, quorum);
@@ -201,36 +201,29 @@ async fn receive_rows(rounds: &Rounds, state: &LedgerState, code: Code) -> Resul
 }
 
 /// Stores the rows of each commit, in the polled code first.
-pub async fn run_row_receiver(rounds: &Rounds) -> Result<Infallible, ServerError> {
+pub async fn run_row_receiver(publisher: &Publisher) -> Result<Infallible, ServerError> {
     loop {
-        let view = rounds.context.get_view();
+        let view = publisher.context.get_view();
         let (state, polled_code) = (&view.state, Code::from_lanes(view.state.codes.polled_lanes));
         let receive_codes = async {
             for code in [polled_code]
                 .into_iter()
                 .chain(state.codes.list_stored_codes().into_iter().filter(|&code| code != polled_code))
             {
-                receive_rows(rounds, state, code).await?;
-                rounds.received_row_count.send_replace(state.rows.end);
+                receive_rows(publisher, state, code).await?;
+                publisher.received_row_count.send_replace(state.rows.end);
             }
             std::future::pending().await
         };
         tokio::select! {
             biased;
             result = receive_codes => return result,
-            _ = rounds.context.ledger.wait_for_state(|next| (next.stage, next.rows.end) != (state.stage, state.rows.end)) => {}
+            _ = publisher.context.ledger.wait_for_state(|next| (next.stage, next.rows.end) != (state.stage, state.rows.end)) => {}
         }
     }
 }
 
 /// Waits until this server has the rows of the latest commit of `state`.
-pub async fn wait_for_rows(rounds: &Rounds, state: &LedgerState) {
-    _ = rounds.received_row_count.subscribe().wait_for(|&row_count| row_count >= state.rows.end).await;
-}
-
-impl Rounds {
-    /// Returns whether this server has the rows of the latest commit of `state`.
-    pub fn has_rows(&self, state: &LedgerState) -> bool {
-        *self.received_row_count.borrow() >= state.rows.end
-    }
+pub async fn wait_for_rows(publisher: &Publisher, state: &LedgerState) {
+    _ = publisher.received_row_count.subscribe().wait_for(|&row_count| row_count >= state.rows.end).await;
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fetches::OpenedFetches;
 use super::{Polls, REPLY_ROUNDS};
-use crate::topic::Topic;
+use crate::transport::Topic;
 
 /// What a reply holds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -4,11 +4,12 @@ use qpost_consensus::MAX_BLOCK_BYTES;
 use qpost_dropbox::MAX_REPAIR_PAYLOAD_BYTES;
 use qpost_net::{Limits, MAX_FRAME_BYTES};
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::{COLUMN_COUNT, MAX_PENDING_SUBMISSIONS, Parameters};
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS, MAX_PENDING_SUBMISSIONS, Parameters, get_input_lanes};
+use qpost_protocol::poll::{LONG_POLL_ELEMENTS, SELECTOR_ELEMENT_COST, get_long_budget};
+use qpost_protocol::window::MAX_SELECTOR_LENGTH;
 use qpost_protocol::wire::{MAX_REQUEST_BYTES, MAX_SNAPSHOT_BYTES};
 
-use crate::gateway::{get_max_dealing_elements, get_max_reply_elements};
-use crate::topic::Topic;
+use super::Topic;
 
 const ELEMENT_BYTES: usize = 4;
 /// Added to every limit. It covers headers, masks, sets of servers, and the rounding of tensors to whole sharings.
@@ -17,6 +18,21 @@ const MARGIN_BYTES: usize = 512 << 10;
 const BATCH_BUDGET_BYTES: usize = 512 << 20;
 /// Holds a few snapshots, or the shares that several servers repair.
 const QUEUE_POOL_BYTES: usize = 256 << 20;
+
+/// Returns a bound on the elements that one server deals to another in a layer of the polls.
+fn get_max_dealing_elements(parameters: &Parameters, member_count: usize, threshold: usize) -> usize {
+    let long_elements = (get_long_budget(parameters) / SELECTOR_ELEMENT_COST) as usize + MAX_SELECTOR_LENGTH;
+    let poll_elements = parameters.client_capacity * LONG_POLL_ELEMENTS + long_elements;
+    // The factor covers partly filled sharings, and an epoch with fewer key holders than members.
+    3 * FETCH_CELLS * poll_elements / get_input_lanes(member_count, threshold).min(LONG_POLL_ELEMENTS)
+}
+
+/// Returns a bound on the elements that a key holder returns to a gateway, which may serve 16 times its part of the clients.
+fn get_max_reply_elements(parameters: &Parameters, member_count: usize, code: Code) -> usize {
+    (16 * parameters.client_capacity.div_ceil(member_count)).min(parameters.client_capacity)
+        * FETCH_CELLS
+        * code.get_group_codewords()
+}
 
 /// Returns the limits for a network of `member_count` servers with the privacy threshold `threshold`, whose narrowest
 /// stored code is `code`.
@@ -58,7 +74,7 @@ mod tests {
     use qpost_admin::plan::{Usage, compute_plan};
     use qpost_mpc::Step;
     use qpost_mpc::cost::Traffic;
-    use qpost_protocol::parameters::{get_input_lanes, get_round_quorum, get_threshold};
+    use qpost_protocol::parameters::{get_round_quorum, get_threshold};
 
     use super::*;
 

@@ -1,47 +1,17 @@
 //! The mailboxes and the rows to which an attempt delivers, and the action that records its result.
 
-use qpost_mpc::{Destination, Lanes, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
+use qpost_mpc::{Destination, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::index::encode_stamp;
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{Round, ServerSet, SubmissionSet};
-use serde::Serialize;
 
-use crate::attempt::{Attempt, AttemptError, AttemptSession, Manifest};
+use crate::attempt::{Attempt, AttemptError};
 use crate::ledger::{Action, ActionKind, LedgerState, RoundResult};
+use crate::pipelines::lanes::has_recent_failures;
 
 /// The action of a finished attempt, and this server's shares unless it was too late to receive them.
 pub type AttemptResult = (Action, Option<RoundShares>);
-
-/// The rounds for which the attempts after a commit with two failures expect them again.
-const FAILURE_MEMORY_ROUNDS: Round = 8;
-
-/// Returns whether this round or a recent one has had two failed attempts.
-fn has_recent_failures(attempt: &Attempt<'_>) -> bool {
-    let failure_round = attempt.state.extension.repeated_failure_round;
-    attempt.id.index >= 2
-        || failure_round.is_some_and(|round| attempt.id.round.saturating_sub(round) <= FAILURE_MEMORY_ROUNDS)
-}
-
-/// Returns the lanes of `attempt`. Those of its products never depend on earlier failures.
-///
-/// Byzantine servers can take part and then announce nothing. So after two failures, the results get lanes with which
-/// 5% fewer servers commit them.
-fn choose_lanes(attempt: &Attempt<'_>, participant_count: usize) -> Lanes {
-    let (state, member_count) = (attempt.state, attempt.state.members.len());
-    let reduced_count = participant_count.min(member_count - member_count / 5 - member_count.div_ceil(20));
-    let [lanes, Lanes { body, mailbox, .. }] =
-        [participant_count, reduced_count].map(|count| Lanes::choose(member_count, count, state.threshold));
-    if has_recent_failures(attempt) { Lanes { body, mailbox, ..lanes } } else { lanes }
-}
-
-/// Returns the session and its lanes.
-pub fn start_session<'a, Inputs: Serialize>(
-    attempt: &'a Attempt<'_>,
-    manifest: &Manifest<Inputs>,
-) -> (AttemptSession<'a>, Lanes) {
-    (attempt.start_session(manifest), choose_lanes(attempt, manifest.participants.len()))
-}
 
 /// Fails unless `holders` can reshare `shares`, which have `degree`.
 pub fn check_holders(

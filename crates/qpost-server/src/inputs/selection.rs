@@ -10,8 +10,6 @@ use qpost_protocol::poll::Nonce;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
-use super::Attempt;
-
 /// The inputs that an attempt may leave out in any case, since holdings differ slightly.
 pub const MIN_TOLERATED_OMISSIONS: usize = 2;
 
@@ -23,19 +21,6 @@ pub struct InputQuorum {
     pub threshold: usize,
     /// The dealers beyond `quorum` without which the attempt starts with a correction.
     pub spare_count: usize,
-}
-
-impl Attempt<'_> {
-    /// Returns the requirement of inputs that need `quorum` dealers. An attempt avoids the cost of a correction as
-    /// long as a few dealers can be late, and a robust one outlasts `threshold` dealers that go silent.
-    pub fn get_input_quorum(&self, quorum: usize) -> InputQuorum {
-        let threshold = self.state.threshold;
-        InputQuorum {
-            quorum,
-            threshold,
-            spare_count: if self.expects_deviations() { threshold } else { threshold.div_ceil(4) },
-        }
-    }
 }
 
 /// The inputs of one kind that a server holds.

@@ -1,12 +1,12 @@
 //! Clients read their mailboxes and poll the dropbox, through a gateway.
 
+mod attempts;
 mod collector;
 mod endorsement;
 mod fetches;
 mod headers;
 mod mailbox;
-mod poll_manifest;
-mod polls;
+mod manifest;
 mod replies;
 mod row_reader;
 mod scans;
@@ -17,44 +17,27 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
-use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::parameters::{FETCH_CELLS, Parameters, get_input_lanes};
-use qpost_protocol::poll::{FetchUpload, LONG_POLL_ELEMENTS, SELECTOR_ELEMENT_COST, get_long_budget, list_gateways};
-use qpost_protocol::window::MAX_SELECTOR_LENGTH;
+use qpost_protocol::poll::{FetchUpload, list_gateways};
 use qpost_protocol::wire::{Refusal, Response};
 use qpost_protocol::{Round, ServerId, SubmissionId};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout_at;
 
+pub use self::attempts::run_polls;
 use self::collector::{RelayedFetch, RelayedRound};
 pub use self::mailbox::run_gateway;
-pub use self::polls::run_polls;
 use self::replies::{ReplyMessage, WithheldShares, send_withheld_share};
 use self::scans::Scan;
-use crate::attempt::{AttemptDriver, BatchInbox};
+use crate::attempt::AttemptDriver;
 use crate::context::Context;
 use crate::entry::find_accepting_epoch;
+use crate::inputs::BatchInbox;
 use crate::membership::EpochKeys;
-use crate::topic::Topic;
+use crate::transport::Topic;
 
 /// The rounds after its own for which a fetch can still get replies.
 const REPLY_ROUNDS: Round = 2;
-
-/// Returns a bound on the elements that one server deals to another in a layer of the polls.
-pub fn get_max_dealing_elements(parameters: &Parameters, member_count: usize, threshold: usize) -> usize {
-    let long_elements = (get_long_budget(parameters) / SELECTOR_ELEMENT_COST) as usize + MAX_SELECTOR_LENGTH;
-    let poll_elements = parameters.client_capacity * LONG_POLL_ELEMENTS + long_elements;
-    // The factor covers partly filled sharings, and an epoch with fewer key holders than members.
-    3 * FETCH_CELLS * poll_elements / get_input_lanes(member_count, threshold).min(LONG_POLL_ELEMENTS)
-}
-
-/// Returns a bound on the elements that a key holder returns to a gateway, which may serve 16 times its part of the clients.
-pub fn get_max_reply_elements(parameters: &Parameters, member_count: usize, code: Code) -> usize {
-    (16 * parameters.client_capacity.div_ceil(member_count)).min(parameters.client_capacity)
-        * FETCH_CELLS
-        * code.get_group_codewords()
-}
 
 /// This server's work as the gateway of some clients, and as a key holder that answers fetches.
 pub struct Polls {

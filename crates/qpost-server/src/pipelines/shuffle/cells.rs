@@ -7,17 +7,18 @@ use qpost_protocol::{ServerId, ServerSet, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::Rounds;
-use super::destination::{AttemptResult, build_destination, build_result, start_session};
+use super::destination::{AttemptResult, build_destination, build_result};
 use super::manifest::{
     EpochHoldings, Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions,
     describe_holdings, select_submissions,
 };
-use super::preparation_pool::MAX_POOL_SIZE;
-use super::prepare::select_preparations;
 use crate::Phase;
-use crate::attempt::{Attempt, AttemptError, Holdings, HoldingsReport};
+use crate::attempt::{Attempt, AttemptError};
 use crate::entry::join_forwarded_pieces;
+use crate::inputs::{Holdings, HoldingsReport};
 use crate::ledger::LedgerView;
+use crate::pipelines::lanes::start_session;
+use crate::pipelines::prepare::{MAX_POOL_SIZE, select_preparations};
 
 /// What a server holds.
 #[derive(Serialize, Deserialize)]
@@ -70,7 +71,7 @@ pub async fn run_shuffle(
         rounds.context.observer.intercept_input_share(&mut share.elements);
     }
     let mailboxes = rounds.results.load_mailboxes(state).await;
-    let pool = rounds.preparations.list_unused(state);
+    let pool = rounds.preparations.pool.list_unused(state);
     let report = Report {
         submissions: describe_holdings(attempt, &rounds.entry, &joined),
         preparations: pool.iter().map(Preparation::get_id).collect(),

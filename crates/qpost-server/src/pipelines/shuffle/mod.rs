@@ -1,74 +1,35 @@
-//! The round: attempts to shuffle and deliver until the ledger commits one, and then the exchange of its rows.
+//! Attempts to shuffle and deliver a round's cells, until the ledger commits one.
 
+mod cells;
 mod destination;
 mod manifest;
-mod preparation_pool;
-mod prepare;
-mod reencoding;
 mod released;
-mod results;
-mod rows;
-mod settle;
-mod shuffle;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use qpost_dropbox::Dropbox;
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use self::destination::AttemptResult;
-use self::preparation_pool::PreparationPool;
-pub use self::prepare::run_preparations;
-pub use self::results::ResultStore;
-use self::rows::{RowInbox, wait_for_rows};
-pub use self::rows::{deliver_row_message, run_row_receiver, run_row_sender};
-pub use self::settle::{CommittedMailboxes, run_repair_updates, run_settlement};
+use super::ResultStore;
+use super::prepare::Preparations;
+use super::publish::{Publisher, wait_for_rows};
 use crate::attempt::{
     Attempt, AttemptDriver, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded,
 };
 use crate::context::Context;
 use crate::entry::{Entry, forward_pieces, report_undeliverable, restrict_epoch_keys};
 use crate::ledger::{LedgerState, LedgerView};
-use crate::topic::Topic;
 use crate::{Phase, ServerError};
 
-/// The state of the pipelines that prepare, shuffle and publish.
+/// The state of the shuffle pipeline.
 pub struct Rounds {
-    context: Arc<Context>,
-    entry: Arc<Entry>,
-    dropbox: Dropbox,
-    results: Arc<ResultStore>,
+    pub context: Arc<Context>,
+    pub entry: Arc<Entry>,
+    pub results: Arc<ResultStore>,
+    pub preparations: Arc<Preparations>,
+    pub publisher: Arc<Publisher>,
     pub driver: AttemptDriver,
-    pub preparation_driver: AttemptDriver,
-    preparations: PreparationPool,
-    row_inbox: RowInbox,
-    /// The dropbox's row count after the latest commit whose rows this server has.
-    received_row_count: watch::Sender<u64>,
-}
-
-impl Rounds {
-    pub fn new(
-        context: Arc<Context>,
-        entry: Arc<Entry>,
-        dropbox: Dropbox,
-        results: Arc<ResultStore>,
-        create_driver: impl Fn(Topic) -> AttemptDriver,
-    ) -> Self {
-        let [driver, preparation_driver] = [Topic::Round, Topic::Preparation].map(create_driver);
-        Self {
-            context,
-            entry,
-            dropbox,
-            results,
-            driver,
-            preparation_driver,
-            preparations: PreparationPool::default(),
-            row_inbox: RowInbox::default(),
-            received_row_count: watch::Sender::new(0),
-        }
-    }
 }
 
 /// Returns the first attempt of the ledger's current stage.
@@ -96,8 +57,8 @@ async fn announce_result(
     let Some(shares) = shares else { return Ok(()) };
     rounds.context.report_phase(attempt.id.round, Phase::Seal);
     rounds.results.save_shares(&action, shares).await?;
-    rounds.row_inbox.sender_wakeup.notify_one();
-    if timeout(rounds.context.timeouts.step, wait_for_rows(rounds, attempt.state)).await.is_ok() {
+    rounds.publisher.wake_row_sender();
+    if timeout(rounds.context.timeouts.step, wait_for_rows(&rounds.publisher, attempt.state)).await.is_ok() {
         rounds.context.report_phase(attempt.id.round, Phase::Commit);
         rounds.context.announce_action(action);
     }
@@ -111,7 +72,7 @@ async fn run_attempt(rounds: &Rounds, view: &LedgerView, id: AttemptId) -> Resul
     let work = attempt.run_work(async move {
         let result = match &state.sealed {
             Some(sealed) => released::run_completion(rounds, attempt, sealed).await?,
-            None => shuffle::run_shuffle(rounds, attempt, view).await?,
+            None => cells::run_shuffle(rounds, attempt, view).await?,
         };
         announce_result(rounds, attempt, result).await?;
         let wait_for_ledger = async {
@@ -148,7 +109,7 @@ async fn run_stage(rounds: &Rounds, first_attempt: AttemptId) -> Result<(), Serv
             let view = rounds.context.get_view();
             if earliest.index == 0 && view.state.sealed.is_none() {
                 // Finishing a preparation takes less time than starting again.
-                let preparation = rounds.preparations.wait_if_empty(&view.state);
+                let preparation = rounds.preparations.pool.wait_if_empty(&view.state);
                 _ = timeout(2 * rounds.context.timeouts.step, preparation).await;
             }
         };

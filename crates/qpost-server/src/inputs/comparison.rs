@@ -4,15 +4,10 @@
 //! holders lack the input, the leader selects an input that `2 threshold` lack, and a selected input counts as
 //! invented if more than `3 threshold` lack it. No client can then make a server refuse an honest leader's manifest.
 
-use std::collections::BTreeMap;
-use std::pin::pin;
-
-use qpost_protocol::{ServerId, SubmissionId, SubmissionSet};
+use qpost_protocol::{SubmissionId, SubmissionSet};
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
 
 use super::selection::{Holdings, MIN_TOLERATED_OMISSIONS, count_lacking};
-use super::{Attempt, AttemptError};
 
 /// A report that has holdings, in groups such as epochs.
 pub trait HoldingsReport: DeserializeOwned {
@@ -41,7 +36,7 @@ impl InputComparison {
     }
 
     /// Removes the omitted and the missing inputs that the `holdings` of all servers explain.
-    fn apply_holdings(&mut self, holdings: &[&Holdings], threshold: usize) {
+    pub fn apply_holdings(&mut self, holdings: &[&Holdings], threshold: usize) {
         let informative = Vec::from_iter(holdings.iter().copied().filter(|held| held.is_informative(&self.expected)));
         let is_excused = |id: SubmissionId, lacking_count: usize| {
             lacking_count > threshold
@@ -62,7 +57,7 @@ impl InputComparison {
 }
 
 /// Returns the reason to refuse a manifest, unless the other servers' holdings explain it.
-fn find_objection(comparisons: &[InputComparison]) -> Option<&'static str> {
+pub fn find_objection(comparisons: &[InputComparison]) -> Option<&'static str> {
     let sum = |count: fn(&InputComparison) -> usize| comparisons.iter().map(count).sum::<usize>();
     let tolerated_count = MIN_TOLERATED_OMISSIONS.max(sum(|each| each.expected.len()) / 10);
     if sum(|each| each.list_omitted().len()) > tolerated_count {
@@ -73,60 +68,6 @@ fn find_objection(comparisons: &[InputComparison]) -> Option<&'static str> {
         Some("more than 10% of its inputs have too few holders")
     } else {
         None
-    }
-}
-
-impl Attempt<'_> {
-    async fn compare_inputs<Report: HoldingsReport>(
-        &self,
-        mut comparisons: Vec<InputComparison>,
-    ) -> Result<(), &'static str> {
-        if find_objection(&comparisons).is_some() {
-            let reports: BTreeMap<ServerId, Report> = self.query_reports().await;
-            for comparison in &mut comparisons {
-                let holdings =
-                    Vec::from_iter(reports.values().filter_map(|report| report.find_holdings(comparison.group)));
-                comparison.apply_holdings(&holdings, self.state.threshold);
-            }
-        }
-        find_objection(&comparisons).map_or(Ok(()), Err)
-    }
-
-    /// Runs `work`, unless the manifest of `leader` omits or invents inputs. If it seems to, this server asks the others
-    /// for their reports, concurrently with `work`, which therefore must reveal nothing.
-    pub async fn run_with_comparison<Report: HoldingsReport, T>(
-        &self,
-        leader: ServerId,
-        comparisons: Vec<InputComparison>,
-        work: impl Future<Output = Result<T, AttemptError>>,
-    ) -> Result<T, AttemptError> {
-        // Invented inputs would make `work` allocate memory for each.
-        let is_inflated = |each: &InputComparison| 2 * each.missing.len() > each.selected.len();
-        let is_sequential = comparisons.iter().any(is_inflated);
-        let comparison = async {
-            let verdict = self.compare_inputs::<Report>(comparisons).await;
-            verdict.map_err(|reason| AttemptError::ManifestRefused { leader, reason })
-        };
-        if is_sequential {
-            comparison.await?;
-            return work.await;
-        }
-        let (mut comparison, mut work) = (pin!(comparison), pin!(work));
-        let result = tokio::select! {
-            biased;
-            verdict = &mut comparison => {
-                verdict?;
-                return work.await;
-            }
-            result = &mut work => result,
-        };
-        match result {
-            Ok(output) => comparison.await.map(|()| output),
-            // A refusal is the more useful error.
-            Err(error) => {
-                Err(timeout(self.context.timeouts.grace, comparison).await.ok().and_then(Result::err).unwrap_or(error))
-            }
-        }
     }
 }
 

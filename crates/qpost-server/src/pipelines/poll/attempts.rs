@@ -17,7 +17,7 @@ use super::Polls;
 use super::endorsement::record_endorsement;
 use super::fetches::{OpenedFetch, OpenedFetches, forward_fetches, open_fetches};
 use super::headers::{EPOCH_PERIOD, broadcast_headers};
-use super::poll_manifest::{
+use super::manifest::{
     PollInputs, PollReport, Quorums, build_report, check_manifest, compare_fetches, lacks_holders, select_poll_inputs,
 };
 use super::scans::{Scan, answer_short_windows};

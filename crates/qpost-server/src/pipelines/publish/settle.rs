@@ -9,7 +9,7 @@ use qpost_protocol::{Digest, Round, SubmissionSet};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Rounds;
+use super::Publisher;
 use super::reencoding::settle_codes;
 use super::rows::wait_for_rows;
 use crate::entry::release_epochs;
@@ -29,27 +29,27 @@ pub struct CommittedMailboxes {
     pub shares: MailboxShares,
 }
 
-fn report_commit(rounds: &Rounds, state: &LedgerState) {
+fn report_commit(publisher: &Publisher, state: &LedgerState) {
     let Some(committed) = &state.committed else { return };
     let (round, attempt_count, live_count) = (committed.round, committed.attempt_count, committed.participants.len());
-    let (row_count, millis_after_deadline) = (state.rows.end, rounds.context.get_millis_after_deadline(round));
+    let (row_count, millis_after_deadline) = (state.rows.end, publisher.context.get_millis_after_deadline(round));
     tracing::info!(round, attempt_count, live_count, row_count, millis_after_deadline, "round committed");
-    rounds.context.observer.observe_event(&ServerEvent::RoundCommitted {
+    publisher.context.observer.observe_event(&ServerEvent::RoundCommitted {
         round,
-        unix_millis: rounds.context.environment.clock.get_unix_millis(),
+        unix_millis: publisher.context.environment.clock.get_unix_millis(),
         attempt_count,
         live_count,
         threshold: state.threshold,
         delivered: committed.delivered.clone(),
     });
-    rounds.context.progress.lock().waiting_reason = None;
+    publisher.context.progress.lock().waiting_reason = None;
 }
 
 /// Removes the expired rows, and returns the latest commit's mailboxes if this server holds them.
-async fn store_commit(rounds: &Rounds, state: &LedgerState) -> Result<Option<CommittedMailboxes>, ServerError> {
-    let (dropbox, first_retained_row) = (rounds.dropbox.clone(), state.rows.start);
-    rounds.context.environment.run_blocking(move || dropbox.remove_rows_before(first_retained_row)).await?;
-    let (Some(committed), Some(shares)) = (&state.committed, rounds.results.load_mailboxes(state).await) else {
+async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Option<CommittedMailboxes>, ServerError> {
+    let (dropbox, first_retained_row) = (publisher.dropbox.clone(), state.rows.start);
+    publisher.context.environment.run_blocking(move || dropbox.remove_rows_before(first_retained_row)).await?;
+    let (Some(committed), Some(shares)) = (&state.committed, publisher.results.load_mailboxes(state).await) else {
         return Ok(None);
     };
     Ok(Some(CommittedMailboxes {
@@ -64,60 +64,60 @@ async fn store_commit(rounds: &Rounds, state: &LedgerState) -> Result<Option<Com
 
 /// Tells repair of each new state. It leaves the rows of a new commit to their exchange for one step timeout.
 pub async fn run_repair_updates(
-    rounds: &Rounds,
+    publisher: &Publisher,
     repair_view: watch::Sender<RepairView>,
     report_status: impl Fn(),
 ) -> Result<Infallible, ServerError> {
     loop {
-        let view = rounds.context.get_view();
-        _ = timeout(rounds.context.timeouts.step, wait_for_rows(rounds, &view.state)).await;
+        let view = publisher.context.get_view();
+        _ = timeout(publisher.context.timeouts.step, wait_for_rows(publisher, &view.state)).await;
         if repair_view
             .send_if_modified(|current| std::mem::replace(current, view.state.build_repair_view()) != *current)
         {
             // The status at the commit counted the new rows as missing.
             report_status();
         }
-        rounds.context.ledger.wait_for_block(view.state.height).await;
+        publisher.context.ledger.wait_for_block(view.state.height).await;
     }
 }
 
 /// Follows the ledger. It publishes the mailboxes for reading.
 pub async fn run_settlement(
-    rounds: &Rounds,
+    publisher: &Publisher,
     mailboxes: watch::Sender<Option<Arc<CommittedMailboxes>>>,
     report_status: impl Fn(),
 ) -> Result<Infallible, ServerError> {
     let get_commit_digest = |state: &LedgerState| state.committed.as_ref().map(|committed| committed.digest);
     // A commit from before this process started was reported by an earlier one.
-    let initial_digest = get_commit_digest(&rounds.context.get_view().state);
+    let initial_digest = get_commit_digest(&publisher.context.get_view().state);
     let (mut reported_digest, mut stored_digest): (Option<Digest>, Option<Digest>) = (initial_digest, None);
-    let mut row_count = rounds.received_row_count.subscribe();
+    let mut row_count = publisher.received_row_count.subscribe();
     loop {
-        let view = rounds.context.get_view();
+        let view = publisher.context.get_view();
         let (state, digest) = (&view.state, get_commit_digest(&view.state));
         if digest != reported_digest {
             reported_digest = digest;
-            report_commit(rounds, state);
+            report_commit(publisher, state);
         }
         if digest != stored_digest {
             // A mailbox reply confirms deliveries, and a restart can void a commit until its rows exist.
-            let committed = store_commit(rounds, state).await?.filter(|_| rounds.has_rows(state));
+            let committed = store_commit(publisher, state).await?.filter(|_| publisher.has_rows(state));
             if committed.is_some() {
                 stored_digest = digest;
-                rounds.context.progress.lock().rounds_served += u64::from(digest != initial_digest);
+                publisher.context.progress.lock().rounds_served += u64::from(digest != initial_digest);
             }
             mailboxes.send_replace(committed.map(Arc::new));
             report_status();
         }
-        rounds.entry.store.settle_submissions(state);
-        release_epochs(&rounds.entry, state);
-        settle_codes(rounds).await?;
-        rounds.results.erase_obsolete_shares(state).await?;
+        publisher.entry.store.settle_submissions(state);
+        release_epochs(&publisher.entry, state);
+        settle_codes(publisher).await?;
+        publisher.results.erase_obsolete_shares(state).await?;
         tokio::select! {
             biased;
-            _ = rounds.context.ledger.wait_for_block(state.height) => {}
+            _ = publisher.context.ledger.wait_for_block(state.height) => {}
             _ = row_count.changed() => {}
-            () = rounds.results.result_saved.notified() => {}
+            () = publisher.results.result_saved.notified() => {}
         }
     }
 }

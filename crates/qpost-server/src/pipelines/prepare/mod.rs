@@ -1,23 +1,39 @@
 //! Attempts that compute the permutations of several shuffles, some rounds before they are needed.
 
+mod pool;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use qpost_mpc::{MAX_BATCH_SIZE, Preparation, PreparationId, add_slot_margin, prepare_shuffles};
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::schedule::{LATEST_PREPARATION_ENTRY_TIME, LATEST_PREPARATION_START_TIME, PREPARATION_START_TIME};
 use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
 
-use super::Rounds;
-use super::destination::start_session;
-use super::get_first_attempt;
-use super::preparation_pool::MAX_POOL_SIZE;
+pub use self::pool::MAX_POOL_SIZE;
+use self::pool::PreparationPool;
+use super::lanes::start_session;
 use crate::ServerError;
-use crate::attempt::{Attempt, AttemptError, AttemptId, wait_for_due_attempt};
+use crate::attempt::{Attempt, AttemptDriver, AttemptError, AttemptId, wait_for_due_attempt};
+use crate::context::Context;
 use crate::ledger::LedgerState;
 
 /// A server asks for a batch once it has fewer suitable preparations, which leaves time for two failed attempts.
 const MIN_POOL_SIZE: u64 = 4;
+
+/// The state of the preparation pipeline.
+pub struct Preparations {
+    context: Arc<Context>,
+    pub driver: AttemptDriver,
+    pub(super) pool: PreparationPool,
+}
+
+impl Preparations {
+    pub fn new(context: Arc<Context>, driver: AttemptDriver) -> Self {
+        Self { context, driver, pool: PreparationPool::default() }
+    }
+}
 
 /// Returns the number of clients in the latest commit, and that of all clients.
 fn count_clients(state: &LedgerState) -> (usize, usize) {
@@ -34,18 +50,18 @@ fn is_valid(state: &LedgerState, id: &PreparationId) -> bool {
 }
 
 /// Returns the number of this server's unused preparations that have half of a new one's margin.
-fn count_suitable_preparations(rounds: &Rounds, state: &LedgerState) -> u64 {
+fn count_suitable_preparations(preparations: &Preparations, state: &LedgerState) -> u64 {
     let (last_count, client_count) = count_clients(state);
     let slot_count = last_count.midpoint(add_slot_margin(last_count)).min(client_count);
-    let ids = rounds.preparations.list_unused(state).into_iter().map(|preparation| preparation.get_id());
+    let ids = preparations.pool.list_unused(state).into_iter().map(|preparation| preparation.get_id());
     ids.filter(|id| is_valid(state, id) && id.get_slot_count() >= slot_count).count() as u64
 }
 
 /// Computes a full batch if most servers need one, and a single preparation otherwise.
-async fn compute_batch(rounds: &Rounds, attempt: &Attempt<'_>) -> Result<Vec<Preparation>, AttemptError> {
+async fn compute_batch(preparations: &Preparations, attempt: &Attempt<'_>) -> Result<Vec<Preparation>, AttemptError> {
     let is_batch_needed =
         |reports: &BTreeMap<ServerId, bool>| Ok(2 * reports.values().filter(|&&is_low| is_low).count() > reports.len());
-    let is_low = count_suitable_preparations(rounds, attempt.state) < MIN_POOL_SIZE;
+    let is_low = count_suitable_preparations(preparations, attempt.state) < MIN_POOL_SIZE;
     let manifest = attempt.agree_on_manifest(&is_low, |_| true, is_batch_needed).await?;
     let ((mut session, lanes), (last_count, client_count)) =
         (start_session(attempt, &manifest), count_clients(attempt.state));
@@ -55,24 +71,26 @@ async fn compute_batch(rounds: &Rounds, attempt: &Attempt<'_>) -> Result<Vec<Pre
 }
 
 /// Waits until the preparation of `round` is due. It follows the previous round's commit unless that is late.
-async fn wait_for_preparation_start(rounds: &Rounds, round: Round) {
-    rounds.context.sleep_until_round_time(round, PREPARATION_START_TIME).await;
-    let is_idle = |state: &LedgerState| state.sealed.is_none() && get_first_attempt(state).round >= round;
+async fn wait_for_preparation_start(preparations: &Preparations, round: Round) {
+    preparations.context.sleep_until_round_time(round, PREPARATION_START_TIME).await;
+    let is_idle = |state: &LedgerState| {
+        state.sealed.is_none() && state.get_last_sealed_round().map_or(0, |last| last + 1) >= round
+    };
     tokio::select! {
         biased;
-        _ = rounds.context.ledger.wait_for_state(is_idle) => {}
-        () = rounds.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME) => {}
+        _ = preparations.context.ledger.wait_for_state(is_idle) => {}
+        () = preparations.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME) => {}
     }
 }
 
-async fn run_batch(rounds: &Rounds, round: Round) -> Vec<Preparation> {
-    let (view, id) = (rounds.context.get_view(), AttemptId::from_round(0, round));
-    if view.state.exclusions.get_excluded().contains(rounds.context.id) {
+async fn run_batch(preparations: &Preparations, round: Round) -> Vec<Preparation> {
+    let (view, id) = (preparations.context.get_view(), AttemptId::from_round(0, round));
+    if view.state.exclusions.get_excluded().contains(preparations.context.id) {
         return Vec::new();
     }
-    let attempt = Attempt::new(&rounds.preparation_driver, &view.state, id, view.state.get_round_quorum());
-    let result = attempt.run_work(compute_batch(rounds, &attempt)).await;
-    let millis_after_deadline = rounds.context.get_millis_after_deadline(round);
+    let attempt = Attempt::new(&preparations.driver, &view.state, id, view.state.get_round_quorum());
+    let result = attempt.run_work(compute_batch(preparations, &attempt)).await;
+    let millis_after_deadline = preparations.context.get_millis_after_deadline(round);
     match &result {
         Ok(batch) => tracing::debug!(round, batch_size = batch.len(), millis_after_deadline, "shuffles prepared"),
         // Only a few servers, such as new ones, have asked for this batch.
@@ -83,22 +101,22 @@ async fn run_batch(rounds: &Rounds, round: Round) -> Vec<Preparation> {
 }
 
 /// Computes a batch whenever more than t servers have too few preparations, whatever the ledger's stage is.
-pub async fn run_preparations(rounds: &Rounds) -> Result<Infallible, ServerError> {
-    let (context, mut earliest_round) = (&rounds.context, 0);
+pub async fn run_preparations(preparations: &Preparations) -> Result<Infallible, ServerError> {
+    let (context, mut earliest_round) = (&preparations.context, 0);
     loop {
         context.wait_for_membership().await;
         let earliest = AttemptId::from_round(0, context.get_round().max(earliest_round));
         let start = async {
-            wait_for_preparation_start(rounds, earliest.round).await;
-            if count_suitable_preparations(rounds, &context.get_view().state) >= MIN_POOL_SIZE {
+            wait_for_preparation_start(preparations, earliest.round).await;
+            if count_suitable_preparations(preparations, &context.get_view().state) >= MIN_POOL_SIZE {
                 context.sleep_until_round_time(earliest.round, 1.0).await;
             }
         };
-        let round = wait_for_due_attempt(&rounds.preparation_driver, earliest, start).await.round;
+        let round = wait_for_due_attempt(&preparations.driver, earliest, start).await.round;
         earliest_round = round + 1;
         let latest_entry = context.parameters.get_round_time(round, LATEST_PREPARATION_ENTRY_TIME);
         if context.environment.clock.get_unix_millis() <= latest_entry {
-            rounds.preparations.add_batch(run_batch(rounds, round)).await;
+            preparations.pool.add_batch(run_batch(preparations, round)).await;
         }
     }
 }

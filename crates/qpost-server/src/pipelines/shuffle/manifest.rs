@@ -6,8 +6,9 @@ use qpost_mpc::InputGroup;
 use qpost_protocol::submission::CellShare;
 use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
 
-use crate::attempt::{Attempt, Holdings, InputComparison, Selection, select_inputs};
+use crate::attempt::Attempt;
 use crate::entry::{Entry, HeldShares, JoinedShares};
+use crate::inputs::{Holdings, InputComparison, Selection, select_inputs};
 use crate::ledger::LedgerState;
 
 /// The submissions that a server holds, by epoch.

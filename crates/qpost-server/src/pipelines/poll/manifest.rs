@@ -10,9 +10,8 @@ use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::{OpenedFetch, OpenedFetches};
-use crate::attempt::{
-    Attempt, AttemptId, Holdings, HoldingsReport, InputComparison, InputQuorum, select_dealers, select_inputs,
-};
+use crate::attempt::{Attempt, AttemptId};
+use crate::inputs::{Holdings, HoldingsReport, InputComparison, InputQuorum, select_dealers, select_inputs};
 use crate::ledger::LedgerState;
 
 #[derive(Serialize, Deserialize)]

@@ -6,10 +6,11 @@ use qpost_mpc::complete_sealed_round;
 use qpost_protocol::{ServerId, ServerSet, SubmissionSet};
 
 use super::Rounds;
-use super::destination::{AttemptResult, build_destination, build_result, check_holders, start_session};
+use super::destination::{AttemptResult, build_destination, build_result, check_holders};
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
 use crate::ledger::SealedRound;
+use crate::pipelines::lanes::start_session;
 
 /// Lists the holders of the sealed shares and those of the mailboxes.
 fn list_holders(reports: &BTreeMap<ServerId, [bool; 2]>) -> Result<[ServerSet; 2], AttemptError> {

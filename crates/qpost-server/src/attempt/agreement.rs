@@ -1,0 +1,75 @@
+//! Applies the rules of [`crate::inputs`] to an attempt.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+
+use qpost_protocol::ServerId;
+use tokio::time::timeout;
+
+use super::{Attempt, AttemptError};
+use crate::inputs::{HoldingsReport, InputComparison, InputQuorum, find_objection};
+
+impl Attempt<'_> {
+    /// Returns the requirement of inputs that need `quorum` dealers. An attempt avoids the cost of a correction as
+    /// long as a few dealers can be late, and a robust one outlasts `threshold` dealers that go silent.
+    pub fn get_input_quorum(&self, quorum: usize) -> InputQuorum {
+        let threshold = self.state.threshold;
+        InputQuorum {
+            quorum,
+            threshold,
+            spare_count: if self.expects_deviations() { threshold } else { threshold.div_ceil(4) },
+        }
+    }
+
+    async fn compare_inputs<Report: HoldingsReport>(
+        &self,
+        mut comparisons: Vec<InputComparison>,
+    ) -> Result<(), &'static str> {
+        if find_objection(&comparisons).is_some() {
+            let reports: BTreeMap<ServerId, Report> = self.query_reports().await;
+            for comparison in &mut comparisons {
+                let holdings =
+                    Vec::from_iter(reports.values().filter_map(|report| report.find_holdings(comparison.group)));
+                comparison.apply_holdings(&holdings, self.state.threshold);
+            }
+        }
+        find_objection(&comparisons).map_or(Ok(()), Err)
+    }
+
+    /// Runs `work`, unless the manifest of `leader` omits or invents inputs. If it seems to, this server asks the others
+    /// for their reports, concurrently with `work`, which therefore must reveal nothing.
+    pub async fn run_with_comparison<Report: HoldingsReport, T>(
+        &self,
+        leader: ServerId,
+        comparisons: Vec<InputComparison>,
+        work: impl Future<Output = Result<T, AttemptError>>,
+    ) -> Result<T, AttemptError> {
+        // Invented inputs would make `work` allocate memory for each.
+        let is_inflated = |each: &InputComparison| 2 * each.missing.len() > each.selected.len();
+        let is_sequential = comparisons.iter().any(is_inflated);
+        let comparison = async {
+            let verdict = self.compare_inputs::<Report>(comparisons).await;
+            verdict.map_err(|reason| AttemptError::ManifestRefused { leader, reason })
+        };
+        if is_sequential {
+            comparison.await?;
+            return work.await;
+        }
+        let (mut comparison, mut work) = (pin!(comparison), pin!(work));
+        let result = tokio::select! {
+            biased;
+            verdict = &mut comparison => {
+                verdict?;
+                return work.await;
+            }
+            result = &mut work => result,
+        };
+        match result {
+            Ok(output) => comparison.await.map(|()| output),
+            // A refusal is the more useful error.
+            Err(error) => {
+                Err(timeout(self.context.timeouts.grace, comparison).await.ok().and_then(Result::err).unwrap_or(error))
+            }
+        }
+    }
+}
