@@ -14,7 +14,7 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
-use crate::monitor::{Answer, MonitorCredential, query_admissions, survey_servers};
+use crate::monitor::{Answer, MonitorCredential, query_admissions, run_health_query};
 
 /// The time that one server has to get the order decided.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -50,20 +50,20 @@ pub enum Confirmers {
 
 /// Returns the servers to ask, responsive ones first, and the number that may send a false confirmation.
 async fn find_confirmers(environment: &Environment, file: &OrderFile) -> Result<(Vec<Endpoint>, usize), AdminError> {
-    let survey = match file.confirmers.clone() {
+    let query = match file.confirmers.clone() {
         Confirmers::Membership(mut credential) => {
-            let survey = survey_servers(environment, &mut credential).await?;
+            let query = run_health_query(environment, &mut credential).await?;
             if credential.membership.is_expired(environment.clock.get_unix_millis()) {
                 let cause = "the latest membership that a server proved has expired: check this machine's clock and \
                              `qpost network status`, or pass a recent members file with --members";
                 return Err(AdminError::Unavailable(cause.into()));
             }
-            survey
+            query
         }
         Confirmers::Survivors { endpoints, threshold } => return Ok((endpoints, threshold)),
     };
-    let epoch = survey.epoch;
-    let mut servers: Vec<_> = epoch.holders.into_iter().zip(survey.answers).collect();
+    let epoch = query.epoch;
+    let mut servers: Vec<_> = epoch.holders.into_iter().zip(query.answers).collect();
     servers.sort_by_key(|(_, answer)| !matches!(answer, Answer::Report { .. }));
     Ok((servers.into_iter().map(|(holder, _)| holder.endpoint).collect(), epoch.threshold))
 }

@@ -5,7 +5,7 @@ mod disk;
 mod driver;
 pub mod history;
 pub mod json_lines;
-pub mod link;
+pub mod linking;
 mod node;
 pub mod process;
 pub mod record;

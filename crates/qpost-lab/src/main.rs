@@ -11,7 +11,7 @@ use clap::{Parser, Subcommand};
 use qpost_lab::check::{Verdict, check_history};
 use qpost_lab::history::History;
 use qpost_lab::json_lines::{read_file, write_file};
-use qpost_lab::link::{LinkOptions, run_link_test};
+use qpost_lab::linking::{LinkingOptions, run_link_test};
 use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::record::{ExternalFault, Record};
 use qpost_lab::report::{Axis, Report, draw_cost_plot};
@@ -114,7 +114,7 @@ enum Command {
         output: PathBuf,
     },
     /// Test whether a coalition of 20% of the servers can link senders to recipients
-    LinkTest(LinkOptions),
+    LinkTest(LinkingOptions),
     /// Test that different mail gives such a coalition the same view
     ViewTest(ViewOptions),
     #[command(hide = true)]

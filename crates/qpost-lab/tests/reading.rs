@@ -146,7 +146,7 @@ fn describe_corruption(steps: &[&str], mode: &str) -> Value {
 }
 
 /// Has a fifth of the servers corrupt all their reply shares from round 4 on, which starts with the fetches of round 3.
-fn simulate_liars(server_count: usize, mode: &str, seed: u64) -> (History, ReadTrace) {
+fn simulate_byzantine_servers(server_count: usize, mode: &str, seed: u64) -> (History, ReadTrace) {
     let create_event =
         |server| json!({"type": "server_corrupt", "round": 4, "server": server, "steps": REPLY_STEPS, "mode": mode});
     let events = (0..server_count / 5).map(create_event).chain((0..14).flat_map(create_ring_sends));
@@ -163,7 +163,7 @@ fn fifth_of_the_servers_that_withhold_or_alter_their_replies_delay_no_message_of
         [(10, "last_element"), (10, "second_half"), (10, "omit"), (20, "second_half"), (20, "omit")]
     {
         println!("{server_count} servers, {mode}");
-        let (history, trace) = simulate_liars(server_count, mode, 0);
+        let (history, trace) = simulate_byzantine_servers(server_count, mode, 0);
         assert_timely_reads(&history, &trace, |_| FetchFault::default());
     }
 }
@@ -172,7 +172,7 @@ fn fifth_of_the_servers_that_withhold_or_alter_their_replies_delay_no_message_of
 #[test]
 fn all_mail_is_read_although_more_servers_alter_their_replies_than_a_wide_fetch_corrects() {
     for seed in 0..2 {
-        let (history, trace) = simulate_liars(30, "second_half", seed);
+        let (history, trace) = simulate_byzantine_servers(30, "second_half", seed);
         // Servers 0 to 5 do not corrupt their own share as gateways, so they decode a wide fetch.
         let is_undecodable = |fetch: &TracedFetch| fetch.round >= 3 && !fetch.header.is_narrow && fetch.gateway >= 6;
         let mut vote_counts = [0_u64; 3];

@@ -39,7 +39,7 @@ pub enum MpcError {
     /// A dealer reshared a value other than its share.
     #[error("a server misbehaved: a dealer reshared a value other than its share")]
     NonzeroSyndrome,
-    /// Jointly random values are unusable. Without a cheater, about one attempt in 5,000 ends so.
+    /// Jointly random values are unusable. Without a Byzantine server, about one attempt in 5,000 ends so.
     #[error("the values opened in step {0:?} are degenerate: random values collided, or a server misbehaved")]
     DegenerateRandomness(Step),
     /// The caller's arguments contradict each other.

@@ -24,14 +24,14 @@ use crate::layer::{DealingId, Purpose, SessionKeys, get_spare_count};
 use crate::session::get_server_points;
 use crate::{Channel, Event, Evidence, Layout, MpcError, Session, SessionConfig, Step, Tensor, Timeouts};
 
-/// The grace period of every session.
-pub const GRACE: Duration = Duration::from_secs(1);
+/// The straggler timeout of every session.
+pub const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The step timeout of every session.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeouts of every session.
 pub const TIMEOUTS: Timeouts = Timeouts {
     tick: Duration::from_millis(100),
-    straggler: GRACE,
+    straggler: STRAGGLER_TIMEOUT,
     overdue: Duration::from_secs(5),
     step: STEP_TIMEOUT,
 };

@@ -115,7 +115,7 @@ impl<C: Channel> Session<C> {
         &self.config
     }
 
-    /// Returns what this server has learned about cheaters, whether or not the attempt has failed.
+    /// Returns what this server has learned about Byzantine servers, whether or not the attempt has failed.
     pub fn get_evidence(&self) -> &Evidence {
         &self.evidence
     }

@@ -1,6 +1,6 @@
 //! Measures a full mesh of processes on loopback (Linux only).
 //!
-//! `cargo run --release -p qpost-net --example mesh_benchmark -- SERVERS GUESTS_PER_SERVER STEPS PAYLOAD_BYTES`
+//! `cargo run --release -p qpost-net --example mesh_benchmark -- SERVERS CONNECTIONS_PER_SERVER STEPS PAYLOAD_BYTES`
 //!
 //! The parent writes one line to every child per phase, and waits for each child's report.
 
@@ -25,11 +25,11 @@ fn main() -> Result<()> {
         std::env::args().skip(1).map(|text| text.parse()).collect::<std::result::Result<_, _>>()?;
     match arguments[..] {
         [server_count, _, _, _] => run_parent(server_count),
-        [_, guest_count, step_count, payload_bytes, index] => {
+        [_, connection_count, step_count, payload_bytes, index] => {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(run_child(index.try_into()?, guest_count, step_count, payload_bytes))
+            runtime.block_on(run_child(index.try_into()?, connection_count, step_count, payload_bytes))
         }
-        _ => Err("usage: mesh_benchmark SERVERS GUESTS_PER_SERVER STEPS PAYLOAD_BYTES".into()),
+        _ => Err("usage: mesh_benchmark SERVERS CONNECTIONS_PER_SERVER STEPS PAYLOAD_BYTES".into()),
     }
 }
 
@@ -43,7 +43,7 @@ fn run_parent(server_count: usize) -> Result<()> {
         children.push((BufReader::new(child.stdout.take().ok_or("no standard output")?).lines(), child));
     }
     let (mut addresses, mut previous_cpu_seconds) = (String::new(), 0.0);
-    for phase in ["listen", "connect mesh", "connect guests", "all-to-all steps"] {
+    for phase in ["listen", "connect mesh", "connect clients", "all-to-all steps"] {
         let start = Instant::now();
         for (_, child) in &mut children {
             writeln!(child.stdin.as_mut().ok_or("no standard input")?, "{addresses}")?;
@@ -74,7 +74,7 @@ fn create_credentials(index: u16) -> Credentials {
     Credentials { network: VerifyingKey([0; 32]), secret }
 }
 
-async fn run_child(index: u16, guest_count: usize, step_count: usize, payload_bytes: usize) -> Result<()> {
+async fn run_child(index: u16, connection_count: usize, step_count: usize, payload_bytes: usize) -> Result<()> {
     let (line_sender, mut lines) = mpsc::unbounded_channel();
     std::thread::spawn(move || {
         std::io::stdin().lines().map_while(|line| line.ok()).for_each(|line| drop(line_sender.send(line)));
@@ -85,7 +85,7 @@ async fn run_child(index: u16, guest_count: usize, step_count: usize, payload_by
     let arrivals = Arc::new([Semaphore::new(0), Semaphore::new(0)]);
     let handler_arrivals = arrivals.clone();
     let handler = Arc::new(move |_, topic, _| handler_arrivals[usize::from(topic)].add_permits(1));
-    let (mesh, mut guests) =
+    let (mesh, mut inbound_queue) =
         Mesh::start(&environment, credentials.clone(), ServerId(index), "127.0.0.1:0", handler, Traffic::new()).await?;
     lines.recv().await;
     println!("{} ", mesh.get_local_address());
@@ -102,10 +102,10 @@ async fn run_child(index: u16, guest_count: usize, step_count: usize, payload_by
 
     lines.recv().await;
     let mut connections = Vec::new();
-    for _ in 0..guest_count {
+    for _ in 0..connection_count {
         connections
             .push(connect(&environment, &credentials, &peers[usize::from(index)].1, b"", &Traffic::new()).await?);
-        connections.push(guests.recv().await.ok_or("the listener has ended")?.connection);
+        connections.push(inbound_queue.recv().await.ok_or("the listener has ended")?.connection);
     }
     println!();
 

@@ -15,7 +15,7 @@ use crate::recovery::{Recovery, decrypt_record};
 use crate::traffic::Meter;
 use crate::{Credentials, MAX_HELLO_BYTES, NetError, Topic, Traffic};
 
-/// Connects to the server at `endpoint` and authenticates it. The server receives a [`Guest`] with `hello`.
+/// Connects to the server at `endpoint` and authenticates it. The server receives an [`InboundConnection`] with `hello`.
 pub async fn connect(
     environment: &Environment,
     credentials: &Credentials,
@@ -28,13 +28,13 @@ pub async fn connect(
     }
     let handshake = async {
         let initiator = Initiator::dial_endpoint(environment, credentials, endpoint, traffic).await?;
-        limit_duration(initiator.send_hello(&Hello::Guest(Bytes::copy_from_slice(hello)))).await
+        limit_duration(initiator.send_hello(&Hello::Inbound(Bytes::copy_from_slice(hello)))).await
     };
     Box::pin(handshake).await
 }
 
 /// An inbound connection that is not part of the mesh. Anyone can open one: the receiver authorizes `remote_key`.
-pub struct Guest {
+pub struct InboundConnection {
     /// The key whose secret the initiator has proved to hold.
     pub remote_key: ExchangeKey,
     /// The `hello` argument of [`connect`]. It cannot be a replay.

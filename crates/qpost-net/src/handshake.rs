@@ -42,7 +42,7 @@ pub struct Credentials {
 /// The initiator's purpose.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Hello {
-    Guest(Bytes),
+    Inbound(Bytes),
     Peer { dial_id: u64 },
 }
 

@@ -9,7 +9,7 @@ mod record;
 mod recovery;
 mod traffic;
 
-pub use connection::{Connection, FrameReceiver, FrameSender, Guest, connect};
+pub use connection::{Connection, FrameReceiver, FrameSender, InboundConnection, connect};
 pub use error::NetError;
 pub use frame::{MAX_FRAME_BYTES, Priority, Topic};
 pub use handshake::{Credentials, MAX_HELLO_BYTES};

@@ -57,7 +57,7 @@ pub struct Invitation<Id> {
     pub invitation_seed: Secret,
     /// The privacy threshold below which the invitee accepts no epoch.
     pub min_threshold: usize,
-    /// The latest link of the chain of signer sets that the organizer has verified.
+    /// The latest element of the chain of signer sets that the organizer has verified.
     pub checkpoint: Option<Checkpoint>,
     /// Servers to contact first. It is empty before the network is founded.
     pub bootstrap: Vec<Endpoint>,

@@ -16,7 +16,7 @@ pub fn split_address(index: usize) -> (usize, usize) {
 }
 
 /// The inverse of [`split_address`].
-pub fn join_digits(high_digit: usize, low_digit: usize) -> usize {
+pub fn combine_digits(high_digit: usize, low_digit: usize) -> usize {
     if high_digit < low_digit { low_digit * low_digit + high_digit } else { high_digit * (high_digit + 1) + low_digit }
 }
 
@@ -51,7 +51,7 @@ mod tests {
             let layout = CellLayout::from_capacity(capacity);
             for index in 0..capacity {
                 let (high_digit, low_digit) = split_address(index);
-                assert_eq!(join_digits(high_digit, low_digit), index);
+                assert_eq!(combine_digits(high_digit, low_digit), index);
                 let [cell, expected] =
                     [layout, wider].map(|layout| build_cell(layout, &body, Some(ClientId(index as u32))));
                 let get_element = |index| layout.find_narrow_index(wider, index).map_or(Fp::ZERO, |index| cell[index]);

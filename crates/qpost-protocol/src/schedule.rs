@@ -43,7 +43,7 @@ pub struct Timeouts {
     /// The time without progress after which a server votes to end an attempt.
     pub overdue: Duration,
     /// A time within which nearly every message between two servers arrives.
-    pub grace: Duration,
+    pub message: Duration,
     /// How long a key holder waits for requested pieces. Members answer only after they have opened their own inputs,
     /// and an input that many holders lack costs a correction.
     pub pieces: Duration,
@@ -58,9 +58,9 @@ impl Timeouts {
     pub fn from_round_duration(round_duration: Duration) -> Self {
         let scale_timeout =
             |divisor: u32, min_millis| (round_duration / divisor).max(Duration::from_millis(min_millis));
-        let (tick, grace, step) = (scale_timeout(400, 40), scale_timeout(30, 200), scale_timeout(4, 1000));
+        let (tick, message, step) = (scale_timeout(400, 40), scale_timeout(30, 200), scale_timeout(4, 1000));
         let overdue = scale_timeout(20, 1000);
-        Self { tick, straggler: 4 * tick, overdue, grace, pieces: 2 * grace, step, attempt: 8 * step }
+        Self { tick, straggler: 4 * tick, overdue, message, pieces: 2 * message, step, attempt: 8 * step }
     }
 }
 

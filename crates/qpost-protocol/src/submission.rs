@@ -208,7 +208,7 @@ pub fn get_piece_length(epoch: &Epoch, id: SubmissionId, holder_index: usize) ->
 /// `save_count - reconstruct_count` are wrong (7 and 4), or if the wrong pieces are at most half of
 /// the surplus. The first case needs a search among subsets, which takes about a millisecond and runs only if
 /// `allow_search` returns true. Pieces of a wrong length and repeated members are ignored.
-pub fn join_pieces(
+pub fn reconstruct_pieces(
     epoch: &Epoch,
     id: SubmissionId,
     holder_index: usize,
@@ -287,10 +287,12 @@ mod tests {
             self.committee.iter().copied().zip(pieces).collect()
         }
 
-        fn join_pieces(&self, holder_index: usize, pieces: &[OwnedPiece]) -> Option<Vec<Fp>> {
+        fn reconstruct_pieces(&self, holder_index: usize, pieces: &[OwnedPiece]) -> Option<Vec<Fp>> {
             let pieces: Vec<_> = pieces.iter().map(|(member, symbols)| (*member, symbols.as_slice())).collect();
-            join_pieces(&self.fixture.epoch, ID, holder_index, &self.fixture.keys[holder_index], &pieces, || true)
-                .map(|share| share.elements)
+            reconstruct_pieces(&self.fixture.epoch, ID, holder_index, &self.fixture.keys[holder_index], &pieces, || {
+                true
+            })
+            .map(|share| share.elements)
         }
     }
 
@@ -300,14 +302,14 @@ mod tests {
             let submission = Submission::new(holder_count);
             let epoch = &submission.fixture.epoch;
             assert!(submission.shares.iter().all(|share| share.has_valid_length(epoch, ID)));
-            let join_share = |index| {
+            let reconstruct_share = |index| {
                 let pieces = submission.get_pieces(index);
                 assert_eq!(pieces[0].1.len(), get_piece_length(epoch, ID, index));
                 let first_index = pieces.len() - epoch.get_committee_sizes().reconstruct_count;
-                assert_eq!(submission.join_pieces(index, &pieces[first_index + 1..]), None);
-                submission.join_pieces(index, &pieces[first_index..]).unwrap()
+                assert_eq!(submission.reconstruct_pieces(index, &pieces[first_index + 1..]), None);
+                submission.reconstruct_pieces(index, &pieces[first_index..]).unwrap()
             };
-            let shares: Vec<Vec<Fp>> = (0..holder_count).map(join_share).collect();
+            let shares: Vec<Vec<Fp>> = (0..holder_count).map(reconstruct_share).collect();
             let secrets = submission.fixture.reconstruct_secrets(&shares, epoch.input_lanes, 0);
             assert_eq!(secrets.transpose().as_slice()[..submission.cell.len()], submission.cell);
         }
@@ -318,7 +320,7 @@ mod tests {
         let mut submission = Submission::new(60);
         for holder_index in 0..60 {
             let mut pieces = submission.get_pieces(holder_index);
-            let expected = submission.join_pieces(holder_index, &pieces).unwrap();
+            let expected = submission.reconstruct_pieces(holder_index, &pieces).unwrap();
             let (wrong_count, rng) = (1 + holder_index % 4, &mut submission.fixture.rng);
             pieces.truncate(rng.random_range(7 + wrong_count..=15));
             for (_, symbols) in &mut pieces[..wrong_count] {
@@ -327,7 +329,7 @@ mod tests {
             }
             pieces.shuffle(rng);
             pieces.extend([pieces[0].clone(), (ServerId(999), vec![])]);
-            assert_eq!(submission.join_pieces(holder_index, &pieces), Some(expected));
+            assert_eq!(submission.reconstruct_pieces(holder_index, &pieces), Some(expected));
         }
     }
 
@@ -338,7 +340,7 @@ mod tests {
         for (_, symbols) in &mut pieces[6..] {
             *symbols = generate_elements(&mut submission.fixture.rng, symbols.len());
         }
-        assert_eq!(submission.join_pieces(0, &pieces), None);
+        assert_eq!(submission.reconstruct_pieces(0, &pieces), None);
     }
 
     #[test]
@@ -355,7 +357,7 @@ mod tests {
         for (index, key) in keys.iter().enumerate() {
             let part = submission.upload.get_part(epoch, ID, index);
             assert_eq!(part.len(), get_part_length(epoch, ID, index));
-            let expected = submission.join_pieces(index, &submission.get_pieces(index)).unwrap();
+            let expected = submission.reconstruct_pieces(index, &submission.get_pieces(index)).unwrap();
             let expected = CellShare { nonce: submission.upload.nonce, elements: expected };
             assert_eq!(open_part(epoch, ID, index, key, &part), Some(expected));
             for altered_index in 0..part.len() {

@@ -1,6 +1,6 @@
-//! The messages between a server and its guests: clients, joining servers and the organizer.
+//! The messages between a server and the initiators of its inbound connections: clients, joining servers and the organizer.
 //!
-//! A guest sends a [`Hello`] in the handshake, and then one [`Request`] per frame. The server answers
+//! An initiator sends a [`Hello`] in the handshake, and then one [`Request`] per frame. The server answers
 //! with one [`Response`] per frame.
 
 use serde::{Deserialize, Serialize};
@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::admission::{ClientAdmission, KeyAnnouncement, Order, ServerAdmission};
 use crate::chain::{ChainPosition, EpochProof};
 use crate::delegation::ServerCredential;
-use crate::inquiry::Inquiry;
 use crate::keys::Signed;
 use crate::poll::FetchUpload;
+use crate::query::Query;
 use crate::reply::{MailboxReply, PollReply};
 use crate::restart::{ServerReport, SurveyPermit};
 use crate::submission::{EntryShare, ShareDigest, SubmissionUpload};
@@ -27,7 +27,7 @@ pub const MAX_OUTCOME_QUERIES: usize = 8;
 /// The admissions in one page of the directory.
 pub const DIRECTORY_PAGE_ENTRIES: usize = 1024;
 
-/// Who a guest is.
+/// Who an initiator is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Hello {
     /// A client on the ledger. The connection's static key must be its transport key.
@@ -44,8 +44,8 @@ pub enum Hello {
     Introduction(Box<ServerAdmission>),
     /// The bearer of the organizer's permit, with any static key. The server sends [`Response::Report`].
     Survey(Signed<SurveyPermit>),
-    /// Another server or the organizer's monitor. The server sends the answer that the inquiry names.
-    Inquiry(Inquiry),
+    /// Another server or the organizer's monitor. The server sends the answer that the query names.
+    Query(Query),
 }
 
 /// How a member of the entry committee gets its share.
@@ -57,7 +57,7 @@ pub enum ShareSource {
     Attached(EntryShare),
 }
 
-/// A guest's request.
+/// An initiator's request.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
     /// To each member of the entry committee. The answer is [`Response::Acknowledgement`].
@@ -85,7 +85,7 @@ pub enum Request {
     },
     /// The answer is [`Response::Epoch`].
     GetEpoch {
-        /// The first link that the guest lacks.
+        /// The first element that the initiator lacks.
         next_position: ChainPosition,
     },
     /// The answer is [`Response::Directory`].
@@ -100,7 +100,7 @@ pub enum Request {
     },
     /// For joining servers only. The answer is [`Response::Snapshot`].
     GetSnapshot,
-    /// For joining servers only: proposes the guest for the membership. The answer is
+    /// For joining servers only: proposes the initiator for the membership. The answer is
     /// [`Refusal::NotAdmitted`] if the proposal is valid, and otherwise the reason that it is not.
     Join(Signed<KeyAnnouncement>),
     /// To the gateway, which sends each member of the entry committee its share. Only a refusal is answered.
@@ -149,7 +149,7 @@ pub enum Response {
         /// The padded cells.
         reply: PollReply,
     },
-    /// The latest certified epoch, or a page of the links before it.
+    /// The latest certified epoch, or a page of the elements before it.
     Epoch {
         /// The page.
         proof: Box<EpochProof>,
@@ -247,7 +247,7 @@ pub enum Refusal {
     /// The invitation expired before it was used.
     #[error("the invitation has expired")]
     InvitationExpired,
-    /// The organizer has revoked the guest.
+    /// The organizer has revoked the initiator.
     #[error("the organizer has revoked this identity")]
     Revoked,
     /// The ledger's rules do not allow the admission or order.

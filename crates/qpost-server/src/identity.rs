@@ -36,7 +36,7 @@ pub struct Identity {
     pub admission: ServerAdmission,
     /// The privacy threshold below which the server accepts no snapshot.
     pub min_threshold: usize,
-    /// A link through which the chain of signer sets must pass.
+    /// A chain element through which the chain of signer sets must pass.
     pub checkpoint: Option<Checkpoint>,
     pub bootstrap: Vec<Endpoint>,
     /// The content of [`DELEGATION_FILE`].

@@ -197,7 +197,7 @@ pub trait Observer: Send + Sync {
         frame
     }
 
-    /// Like [`Self::intercept_payload`], for each encoded response to a guest. `step` is one of [`INBOUND_STEPS`](crate::INBOUND_STEPS).
+    /// Like [`Self::intercept_payload`], for each encoded response to an initiator. `step` is one of [`INBOUND_STEPS`](crate::INBOUND_STEPS).
     #[cfg(feature = "lab")]
     fn intercept_response(&self, _step: &str, _payload: &mut Vec<u8>) {}
 

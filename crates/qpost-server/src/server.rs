@@ -18,13 +18,13 @@ use tokio::task::JoinSet;
 use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations, run_on_thread};
 use crate::context::Context;
 use crate::entry::{Entry, run_early_forwarding};
-use crate::epochs::{Chain, LinkStore, run_certification, run_signer};
+use crate::epochs::{Chain, ChainStore, run_certification, run_signer};
 use crate::identity::{Identity, parse_port};
-use crate::inbound::{GuestQueue, Inbound, serve_guests, serve_guests_in_standby};
+use crate::inbound::{Inbound, InboundQueue, serve_connections, serve_connections_in_standby};
 use crate::ledger::{Ledger, LedgerApplication, LedgerView};
 use crate::membership::{
     EpochKeys, Membership, Presence, check_first_start, download_base_view, leave_network, read_base_view,
-    run_introductions, run_link_downloads, run_link_key_derivation, run_membership,
+    run_chain_downloads, run_introductions, run_link_key_derivation, run_membership,
 };
 use crate::migration::complete_upgrade;
 use crate::monitoring::{Monitoring, report_status, run_status_reports};
@@ -73,7 +73,7 @@ struct Process {
     upload_mbit_per_second: Option<NonZeroU32>,
     observer: Arc<dyn Observer>,
     mesh: Mesh,
-    guests: Arc<GuestQueue>,
+    inbound_queue: Arc<InboundQueue>,
     traffic: Traffic,
     presence: Arc<Presence>,
     /// Receives the mesh's messages. The mesh has peers only while the instance exists.
@@ -99,7 +99,7 @@ impl Instance {
                 && rounds.publisher.has_rows(state);
             let is_idle = !rounds.driver.inbox.is_active() && !polls.driver.inbox.is_active();
             // A gateway also needs this interval to relay the last replies.
-            tokio::time::sleep(context.timeouts.grace).await;
+            tokio::time::sleep(context.timeouts.message).await;
             if is_settled && is_idle {
                 return;
             }
@@ -154,7 +154,7 @@ impl Process {
         let address = &identity.admission.keys.value.endpoint.address;
         let port = parse_port(address)?;
         let (ipv4_address, dual_stack_address) = (format!("0.0.0.0:{port}"), format!("[::]:{port}"));
-        let (mesh, guests) = match (options.listen_address, address.parse()) {
+        let (mesh, inbound_queue) = match (options.listen_address, address.parse()) {
             (Some(listen_address), _) => start_mesh(&listen_address).await,
             (None, Ok(SocketAddr::V4(_))) => start_mesh(&ipv4_address).await,
             (None, literal) => match start_mesh(&dual_stack_address).await {
@@ -165,7 +165,8 @@ impl Process {
         }?;
         #[cfg(feature = "lab")]
         mesh.set_interceptor(crate::routing::create_mesh_interceptor(options.observer.clone()));
-        let (guests, observer, presence) = (Arc::new(GuestQueue::new(guests)), options.observer, Arc::default());
+        let (inbound_queue, observer, presence) =
+            (Arc::new(InboundQueue::new(inbound_queue)), options.observer, Arc::default());
         Ok(Self {
             environment,
             identity,
@@ -173,7 +174,7 @@ impl Process {
             upload_mbit_per_second: options.upload_mbit_per_second,
             observer,
             mesh,
-            guests,
+            inbound_queue,
             traffic,
             presence,
             instance,
@@ -213,7 +214,7 @@ impl Process {
         }
     }
 
-    /// Runs `work` while the server has no instance. See [`serve_guests_in_standby`] for `last_view`.
+    /// Runs `work` while the server has no instance. See [`serve_connections_in_standby`] for `last_view`.
     async fn run_in_standby<T>(
         &self,
         last_view: Option<Arc<LedgerView>>,
@@ -223,7 +224,7 @@ impl Process {
         tokio::select! {
             biased;
             result = work => result,
-            Err(error) = serve_guests_in_standby(network, clock, &self.presence, last_view, &self.guests) => Err(error),
+            Err(error) = serve_connections_in_standby(network, clock, &self.presence, last_view, &self.inbound_queue) => Err(error),
         }
     }
 }
@@ -243,17 +244,19 @@ async fn start_tasks(
     tasks: &mut Tasks,
 ) -> Result<Arc<Instance>, ServerError> {
     let (identity, bootstrap, mesh) = (process.identity.clone(), process.bootstrap.clone(), process.mesh.clone());
-    let (id, traffic, guests) = (identity.admission.get_id(), process.traffic.clone(), process.guests.clone());
-    let links = Arc::new(LinkStore::open(environment.disk.clone(), identity.network, identity.checkpoint)?);
+    let (id, traffic, inbound_queue) =
+        (identity.admission.get_id(), process.traffic.clone(), process.inbound_queue.clone());
+    let chain_store = Arc::new(ChainStore::open(environment.disk.clone(), identity.network, identity.checkpoint)?);
     let base_view = match read_base_view(&environment, &identity)? {
         Some(view) => view,
         None => {
-            let download = download_base_view(&environment, &identity, &links, &bootstrap, &process.presence, &traffic);
+            let download =
+                download_base_view(&environment, &identity, &chain_store, &bootstrap, &process.presence, &traffic);
             process.run_in_standby(None, download).await?
         }
     };
     let parameters = base_view.state.get_parameters().clone();
-    let mut application = LedgerApplication::new(environment.clock.clone(), links.clone(), base_view);
+    let mut application = LedgerApplication::new(environment.clock.clone(), chain_store.clone(), base_view);
     let consensus_store = application.restore_state(&environment).await?;
     let (consensus, consensus_inbox) = qpost_consensus::create_channel();
     let (repair_handle, repair_inbox) = create_repair_channel();
@@ -281,7 +284,7 @@ async fn start_tasks(
     let results = Arc::new(ResultStore::new(&environment));
     let (evidence, history): (Arc<EvidenceStore>, Arc<AttemptHistory>) = Default::default();
     let create_driver = |topic| AttemptDriver::new(context.clone(), topic, evidence.clone(), history.clone());
-    let chain = Arc::new(Chain::new(context.clone(), links.clone()));
+    let chain = Arc::new(Chain::new(context.clone(), chain_store.clone()));
     let entry = Arc::new(Entry::open(context.clone(), epoch_keys.clone(), presence.clone())?);
     let preparations = Arc::new(Preparations::new(context.clone(), create_driver(Topic::Preparation)));
     let publisher = Arc::new(Publisher::new(context.clone(), entry.clone(), dropbox.clone(), results.clone()));
@@ -295,7 +298,8 @@ async fn start_tasks(
     });
     let polls = Arc::new(Polls::new(context.clone(), epoch_keys.clone(), dropbox.clone(), create_driver(Topic::Poll)));
     let monitoring = Arc::new(Monitoring::new(context.clone(), epoch_keys.clone(), dropbox.clone(), history));
-    let membership = Arc::new(Membership { context: context.clone(), epoch_keys, presence: presence.clone(), links });
+    let membership =
+        Arc::new(Membership { context: context.clone(), epoch_keys, presence: presence.clone(), chain_store });
     let inbound = Arc::new(Inbound {
         context: context.clone(),
         presence,
@@ -313,8 +317,8 @@ async fn start_tasks(
         signing_key: context.identity.seed.get_signing_key(),
         topic: Topic::Consensus as u8,
         timeouts: qpost_consensus::Timeouts {
-            propose: 3 * timeouts.grace,
-            vote: timeouts.grace,
+            propose: 3 * timeouts.message,
+            vote: timeouts.message,
             heartbeat: timeouts.step / 3,
         },
     };
@@ -375,7 +379,7 @@ async fn start_tasks(
     spawn_task!(|membership| run_introductions(&membership));
     spawn_task!(|chain| run_signer(&chain));
     spawn_task!(|chain| run_certification(&chain));
-    spawn_task!(|membership| run_link_downloads(&membership));
+    spawn_task!(|membership| run_chain_downloads(&membership));
     spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
     spawn_task!(|entry| run_early_forwarding(&entry));
     spawn_after_upgrade!(|publisher, monitoring| run_settlement(&publisher, mailbox_sender, || report_status(
@@ -391,7 +395,7 @@ async fn start_tasks(
     spawn_task!(|context| run_accusations(&context, &evidence));
     spawn_pipeline!(|polls| run_polls(&polls, fetch_sender, repair_view));
     spawn_after_upgrade!(|polls| run_gateway(&polls, mailboxes, fetches));
-    tasks.spawn(serve_guests(inbound, guests));
+    tasks.spawn(serve_connections(inbound, inbound_queue));
     spawn_task!(|monitoring| run_status_reports(&monitoring));
 
     let router = Router { context, chain, entry, rounds, polls, repair: repair_handle };

@@ -7,21 +7,21 @@ use qpost_net::{Credentials, Traffic, connect};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::EpochProof;
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::inquiry::{AdmissionList, Inquiry};
+use qpost_protocol::query::{AdmissionList, Query};
 use qpost_protocol::wire::{Hello, MAX_SNAPSHOT_BYTES};
 use qpost_runtime::Environment;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::credential::MonitorCredential;
-use super::survey::{Answer, Survey, survey_servers};
+use super::query::{Answer, HealthQuery, run_health_query};
 use crate::error::AdminError;
 
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-/// The servers that are asked for the list after one survey.
+/// The servers that are asked for the list after one query.
 const MAX_SOURCES: usize = 8;
-/// The list can change between a survey and the download.
-const MAX_SURVEYS: usize = 3;
+/// The list can change between a query and the download.
+const MAX_QUERIES: usize = 3;
 
 /// What the online machine passes back to the organizer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,26 +44,26 @@ async fn download_admissions(
     endpoint: &Endpoint,
 ) -> Option<AdmissionList> {
     let credentials = Credentials { network: credential.network, secret: credential.secret.clone() };
-    let hello = encode(&Hello::Inquiry(Inquiry::ListAdmissions(credential.permit.clone())));
+    let hello = encode(&Hello::Query(Query::ListAdmissions(credential.permit.clone())));
     let (_sender, mut receiver) =
         connect(environment, &credentials, endpoint, &hello, &Traffic::default()).await.ok()?.split();
     decode(&receiver.receive_frame(MAX_SNAPSHOT_BYTES).await.ok()?).ok()
 }
 
-/// Replaces `admissions` by the list that most servers of `survey` report, and returns whether it now is that list.
+/// Replaces `admissions` by the list that most servers of `query` report, and returns whether it now is that list.
 pub(super) async fn update_admissions(
     environment: &Environment,
     credential: &MonitorCredential,
-    survey: &Survey,
+    query: &HealthQuery,
     admissions: &mut AdmissionList,
 ) -> bool {
     let mut sources = BTreeMap::<_, Vec<_>>::new();
-    for (holder, answer) in survey.epoch.holders.iter().zip(&survey.answers) {
+    for (holder, answer) in query.epoch.holders.iter().zip(&query.answers) {
         if let Answer::Report { report, .. } = answer {
             sources.entry(report.admissions_digest).or_default().push(holder.endpoint.clone());
         }
     }
-    let attested = sources.into_iter().filter(|(_, endpoints)| endpoints.len() > survey.epoch.threshold);
+    let attested = sources.into_iter().filter(|(_, endpoints)| endpoints.len() > query.epoch.threshold);
     let Some((digest, endpoints)) = attested.max_by_key(|(_, endpoints)| endpoints.len()) else { return false };
     if admissions.compute_digest() == digest {
         return true;
@@ -85,9 +85,9 @@ pub(crate) async fn query_admissions(
     credential: &mut MonitorCredential,
 ) -> Result<AdmissionList, AdminError> {
     let mut admissions = AdmissionList::default();
-    for _ in 0..MAX_SURVEYS {
-        let survey = survey_servers(environment, credential).await?;
-        if update_admissions(environment, credential, &survey, &mut admissions).await {
+    for _ in 0..MAX_QUERIES {
+        let query = run_health_query(environment, credential).await?;
+        if update_admissions(environment, credential, &query, &mut admissions).await {
             return Ok(admissions);
         }
     }

@@ -79,7 +79,7 @@ fn count_lost_servers(health: &NetworkHealth, member_count: usize) -> usize {
         let rounds = health.servers.iter().filter_map(|server| server.departure_round);
         rounds.filter(|round| (first_round..=last_round).contains(round)).count()
     };
-    let sizes = health.surveys.iter().filter_map(|survey| Some((survey.round, survey.member_count?)));
+    let sizes = health.queries.iter().filter_map(|query| Some((query.round, query.member_count?)));
     let initial_size = sizes.clone().next().map(|(round, size)| size.saturating_add(count_departures(round)));
     let peak_size = sizes.map(|(_, size)| size).chain(initial_size).max().unwrap_or(0);
     peak_size.saturating_sub(member_count).min(count_departures(u64::MAX))

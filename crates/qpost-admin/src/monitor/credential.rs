@@ -4,8 +4,8 @@ use std::fmt;
 use std::path::Path;
 
 use qpost_protocol::admission::Endpoint;
-use qpost_protocol::inquiry::{AdmissionList, MonitorPermit};
 use qpost_protocol::keys::{ExchangeSecret, NetworkId, Signed};
+use qpost_protocol::query::{AdmissionList, MonitorPermit};
 use serde::{Deserialize, Serialize};
 
 use super::{MembersFile, Membership};

@@ -50,7 +50,7 @@ impl NetworkHealth {
             let (median, max) = (median as f64 / 1000.0, max as f64 / 1000.0);
             figures.push(("deadline to commit", format!("median {median:.2} s, maximum {max:.2} s")));
         }
-        if let Some(outage) = self.surveys.iter().rfind(|survey| survey.is_outage) {
+        if let Some(outage) = self.queries.iter().rfind(|query| query.is_outage) {
             let age = self.spare_count.map_or("now".to_owned(), |_| self.describe_round_age(outage.round));
             figures.push(("latest outage", age));
         }

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::Round;
-use qpost_protocol::inquiry::{AdmissionList, CommitRecord, HISTORY_ROUNDS, HealthReport};
+use qpost_protocol::query::{AdmissionList, CommitRecord, HISTORY_ROUNDS, HealthReport};
 use serde::{Deserialize, Serialize};
 
 use super::alerts::{Alert, list_alerts};
-use super::history::{History, SurveyRecord};
+use super::history::{History, QueryRecord};
+use super::query::{Answer, HealthQuery};
 use super::servers::{ServerHealth, ServerState, list_servers};
-use super::survey::{Answer, Survey};
 
 /// The rounds from a round's start until it is overdue: its own, and two for the computation.
 const OVERDUE_ROUNDS: Round = 3;
@@ -75,7 +75,7 @@ pub struct RoundHealth {
 /// The state of a network. Nothing in it depends on a sender or a recipient.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct NetworkHealth {
-    /// This machine's clock at the start of the survey.
+    /// This machine's clock at the start of the query.
     pub unix_millis: u64,
     /// The current round by the servers' clocks.
     pub round: Round,
@@ -95,8 +95,9 @@ pub struct NetworkHealth {
     pub totals: Option<NetworkTotals>,
     /// The recent rounds, in ascending order.
     pub rounds: Vec<RoundHealth>,
-    /// The recent surveys, in ascending order.
-    pub surveys: Vec<SurveyRecord>,
+    /// The recent queries, in ascending order.
+    #[serde(rename = "surveys")]
+    pub queries: Vec<QueryRecord>,
     /// The further servers that may fail before rounds stop, or `None` if too few are available.
     pub spare_count: Option<usize>,
     /// Every server that is or was a member.
@@ -151,16 +152,16 @@ fn list_rounds(reports: &[&HealthReport], current_round: Round, threshold: usize
 }
 
 impl NetworkHealth {
-    pub(super) fn from_survey(
-        survey: &Survey,
+    pub(super) fn from_query(
+        query: &HealthQuery,
         admissions: &AdmissionList,
         history: &mut History,
         unix_millis: u64,
         expiry_unix_millis: u64,
     ) -> Self {
-        let epoch = &survey.epoch;
+        let epoch = &query.epoch;
         let (parameters, threshold) = (&epoch.parameters.value, epoch.threshold);
-        let (reports, offsets): (Vec<&HealthReport>, Vec<i64>) = (survey.answers.iter())
+        let (reports, offsets): (Vec<&HealthReport>, Vec<i64>) = (query.answers.iter())
             .filter_map(|answer| match answer {
                 Answer::Report { report, clock_offset_millis } => Some((report, *clock_offset_millis)),
                 _ => None,
@@ -174,15 +175,15 @@ impl NetworkHealth {
             round,
             round_millis: parameters.round_millis,
             epoch: epoch.number,
-            is_certificate_expired: survey.is_certificate_expired,
+            is_certificate_expired: query.is_certificate_expired,
             threshold,
             holder_count: epoch.holders.len(),
             report_count: reports.len(),
             totals: compute_totals(&reports).filter(|_| has_honest_majority),
             rounds: list_rounds(&reports, round, threshold),
-            surveys: Vec::new(),
+            queries: Vec::new(),
             spare_count: None,
-            servers: list_servers(survey, admissions, offset_millis),
+            servers: list_servers(query, admissions, offset_millis),
             alerts: Vec::new(),
         };
         health.spare_count =
@@ -208,7 +209,7 @@ impl NetworkHealth {
         self.servers.iter().filter(|server| predicate(&server.state)).count()
     }
 
-    /// Returns the members that are connected to their peers, and that have not failed this survey. Peers notice a
+    /// Returns the members that are connected to their peers, and that have not failed this query. Peers notice a
     /// failure only after a timeout.
     pub(super) fn count_available_servers(&self, totals: &NetworkTotals) -> usize {
         totals.live_count.min(totals.member_count.saturating_sub(self.count_servers(ServerState::is_unavailable)))

@@ -1,4 +1,4 @@
-//! What the monitor remembers between surveys. Servers keep their own history only in memory, and have none of an outage.
+//! What the monitor remembers between queries. Servers keep their own history only in memory, and have none of an outage.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -15,9 +15,9 @@ const FORMAT_VERSION: u8 = 1;
 /// One day at rounds of a minute.
 const KEPT_ROUNDS: Round = 1440;
 
-/// The result of one survey.
+/// The result of one query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SurveyRecord {
+pub struct QueryRecord {
     /// The round in which it began.
     pub round: Round,
     /// The servers that sent a report.
@@ -39,7 +39,8 @@ pub struct PageAddress {
 pub struct History {
     pub page_address: Option<PageAddress>,
     outcomes: BTreeMap<Round, RoundOutcome>,
-    surveys: BTreeMap<Round, SurveyRecord>,
+    #[serde(rename = "surveys")]
+    queries: BTreeMap<Round, QueryRecord>,
     last_seen_unix_millis: BTreeMap<ServerId, u64>,
 }
 
@@ -63,23 +64,23 @@ impl History {
         OutputFile::create_replacement(path)?.commit_content(&text)
     }
 
-    /// Records the survey of `health`, and adds the earlier surveys to `health`.
+    /// Records the query of `health`, and adds the earlier queries to `health`.
     pub fn merge_health(&mut self, health: &mut NetworkHealth) {
-        let record = SurveyRecord {
+        let record = QueryRecord {
             round: health.round,
             report_count: health.report_count,
             member_count: health.totals.as_ref().map(|totals| totals.member_count),
             is_outage: health.spare_count.is_none(),
         };
-        // The worst survey of a round is kept.
-        let stored = self.surveys.entry(record.round).or_insert(record);
+        // The worst query of a round is kept.
+        let stored = self.queries.entry(record.round).or_insert(record);
         *stored = std::cmp::min_by_key(record, *stored, |record| record.report_count);
         self.outcomes.extend(health.rounds.iter().map(|round| (round.round, round.outcome)));
         let kept_rounds = health.round.saturating_sub(KEPT_ROUNDS)..=health.round;
-        self.surveys.retain(|round, _| round.abs_diff(health.round) <= KEPT_ROUNDS);
+        self.queries.retain(|round, _| round.abs_diff(health.round) <= KEPT_ROUNDS);
         self.outcomes.retain(|round, _| round.abs_diff(health.round) <= KEPT_ROUNDS);
 
-        health.surveys = self.surveys.range(kept_rounds.clone()).map(|(_, &record)| record).collect();
+        health.queries = self.queries.range(kept_rounds.clone()).map(|(_, &record)| record).collect();
         health.rounds =
             self.outcomes.range(kept_rounds).map(|(&round, &outcome)| RoundHealth { round, outcome }).collect();
         for server in &mut health.servers {

@@ -22,7 +22,7 @@ impl Membership {
         self.epoch.as_ref().map(|(epoch, _)| epoch)
     }
 
-    /// Returns the checkpoint of the latest verified link.
+    /// Returns the checkpoint of the latest verified element.
     pub fn get_checkpoint(&self) -> Option<Checkpoint> {
         self.verifier.get_head()
     }
@@ -51,9 +51,9 @@ impl Membership {
 
     /// Verifies what is new in `proof`, and returns whether it has advanced the chain or the epoch.
     pub(crate) fn accept_proof(&mut self, network: NetworkId, proof: EpochProof) -> Result<bool, ChainError> {
-        let last_link_statement = || proof.links.last()?.get_statement();
+        let last_element_statement = || proof.elements.last()?.get_statement();
         let statement =
-            proof.certificate.as_ref().map(|certificate| &certificate.statement).or_else(last_link_statement);
+            proof.certificate.as_ref().map(|certificate| &certificate.statement).or_else(last_element_statement);
         let known_height = self.verifier.get_statement().map(|statement| statement.height);
         if statement.is_some_and(|statement| Some(statement.height) < known_height) {
             return Ok(false);
@@ -62,11 +62,11 @@ impl Membership {
         let verifier = self.verifier.follow_proof(network, &proof, bound)?;
         let old_progress = (self.verifier.get_next_position(), self.get_height());
         let mut next_position = self.verifier.get_next_position();
-        for link in proof.links {
-            let position = link.get_signers().position;
+        for element in proof.elements {
+            let position = element.get_signers().position;
             if (next_position..verifier.get_next_position()).contains(&position) {
                 next_position = position.get_successor();
-                self.proof.links.push(link);
+                self.proof.elements.push(element);
             }
         }
         if verifier != self.verifier {

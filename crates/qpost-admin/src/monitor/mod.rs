@@ -9,14 +9,14 @@ mod history;
 mod membership;
 mod page;
 mod plot;
+mod query;
 mod servers;
-mod survey;
 #[cfg(test)]
 mod tests;
 
 use std::path::PathBuf;
 
-use qpost_protocol::inquiry::AdmissionList;
+use qpost_protocol::query::AdmissionList;
 use qpost_runtime::Environment;
 
 pub use self::admissions::MembersFile;
@@ -26,11 +26,11 @@ pub use self::alerts::{Alert, Severity};
 pub use self::credential::MonitorCredential;
 pub use self::health::{NetworkHealth, NetworkTotals, RoundHealth, RoundOutcome};
 use self::history::History;
-pub use self::history::SurveyRecord;
+pub use self::history::QueryRecord;
 pub use self::membership::Membership;
 pub use self::page::StatusPage;
+pub(crate) use self::query::{Answer, run_health_query};
 pub use self::servers::{ServerHealth, ServerState};
-pub(crate) use self::survey::{Answer, survey_servers};
 use crate::error::AdminError;
 use crate::files::OutputFile;
 use crate::token::encode_token;
@@ -67,11 +67,11 @@ impl Monitor {
     pub async fn query_health(&mut self) -> Result<NetworkHealth, AdminError> {
         // A round that is overdue only after the reports were made must not count as aborted.
         let unix_millis = self.environment.clock.get_unix_millis();
-        let survey = survey_servers(&self.environment, &mut self.credential).await?;
-        update_admissions(&self.environment, &self.credential, &survey, &mut self.admissions).await;
+        let query = run_health_query(&self.environment, &mut self.credential).await?;
+        update_admissions(&self.environment, &self.credential, &query, &mut self.admissions).await;
         let expiry_unix_millis = self.credential.permit.value.expiry_unix_millis;
         let mut health =
-            NetworkHealth::from_survey(&survey, &self.admissions, &mut self.history, unix_millis, expiry_unix_millis);
+            NetworkHealth::from_query(&query, &self.admissions, &mut self.history, unix_millis, expiry_unix_millis);
         // A full disk on this machine must not hide the network's state.
         if let Err(error) = self.store_files() {
             let action = "make the file writable, or name another with --members".to_owned();

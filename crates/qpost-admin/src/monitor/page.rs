@@ -21,8 +21,8 @@ use super::servers::ServerState;
 use super::{Monitor, plot};
 use crate::error::{AdminError, IoContext};
 
-/// The bounds of the time between surveys, which is otherwise one round.
-const SURVEY_INTERVALS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
+/// The bounds of the time between queries, which is otherwise one round.
+const QUERY_INTERVALS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
 const HEADERS: [(header::HeaderName, &str); 3] = [
     (
         header::CONTENT_SECURITY_POLICY,
@@ -41,7 +41,7 @@ pub struct StatusPage {
 }
 
 impl StatusPage {
-    /// Listens on `port` of 127.0.0.1, and runs the first survey. Port 0 selects that of the history, or else a free one.
+    /// Listens on `port` of 127.0.0.1, and runs the first query. Port 0 selects that of the history, or else a free one.
     pub async fn start_listening(mut monitor: Monitor, port: u16) -> Result<Self, AdminError> {
         let PageAddress { port: previous_port, token } = monitor.history.page_address.take().unwrap_or_else(|| {
             let secret = Secret::generate(&mut monitor.environment.entropy.create_rng());
@@ -63,10 +63,10 @@ impl StatusPage {
         Ok(format!("http://{}/{}", self.listener.local_addr().with_operation("read the page's address")?, self.token))
     }
 
-    /// Serves the page, and repeats the survey once per round. It returns only if the listener fails.
+    /// Serves the page, and repeats the query once per round. It returns only if the listener fails.
     pub async fn serve_page(self) -> Result<(), AdminError> {
         let Self { mut monitor, health, listener, token } = self;
-        let interval = Duration::from_millis(health.round_millis).clamp(SURVEY_INTERVALS.0, SURVEY_INTERVALS.1);
+        let interval = Duration::from_millis(health.round_millis).clamp(QUERY_INTERVALS.0, QUERY_INTERVALS.1);
         let (sender, receiver) = watch::channel(Ok(health));
         let clock = monitor.environment.clock.clone();
         let handler = move |Path(candidate): Path<String>| async move {
@@ -78,7 +78,7 @@ impl StatusPage {
         };
         let script = ([(header::CONTENT_TYPE, "text/javascript")], include_str!("page.js"));
         let router = Router::new().route("/page.js", get(script)).route("/{token}", get(handler));
-        let run_surveys = async {
+        let run_queries = async {
             loop {
                 tokio::time::sleep(interval).await;
                 _ = sender.send_replace(monitor.query_health().await.map_err(|error| error.to_string()));
@@ -87,7 +87,7 @@ impl StatusPage {
         tokio::select! {
             biased;
             result = axum::serve(listener, router) => result.with_operation("serve the status page"),
-            never = run_surveys => never,
+            never = run_queries => never,
         }
     }
 }
@@ -113,7 +113,7 @@ pub(super) fn render_page(result: &Result<NetworkHealth, String>, unix_millis: u
                 main data-keyed {
                     @match result {
                         Ok(health) => (render_health(health, unix_millis)),
-                        Err(error) => section #failure .critical { h1 { "The survey failed." } p { (error) } },
+                        Err(error) => section #failure .critical { h1 { "The query failed." } p { (error) } },
                     }
                 }
             }
@@ -126,7 +126,7 @@ fn render_health(health: &NetworkHealth, unix_millis: u64) -> Markup {
     html! {
         section #verdict class=(health.alerts.first().map_or("healthy", |alert| alert.severity.get_label())) {
             h1 { (health.describe_verdict()) }
-            p.note { "Surveyed " (unix_millis.saturating_sub(health.unix_millis) / 1000) " s ago." }
+            p.note { "Queried " (unix_millis.saturating_sub(health.unix_millis) / 1000) " s ago." }
         }
         @for (index, alert) in health.alerts.iter().enumerate() {
             section id={ "alert-" (index) } class=(alert.severity.get_label()) {

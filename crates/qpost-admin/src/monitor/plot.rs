@@ -21,7 +21,7 @@ type PlotResult<T> = Result<T, DrawingAreaErrorKind<std::io::Error>>;
 
 fn get_round_range(health: &NetworkHealth) -> Range<u64> {
     let first_rounds =
-        [health.rounds.first().map(|first| first.round), health.surveys.first().map(|first| first.round)];
+        [health.rounds.first().map(|first| first.round), health.queries.first().map(|first| first.round)];
     first_rounds.into_iter().flatten().min().unwrap_or(health.round).saturating_sub(1)..health.round.saturating_add(1)
 }
 
@@ -30,9 +30,9 @@ fn get_minutes(health: &NetworkHealth, round: u64) -> f64 {
     (round as f64 - health.round as f64) * health.round_millis as f64 / 60_000.0
 }
 
-/// Returns the rounds of each run of surveys that found an outage.
+/// Returns the rounds of each run of queries that found an outage.
 fn list_outages(health: &NetworkHealth) -> Vec<Range<u64>> {
-    let runs = health.surveys.chunk_by(|left, right| left.is_outage == right.is_outage);
+    let runs = health.queries.chunk_by(|left, right| left.is_outage == right.is_outage);
     runs.filter(|run| run[0].is_outage).map(|run| run[0].round..run[run.len() - 1].round.saturating_add(1)).collect()
 }
 

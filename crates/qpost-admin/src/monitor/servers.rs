@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::epoch::KeyHolder;
-use qpost_protocol::inquiry::AdmissionList;
+use qpost_protocol::query::AdmissionList;
 use qpost_protocol::{Round, ServerId};
 use serde::Serialize;
 
-use super::survey::{Answer, Survey};
+use super::query::{Answer, HealthQuery};
 use crate::volunteer::get_clock_tolerance_millis;
 
 /// The most important fact about one server, by its own report or by the ledger.
@@ -77,7 +77,7 @@ pub struct ServerHealth {
     /// Its state.
     #[serde(flatten)]
     pub state: ServerState,
-    /// The start of the latest survey that it answered.
+    /// The start of the latest query that it answered.
     pub last_seen_unix_millis: Option<u64>,
     /// The round in which it stopped being a member.
     pub departure_round: Option<Round>,
@@ -100,9 +100,9 @@ fn classify_answer(answer: &Answer, median_offset_millis: i64, round_millis: u64
     }
 }
 
-/// Returns the servers of the survey's epoch and of `admissions`, in ascending order of identifier.
+/// Returns the servers of the query's epoch and of `admissions`, in ascending order of identifier.
 pub(super) fn list_servers(
-    survey: &Survey,
+    query: &HealthQuery,
     admissions: &AdmissionList,
     median_offset_millis: i64,
 ) -> Vec<ServerHealth> {
@@ -115,10 +115,10 @@ pub(super) fn list_servers(
         departure_round: None,
     };
     let describe_holder = |(holder, answer): (&KeyHolder, _)| {
-        let state = classify_answer(answer, median_offset_millis, survey.epoch.parameters.value.round_millis);
+        let state = classify_answer(answer, median_offset_millis, query.epoch.parameters.value.round_millis);
         (holder.id, create_server(holder.id, holder.endpoint.address.clone(), state))
     };
-    let mut servers: BTreeMap<_, _> = survey.epoch.holders.iter().zip(&survey.answers).map(describe_holder).collect();
+    let mut servers: BTreeMap<_, _> = query.epoch.holders.iter().zip(&query.answers).map(describe_holder).collect();
     for admitted in &admissions.servers {
         let (id, address) =
             (admitted.grant.value.id, admitted.endpoint.as_ref().map(|endpoint| endpoint.address.clone()));

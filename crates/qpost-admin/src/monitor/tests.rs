@@ -8,20 +8,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use qpost_net::{Credentials, Guest, Mesh, Traffic};
+use qpost_net::{Credentials, InboundConnection, Mesh, Traffic};
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::{Endpoint, ServerAdmission, ServerKeys};
-use qpost_protocol::chain::{ChainLink, EpochCertificate, EpochProof, EpochStatement, SignerSet};
+use qpost_protocol::chain::{ChainElement, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
-use qpost_protocol::inquiry::{CommitRecord, HealthReport, Inquiry, MonitorAnswer};
 use qpost_protocol::keys::{IdentitySeed, Secret};
 use qpost_protocol::parameters::get_threshold;
+use qpost_protocol::query::{CommitRecord, HealthReport, MonitorAnswer, Query};
 use qpost_protocol::wire::{Hello, Refusal, Response};
 use tokio::sync::mpsc;
 
 use super::page::render_page;
-use super::survey::Survey;
+use super::query::HealthQuery;
 use super::*;
 use crate::test_support::{create_memory_environment, create_proptest_config};
 use crate::{FoundingOptions, Organizer, submit_order};
@@ -34,19 +34,19 @@ struct MockServer {
     seed: IdentitySeed,
     admission: ServerAdmission,
     mesh: Mesh,
-    guests: mpsc::Receiver<Guest>,
+    inbound_queue: mpsc::Receiver<InboundConnection>,
 }
 
 /// A network founded by servers 0 to 9. The organizer has invited the others, and has not confirmed them.
-struct Fleet {
+struct Cluster {
     organizer: Organizer,
     servers: BTreeMap<u16, MockServer>,
     /// The round of the statements.
     round: u64,
 }
 
-impl Fleet {
-    async fn create_fleet(server_count: u16) -> Self {
+impl Cluster {
+    async fn create_cluster(server_count: u16) -> Self {
         let environment = create_memory_environment();
         let (mut organizer, mut servers) = (Organizer::create(&environment).unwrap(), BTreeMap::new());
         let operators: Vec<String> = (0..server_count).map(|index| format!("operator {index}")).collect();
@@ -57,14 +57,14 @@ impl Fleet {
             let key = credentials.secret.get_public_key();
             let start =
                 Mesh::start(&environment, credentials, id, "127.0.0.1:0", Arc::new(|_, _, _| {}), Traffic::default());
-            let (mesh, guests) = start.await.unwrap();
+            let (mesh, inbound_queue) = start.await.unwrap();
             let admission = invitation.admit_keys(ServerKeys {
                 endpoint: Endpoint { address: mesh.get_local_address().into(), transport_key: key },
                 verifying_key: seed.get_signing_key().get_verifying_key(),
                 first_epoch_key: key,
                 first_chain_key: seed.get_signing_key().get_verifying_key(),
             });
-            servers.insert(id.0, MockServer { seed, admission, mesh, guests });
+            servers.insert(id.0, MockServer { seed, admission, mesh, inbound_queue });
         }
         let options = FoundingOptions {
             round_duration: Duration::from_millis(ROUND_MILLIS),
@@ -99,7 +99,7 @@ impl Fleet {
     /// The first `signer_count` servers of each set sign.
     fn prove_epochs(&self, epochs: &[(u64, Range<u16>)], signer_count: usize) -> EpochProof {
         let mut proof = EpochProof {
-            links: vec![ChainLink::Root(self.organizer.read_genesis().unwrap().value.signers)],
+            elements: vec![ChainElement::Root(self.organizer.read_genesis().unwrap().value.signers)],
             ..Default::default()
         };
         let list_keys = |ids: &Range<u16>| {
@@ -108,7 +108,7 @@ impl Fleet {
         let mut previous_keys = list_keys(&(0..10));
         for (number, holders) in epochs {
             let (epoch, keys) = (self.create_epoch(*number, holders.clone()), list_keys(holders));
-            let previous = proof.links.last().unwrap().get_signers();
+            let previous = proof.elements.last().unwrap().get_signers();
             let (position, threshold) = (previous.position.get_successor(), epoch.threshold);
             let signers =
                 SignerSet { position, threshold, keys: keys.iter().map(|key| key.get_verifying_key()).collect() };
@@ -125,35 +125,37 @@ impl Fleet {
                 .iter()
                 .enumerate()
                 .map(|(index, key)| (index < signer_count).then(|| key.sign_bytes(&message)));
-            proof
-                .links
-                .push(ChainLink::Handover(signers, EpochCertificate { statement, signatures: signatures.collect() }));
+            proof.elements.push(ChainElement::Handover(
+                signers,
+                EpochCertificate { statement, signatures: signatures.collect() },
+            ));
             (proof.epoch, previous_keys) = (Some(epoch), keys);
         }
         proof
     }
 
-    /// Makes `ids` return `membership` in pages of two links, and confirm or refuse every order.
+    /// Makes `ids` return `membership` in pages of two elements, and confirm or refuse every order.
     fn start_servers(&mut self, ids: Range<u16>, membership: &EpochProof, is_order_confirmed: bool) {
         for id in ids {
-            let (MockServer { mesh, mut guests, .. }, membership) =
+            let (MockServer { mesh, mut inbound_queue, .. }, membership) =
                 (self.servers.remove(&id).unwrap(), membership.clone());
             tokio::spawn(async move {
                 let _mesh = mesh;
-                while let Some(guest) = guests.recv().await {
-                    let answer = match decode(&guest.hello).unwrap() {
+                while let Some(inbound) = inbound_queue.recv().await {
+                    let answer = match decode(&inbound.hello).unwrap() {
                         Hello::Orders(_) if is_order_confirmed => encode(&Response::OrderApplied),
                         Hello::Orders(_) => encode(&Response::Refused(Refusal::Rejected)),
-                        Hello::Inquiry(Inquiry::Monitor { next_position, .. }) => {
-                            let links = membership.links.iter().skip(next_position.index as usize);
-                            let epoch = membership.epoch.clone().filter(|_| links.len() <= 2);
-                            let page = EpochProof { links: links.take(2).cloned().collect(), certificate: None, epoch };
+                        Hello::Query(Query::Monitor { next_position, .. }) => {
+                            let elements = membership.elements.iter().skip(next_position.index as usize);
+                            let epoch = membership.epoch.clone().filter(|_| elements.len() <= 2);
+                            let page =
+                                EpochProof { elements: elements.take(2).cloned().collect(), certificate: None, epoch };
                             encode(&MonitorAnswer::Ok((create_report(), Some(page))))
                         }
-                        Hello::Inquiry(Inquiry::ListAdmissions(_)) => Vec::new(),
-                        _ => panic!("the guest is neither a monitor nor the bearer of an order"),
+                        Hello::Query(Query::ListAdmissions(_)) => Vec::new(),
+                        _ => panic!("the initiator is neither a monitor nor the bearer of an order"),
                     };
-                    _ = guest.connection.split().0.send_frame(&answer).await;
+                    _ = inbound.connection.split().0.send_frame(&answer).await;
                 }
             });
         }
@@ -187,19 +189,19 @@ fn create_report() -> HealthReport {
 
 #[tokio::test]
 async fn order_reaches_servers_that_the_registry_does_not_know() {
-    let mut fleet = Fleet::create_fleet(19).await;
-    let membership = fleet.prove_epochs(&[(1, 2..12), (2, 4..14), (3, 6..16), (4, 8..18), (7, 9..19)], 7);
-    fleet.start_servers(9..19, &membership, true);
-    assert_eq!(fleet.submit_revocation().await, Ok(()));
+    let mut cluster = Cluster::create_cluster(19).await;
+    let membership = cluster.prove_epochs(&[(1, 2..12), (2, 4..14), (3, 6..16), (4, 8..18), (7, 9..19)], 7);
+    cluster.start_servers(9..19, &membership, true);
+    assert_eq!(cluster.submit_revocation().await, Ok(()));
 }
 
 #[tokio::test]
 async fn coalition_cannot_confirm_an_order_with_a_forged_smaller_network() {
-    let mut fleet = Fleet::create_fleet(20).await;
-    let (forged, current) = (fleet.prove_epochs(&[(999, 0..10)], 4), fleet.prove_epochs(&[(7, 0..20)], 7));
-    fleet.start_servers(0..4, &forged, true);
-    fleet.start_servers(4..20, &current, false);
-    let error = fleet.submit_revocation().await.unwrap_err();
+    let mut cluster = Cluster::create_cluster(20).await;
+    let (forged, current) = (cluster.prove_epochs(&[(999, 0..10)], 4), cluster.prove_epochs(&[(7, 0..20)], 7));
+    cluster.start_servers(0..4, &forged, true);
+    cluster.start_servers(4..20, &current, false);
+    let error = cluster.submit_revocation().await.unwrap_err();
     assert!(
         error.starts_with("4 servers confirmed the revocation") && error.contains("but more than 4 must"),
         "{error}"
@@ -210,70 +212,71 @@ async fn coalition_cannot_confirm_an_order_with_a_forged_smaller_network() {
 #[tokio::test]
 async fn expired_certificate_raises_an_alert() {
     for (age_rounds, is_expired) in [(0, false), (71, true)] {
-        let mut fleet = Fleet::create_fleet(10).await;
-        fleet.round -= age_rounds;
-        let membership = fleet.prove_epochs(&[(7, 0..10)], 7);
-        fleet.start_servers(0..10, &membership, true);
-        let order = fleet.organizer.revoke_server(ServerId(0)).unwrap();
+        let mut cluster = Cluster::create_cluster(10).await;
+        cluster.round -= age_rounds;
+        let membership = cluster.prove_epochs(&[(7, 0..10)], 7);
+        cluster.start_servers(0..10, &membership, true);
+        let order = cluster.organizer.revoke_server(ServerId(0)).unwrap();
         let crate::order::Confirmers::Membership(mut credential) = order.confirmers else {
             panic!("expected a credential")
         };
-        let survey = super::survey::survey_servers(&create_memory_environment(), &mut credential).await.unwrap();
+        let query = super::query::run_health_query(&create_memory_environment(), &mut credential).await.unwrap();
         let alerts =
-            NetworkHealth::from_survey(&survey, &Default::default(), &mut History::default(), 0, u64::MAX).alerts;
+            NetworkHealth::from_query(&query, &Default::default(), &mut History::default(), 0, u64::MAX).alerts;
         assert_eq!(alerts.iter().any(|alert| alert.condition.contains("certificate of epoch 7")), is_expired);
     }
 }
 
 #[tokio::test]
 async fn servers_of_an_expired_membership_cannot_confirm_an_order() {
-    let mut fleet = Fleet::create_fleet(10).await;
-    fleet.round -= 71;
-    let expired = fleet.prove_epochs(&[(7, 0..10)], 7);
-    fleet.start_servers(0..10, &expired, true);
-    assert!(fleet.submit_revocation().await.unwrap_err().contains("has expired"));
+    let mut cluster = Cluster::create_cluster(10).await;
+    cluster.round -= 71;
+    let expired = cluster.prove_epochs(&[(7, 0..10)], 7);
+    cluster.start_servers(0..10, &expired, true);
+    assert!(cluster.submit_revocation().await.unwrap_err().contains("has expired"));
 }
 
 #[tokio::test]
 async fn membership_with_too_few_signers_is_refused() {
-    let mut fleet = Fleet::create_fleet(10).await;
-    let forged = fleet.prove_epochs(&[(7, 0..10)], 6);
-    fleet.start_servers(0..10, &forged, true);
-    assert!(fleet.submit_revocation().await.unwrap_err().contains("has 6 signatures, but needs 7"));
-    assert!(fleet.organizer.import_membership(forged.into()).unwrap_err().to_string().contains("not authentic"));
+    let mut cluster = Cluster::create_cluster(10).await;
+    let forged = cluster.prove_epochs(&[(7, 0..10)], 6);
+    cluster.start_servers(0..10, &forged, true);
+    assert!(cluster.submit_revocation().await.unwrap_err().contains("has 6 signatures, but needs 7"));
+    assert!(cluster.organizer.import_membership(forged.into()).unwrap_err().to_string().contains("not authentic"));
 }
 
 #[tokio::test]
 async fn members_file_bridges_a_complete_turnover() {
-    let mut fleet = Fleet::create_fleet(20).await;
-    let (earlier, current) = (fleet.prove_epochs(&[(3, 5..15)], 7), fleet.prove_epochs(&[(3, 5..15), (7, 10..20)], 7));
-    fleet.start_servers(10..20, &current, true);
-    let error = fleet.submit_revocation().await.unwrap_err();
+    let mut cluster = Cluster::create_cluster(20).await;
+    let (earlier, current) =
+        (cluster.prove_epochs(&[(3, 5..15)], 7), cluster.prove_epochs(&[(3, 5..15), (7, 10..20)], 7));
+    cluster.start_servers(10..20, &current, true);
+    let error = cluster.submit_revocation().await.unwrap_err();
     assert!(error.starts_with("none of the 9 known servers returned the membership"), "{error}");
 
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(file.path(), encode_token(&super::MembersFile::from(earlier.clone()))).unwrap();
-    let credential = fleet.organizer.authorize_monitor(LIFETIME);
+    let credential = cluster.organizer.authorize_monitor(LIFETIME);
     let mut monitor = Monitor::open(create_memory_environment(), credential, Some(file.path().into())).unwrap();
     assert_eq!(monitor.query_health().await.map(|health| (health.epoch, health.report_count)).unwrap(), (7, 10));
 
-    fleet.organizer.import_membership(crate::load_token(file.path().to_str().unwrap()).unwrap()).unwrap();
-    assert!(fleet.organizer.import_membership(earlier.into()).unwrap_err().to_string().contains("older"));
-    let invitation = fleet.organizer.invite_clients(&["ana".into()], LIFETIME).unwrap().remove(0);
-    assert_eq!(invitation.checkpoint, Some(current.links[2].compute_checkpoint()));
+    cluster.organizer.import_membership(crate::load_token(file.path().to_str().unwrap()).unwrap()).unwrap();
+    assert!(cluster.organizer.import_membership(earlier.into()).unwrap_err().to_string().contains("older"));
+    let invitation = cluster.organizer.invite_clients(&["ana".into()], LIFETIME).unwrap().remove(0);
+    assert_eq!(invitation.checkpoint, Some(current.elements[2].compute_checkpoint()));
     let bootstrap = invitation.bootstrap;
     assert!(
         bootstrap.len() == 10
             && current.epoch.unwrap().holders.iter().all(|holder| bootstrap.contains(&holder.endpoint))
     );
-    assert_eq!(fleet.submit_revocation().await, Ok(()));
+    assert_eq!(cluster.submit_revocation().await, Ok(()));
 }
 
 #[tokio::test]
 async fn altered_or_expired_order_is_refused_before_any_connection() {
-    let mut fleet = Fleet::create_fleet(10).await;
+    let mut cluster = Cluster::create_cluster(10).await;
     let (mut environment, mut order) =
-        (create_memory_environment(), fleet.organizer.revoke_server(ServerId(0)).unwrap());
+        (create_memory_environment(), cluster.organizer.revoke_server(ServerId(0)).unwrap());
     environment.clock = environment.clock.with_offset(LIFETIME.as_millis() as i64);
     assert!(submit_order(&environment, &order).await.unwrap_err().to_string().contains("has expired"));
     order.orders[0].value = qpost_protocol::admission::Order::RevokeServer(ServerId(1));
@@ -282,7 +285,7 @@ async fn altered_or_expired_order_is_refused_before_any_connection() {
 
 fn create_membership() -> Epoch {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async { Fleet::create_fleet(10).await.create_epoch(0, 0..10) })
+    runtime.block_on(async { Cluster::create_cluster(10).await.create_epoch(0, 0..10) })
 }
 
 /// Summarizes `reports` from the first servers, with no answer from the others.
@@ -291,9 +294,9 @@ fn summarize_reports(membership: &Epoch, reports: &[HealthReport]) -> NetworkHea
         Some(report) => Answer::Report { clock_offset_millis: report.unix_millis as i64, report },
         None => Answer::Failure("<script>".into()),
     });
-    let survey = Survey { epoch: membership.clone(), is_certificate_expired: false, answers: answers.collect() };
-    NetworkHealth::from_survey(
-        &survey,
+    let query = HealthQuery { epoch: membership.clone(), is_certificate_expired: false, answers: answers.collect() };
+    NetworkHealth::from_query(
+        &query,
         &Default::default(),
         &mut History::default(),
         CURRENT_ROUND * ROUND_MILLIS,

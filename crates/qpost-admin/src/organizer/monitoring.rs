@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use qpost_protocol::admission::Grant;
 use qpost_protocol::ids::DenseId;
-use qpost_protocol::inquiry::{AdmissionList, MonitorPermit};
 use qpost_protocol::keys::{ExchangeSecret, NetworkId, Secret, Signable, Signed, SigningKey};
+use qpost_protocol::query::{AdmissionList, MonitorPermit};
 use qpost_protocol::revocation::Target;
 
 use super::operators::derive_operator_seed;

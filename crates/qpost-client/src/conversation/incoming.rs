@@ -24,7 +24,7 @@ pub struct Arrival {
 
 /// What decides whether a missing message can still arrive.
 #[derive(Clone, Copy)]
-pub struct Horizon {
+pub struct Watermark {
     pub round: Round,
     pub retention_rounds: u64,
     /// The lowest dropbox row in which a cell for this client is still to be polled.
@@ -147,7 +147,7 @@ impl Incoming {
     /// step, and calls again until the result is `None`.
     pub fn take_step<E>(
         &mut self,
-        horizon: Horizon,
+        watermark: Watermark,
         find_in_history: impl Fn(MessageId) -> Result<Option<Receipt>, E>,
     ) -> Result<Option<Step>, E> {
         // Several messages are readable only if a restore has forked the chain. The older branch goes first.
@@ -164,7 +164,7 @@ impl Incoming {
         }
         let (header, first_sequence) = match readable.into_iter().min_by_key(|&(round, ..)| round) {
             Some((_, header, first_sequence)) => (header, Some(first_sequence)),
-            None => match self.buffered.values().next().filter(|first| self.is_gap_final(first, horizon)) {
+            None => match self.buffered.values().next().filter(|first| self.is_gap_final(first, watermark)) {
                 None => return Ok(None),
                 Some(first) if first.is_complete() => (first.header, None),
                 Some(&BufferedMessage { header, .. }) => {
@@ -178,7 +178,7 @@ impl Incoming {
             None => (header, first_sequence),
         };
         let missing_count = first_sequence.map_or(header.sequence.saturating_sub(self.next_sequence).max(1), |_| 0);
-        Ok(Some(self.read_message(header, first_sequence.unwrap_or(header.sequence), missing_count, horizon.round)))
+        Ok(Some(self.read_message(header, first_sequence.unwrap_or(header.sequence), missing_count, watermark.round)))
     }
 
     /// Returns the first complete message that was queued before `next`, but has a higher sequence number. Its sender
@@ -190,15 +190,15 @@ impl Incoming {
     }
 
     /// Returns whether the fragment or predecessor that `message` waits for will not arrive.
-    fn is_gap_final(&self, message: &BufferedMessage, horizon: Horizon) -> bool {
+    fn is_gap_final(&self, message: &BufferedMessage, watermark: Watermark) -> bool {
         let missing_sequence = message.header.sequence.saturating_sub(message.is_complete().into());
-        let is_below_floor =
-            missing_sequence < self.floor.sequence && horizon.lowest_pending_row.is_none_or(|row| row > self.floor.row);
+        let is_below_floor = missing_sequence < self.floor.sequence
+            && watermark.lowest_pending_row.is_none_or(|row| row > self.floor.row);
         // A sender that is online resends after one retention period. A backlog may hold that resend.
-        let period_count = if horizon.lowest_pending_row.is_none() { 1 } else { 2 };
+        let period_count = if watermark.lowest_pending_row.is_none() { 1 } else { 2 };
         let timeout_rounds =
-            horizon.retention_rounds.saturating_mul(period_count).saturating_add(RECEIPT_INTERVAL_ROUNDS);
-        is_below_floor || horizon.round.saturating_sub(message.last_arrival_round) > timeout_rounds
+            watermark.retention_rounds.saturating_mul(period_count).saturating_add(RECEIPT_INTERVAL_ROUNDS);
+        is_below_floor || watermark.round.saturating_sub(message.last_arrival_round) > timeout_rounds
     }
 
     fn read_message(&mut self, header: MessageHeader, first_sequence: u64, missing_count: u64, round: Round) -> Step {

@@ -18,7 +18,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-pub use incoming::{Arrival, Horizon, Incoming, Step};
+pub use incoming::{Arrival, Incoming, Step, Watermark};
 pub use outgoing::{CellResult, FragmentIndex, Outgoing, Progress, Transition};
 pub use ratchet::{Frame, Ratchet, RatchetMessage, SendOrder};
 

@@ -77,10 +77,10 @@ impl Party {
     }
 
     fn read_messages(&mut self, round: Round, lowest_pending_row: Option<u64>) {
-        let horizon =
-            Horizon { round, retention_rounds: RETENTION_ROUNDS, lowest_pending_row, lowest_scheduled_row: None };
+        let watermark =
+            Watermark { round, retention_rounds: RETENTION_ROUNDS, lowest_pending_row, lowest_scheduled_row: None };
         while let Ok(Some(step)) =
-            self.conversation.incoming.take_step(horizon, |id| Ok::<_, Infallible>(self.history.get(&id).copied()))
+            self.conversation.incoming.take_step(watermark, |id| Ok::<_, Infallible>(self.history.get(&id).copied()))
         {
             if let Step::Read { header, receipt, missing_count } = step {
                 let bytes =

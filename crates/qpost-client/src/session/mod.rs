@@ -4,18 +4,18 @@
 //! public state alone. `worker` builds each round's requests ahead of their public time, and
 //! processes the replies, so that no socket ever waits for work that depends on mail.
 
+mod acknowledgements;
 mod confirmation;
+mod connection;
 mod gateway;
 mod health;
-mod link;
 mod prepared_rounds;
+mod query;
 mod reader;
 mod revocations;
 mod rounds;
-mod survey;
 mod sync;
 mod tag_keys;
-mod tally;
 #[cfg(test)]
 mod tests;
 mod view;

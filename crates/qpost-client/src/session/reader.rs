@@ -326,8 +326,8 @@ impl Reader {
 
     fn read_messages(&self, context: &Context, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
         let is_revoked = |id| Ok(context.open_directory()?.get_revoked().contains(id));
-        let horizon = records.compute_horizon(&self.backlog, round, view.get_parameters().retention_rounds)?;
-        records.decrypt_cells(&self.secret, horizon)?;
-        records.read_messages(horizon, is_revoked)
+        let watermark = records.compute_watermark(&self.backlog, round, view.get_parameters().retention_rounds)?;
+        records.decrypt_cells(&self.secret, watermark)?;
+        records.read_messages(watermark, is_revoked)
     }
 }

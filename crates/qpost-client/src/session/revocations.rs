@@ -12,7 +12,7 @@ use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, Request, Response};
 use qpost_protocol::{ClientId, ClientSet};
 
 use super::Session;
-use super::survey::Survey;
+use super::query::ServerQuery;
 use super::view::View;
 use crate::client::Context;
 
@@ -40,11 +40,11 @@ pub async fn download_revocations(
             break;
         }
         let request = Request::GetRevocations { start_index: start_index as u32 };
-        let mut survey = Survey::with_sample_size(session, view, SAMPLE_SIZE, &request);
+        let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, &request);
         let (mut page, mut sender_counts, mut answer_count) =
             (ClientSet::default(), BTreeMap::<ClientId, usize>::new(), 0);
         while page.len() < DIRECTORY_PAGE_ENTRIES.min(target_count - start_index) {
-            let Some(exchange) = survey.receive_response().await else {
+            let Some(exchange) = query.receive_response().await else {
                 return answer_count >= majority_count && sender_counts.keys().all(|&id| revoked.contains(id));
             };
             let Response::Revocations(orders) = exchange.response else { continue };

@@ -16,10 +16,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use super::Session;
+use super::acknowledgements::{AcknowledgementSet, Answer, estimate_offset};
+use super::connection::{ConnectionState, Delivery, MemberConnection};
 use super::gateway::GatewayConnection;
 use super::health::ConflictSource;
-use super::link::{Delivery, Link, LinkState};
-use super::tally::{Answer, Tally, estimate_offset};
 use super::view::View;
 use super::worker::{Job, Requests, SubmitFrames};
 use crate::Event;
@@ -33,7 +33,7 @@ const DELIVERY_QUEUE_LENGTH: usize = 64;
 const MAX_TRAFFIC_REPORTS: usize = 64;
 
 struct Member {
-    link: Link,
+    connection: MemberConnection,
     last_used_round: Round,
     silent_round_count: u8,
 }
@@ -58,9 +58,9 @@ struct RoundLoop {
     members: BTreeMap<ServerId, Member>,
     choice: u8,
     needs_other_committee: bool,
-    tally: Option<Tally>,
+    acknowledgements: Option<AcknowledgementSet>,
     /// The answers to this round's `GetStatus`.
-    status_tally: Option<Tally>,
+    status_acknowledgements: Option<AcknowledgementSet>,
     /// The latest agreed status in this session, and its round.
     latest_status: Option<(Round, PublicStatus)>,
     /// The time at which shares were last sent.
@@ -84,7 +84,7 @@ pub async fn run_rounds(
     let meter = TrafficMeter { round: first_round, ..TrafficMeter::default() };
     tokio::time::sleep(parameters.get_round_duration().mul_f64(ClientTimeline::STARTUP_DELAY)).await;
     let (delivery_sender, deliveries) = mpsc::channel(DELIVERY_QUEUE_LENGTH);
-    let (members, choice, tally, gateways) = Default::default();
+    let (members, choice, acknowledgements, gateways) = Default::default();
     let mut round_loop = RoundLoop {
         session,
         view,
@@ -96,8 +96,8 @@ pub async fn run_rounds(
         members,
         choice,
         needs_other_committee: false,
-        tally,
-        status_tally: None,
+        acknowledgements,
+        status_acknowledgements: None,
         latest_status: None,
         upload_start: Instant::now(),
         gateways,
@@ -131,22 +131,22 @@ impl RoundLoop {
         self.report_send_time(round);
 
         self.wait_until(round, ClientTimeline::ACKNOWLEDGEMENT_DEADLINE).await?;
-        self.close_tally();
+        self.close_acknowledgements();
         self.connect_committee(round);
         self.connect_gateway(round);
         let timeline = self.compute_timeline();
         self.wait_until(round, timeline.committee_check_time).await?;
         let sizes = self.view.epoch.get_committee_sizes();
-        if self.count_members(LinkState::Failed) > sizes.member_count - sizes.save_count {
+        if self.count_members(ConnectionState::Failed) > sizes.member_count - sizes.save_count {
             self.choice = (self.choice + 1) % COMMITTEE_CHOICES;
             self.connect_committee(round);
         }
         self.request_status(round);
         let last_start_time = ClientTimeline::LAST_SEND_TIME - ClientTimeline::PREPARATION_DURATION;
         let status_deadline = (self.get_round_fraction(round) + ClientTimeline::STATUS_TIMEOUT).min(last_start_time);
-        self.process_events(round, status_deadline, |state| state.status_tally.is_none()).await?;
+        self.process_events(round, status_deadline, |state| state.status_acknowledgements.is_none()).await?;
         self.wait_until(round, timeline.send_time - ClientTimeline::PREPARATION_DURATION).await?;
-        self.close_status_tally();
+        self.close_status_acknowledgements();
         let attached_submits = self.submit_and_fetch(round).await;
         self.report_send_time(round + 1);
         if let Some(timeout) = timeline.relay_timeout {
@@ -206,12 +206,12 @@ impl RoundLoop {
         self.view.committees.get_committee(self.get_client_id(), self.choice)
     }
 
-    fn get_link_state(&self, server: ServerId) -> Option<LinkState> {
-        self.members.get(&server).map(|member| member.link.get_state())
+    fn get_connection_state(&self, server: ServerId) -> Option<ConnectionState> {
+        self.members.get(&server).map(|member| member.connection.get_state())
     }
 
-    fn count_members(&self, state: LinkState) -> usize {
-        self.get_committee().into_iter().filter(|&server| self.get_link_state(server) == Some(state)).count()
+    fn count_members(&self, state: ConnectionState) -> usize {
+        self.get_committee().into_iter().filter(|&server| self.get_connection_state(server) == Some(state)).count()
     }
 
     fn connect_committee(&mut self, round: Round) {
@@ -219,14 +219,14 @@ impl RoundLoop {
         for server in self.get_committee() {
             let Some(endpoint) = self.view.find_endpoint(server) else { continue };
             let member = self.members.entry(server).or_insert_with(|| {
-                let link = Link::start(
+                let connection = MemberConnection::start(
                     self.session.clone(),
                     server,
                     endpoint.clone(),
                     max_retry_delay,
                     self.delivery_sender.clone(),
                 );
-                Member { link, last_used_round: round, silent_round_count: 0 }
+                Member { connection, last_used_round: round, silent_round_count: 0 }
             });
             member.last_used_round = round;
         }
@@ -260,37 +260,39 @@ impl RoundLoop {
 
     /// Requests the committee's status unless a recent one is known.
     fn request_status(&mut self, round: Round) {
-        self.status_tally = None;
+        self.status_acknowledgements = None;
         if self.find_recent_status(round).is_some() {
             return;
         }
         let frame = encode(&Request::GetStatus { round });
         let mut recipients = self.get_committee();
-        recipients
-            .retain(|server| self.members.get(server).is_some_and(|member| member.link.send_frame(frame.clone())));
+        recipients.retain(|server| {
+            self.members.get(server).is_some_and(|member| member.connection.send_frame(frame.clone()))
+        });
         let (sent_unix_millis, sizes) = (self.session.get_local_time(), self.view.epoch.get_committee_sizes());
-        self.status_tally = Some(Tally::new(round, sent_unix_millis, sizes, Vec::new(), &recipients));
+        self.status_acknowledgements =
+            Some(AcknowledgementSet::new(round, sent_unix_millis, sizes, Vec::new(), &recipients));
     }
 
     /// Passes the status on which the answers to `GetStatus` agree to the worker, and ignores later answers.
-    fn close_status_tally(&mut self) {
-        let Some(tally) = self.status_tally.take() else { return };
-        if let Some(status) = self.adopt_status(&tally) {
+    fn close_status_acknowledgements(&mut self) {
+        let Some(acknowledgements) = self.status_acknowledgements.take() else { return };
+        if let Some(status) = self.adopt_status(&acknowledgements) {
             self.statuses.send_replace(Some(status));
             self.queue_job(Job::RecordStatus(status));
         }
-        if let Some(offset) = tally.find_clock_error() {
+        if let Some(offset) = acknowledgements.find_clock_error() {
             self.session.set_problem(Some(describe_clock_error(offset)));
         }
     }
 
-    /// Corrects the clock by the answers in `tally`, and returns the status on which they agree.
-    fn adopt_status(&mut self, tally: &Tally) -> Option<PublicStatus> {
-        if let Some(offset) = tally.find_clock_offset(self.session.get_clock_offset()) {
+    /// Corrects the clock by the answers in `acknowledgements`, and returns the status on which they agree.
+    fn adopt_status(&mut self, acknowledgements: &AcknowledgementSet) -> Option<PublicStatus> {
+        if let Some(offset) = acknowledgements.find_clock_offset(self.session.get_clock_offset()) {
             self.session.set_clock_offset(offset);
         }
-        let status = tally.find_status()?;
-        self.latest_status = Some((tally.round, status));
+        let status = acknowledgements.find_status()?;
+        self.latest_status = Some((acknowledgements.round, status));
         Some(status)
     }
 
@@ -299,7 +301,7 @@ impl RoundLoop {
     ///
     /// Returns the `Submit` with the attached share of each member that depends on the gateway.
     async fn submit_and_fetch(&mut self, round: Round) -> BTreeMap<ServerId, Vec<u8>> {
-        self.close_tally();
+        self.close_acknowledgements();
         if self.view.is_expired(round) {
             // Makes the synchronizer request the epoch again.
             self.statuses.send_replace(None);
@@ -334,9 +336,14 @@ impl RoundLoop {
         mut attached_submits: BTreeMap<ServerId, Vec<u8>>,
     ) {
         self.wait_until(round, (self.get_round_fraction(round) + timeout).min(ClientTimeline::LAST_SEND_TIME)).await;
-        for (server, _) in self.tally.iter().flat_map(Tally::iter_members).filter(|&(_, has_answered)| !has_answered) {
+        for (server, _) in self
+            .acknowledgements
+            .iter()
+            .flat_map(AcknowledgementSet::iter_members)
+            .filter(|&(_, has_answered)| !has_answered)
+        {
             if let Some((member, frame)) = self.members.get(&server).zip(attached_submits.remove(&server)) {
-                member.link.send_frame(frame);
+                member.connection.send_frame(frame);
                 self.upload_start = Instant::now();
             }
         }
@@ -350,10 +357,12 @@ impl RoundLoop {
         // The fetch is first, because only a submission is accepted after the end of its round.
         let is_fetch_sent = self.gateways.get_mut(&round).is_some_and(|gateway| gateway.send_fetch(fetch));
         self.session.health.lock().record_fetch();
-        let send_frame = |server, frame| self.members.get(&server).is_some_and(|member| member.link.send_frame(frame));
+        let send_frame =
+            |server, frame| self.members.get(&server).is_some_and(|member| member.connection.send_frame(frame));
         let order = self.view.committees.get_gateway_order(self.get_client_id(), self.choice, round);
-        let find_member = |state| order.iter().copied().find(|&server| self.get_link_state(server) == Some(state));
-        let gateway = find_member(LinkState::Connected).or_else(|| find_member(LinkState::Connecting));
+        let find_member =
+            |state| order.iter().copied().find(|&server| self.get_connection_state(server) == Some(state));
+        let gateway = find_member(ConnectionState::Connected).or_else(|| find_member(ConnectionState::Connecting));
         let is_relayed = gateway.is_some_and(|gateway| send_frame(gateway, relay));
         let (mut recipients, mut attached_submits) = (Vec::new(), BTreeMap::new());
         for SubmitFrames { member, relayed, attached } in submits {
@@ -362,13 +371,18 @@ impl RoundLoop {
             attached_submits.extend(fallback.map(|frame| (member, frame)));
         }
 
-        self.tally =
-            Some(Tally::new(round, sent_unix_millis, self.view.epoch.get_committee_sizes(), queries, &recipients));
+        self.acknowledgements = Some(AcknowledgementSet::new(
+            round,
+            sent_unix_millis,
+            self.view.epoch.get_committee_sizes(),
+            queries,
+            &recipients,
+        ));
         if self.meter.round == round {
             self.meter.cells_sent += SEND_CELLS * usize::from(!recipients.is_empty());
             self.meter.polls_sent += FETCH_CELLS * usize::from(is_fetch_sent);
         }
-        let connected_count = self.count_members(LinkState::Connected);
+        let connected_count = self.count_members(ConnectionState::Connected);
         self.session.context.update_status(|status| status.connected_count = connected_count);
         attached_submits
     }
@@ -377,31 +391,50 @@ impl RoundLoop {
         let current_offset = self.session.get_clock_offset();
         match response {
             Response::Acknowledgement { round, result, status, outcomes } => {
-                let Some(tally) = self.tally.as_mut().filter(|tally| tally.round == round) else { return };
-                let clock_offset =
-                    estimate_offset(current_offset, status.unix_millis, tally.sent_unix_millis, received_unix_millis);
-                if result.is_ok() && tally.count_acknowledgements() == 0 {
+                let Some(acknowledgements) =
+                    self.acknowledgements.as_mut().filter(|acknowledgements| acknowledgements.round == round)
+                else {
+                    return;
+                };
+                let clock_offset = estimate_offset(
+                    current_offset,
+                    status.unix_millis,
+                    acknowledgements.sent_unix_millis,
+                    received_unix_millis,
+                );
+                if result.is_ok() && acknowledgements.count_acknowledgements() == 0 {
                     let round_duration = self.view.get_parameters().get_round_duration();
                     self.session.health.lock().upload_duration =
                         self.upload_start.elapsed().div_duration_f64(round_duration);
                 }
-                let is_newly_saved = tally.record_answer(server, Answer { result, status, outcomes, clock_offset });
-                let is_complete = tally.iter_members().all(|(_, has_answered)| has_answered);
+                let is_newly_saved =
+                    acknowledgements.record_answer(server, Answer { result, status, outcomes, clock_offset });
+                let is_complete = acknowledgements.iter_members().all(|(_, has_answered)| has_answered);
                 if is_newly_saved {
                     self.queue_job(Job::RecordSaved { id: SubmissionId { round, client: self.get_client_id() } });
                     self.session.is_admitted.store(true, Ordering::Relaxed);
                     self.session.context.update_status(|status| status.last_saved_round = Some(round));
                 }
                 if is_complete {
-                    self.close_tally();
+                    self.close_acknowledgements();
                 }
             }
             Response::Status { round, status } => {
-                let Some(tally) = self.status_tally.as_mut().filter(|tally| tally.round == round) else { return };
-                let clock_offset =
-                    estimate_offset(current_offset, status.unix_millis, tally.sent_unix_millis, received_unix_millis);
-                if tally.record_answer(server, Answer { result: Ok(()), status, outcomes: Vec::new(), clock_offset }) {
-                    self.close_status_tally();
+                let Some(acknowledgements) =
+                    self.status_acknowledgements.as_mut().filter(|acknowledgements| acknowledgements.round == round)
+                else {
+                    return;
+                };
+                let clock_offset = estimate_offset(
+                    current_offset,
+                    status.unix_millis,
+                    acknowledgements.sent_unix_millis,
+                    received_unix_millis,
+                );
+                if acknowledgements
+                    .record_answer(server, Answer { result: Ok(()), status, outcomes: Vec::new(), clock_offset })
+                {
+                    self.close_status_acknowledgements();
                 }
             }
             Response::Refused(refusal) => tracing::debug!(%server, %refusal, "request refused"),
@@ -410,31 +443,38 @@ impl RoundLoop {
     }
 
     /// Acts on the acknowledgements of the latest submission, and ignores later ones.
-    fn close_tally(&mut self) {
-        let Some(tally) = self.tally.take() else { return };
-        let has_connections = self.count_members(LinkState::Connected) > 0;
-        for (server, has_answered) in tally.iter_members() {
+    fn close_acknowledgements(&mut self) {
+        let Some(acknowledgements) = self.acknowledgements.take() else { return };
+        let has_connections = self.count_members(ConnectionState::Connected) > 0;
+        for (server, has_answered) in acknowledgements.iter_members() {
             if let Some(member) = self.members.get_mut(&server) {
                 member.silent_round_count = if has_answered { 0 } else { member.silent_round_count + 1 };
             }
         }
         self.members.retain(|_, member| member.silent_round_count < MAX_SILENT_ROUNDS);
-        if tally.is_committee_failing() || self.needs_other_committee {
+        if acknowledgements.is_committee_failing() || self.needs_other_committee {
             self.choice = (self.choice + 1) % COMMITTEE_CHOICES;
         }
-        let (status, outcomes, round) = (self.adopt_status(&tally), tally.list_outcomes(), tally.round);
+        let (status, outcomes, round) =
+            (self.adopt_status(&acknowledgements), acknowledgements.list_outcomes(), acknowledgements.round);
         let mut health = self.session.health.lock();
-        if tally.find_refusal() == Some(Refusal::OverQuota) {
+        if acknowledgements.find_refusal() == Some(Refusal::OverQuota) {
             health.record_conflict(round, ConflictSource::Committee);
         }
-        if tally.count_answers() == 0 && has_connections {
+        if acknowledgements.count_answers() == 0 && has_connections {
             // The upload may still be under way.
             health.upload_duration = ClientTimeline::MAX_UPLOAD_DURATION;
         }
-        self.session.set_problem(health.choose_problem(round, tally.describe_problem()));
+        self.session.set_problem(health.choose_problem(round, acknowledgements.describe_problem()));
         self.statuses.send_replace(status);
         let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
-        self.queue_job(Job::RecordTally { view, id, is_saved: tally.is_saved(), outcomes, status });
+        self.queue_job(Job::RecordAcknowledgements {
+            view,
+            id,
+            is_saved: acknowledgements.is_saved(),
+            outcomes,
+            status,
+        });
     }
 
     fn report_send_time(&self, round: Round) {

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::link::Backoff;
+use super::acknowledgements::{find_clock_error, find_majority_offset};
+use super::connection::Backoff;
+use super::query::{MAX_CANDIDATES, ServerQuery};
 use super::revocations::download_revocations;
-use super::survey::{MAX_CANDIDATES, Survey};
-use super::tally::{find_clock_error, find_majority_offset};
 use super::view::{View, verify_proof};
 use super::{ProblemSource, Session};
 use crate::client::Context;
@@ -141,18 +141,18 @@ impl Synchronizer<'_> {
     }
 
     /// Requests the current epoch until a server has an unexpired one with `min_number` or later, and returns
-    /// that server's status. It gives up after a survey without a new link, unless the client has no epoch at all.
+    /// that server's status. It gives up after a query without a new chain element, unless the client has no epoch at all.
     async fn refresh_epoch(&mut self, min_number: u64) -> Result<Option<PublicStatus>> {
         let (mut backoff, mut page_source) = (Backoff::new(self.session), None);
         'pages: loop {
             let bootstrap = self.session.context.run_blocking(read_bootstrap).await?;
             let next_position = self.verifier.get_next_position();
             let request = Request::GetEpoch { next_position };
-            let mut survey = Survey::new(self.session, self.get_view().as_deref(), &bootstrap, &request);
+            let mut query = ServerQuery::new(self.session, self.get_view().as_deref(), &bootstrap, &request);
             drop(bootstrap);
-            page_source.take().into_iter().for_each(|endpoint| survey.prefer_server(endpoint));
+            page_source.take().into_iter().for_each(|endpoint| query.prefer_server(endpoint));
             let mut rejection = None;
-            while let Some(exchange) = survey.receive_response().await {
+            while let Some(exchange) = query.receive_response().await {
                 let offset = exchange.estimate_offset(self.session.get_clock_offset());
                 let (Response::Epoch { proof, status }, Some(offset)) = (exchange.response, offset) else { continue };
                 let number = proof.epoch.as_ref().map(|epoch| epoch.number);
@@ -176,16 +176,16 @@ impl Synchronizer<'_> {
                     continue 'pages;
                 }
             }
-            let cause = survey.refusals.last().copied().map(crate::advice::describe_refusal).or(rejection);
-            let mut cause = cause.unwrap_or_else(|| survey.describe_failure());
-            if survey.refusals.is_empty() && self.is_view_expired() {
+            let cause = query.refusals.last().copied().map(crate::advice::describe_refusal).or(rejection);
+            let mut cause = cause.unwrap_or_else(|| query.describe_failure());
+            if query.refusals.is_empty() && self.is_view_expired() {
                 cause += "; if all known servers have left, add a current one with `qpost client add-server`";
             }
             self.session.set_problem(Some(format!("cannot download the current epoch: {cause}")));
             if self.get_view().is_some() {
                 return Ok(None);
             }
-            backoff.sleep(if survey.refusals.is_empty() { MAX_UNREACHABLE_DELAY } else { MAX_REFUSED_DELAY }).await;
+            backoff.sleep(if query.refusals.is_empty() { MAX_UNREACHABLE_DELAY } else { MAX_REFUSED_DELAY }).await;
         }
     }
 
@@ -214,7 +214,7 @@ impl Synchronizer<'_> {
         }))
     }
 
-    /// Adopts the time of a majority of a survey's servers, if one server's `suggested_offset` is far from the
+    /// Adopts the time of a majority of a query's servers, if one server's `suggested_offset` is far from the
     /// current one. Acknowledgements do this too, but a slow clock may not reach its first round for minutes.
     async fn correct_clock(&self, suggested_offset: i64) {
         let Some(view) = self.get_view() else { return };
@@ -229,9 +229,9 @@ impl Synchronizer<'_> {
                 .any(|majority| majority[0].abs_diff(majority[server_count / 2]) < tolerance)
         };
         let request = Request::GetEpoch { next_position: self.verifier.get_next_position() };
-        let (mut survey, mut offsets) = (Survey::new(self.session, Some(&view), &[], &request), Vec::new());
+        let (mut query, mut offsets) = (ServerQuery::new(self.session, Some(&view), &[], &request), Vec::new());
         while !has_agreement(&offsets)
-            && let Some(exchange) = survey.receive_response().await
+            && let Some(exchange) = query.receive_response().await
         {
             offsets.extend(exchange.estimate_offset(current_offset));
             offsets.sort_unstable();
@@ -296,9 +296,9 @@ impl Synchronizer<'_> {
     /// use, because downloading a replacement at first use would reveal a recipient.
     async fn download_page(&self, view: &View, start_index: usize) -> Option<Vec<ClientAdmission>> {
         let request = Request::GetDirectory { start_index: start_index as u32 };
-        let mut survey = Survey::new(self.session, Some(view), &[], &request);
+        let mut query = ServerQuery::new(self.session, Some(view), &[], &request);
         loop {
-            let Response::Directory { admissions, .. } = survey.receive_response().await?.response else { continue };
+            let Response::Directory { admissions, .. } = query.receive_response().await?.response else { continue };
             let capacity = view.get_parameters().client_capacity;
             let verify_page = move |context: &Context| {
                 let is_valid = |admission: &ClientAdmission| {

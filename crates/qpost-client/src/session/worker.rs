@@ -24,7 +24,7 @@ use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::Result;
 use crate::receipt_schedule::derive_max_backlog;
-use crate::store::{Cargo, ROUND_MILLIS, SINGLE_KEY, Transaction, USAGE, WIRE_STATE};
+use crate::store::{ROUND_MILLIS, SINGLE_KEY, SubmittedPayload, Transaction, USAGE, WIRE_STATE};
 
 /// The submissions without an outcome at which the oldest counts as failed.
 const MAX_UNRESOLVED_SUBMISSIONS: usize = 4 * MAX_OUTCOME_QUERIES;
@@ -39,8 +39,8 @@ pub struct WireState {
     /// The offset at the latest submission, with which the next session starts.
     pub clock_offset_millis: i64,
     prepared_rounds: PreparedRounds,
-    /// The submissions without an outcome. A dummy has no cargo.
-    unresolved: BTreeMap<Round, Option<Cargo>>,
+    /// The submissions without an outcome. A dummy has no payload.
+    unresolved: BTreeMap<Round, Option<SubmittedPayload>>,
 }
 
 /// The two encodings of the `Submit` for one member.
@@ -73,7 +73,7 @@ pub enum Job {
     RecordSaved {
         id: SubmissionId,
     },
-    RecordTally {
+    RecordAcknowledgements {
         view: Arc<View>,
         id: SubmissionId,
         is_saved: bool,
@@ -123,7 +123,7 @@ impl Worker {
                 worker.get_mailbox(id).wire.is_admitted = true;
                 store.update(|records| worker.record_result(records, id, CellResult::Saved))?;
             }
-            Job::RecordTally { view, id, is_saved, outcomes, status } => store.update(|records| {
+            Job::RecordAcknowledgements { view, id, is_saved, outcomes, status } => store.update(|records| {
                 let mut outcomes = worker.get_mailbox(id).confirmations.filter_outcomes(id.round, outcomes);
                 outcomes.extend((!is_saved).then_some((id.round, Outcome::Lost)));
                 worker.record_outcomes(records, id.client, outcomes)?;
@@ -193,7 +193,7 @@ impl Worker {
         if queries.len() >= MAX_UNRESOLVED_SUBMISSIONS {
             self.record_outcomes(records, client, vec![(queries.remove(0), Outcome::Lost)])?;
         }
-        // If the client stopped before its latest tally, possibly no server has that submission. Its
+        // If the client stopped before its latest acknowledgement set, possibly no server has that submission. Its
         // outcome would then stay `Pending` until it is overdue.
         if let Some(&round) = queries.last() {
             self.record_result(records, SubmissionId { round, client }, CellResult::Closed)?;
@@ -214,15 +214,15 @@ impl Worker {
         }
         // Nobody has the secret of a random key, so nobody recognizes a dummy's tag or decrypts its body.
         let dummy_recipient = Contact { id: client, name: String::new(), message_key: rng.random() };
-        let (recipient, frame, cargo) = match mail {
-            Some((recipient, frame, cargo)) => (recipient, frame, Some(cargo)),
+        let (recipient, frame, submitted_payload) = match mail {
+            Some((recipient, frame, submitted_payload)) => (recipient, frame, Some(submitted_payload)),
             None => (dummy_recipient, Frame::Dummy, None),
         };
         let mailbox = directory.choose_mailbox(recipient.id, &mut context.environment.entropy.create_rng())?;
         let body = self.secret.seal_body(&recipient, mailbox, id, &frame, &mut rng);
         #[cfg(feature = "lab")]
-        let body = context.intercept_body(id, cargo.is_some().then_some(recipient.id), body);
-        let cell = build_cell(parameters.get_cell_layout(), &body, cargo.is_some().then_some(mailbox));
+        let body = context.intercept_body(id, submitted_payload.is_some().then_some(recipient.id), body);
+        let cell = build_cell(parameters.get_cell_layout(), &body, submitted_payload.is_some().then_some(mailbox));
         let committee = view.committees.get_committee(client, choice);
         let upload = split_submission(&view.epoch, id, &view.keys[&client], &cell, &mut rng);
         let encode_submit = |share| encode(&Request::Submit { epoch, round, choice, share, queries: queries.clone() });
@@ -235,11 +235,12 @@ impl Worker {
             committee.iter().zip(upload.encode_shares(&view.epoch, id, &committee)).map(encode_frames).collect();
         let relay = encode(&Request::Relay { epoch, round, choice, upload });
         #[cfg(feature = "lab")]
-        let (submits, relay) = match cargo.is_none() && context.has_weakness(crate::lab::Weakness::DroppedDummies) {
-            true if self.mailboxes[&client].wire.is_admitted => (Vec::new(), encode(&Request::GetStatus { round })),
-            _ => (submits, relay),
-        };
-        self.get_mailbox(id).wire.unresolved.insert(round, cargo);
+        let (submits, relay) =
+            match submitted_payload.is_none() && context.has_weakness(crate::lab::Weakness::DroppedDummies) {
+                true if self.mailboxes[&client].wire.is_admitted => (Vec::new(), encode(&Request::GetStatus { round })),
+                _ => (submits, relay),
+            };
+        self.get_mailbox(id).wire.unresolved.insert(round, submitted_payload);
 
         let fetch = self.reader.build_fetch(context, records, view, id, self.mailboxes.len())?;
         self.store_state(context, records)?;
@@ -254,8 +255,8 @@ impl Worker {
 
     fn record_result(&mut self, records: &mut Transaction, id: SubmissionId, result: CellResult) -> Result<()> {
         let own_id = self.secret.get_id();
-        let Some(Some(cargo)) = self.get_mailbox(id).wire.unresolved.get(&id.round) else { return Ok(()) };
-        records.record_result(own_id, id, cargo, result)
+        let Some(Some(submitted_payload)) = self.get_mailbox(id).wire.unresolved.get(&id.round) else { return Ok(()) };
+        records.record_result(own_id, id, submitted_payload, result)
     }
 
     /// Resolves the submissions of `mailbox` that have a final outcome.

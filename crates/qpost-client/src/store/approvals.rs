@@ -3,7 +3,7 @@
 use qpost_protocol::ClientId;
 use redb::ReadableTable;
 
-use super::agenda::PeerState;
+use super::task_index::PeerState;
 use super::{ALL_KEYS, PEERS, RawKey, Records, Table, Transaction};
 use crate::KeyApproval;
 use crate::directory::Contact;

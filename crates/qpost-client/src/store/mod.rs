@@ -1,6 +1,5 @@
 //! The durable state of a client: typed tables in one `redb` table, which keeps the file small.
 
-mod agenda;
 mod approvals;
 mod database;
 mod deletion;
@@ -13,6 +12,7 @@ mod pages;
 mod ratchets;
 mod receiving;
 mod sending;
+mod task_index;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -35,7 +35,7 @@ use serde::de::DeserializeOwned;
 
 pub use export::ExportedRecord;
 pub use receiving::DeferredCell;
-pub use sending::{Cargo, Counters};
+pub use sending::{Counters, SubmittedPayload};
 
 use crate::conversation::{Fragment, Ratchet, Receipt};
 use crate::error::{ClientError, Result};
@@ -44,12 +44,12 @@ use crate::report::ReadingForecast;
 use crate::session::WireState;
 use crate::usage::UsageLog;
 use crate::{Event, InboxMessage, Observer};
-use agenda::{Peer, PeerState};
 use database::{Access, DatabaseHandle};
 use erasure::{Erasable, PeerKeys};
 use key_file::{ChainKey, KEY_FILE, KeyFile, Slot};
 use outbox::OutboxRecord;
 use ratchets::WaitingCell;
+use task_index::{Peer, PeerState};
 use timeline::{StoredSummary, TimelineEntry};
 
 pub const DATABASE_FILE: &str = "messages.redb";
@@ -83,7 +83,7 @@ impl<Value> Table<Value> {
 // Tables 0 and 1 are in `migration`.
 pub const COUNTERS: Table<Counters> = Table::new(2);
 /// By task, due value and peer.
-const AGENDA: Table<ClientId> = Table::new(3);
+const TASK_INDEX: Table<ClientId> = Table::new(3);
 /// By peer.
 const PEERS: Table<Peer> = Table::new(4);
 /// By outbox identifier.

@@ -8,7 +8,7 @@ use qpost_protocol::ClientId;
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
-use super::agenda::Task;
+use super::task_index::Task;
 use super::{ALL_KEYS, OUTBOX, RawKey, Records, SAVED_MESSAGES};
 use crate::conversation::{Progress, count_fragments};
 use crate::directory::Directory;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::key_file::KeyKind;
 use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, RawKey, Records, SEEN_FRAMES, Transaction, WAITING_CELLS};
 use crate::Event;
-use crate::conversation::{Arrival, Frame, Horizon, Payload, Ratchet, RatchetMessage, SendOrder};
+use crate::conversation::{Arrival, Frame, Payload, Ratchet, RatchetMessage, SendOrder, Watermark};
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
@@ -31,11 +31,11 @@ impl WaitingCell {
     ///
     /// A new run that continues with `expected_serial` has an earlier cell only after a restore. That is rare, so it
     /// waits only for the polls that are about to be sent.
-    fn is_released(&self, expected_serial: u32, horizon: Horizon) -> bool {
+    fn is_released(&self, expected_serial: u32, watermark: Watermark) -> bool {
         let is_continuation = self.message.order.serial == expected_serial;
-        let lowest_row = if is_continuation { horizon.lowest_scheduled_row } else { horizon.lowest_pending_row };
+        let lowest_row = if is_continuation { watermark.lowest_scheduled_row } else { watermark.lowest_pending_row };
         lowest_row.is_none_or(|row| row > self.arrival.row)
-            || horizon.round.saturating_sub(self.arrival.round) > horizon.retention_rounds
+            || watermark.round.saturating_sub(self.arrival.round) > watermark.retention_rounds
     }
 }
 
@@ -135,20 +135,20 @@ impl Transaction<'_> {
     /// Decrypts every waiting cell whose predecessors are decrypted or unavailable.
     ///
     /// The ratchet keeps the keys of only 40 skipped messages, and a backlog is fetched in random order.
-    pub fn decrypt_cells(&mut self, secret: &MessageSecret, horizon: Horizon) -> Result<()> {
+    pub fn decrypt_cells(&mut self, secret: &MessageSecret, watermark: Watermark) -> Result<()> {
         let mut start_key = *ALL_KEYS.start();
         while let Some(cell) = self.list_values(WAITING_CELLS, start_key..=*ALL_KEYS.end(), 1)?.pop() {
             if let Some(sender) = self.find_contact(cell.sender)? {
-                self.decrypt_cells_from(secret, &sender, horizon)?;
+                self.decrypt_cells_from(secret, &sender, watermark)?;
             }
             start_key = (u64::from(cell.sender.0) + 1, 0, 0);
         }
         Ok(())
     }
 
-    fn decrypt_cells_from(&mut self, secret: &MessageSecret, sender: &Contact, horizon: Horizon) -> Result<()> {
+    fn decrypt_cells_from(&mut self, secret: &MessageSecret, sender: &Contact, watermark: Watermark) -> Result<()> {
         let (mut ratchet, mut pair_key) = (self.load_ratchet(sender.id)?, None);
-        while let Some(cell) = self.find_next_cell(sender.id, ratchet.get_expected_order(), horizon)? {
+        while let Some(cell) = self.find_next_cell(sender.id, ratchet.get_expected_order(), watermark)? {
             self.remove(WAITING_CELLS, cell.get_key())?;
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
             match ratchet.decrypt_message(&cell.message, pair_key) {
@@ -168,13 +168,18 @@ impl Transaction<'_> {
         pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &ratchet))
     }
 
-    fn find_next_cell(&self, sender: ClientId, expected: SendOrder, horizon: Horizon) -> Result<Option<WaitingCell>> {
+    fn find_next_cell(
+        &self,
+        sender: ClientId,
+        expected: SendOrder,
+        watermark: Watermark,
+    ) -> Result<Option<WaitingCell>> {
         let find_first = |first_key: u64, last_key: u64| {
             let keys = (sender.0.into(), first_key, 0)..=(sender.0.into(), last_key, u64::MAX);
             self.list_values(WAITING_CELLS, keys, 1).map(|mut cells| cells.pop())
         };
         match find_first(expected.to_sort_key(), expected.to_sort_key())? {
-            None => Ok(find_first(0, u64::MAX)?.filter(|cell| cell.is_released(expected.serial, horizon))),
+            None => Ok(find_first(0, u64::MAX)?.filter(|cell| cell.is_released(expected.serial, watermark))),
             cell => Ok(cell),
         }
     }

@@ -6,10 +6,10 @@ use qpost_protocol::{ClientId, Round};
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
-use super::agenda::{Peer, Task};
+use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
 use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, RawKey, Records, Transaction};
-use crate::conversation::{Arrival, Horizon, MessageHeader, Payload, Step};
+use crate::conversation::{Arrival, MessageHeader, Payload, Step, Watermark};
 use crate::directory::Contact;
 use crate::error::Result;
 use crate::polling::Backlog;
@@ -41,11 +41,11 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    /// Returns the horizon of the cells that are pending in `backlog`, and of the deferred ones.
-    pub fn compute_horizon(&self, backlog: &Backlog, round: Round, retention_rounds: u64) -> Result<Horizon> {
+    /// Returns the watermark of the cells that are pending in `backlog`, and of the deferred ones.
+    pub fn compute_watermark(&self, backlog: &Backlog, round: Round, retention_rounds: u64) -> Result<Watermark> {
         let deferred_row = self.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.pop().map(|cell| cell.position.row);
         let lowest_pending_row = backlog.find_lowest_pending_row().into_iter().chain(deferred_row).min();
-        Ok(Horizon {
+        Ok(Watermark {
             round,
             retention_rounds,
             lowest_pending_row,
@@ -91,11 +91,11 @@ impl Transaction<'_> {
     }
 
     /// Moves every message that is complete, and whose predecessor is read or unavailable, to the inbox.
-    pub fn read_messages(&mut self, horizon: Horizon, is_revoked: impl Fn(ClientId) -> Result<bool>) -> Result<()> {
+    pub fn read_messages(&mut self, watermark: Watermark, is_revoked: impl Fn(ClientId) -> Result<bool>) -> Result<()> {
         for id in self.list_due_peers(Task::CheckGaps, u64::MAX, usize::MAX)? {
             self.update_peer(id, |records, Peer { contact, conversation, .. }| {
                 let find_in_history = |records: &Self, message_id| records.get(HISTORY, (id.0.into(), message_id, 0));
-                while let Some(step) = conversation.incoming.take_step(horizon, |id| find_in_history(records, id))? {
+                while let Some(step) = conversation.incoming.take_step(watermark, |id| find_in_history(records, id))? {
                     records.apply_step(contact, is_revoked(id)?, step)?;
                 }
                 Ok(())

@@ -3,8 +3,8 @@
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
-use super::agenda::Task;
 use super::outbox::OutboxRecord;
+use super::task_index::Task;
 use super::timeline::MessageReference;
 use super::{
     COUNTERS, DRAFTS, FRAGMENT_MAILBOXES, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SAVED_MESSAGES, SINGLE_KEY, Transaction,
@@ -35,7 +35,7 @@ pub struct Counters {
 
 /// What a real submission carries.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Cargo {
+pub struct SubmittedPayload {
     peer: ClientId,
     /// Empty if the cell has only receipts or a session request. Release 0.1.0 stores an `Option`, which has the
     /// encoding of a list of at most one.
@@ -101,12 +101,12 @@ impl Transaction<'_> {
         directory: &Directory,
         round: Round,
         max_backlog: usize,
-    ) -> Result<Option<(Contact, Frame, Cargo)>> {
+    ) -> Result<Option<(Contact, Frame, SubmittedPayload)>> {
         let mut recipient = self.take_turn(directory, round)?;
         if recipient.is_none() && self.count_backlog(round, max_backlog.saturating_add(1))? > max_backlog {
             if let Some((contact, frame)) = self.take_request(directory, round)? {
-                let cargo = Cargo { peer: contact.id, fragments: Vec::new(), is_request: true };
-                return Ok(Some((contact, frame, cargo)));
+                let submitted_payload = SubmittedPayload { peer: contact.id, fragments: Vec::new(), is_request: true };
+                return Ok(Some((contact, frame, submitted_payload)));
             }
             recipient = self.find_receipt_peer(directory, round)?;
         }
@@ -114,8 +114,9 @@ impl Transaction<'_> {
         self.update_peer(id, |records, peer| {
             let read_text = |id| records.get_erasable(OUTBOX_TEXTS, (id, 0, 0))?.ok_or(ClientError::UnknownMessage(id));
             let payload = peer.conversation.take_payload(round, read_text)?;
-            let cargo = Cargo { peer: id, fragments: payload.list_fragment_indices(), is_request: false };
-            Ok((peer.contact.clone(), records.encrypt_payload(secret, &peer.contact, payload)?, cargo))
+            let submitted_payload =
+                SubmittedPayload { peer: id, fragments: payload.list_fragment_indices(), is_request: false };
+            Ok((peer.contact.clone(), records.encrypt_payload(secret, &peer.contact, payload)?, submitted_payload))
         })
     }
 
@@ -155,20 +156,20 @@ impl Transaction<'_> {
         Ok(None)
     }
 
-    /// Records what became of `submission`, which carried `cargo`.
+    /// Records what became of `submission`, which carried `submitted_payload`.
     pub fn record_result(
         &mut self,
         own_id: ClientId,
         submission: SubmissionId,
-        cargo: &Cargo,
+        submitted_payload: &SubmittedPayload,
         result: CellResult,
     ) -> Result<()> {
-        if cargo.is_request {
+        if submitted_payload.is_request {
             let is_failed = matches!(result, CellResult::Unconfirmed | CellResult::Failed);
-            return if is_failed { self.schedule_request(cargo.peer, submission.round) } else { Ok(()) };
+            return if is_failed { self.schedule_request(submitted_payload.peer, submission.round) } else { Ok(()) };
         }
-        let transitions = self.update_peer(cargo.peer, |records, peer| {
-            for &(sequence, index) in &cargo.fragments {
+        let transitions = self.update_peer(submitted_payload.peer, |records, peer| {
+            for &(sequence, index) in &submitted_payload.fragments {
                 let Some(id) = peer.conversation.outgoing.find_submitted_message((sequence, index), submission.round)
                 else {
                     continue;
@@ -178,7 +179,7 @@ impl Transaction<'_> {
                     records.insert(FRAGMENT_MAILBOXES, (id, 0, 0), &mailboxes)?;
                 }
             }
-            Ok(peer.conversation.record_result(&cargo.fragments, submission.round, result))
+            Ok(peer.conversation.record_result(&submitted_payload.fragments, submission.round, result))
         })?;
         for transition in transitions.unwrap_or_default() {
             let id = transition.outbox_id;

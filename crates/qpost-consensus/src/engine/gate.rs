@@ -13,8 +13,8 @@ use crate::validators::ValidatorSet;
 
 pub struct Gate {
     /// The wait for the remaining validators after a quorum has reported.
-    grace: Duration,
-    grace_deadline: Option<Instant>,
+    straggler_timeout: Duration,
+    straggler_deadline: Option<Instant>,
     /// This server, and the peers that have reported since the start.
     reporters: ServerSet,
     /// The highest height at which this server may have cast a vote that its log lacks.
@@ -24,9 +24,16 @@ pub struct Gate {
 }
 
 impl Gate {
-    pub fn new(own_id: ServerId, grace: Duration) -> Self {
+    pub fn new(own_id: ServerId, straggler_timeout: Duration) -> Self {
         let reporters = ServerSet::from_iter([own_id]);
-        Self { grace, grace_deadline: None, reporters, abstention_height: 0, has_caught_up: false, is_lagging: false }
+        Self {
+            straggler_timeout,
+            straggler_deadline: None,
+            reporters,
+            abstention_height: 0,
+            has_caught_up: false,
+            is_lagging: false,
+        }
     }
 
     pub fn record_report(&mut self, peer: ServerId) {
@@ -57,9 +64,9 @@ impl Gate {
             || (validators.exceeds_third(peers.get_ahead().len())
                 && validators.exceeds_third(peers.count_ahead(validators, tolerated_height)));
         if !self.has_caught_up && self.has_report_quorum(validators) {
-            let is_grace_over = *self.grace_deadline.get_or_insert(now + self.grace) <= now;
+            let has_timed_out = *self.straggler_deadline.get_or_insert(now + self.straggler_timeout) <= now;
             let is_unanimous = validators.ids.is_subset(&self.reporters) && peers.get_ahead().is_empty();
-            self.has_caught_up = !self.is_lagging && (is_unanimous || is_grace_over);
+            self.has_caught_up = !self.is_lagging && (is_unanimous || has_timed_out);
         }
     }
 
@@ -74,6 +81,6 @@ impl Gate {
 
     /// Returns the time at which [`Self::update_state`] must run without a further message.
     pub fn get_deadline(&self, update_time: Instant) -> Option<Instant> {
-        self.grace_deadline.filter(|&deadline| !self.has_caught_up && deadline > update_time)
+        self.straggler_deadline.filter(|&deadline| !self.has_caught_up && deadline > update_time)
     }
 }

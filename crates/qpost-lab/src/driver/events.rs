@@ -3,13 +3,13 @@
 use anyhow::Result;
 use qpost_admin::ParameterChanges;
 
-use super::{Driver, Fleet};
+use super::{Cluster, Driver};
 use crate::node::client::ClientCommand;
 use crate::node::server::FaultPlan;
 use crate::record::{Observation, Shard};
 use crate::workload::{Action, DiskState, Event};
 
-impl<F: Fleet> Driver<'_, F> {
+impl<F: Cluster> Driver<'_, F> {
     /// Plans the faults of the process of `server` that runs from the event with index `first_index` on.
     pub(super) fn send_fault_plan(&mut self, server: usize, first_index: usize) -> Result<()> {
         let get_time = |event: &Event| self.record.timeline.to_unix_millis(event.get_time());
@@ -28,12 +28,12 @@ impl<F: Fleet> Driver<'_, F> {
             _ => None,
         });
         let watched_clients = self.committee_kills.list_clients().collect();
-        self.fleet.set_fault_plan(server, FaultPlan { kill: end.flatten(), corruption, watched_clients })
+        self.cluster.set_fault_plan(server, FaultPlan { kill: end.flatten(), corruption, watched_clients })
     }
 
     fn record_event(&mut self, event: Event) {
         tracing::info!(?event, "applied");
-        self.record.observations.push((self.fleet.get_unix_millis(), Observation::Applied(event)));
+        self.record.observations.push((self.cluster.get_unix_millis(), Observation::Applied(event)));
     }
 
     /// Records a kill of `server` at the time of `event`, unless the server was already dead.
@@ -46,12 +46,12 @@ impl<F: Fleet> Driver<'_, F> {
 
     pub(super) fn admit_server(&mut self, server: usize) -> Result<()> {
         self.has_new_servers = true;
-        self.fleet.admit_server(server)
+        self.cluster.admit_server(server)
     }
 
     /// Starts a process that runs from the event with index `first_index` on.
     pub(super) fn start_server(&mut self, server: usize, first_index: usize) -> Result<()> {
-        self.fleet.start_server(server)?;
+        self.cluster.start_server(server)?;
         self.running_servers.insert(server);
         self.send_fault_plan(server, first_index)
     }
@@ -73,58 +73,60 @@ impl<F: Fleet> Driver<'_, F> {
         }
         match event.action {
             Action::Send { from, to, bytes } => {
-                return self.fleet.command_client(from, ClientCommand::Send { id, to, bytes });
+                return self.cluster.command_client(from, ClientCommand::Send { id, to, bytes });
             }
             Action::ClientOffline { client } if self.offline_clients.insert(client) => {
                 let previous_round = self.record.timeline.first_round + event.get_time() as u64 - 1;
                 let timeout_millis = self.record.timeline.round_millis / 10;
-                self.fleet.command_client(client, ClientCommand::Stop { previous_round, timeout_millis })?;
+                self.cluster.command_client(client, ClientCommand::Stop { previous_round, timeout_millis })?;
             }
             Action::ClientOnline { client } if self.offline_clients.remove(&client) => {
                 if self.has_new_servers {
-                    self.fleet.update_bootstrap(client)?;
+                    self.cluster.update_bootstrap(client)?;
                 }
-                self.fleet.command_client(client, ClientCommand::Start)?;
+                self.cluster.command_client(client, ClientCommand::Start)?;
             }
             Action::ClientCrash { client } if self.offline_clients.insert(client) => {
-                self.fleet.apply_fault(&event.action)?;
+                self.cluster.apply_fault(&event.action)?;
             }
-            Action::ClientBackup { .. } => self.fleet.apply_fault(&event.action)?,
+            Action::ClientBackup { .. } => self.cluster.apply_fault(&event.action)?,
             Action::ClientRestore { client } => {
                 self.offline_clients.insert(client);
-                self.fleet.apply_fault(&event.action)?;
+                self.cluster.apply_fault(&event.action)?;
             }
             Action::CommitteeKill { .. } => {
                 self.committee_kills.arm_kill(index);
                 return Ok(());
             }
-            Action::ServerStop { server } if self.running_servers.remove(&server) => self.fleet.stop_server(server)?,
+            Action::ServerStop { server } if self.running_servers.remove(&server) => {
+                self.cluster.stop_server(server)?
+            }
             Action::ServerKill { server, phase: None } => {
                 self.record_kill(server, event);
-                return self.fleet.kill_server(server);
+                return self.cluster.kill_server(server);
             }
             Action::ServerRestart { server, disk } => {
-                self.fleet.kill_server(server)?;
-                self.fleet.wait_for_exit(server);
+                self.cluster.kill_server(server)?;
+                self.cluster.wait_for_exit(server);
                 // Collects the report of a kill at a phase before the next process starts.
                 self.run_until(event.get_time())?;
                 self.record_kill(server, event);
                 match disk {
                     DiskState::Keep => {}
-                    DiskState::Wipe => self.fleet.wipe_disk(server)?,
-                    DiskState::Stale => self.fleet.restore_disk(server, index)?,
+                    DiskState::Wipe => self.cluster.wipe_disk(server)?,
+                    DiskState::Stale => self.cluster.restore_disk(server, index)?,
                 }
                 self.start_server(server, index + 1)?;
             }
             Action::ServerPause { server }
                 if self.running_servers.contains(&server) && self.paused_servers.insert(server) =>
             {
-                self.fleet.set_server_paused(server, true)?;
+                self.cluster.set_server_paused(server, true)?;
             }
             Action::ServerResume { server }
                 if self.paused_servers.remove(&server) && self.running_servers.contains(&server) =>
             {
-                self.fleet.set_server_paused(server, false)?;
+                self.cluster.set_server_paused(server, false)?;
             }
             Action::ServerJoin { server } => self.start_server(server, index + 1)?,
             // The server's fault plan applies the corruption.
@@ -135,14 +137,18 @@ impl<F: Fleet> Driver<'_, F> {
             | Action::NetworkLoss { .. }
             | Action::NetworkDisconnect { .. }
             | Action::NetworkStall(_) => {
-                self.fleet.apply_fault(&event.action)?;
+                self.cluster.apply_fault(&event.action)?;
                 // Every machine applies the event. The first client host records it, since its record survives.
                 if clients.index != Some(0) {
                     return Ok(());
                 }
             }
             Action::NetworkOrder { min_threshold, client_capacity } if clients.index == Some(0) => {
-                self.fleet.order_changes(&ParameterChanges { min_threshold, client_capacity, ..Default::default() })?;
+                self.cluster.order_changes(&ParameterChanges {
+                    min_threshold,
+                    client_capacity,
+                    ..Default::default()
+                })?;
             }
             // The server reports a kill at a phase itself, and the other events change nothing.
             _ => return Ok(()),

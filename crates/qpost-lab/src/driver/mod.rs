@@ -1,16 +1,16 @@
-//! Replays a workload on a fleet of real or simulated nodes: warm-up, events, drain.
+//! Replays a workload on a cluster of real or simulated nodes: warm-up, events, drain.
 
+mod cluster;
 mod committee;
 mod events;
-mod fleet;
 mod resume;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 
+pub(crate) use self::cluster::{BOOTSTRAP_SERVER_COUNT, Cluster};
 use self::committee::CommitteeKills;
-pub(crate) use self::fleet::{BOOTSTRAP_SERVER_COUNT, Fleet};
 pub(crate) use self::resume::RecordStorage;
 use crate::check::{Promise, check_history};
 use crate::record::{Observation, Record, RecordWriter, Shard, Timeline};
@@ -52,7 +52,7 @@ enum Step {
 }
 
 struct Driver<'a, F> {
-    fleet: &'a mut F,
+    cluster: &'a mut F,
     workload: &'a Workload,
     options: &'a DriverOptions,
     record: Record,
@@ -66,10 +66,14 @@ struct Driver<'a, F> {
     committee_kills: CommitteeKills,
 }
 
-/// Runs `workload` on `fleet`, and returns what the fleet's nodes observed.
-pub(crate) fn replay_workload(fleet: &mut impl Fleet, workload: &Workload, options: &DriverOptions) -> Result<Record> {
+/// Runs `workload` on `cluster`, and returns what the cluster's nodes observed.
+pub(crate) fn replay_workload(
+    cluster: &mut impl Cluster,
+    workload: &Workload,
+    options: &DriverOptions,
+) -> Result<Record> {
     let mut driver = Driver {
-        fleet,
+        cluster,
         workload,
         options,
         record: Record::new(workload.header.clone(), options.genesis_timeline, options.shard),
@@ -94,7 +98,7 @@ pub(crate) fn replay_workload(fleet: &mut impl Fleet, workload: &Workload, optio
         driver.run_until(time)?;
         match step {
             Step::Apply(index) => driver.apply_event(index, &workload.events[index])?,
-            Step::CopyDisk { server, copy } => driver.fleet.copy_disk(server, copy)?,
+            Step::CopyDisk { server, copy } => driver.cluster.copy_disk(server, copy)?,
             Step::ShowProgress => driver.finish_round(time as u64),
         }
     }
@@ -129,14 +133,14 @@ fn schedule_steps(workload: &Workload, shard: Shard) -> Vec<(f64, Step)> {
     steps
 }
 
-impl<F: Fleet> Driver<'_, F> {
+impl<F: Cluster> Driver<'_, F> {
     /// Runs until `time`, and flushes the record every `FLUSH_INTERVAL_MILLIS`.
     fn run_until(&mut self, time: f64) -> Result<()> {
         let end_unix_millis = self.record.timeline.to_unix_millis(time);
         loop {
             let interval_millis =
                 if self.committee_kills.is_armed() { TRIGGER_INTERVAL_MILLIS } else { FLUSH_INTERVAL_MILLIS };
-            let unix_millis = end_unix_millis.min(self.fleet.get_unix_millis() + interval_millis);
+            let unix_millis = end_unix_millis.min(self.cluster.get_unix_millis() + interval_millis);
             self.collect_observations(unix_millis)?;
             if unix_millis == end_unix_millis {
                 return Ok(());
@@ -145,10 +149,10 @@ impl<F: Fleet> Driver<'_, F> {
     }
 
     fn collect_observations(&mut self, unix_millis: u64) -> Result<()> {
-        if unix_millis > self.fleet.get_unix_millis() {
+        if unix_millis > self.cluster.get_unix_millis() {
             self.flush_record()?;
         }
-        let observations = self.fleet.run_until(unix_millis)?;
+        let observations = self.cluster.run_until(unix_millis)?;
         for (_, observation) in &observations {
             match observation {
                 Observation::KilledAtPhase { server, .. } => _ = self.running_servers.remove(server),
@@ -157,7 +161,7 @@ impl<F: Fleet> Driver<'_, F> {
             }
         }
         self.record.observations.extend(observations);
-        let time = self.record.timeline.to_workload_time(self.fleet.get_unix_millis());
+        let time = self.record.timeline.to_workload_time(self.cluster.get_unix_millis());
         for (index, action) in self.committee_kills.take_due_actions() {
             self.apply_event(index, &Event::from_time(time, action))?;
         }
@@ -167,7 +171,7 @@ impl<F: Fleet> Driver<'_, F> {
     /// Returns the first round before which every server has applied a commit, and the ledger has
     /// committed a submission of every client.
     fn wait_for_warmup(&mut self) -> Result<u64> {
-        let current_round = self.record.timeline.to_workload_time(self.fleet.get_unix_millis()) as u64;
+        let current_round = self.record.timeline.to_workload_time(self.cluster.get_unix_millis()) as u64;
         let round_limit = self.options.warmup_rounds.unwrap_or(current_round + MAX_WARMUP_ROUNDS);
         let mut state = format!("the nodes started only in round {current_round}");
         let mut committed_rounds = BTreeSet::new();
@@ -252,18 +256,20 @@ impl<F: Fleet> Driver<'_, F> {
         }
         for client in self.committee_kills.list_clients() {
             let cause = format!("no whole committee acknowledged a message of client {client}, so none was killed");
-            self.record.observations.push((self.fleet.get_unix_millis(), Observation::Failure { cause }));
+            self.record.observations.push((self.cluster.get_unix_millis(), Observation::Failure { cause }));
         }
         if send_count > 0 {
             let cause = format!("clients did not queue {send_count} messages of the workload");
-            self.record.observations.push((self.fleet.get_unix_millis(), Observation::Failure { cause }));
+            self.record.observations.push((self.cluster.get_unix_millis(), Observation::Failure { cause }));
         }
     }
 
     /// Records that the outcomes before the previous round are final.
     fn finish_round(&mut self, round: u64) {
         self.record.round_count = round.saturating_sub(1);
-        self.record.observations.push((self.fleet.get_unix_millis(), Observation::RoundCount(self.record.round_count)));
+        self.record
+            .observations
+            .push((self.cluster.get_unix_millis(), Observation::RoundCount(self.record.round_count)));
         self.show_progress(round);
     }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 
-use super::{Driver, Fleet, Step};
+use super::{Cluster, Driver, Step};
 use crate::json_lines::read_file;
 use crate::record::{Hosts, Record, RecordWriter};
 use crate::workload::Action;
@@ -22,7 +22,7 @@ impl RecordStorage {
     }
 }
 
-impl<F: Fleet> Driver<'_, F> {
+impl<F: Cluster> Driver<'_, F> {
     /// Creates the record file. In a distributed run, it continues the file of an earlier process.
     pub(super) fn open_record(&mut self) -> Result<()> {
         let Some(storage @ RecordStorage { path, hosts }) = &self.options.storage else { return Ok(()) };
@@ -61,7 +61,7 @@ impl<F: Fleet> Driver<'_, F> {
     /// Removes the past steps from `steps`, brings the clients to the state that they describe, and
     /// starts the servers that should run now. Past pauses and disk faults are not applied.
     pub(super) fn resume_run(&mut self, steps: &mut Vec<(f64, Step)>) -> Result<()> {
-        let time = self.record.timeline.to_workload_time(self.fleet.get_unix_millis());
+        let time = self.record.timeline.to_workload_time(self.cluster.get_unix_millis());
         let mut first_index = 0;
         for (_, step) in steps.drain(..steps.partition_point(|(step_time, _)| *step_time < time)) {
             let Step::Apply(index) = step else { continue };

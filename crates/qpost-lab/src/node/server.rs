@@ -73,7 +73,7 @@ impl LabObserver {
         Self { is_shuffle_disabled: instrumentation.weakness == Some(Weakness::NoShuffle), ..self }
     }
 
-    /// Returns the planned change to a payload of `step` for the server `to`, or for a guest if that is `None`.
+    /// Returns the planned change to a payload of `step` for the server `to`, or for an initiator if that is `None`.
     fn find_corruption_mode(&self, to: Option<ServerId>, step: &str) -> Option<CorruptionMode> {
         let plan = self.plan.lock();
         let (start, Corruption { steps, receivers, mode, silent_steps }) = plan.corruption.as_ref()?;

@@ -1,7 +1,7 @@
 //! Replays a workload on real processes, on one machine or on several.
 
 mod child;
-mod fleet;
+mod cluster;
 mod handle;
 mod partition;
 mod prefill;
@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 
 pub use self::child::run_child;
-use self::fleet::ProcessFleet;
+use self::cluster::ProcessCluster;
 use crate::driver::{DriverOptions, RecordStorage, replay_workload};
 use crate::record::{Hosts, Record, Shard};
 use crate::workload::{Action, Workload};
@@ -133,10 +133,10 @@ pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOption
     }
     let has_committee_kill = workload.events.iter().any(|event| matches!(event.action, Action::CommitteeKill { .. }));
     ensure!(!has_committee_kill || options.host.is_none(), "a committee_kill event needs a run on one machine");
-    let mut fleet = ProcessFleet::start_nodes(executable, workload, options)?;
+    let mut cluster = ProcessCluster::start_nodes(executable, workload, options)?;
     let shard = options.find_shard()?;
     let driver_options = DriverOptions {
-        genesis_timeline: fleet.manifest.genesis_timeline,
+        genesis_timeline: cluster.manifest.genesis_timeline,
         shard,
         warmup_rounds: options.warmup_rounds.or(options.host.is_some().then_some(SHARED_WARMUP_ROUNDS)),
         storage: Some(RecordStorage { path: options.get_record_path(), hosts: options.get_hosts() }),
@@ -144,5 +144,5 @@ pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOption
         max_drain_rounds: options.max_drain_rounds,
         show_progress: |line| eprintln!("{line}"),
     };
-    replay_workload(&mut fleet, workload, &driver_options)
+    replay_workload(&mut cluster, workload, &driver_options)
 }

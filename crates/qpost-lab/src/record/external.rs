@@ -57,7 +57,7 @@ enum Input<'a> {
 
 /// The state of the nodes according to the workload, and the machines that are down.
 #[derive(Default)]
-struct FleetState {
+struct ClusterState {
     running_servers: BTreeSet<usize>,
     /// The servers whose machine was down at their join.
     deferred_joins: BTreeSet<usize>,
@@ -65,7 +65,7 @@ struct FleetState {
     down_shards: Vec<Shard>,
 }
 
-impl FleetState {
+impl ClusterState {
     /// Applies a workload event, and returns whether it changes a running machine.
     fn apply_action(&mut self, action: &Action) -> bool {
         let is_down = |server| self.down_shards.iter().any(|shard| shard.servers.contains_node(server));
@@ -116,7 +116,7 @@ impl FleetState {
 impl Record {
     /// Adds the events of `faults`, and the planned events of machines whose record is missing or partial.
     pub(super) fn add_external_faults(&mut self, faults: &[ExternalFault]) -> Result<()> {
-        let mut state = FleetState { running_servers: (0..self.header.servers).collect(), ..FleetState::default() };
+        let mut state = ClusterState { running_servers: (0..self.header.servers).collect(), ..ClusterState::default() };
         for (unix_millis, input) in self.list_inputs(faults)? {
             let time = self.timeline.to_workload_time(unix_millis);
             let events = match input {

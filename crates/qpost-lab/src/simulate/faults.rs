@@ -42,9 +42,9 @@ pub enum Fault {
     ClientPartition,
     /// Up to 20% of the servers send with a delay.
     Delay,
-    /// The fleet grows by up to a half.
+    /// The cluster grows by up to a half.
     Join,
-    /// The fleet grows until the dropbox is re-encoded, and shrinks from round 20 on. The client capacity rises.
+    /// The cluster grows until the dropbox is re-encoded, and shrinks from round 20 on. The client capacity rises.
     Resize,
     /// Clients crash and restart.
     ClientCrash,

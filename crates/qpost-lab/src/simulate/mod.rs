@@ -1,7 +1,7 @@
 //! Replays workloads on virtual time, under seeded random faults.
 
+mod cluster;
 mod faults;
-mod fleet;
 mod links;
 mod logging;
 mod resize;
@@ -18,8 +18,8 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::cluster::SimulatedCluster;
 pub use self::faults::Fault;
-use self::fleet::SimulatedFleet;
 pub use self::links::LinkOptions;
 pub(crate) use self::logging::create_server_log_dispatch;
 pub use self::logging::init_logging;
@@ -109,9 +109,9 @@ fn simulate_workload(
     seed: u64,
     instrumentation: Arc<Instrumentation>,
 ) -> Result<Record> {
-    let mut fleet = SimulatedFleet::start_nodes(&workload.header, options, has_clock_skew, seed, instrumentation)?;
+    let mut cluster = SimulatedCluster::start_nodes(&workload.header, options, has_clock_skew, seed, instrumentation)?;
     let driver_options = DriverOptions {
-        genesis_timeline: fleet.genesis_timeline,
+        genesis_timeline: cluster.genesis_timeline,
         shard: Shard::WHOLE,
         warmup_rounds: None,
         storage: None,
@@ -119,7 +119,7 @@ fn simulate_workload(
         max_drain_rounds: options.max_drain_rounds,
         show_progress: |line| tracing::info!("{line}"),
     };
-    replay_workload(&mut fleet, workload, &driver_options)
+    replay_workload(&mut cluster, workload, &driver_options)
 }
 
 /// Simulates `workload` on this thread, for a time that does not depend on its mail.

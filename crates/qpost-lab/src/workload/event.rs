@@ -27,7 +27,7 @@ pub struct Corruption {
     /// The names of the protocol steps, as in a report's bytes by step. Empty means all.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub steps: Vec<String>,
-    /// The indices of the receiving servers. Empty means all, and all guests.
+    /// The indices of the receiving servers. Empty means all, and all inbound connections.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub receivers: Vec<usize>,
     /// The change to each payload.

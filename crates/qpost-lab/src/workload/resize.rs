@@ -1,4 +1,4 @@
-//! The schedule of a fleet that grows and shrinks again.
+//! The schedule of a cluster that grows and shrinks again.
 
 use qpost_protocol::parameters::get_threshold;
 
@@ -26,7 +26,7 @@ pub(super) fn add_resize_events(
     for (server, time, disk) in [(1, 3.6, DiskState::Wipe), (2, 5.2, DiskState::Keep), (3, 9.7, DiskState::Stale)] {
         add_event(time, Action::ServerRestart { server, disk });
     }
-    // The threshold falls only by an order, so the fleet shrinks by at most a fifth between two orders.
+    // The threshold falls only by an order, so the cluster shrinks by at most a fifth between two orders.
     let mut time = GROWTH_ROUNDS + SETTLING_ROUNDS;
     while server_count > founder_count {
         for _ in 0..(server_count / 5).min(server_count - founder_count) {

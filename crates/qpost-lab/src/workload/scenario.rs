@@ -26,8 +26,8 @@ const FAULT_TIME: f64 = 3.05;
 /// The rounds without further faults at the end of a scenario.
 const FINAL_ROUNDS: u64 = 4;
 const PHASE_KILL_INTERVAL_ROUNDS: f64 = 3.0;
-/// The rounds in which a turnover or a rolling restart goes through the fleet once.
-const FLEET_PASS_ROUNDS: f64 = 20.0;
+/// The rounds in which a turnover or a rolling restart goes through the cluster once.
+const CLUSTER_PASS_ROUNDS: f64 = 20.0;
 /// Longer than a graceful leave.
 const STOP_ROUNDS: f64 = 2.2;
 const WAITING_MESSAGE_COUNT: usize = 10;
@@ -55,7 +55,7 @@ pub enum Scenario {
     Partition,
     /// Churn, crashes, lost disks, a partition and corrupt servers together.
     Combined,
-    /// The fleet grows fourfold and shrinks back, with wiped disks, while mail from round 0 waits for an absent recipient.
+    /// The cluster grows fourfold and shrinks back, with wiped disks, while mail from round 0 waits for an absent recipient.
     Resize,
     /// A long run under churn, with short retention.
     Soak,
@@ -111,7 +111,7 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
     let mut events = Vec::new();
     let mut add_event = |rounds: f64, action| events.push(Event::from_time(FAULT_TIME + rounds, action));
     let kill_server = |server| Action::ServerKill { server, phase: None };
-    let get_pass_time = |index: usize| index as f64 * FLEET_PASS_ROUNDS / server_count as f64;
+    let get_pass_time = |index: usize| index as f64 * CLUSTER_PASS_ROUNDS / server_count as f64;
     let client = TESTED_CLIENT;
     if matches!(scenario, Scenario::Turnover | Scenario::Resize) {
         add_event(-FAULT_TIME, Action::ClientOffline { client });
@@ -143,7 +143,7 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
                 add_event(time, kill_server(server));
                 add_event(time, Action::ServerJoin { server: server_count + index });
             }
-            add_event(2.0 * FLEET_PASS_ROUNDS + 1.0, Action::ClientOnline { client });
+            add_event(2.0 * CLUSTER_PASS_ROUNDS + 1.0, Action::ClientOnline { client });
         }
         Scenario::MassKill => {
             servers[..server_count / 5].iter().for_each(|&server| add_event(0.0, kill_server(server)))

@@ -65,7 +65,7 @@ impl ClientSharings {
 pub(crate) struct Correction {
     /// The inputs that do not decode, in ascending order. Their shares are now zero.
     pub invalid: Vec<usize>,
-    /// The invalid inputs that `threshold` cheating dealers and delayed messages could have caused, in ascending order.
+    /// The invalid inputs that `threshold` Byzantine dealers and delayed messages could have caused, in ascending order.
     pub ambiguous: Vec<usize>,
     /// The invalid inputs that could be valid with more present dealers, refuted or not, in ascending order.
     pub unproven: Vec<usize>,

@@ -88,7 +88,7 @@ impl Fixture {
             let ((correction, shares), mut expected) = (result.unwrap(), self.expected[&id].clone());
             assert_eq!((&correction.invalid[..], correction.ambiguous.len()), (invalid, ambiguous_count));
             assert!(correction.ambiguous.iter().all(|input| correction.unproven.contains(input)));
-            // Among 16 of 20 dealers, t cheaters can make any input fail, whoever refutes it.
+            // Among 16 of 20 dealers, t Byzantine servers can make any input fail, whoever refutes it.
             assert!(self.refuted.is_empty() || correction.unproven == invalid);
             invalid.iter().for_each(|&input| expected[input].fill(Fp::ZERO));
             assert!(shares == expected, "server {id} has wrong shares");
@@ -113,7 +113,7 @@ async fn each_input_is_decoded_with_its_own_dealers() {
 
 #[tokio::test(start_paused = true)]
 async fn input_needs_a_consistent_dealer_quorum() {
-    // 16 dealers have 6 syndromes, and 14 are a quorum. Three errors decode, but four cheaters could forge them.
+    // 16 dealers have 6 syndromes, and 14 are a quorum. Three errors decode, but four Byzantine servers could forge them.
     let mut fixture = Fixture::new(20, 5);
     fixture.servers = (0..16).map(ServerId).collect();
     (0..5).for_each(|input| fixture.add_errors(input, input, 16));
@@ -185,7 +185,7 @@ async fn input_that_an_honest_dealer_refutes_is_not_ambiguous() {
     fixture.assert_correction(&[0, 1], 1).await;
 }
 
-/// Servers 0 to 3 cheat, and know the error of server 4, which lacks its share. They add a polynomial that has this
+/// Servers 0 to 3 deviate, and know the error of server 4, which lacks its share. They add a polynomial that has this
 /// error at server 4 and is zero at servers 5 to 13, so that 14 dealers lie on a wrong polynomial.
 #[tokio::test(start_paused = true)]
 async fn dealers_cannot_alter_an_input_that_an_honest_holder_lacks() {

@@ -119,7 +119,7 @@ mod tests {
     use crate::memory::{Action, MemoryNetwork};
 
     #[tokio::test(start_paused = true)]
-    async fn all_servers_obtain_the_digits_although_cheaters_open_wrong_shares() {
+    async fn all_servers_obtain_the_digits_although_byzantine_servers_open_wrong_shares() {
         let (servers, source): (ServerSet, _) = ((0..20).map(ServerId).collect(), ServerId(7));
         for (count, radix) in [(1, 2), (100, 2), (1000, 512), (33, Fp::MODULUS - 1)] {
             let (digits, mut network) =

@@ -21,7 +21,7 @@ use crate::{Channel, Session, Step};
 #[derive(Serialize, Deserialize)]
 pub(super) enum RelayMessage {
     /// From the leader to a receiver.
-    Inquiry { dealers: ServerSet },
+    Query { dealers: ServerSet },
     /// From the receiver to the leader.
     Key { dealer: ServerId, signed_key: Vec<u8> },
     /// From the leader to the dealer.
@@ -93,7 +93,7 @@ impl RelayEndpoint {
     ) -> Option<()> {
         let (own_id, leader, keys) = (session.config.own_id, session.config.leader, session.config.keys.clone());
         match *message {
-            RelayMessage::Inquiry { ref dealers } if self.secrets.is_empty() => {
+            RelayMessage::Query { ref dealers } if self.secrets.is_empty() => {
                 for dealer in dealers.intersection(&session.config.participants).iter() {
                     let secret = ExchangeSecret(Secret::generate(&mut session.rng));
                     let signed_key = received.get_id(dealer, own_id).sign_body(
@@ -130,7 +130,7 @@ impl RelayEndpoint {
 
 /// The progress of one relay at the leader.
 enum RelayState {
-    Inquired,
+    Queried,
     /// The dealer has been sent this key of the receiver.
     Forwarded([u8; 32]),
     /// The receiver has been sent this answer.
@@ -145,8 +145,8 @@ pub(super) struct Relays(BTreeMap<(ServerId, ServerId), RelayState>);
 impl Relays {
     /// Starts to relay the dealings of `dealers` to `receiver`.
     pub fn start_relays<C: Channel>(&mut self, session: &mut Session<C>, receiver: ServerId, dealers: ServerSet) {
-        self.0.extend(dealers.iter().map(|dealer| ((dealer, receiver), RelayState::Inquired)));
-        send_relay_message(session, receiver, &RelayMessage::Inquiry { dealers });
+        self.0.extend(dealers.iter().map(|dealer| ((dealer, receiver), RelayState::Queried)));
+        send_relay_message(session, receiver, &RelayMessage::Query { dealers });
     }
 
     /// Returns the dealers that owe an answer, or have given an invalid one.
@@ -170,7 +170,7 @@ impl Relays {
         };
         let (id, state) = (received.get_id(dealer, receiver), self.0.get_mut(&(dealer, receiver))?);
         *state = match (message, &*state) {
-            (RelayMessage::Key { signed_key, .. }, RelayState::Inquired) => {
+            (RelayMessage::Key { signed_key, .. }, RelayState::Queried) => {
                 let key = verify_key(session, id, &signed_key)?;
                 send_relay_message(session, dealer, &RelayMessage::ForwardedKey { receiver, signed_key });
                 RelayState::Forwarded(key)
@@ -213,7 +213,7 @@ mod tests {
                 endpoint.handle_message(
                     session,
                     &mut received,
-                    &RelayMessage::Inquiry { dealers: ServerSet::from_iter([dealer]) },
+                    &RelayMessage::Query { dealers: ServerSet::from_iter([dealer]) },
                 );
                 let mut id = received.get_id(dealer, receiver);
                 id.transcript[0] ^= u8::from(!is_same_transcript);

@@ -6,7 +6,7 @@
 
 use qpost_field::Fp;
 use qpost_protocol::ServerSet;
-use qpost_protocol::cell::{join_digits, split_address};
+use qpost_protocol::cell::{combine_digits, split_address};
 use qpost_protocol::parameters::{CellLayout, MAILBOX_ELEMENTS};
 
 use super::{MailboxLayout, MailboxShares};
@@ -65,7 +65,7 @@ impl Delivery {
         let (_, low_count) = self.get_rectangle_counts();
         let high_digit = rectangle / low_count * self.high_lanes + lane / self.low_lanes;
         let low_digit = rectangle % low_count * self.low_lanes + lane % self.low_lanes;
-        join_digits(high_digit, low_digit)
+        combine_digits(high_digit, low_digit)
     }
 
     /// Returns the rectangle and the lane of the mailbox of `client`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use qpost_mpc::memory::{Action, GRACE, STEP_TIMEOUT};
+use qpost_mpc::memory::{Action, STEP_TIMEOUT, STRAGGLER_TIMEOUT};
 use qpost_mpc::{MpcError, Step};
 use qpost_protocol::ServerSet;
 use tokio::time::Instant;
@@ -91,23 +91,23 @@ async fn time_shuffle(victims: ServerSet, action: Action) -> (Results<Shuffled>,
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_crash_costs_no_grace_period_and_silence_does_not_cost_one_per_exchange() {
+async fn a_crash_costs_no_straggler_timeout_and_silence_does_not_cost_one_per_exchange() {
     let (results, duration) = time_shuffle(create_servers([5, 6]), Action::Crash).await;
     assert_eq!(unwrap_results(results).len(), 18);
-    assert!(duration < GRACE);
+    assert!(duration < STRAGGLER_TIMEOUT);
     let (results, duration) = time_shuffle(create_servers([5, 6]), Action::Silence).await;
     assert_eq!(unwrap_results(results).len(), 18);
-    assert!(duration < 2 * GRACE, "{duration:?}");
+    assert!(duration < 2 * STRAGGLER_TIMEOUT, "{duration:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn fails_without_a_timeout_when_the_leader_or_the_quorum_is_lost() {
     let (results, duration) = time_shuffle(create_servers([0]), Action::Crash).await;
     assert!(results.values().any(|result| matches!(result, Err(MpcError::LeaderUnavailable(_)))));
-    assert!(get_successes(results).is_empty() && duration < GRACE);
+    assert!(get_successes(results).is_empty() && duration < STRAGGLER_TIMEOUT);
     let (results, duration) = time_shuffle(create_servers(1..9), Action::Crash).await;
     assert!(results.values().any(|result| matches!(result, Err(MpcError::QuorumLost { .. }))));
-    assert!(get_successes(results).is_empty() && duration < GRACE);
+    assert!(get_successes(results).is_empty() && duration < STRAGGLER_TIMEOUT);
 }
 
 #[tokio::test(start_paused = true)]

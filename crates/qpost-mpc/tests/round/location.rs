@@ -1,4 +1,4 @@
-//! Location of cheaters: every cheating dealer is accused, and no honest server is.
+//! Location of Byzantine servers: every Byzantine dealer is accused, and no honest server is.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,18 +23,18 @@ const DEALING_STEPS: [(Step, Option<Step>); 7] = [
     (Step::Mailboxes, None),
 ];
 
-/// Runs a round in which all holders deal, and `cheaters` corrupt their dealings of `step` for `victims`. Returns the world, and
+/// Runs a round in which all holders deal, and `byzantine_servers` corrupt their dealings of `step` for `victims`. Returns the world, and
 /// the servers that finish the round.
 async fn run_corrupted_round(
     step: Step,
     is_robust: bool,
-    cheaters: &ServerSet,
+    byzantine_servers: &ServerSet,
     victims: &ServerSet,
 ) -> (World, ServerSet) {
-    let (mut world, cheaters, victims) = (World::new(20, 4, 1), cheaters.clone(), victims.clone());
+    let (mut world, byzantine_servers, victims) = (World::new(20, 4, 1), byzantine_servers.clone(), victims.clone());
     world.network.set_configuration(move |config| (config.is_robust, config.spare_dealer_count) = (is_robust, 20));
     world.network.set_interceptor(move |envelope| {
-        if envelope.step == step && cheaters.contains(envelope.sender) && victims.contains(envelope.receiver) {
+        if envelope.step == step && byzantine_servers.contains(envelope.sender) && victims.contains(envelope.receiver) {
             corrupt_payload(envelope);
         }
         Action::Deliver
@@ -48,25 +48,28 @@ async fn run_corrupted_round(
 
 #[tokio::test(start_paused = true)]
 async fn every_server_accuses_each_inconsistent_dealer_before_anything_is_opened() {
-    let (cheaters, honest) = (create_servers(0..4), create_servers(4..20));
+    let (byzantine_servers, honest) = (create_servers(0..4), create_servers(4..20));
     for (step, forbidden_step) in DEALING_STEPS {
-        let (mut world, holders) = run_corrupted_round(step, false, &cheaters, &honest).await;
+        let (mut world, holders) = run_corrupted_round(step, false, &byzantine_servers, &honest).await;
         let sent_steps: BTreeSet<Step> = world.network.get_sent_bytes().into_keys().map(|(_, step)| step).collect();
         assert!(holders.is_empty() && forbidden_step.is_none_or(|step| !sent_steps.contains(&step)), "step {step:?}");
         let evidence: BTreeMap<_, _> = world.network.take_evidence().into_iter().collect();
-        assert!(honest.iter().all(|id| evidence[&id].accused == cheaters), "step {step:?}: {evidence:?}");
+        assert!(honest.iter().all(|id| evidence[&id].accused == byzantine_servers), "step {step:?}: {evidence:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn single_victim_accuses_its_dealers_and_is_never_accused() {
-    let (cheaters, victim) = (create_servers(0..4), get_server(12));
+    let (byzantine_servers, victim) = (create_servers(0..4), get_server(12));
     for (step, _) in DEALING_STEPS {
-        let (mut world, _) = run_corrupted_round(step, true, &cheaters, &ServerSet::from_iter([victim])).await;
+        let (mut world, _) = run_corrupted_round(step, true, &byzantine_servers, &ServerSet::from_iter([victim])).await;
         let evidence = world.network.take_evidence();
-        assert!(evidence.iter().all(|(_, own)| own.accused.is_subset(&cheaters)), "step {step:?}: {evidence:?}");
         assert!(
-            evidence.iter().any(|(id, own)| *id == victim && own.accused == cheaters),
+            evidence.iter().all(|(_, own)| own.accused.is_subset(&byzantine_servers)),
+            "step {step:?}: {evidence:?}"
+        );
+        assert!(
+            evidence.iter().any(|(id, own)| *id == victim && own.accused == byzantine_servers),
             "step {step:?}: {evidence:?}"
         );
     }
@@ -97,8 +100,8 @@ async fn square_with_errors(mut network: MemoryNetwork, lanes: usize, get_error:
 #[tokio::test(start_paused = true)]
 async fn dealers_of_wrong_values_are_removed_within_the_safe_radius() {
     // 3 lanes leave 7 syndromes, and 2 lanes leave 9.
-    for (lanes, cheater_count, expected_count) in [(3, 1, 1), (3, 3, 3), (3, 4, 0), (2, 4, 4)] {
-        let get_error = |id| Fp::new(create_servers(0..cheater_count).contains(id).into());
+    for (lanes, byzantine_count, expected_count) in [(3, 1, 1), (3, 3, 3), (3, 4, 0), (2, 4, 4)] {
+        let get_error = |id| Fp::new(create_servers(0..byzantine_count).contains(id).into());
         assert_eq!(
             square_with_errors(MemoryNetwork::new(1), lanes, get_error).await,
             create_servers(0..expected_count)
@@ -118,10 +121,17 @@ async fn errors_that_decode_to_honest_servers_accuse_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cheater_that_leaves_before_the_location_is_accused() {
-    let (cheater, mut network) = (get_server(3), MemoryNetwork::new(1));
+async fn byzantine_server_that_leaves_before_the_location_is_accused() {
+    let (byzantine_server, mut network) = (get_server(3), MemoryNetwork::new(1));
     network.set_interceptor(move |envelope| {
-        if (envelope.sender, envelope.step) == (cheater, Step::DegreeCheck) { Action::Crash } else { Action::Deliver }
+        if (envelope.sender, envelope.step) == (byzantine_server, Step::DegreeCheck) {
+            Action::Crash
+        } else {
+            Action::Deliver
+        }
     });
-    assert_eq!(square_with_errors(network, 3, |id| Fp::new((id == cheater).into())).await, create_servers([3]));
+    assert_eq!(
+        square_with_errors(network, 3, |id| Fp::new((id == byzantine_server).into())).await,
+        create_servers([3])
+    );
 }

@@ -1,6 +1,6 @@
 //! Whole rounds on the in-memory network, compared with a plaintext model.
 
-mod cheating;
+mod byzantine;
 mod delivery;
 mod failures;
 mod location;

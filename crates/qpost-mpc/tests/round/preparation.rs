@@ -27,9 +27,9 @@ async fn prepared_shuffle_and_its_retry_deliver_among_other_servers_with_other_l
 
 #[tokio::test(start_paused = true)]
 async fn wrong_dealing_fails_the_preparation_and_is_located() {
-    let cheaters = create_servers(1..5);
+    let byzantine_servers = create_servers(1..5);
     for step in [Step::Powers, Step::ProductCheck, Step::Permutations] {
-        let (mut world, senders) = (World::new(20, 40, 1), cheaters.clone());
+        let (mut world, senders) = (World::new(20, 40, 1), byzantine_servers.clone());
         world.network.set_configuration(|config| config.spare_dealer_count = config.participants.len());
         world.network.set_interceptor(move |envelope| {
             if envelope.step == step && senders.contains(envelope.sender) {
@@ -38,7 +38,7 @@ async fn wrong_dealing_fails_the_preparation_and_is_located() {
             Action::Deliver
         });
         assert!(get_successes(world.run_preparation(40).await).is_empty(), "step {step:?}");
-        assert_eq!(world.take_accused(&cheaters), cheaters, "step {step:?}");
+        assert_eq!(world.take_accused(&byzantine_servers), byzantine_servers, "step {step:?}");
     }
 }
 

@@ -93,10 +93,14 @@ impl World {
         }
     }
 
-    /// Returns the servers that the servers outside `cheaters` have accused since the last call.
-    pub fn take_accused(&mut self, cheaters: &ServerSet) -> ServerSet {
+    /// Returns the servers that the servers outside `byzantine_servers` have accused since the last call.
+    pub fn take_accused(&mut self, byzantine_servers: &ServerSet) -> ServerSet {
         let evidence = self.network.take_evidence();
-        evidence.iter().filter(|(id, _)| !cheaters.contains(*id)).flat_map(|(_, own)| own.accused.iter()).collect()
+        evidence
+            .iter()
+            .filter(|(id, _)| !byzantine_servers.contains(*id))
+            .flat_map(|(_, own)| own.accused.iter())
+            .collect()
     }
 
     /// The leader is the server with the lowest identifier.

@@ -1,4 +1,4 @@
-//! Accepts connections, and routes them to peer tasks or to the guest queue.
+//! Accepts connections, and routes them to peer tasks or to the inbound queue.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
@@ -13,19 +13,23 @@ use super::peer::{InboundDial, Path};
 use super::throttle::Throttle;
 use super::{AbortOnDrop, Shared};
 use crate::handshake::{Hello, accept_handshake, limit_duration};
-use crate::{Guest, NetError};
+use crate::{InboundConnection, NetError};
 
 const MAX_PENDING_HANDSHAKES: usize = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The handshakes of one class of source address. The addresses from which a peer's key has connected are one class
-/// and all others the second, so strangers use neither the table nor the rate of peers.
+/// and all others the second, so unauthorized peers use neither the table nor the rate of peers.
 struct SourceClass {
     pending: PendingHandshakes<AbortOnDrop>,
     throttle: Arc<Throttle>,
 }
 
-pub(super) async fn run_listener(shared: Arc<Shared>, mut listener: Box<dyn Listener>, guests: mpsc::Sender<Guest>) {
+pub(super) async fn run_listener(
+    shared: Arc<Shared>,
+    mut listener: Box<dyn Listener>,
+    inbound_queue: mpsc::Sender<InboundConnection>,
+) {
     let mut classes = [(); 2].map(|()| SourceClass {
         pending: PendingHandshakes::new(MAX_PENDING_HANDSHAKES),
         throttle: Arc::new(Throttle::new()),
@@ -50,10 +54,12 @@ pub(super) async fn run_listener(shared: Arc<Shared>, mut listener: Box<dyn List
                 let class_index = usize::from(peer_sources.values().any(|&known| known == source));
                 let SourceClass { pending, throttle } = &mut classes[class_index];
                 pending.insert_entry(source, |key| {
-                    let (shared, guests, finished) = (shared.clone(), guests.clone(), finished_sender.clone());
+                    let (shared, inbound_queue, finished) =
+                        (shared.clone(), inbound_queue.clone(), finished_sender.clone());
                     let throttle = throttle.clone();
                     let task = tokio::spawn(async move {
-                        let handshake = route_stream(&shared, stream, throttle.wait_for_turn(source), Some(&guests));
+                        let handshake =
+                            route_stream(&shared, stream, throttle.wait_for_turn(source), Some(&inbound_queue));
                         let result = limit_duration(handshake).await;
                         let peer = result.inspect_err(|error| tracing::debug!(%error, "inbound handshake failed"));
                         // Fails only if the listener has ended.
@@ -92,12 +98,12 @@ fn get_source(address: IpAddr) -> IpAddr {
 }
 
 /// Completes the handshake, passes the connection on, and returns the peer that has the initiator's key. A tunnel has
-/// no `guests`.
+/// no `inbound_queue`.
 pub(super) async fn route_stream(
     shared: &Shared,
     stream: Stream,
     wait_for_turn: impl Future<Output = ()>,
-    guests: Option<&mpsc::Sender<Guest>>,
+    inbound_queue: Option<&mpsc::Sender<InboundConnection>>,
 ) -> Result<Option<ServerId>, NetError> {
     let Shared { environment, credentials, traffic, .. } = shared;
     let (remote_key, hello, connection) =
@@ -108,12 +114,13 @@ pub(super) async fn route_stream(
         });
     // A failed send closes the connection, and the initiator retries.
     match (hello, &peer) {
-        (Hello::Guest(hello), _) => {
-            let guests = guests.ok_or(NetError::PeerMisbehaved("a hello other than a peer's through a tunnel"))?;
-            drop(guests.send(Guest { remote_key, hello, connection }).await);
+        (Hello::Inbound(hello), _) => {
+            let inbound_queue =
+                inbound_queue.ok_or(NetError::PeerMisbehaved("a hello other than a peer's through a tunnel"))?;
+            drop(inbound_queue.send(InboundConnection { remote_key, hello, connection }).await);
         }
         (Hello::Peer { dial_id }, Some((_, dials))) => {
-            let path = if guests.is_some() { Path::Direct } else { Path::Tunnel };
+            let path = if inbound_queue.is_some() { Path::Direct } else { Path::Tunnel };
             drop(dials.try_send(Box::new(InboundDial { dial_id, connection, path })));
         }
         (Hello::Peer { .. }, None) => {

@@ -34,12 +34,12 @@ pub use self::relay::RELAY_TOPIC;
 use self::relay::Relaying;
 use self::tunnel::Tunnels;
 use crate::frame::Priority;
-use crate::{Credentials, Guest, NetError, Topic, Traffic};
+use crate::{Credentials, InboundConnection, NetError, Topic, Traffic};
 
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_DIALS: usize = 64;
-const GUEST_QUEUE_LENGTH: usize = 256;
+const INBOUND_QUEUE_LENGTH: usize = 256;
 
 /// Receives each frame with its sender and topic. It runs on the connection's task and must not block. It may call the
 /// mesh, but a [`Mesh`] that it owns is never dropped.
@@ -176,7 +176,7 @@ impl Mesh {
         listen_address: &str,
         handler: Handler,
         traffic: Traffic,
-    ) -> io::Result<(Self, mpsc::Receiver<Guest>)> {
+    ) -> io::Result<(Self, mpsc::Receiver<InboundConnection>)> {
         let listener = environment.sockets.listen(listen_address).await?;
         let local_address = listener.get_address()?;
         let shared = Arc::new(Shared {
@@ -200,13 +200,13 @@ impl Mesh {
             idle_timeout: Mutex::new(DEFAULT_IDLE_TIMEOUT),
             idle_timeout_changed: Notify::new(),
         });
-        let (guest_sender, guests) = mpsc::channel(GUEST_QUEUE_LENGTH);
+        let (inbound_sender, inbound_queue) = mpsc::channel(INBOUND_QUEUE_LENGTH);
         let tasks = [
-            tokio::spawn(listener::run_listener(shared.clone(), listener, guest_sender)).abort_handle(),
+            tokio::spawn(listener::run_listener(shared.clone(), listener, inbound_sender)).abort_handle(),
             tokio::spawn(shared.pacer.clone().release_waiters(own_id)).abort_handle(),
         ];
         let owner = MeshOwner { shared, local_address, _tasks: tasks.map(AbortOnDrop) };
-        Ok((Self(Arc::new(owner)), guests))
+        Ok((Self(Arc::new(owner)), inbound_queue))
     }
 
     /// Returns the bound address, with the assigned port if `listen_address` had port 0.

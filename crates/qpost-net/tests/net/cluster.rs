@@ -39,7 +39,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts `count` servers that echo the frames of guests, and waits until all listen.
+    /// Starts `count` servers that echo the frames of inbound connections, and waits until all listen.
     pub fn start(seed: u64, count: u16, options: Options) -> Self {
         let simulation = Simulation::with_options(seed, options);
         let mut cluster =
@@ -54,12 +54,12 @@ impl Cluster {
                 });
                 async move {
                     let (credentials, id) = (create_credentials(index), ServerId(index));
-                    let (mesh, mut guests) =
+                    let (mesh, mut inbound_queue) =
                         Mesh::start(&environment, credentials, id, "any:1", handler, traffic).await?;
                     mesh.set_peers(create_peers(count));
                     meshes.lock().insert(index, mesh);
-                    while let Some(guest) = guests.recv().await {
-                        let (mut sender, mut receiver) = guest.connection.split();
+                    while let Some(inbound) = inbound_queue.recv().await {
+                        let (mut sender, mut receiver) = inbound.connection.split();
                         tokio::spawn(async move {
                             while let Ok(frame) = receiver.receive_frame(1 << 20).await
                                 && sender.send_frame(&frame).await.is_ok()

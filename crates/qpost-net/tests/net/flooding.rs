@@ -1,4 +1,4 @@
-//! Peers that send too much or never read, and strangers that open many connections.
+//! Peers that send too much or never read, and unauthorized peers that open many connections.
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -80,7 +80,7 @@ async fn measure_handshakes(environment: Environment, index: u16, count: usize) 
 }
 
 #[test]
-fn handshakes_of_strangers_are_throttled_and_do_not_delay_a_peer() {
+fn handshakes_of_unauthorized_peers_are_throttled_and_do_not_delay_a_peer() {
     let mut cluster = Cluster::start_connected(1, 2);
     let measure_peer = |cluster: &mut Cluster| {
         cluster.simulation.run_task(HostId(1), SECOND, |environment| measure_handshakes(environment, 1, 1)).unwrap()
@@ -89,14 +89,14 @@ fn handshakes_of_strangers_are_throttled_and_do_not_delay_a_peer() {
     cluster.run_for(SECOND);
     let (sender, flood_millis) = std::sync::mpsc::channel();
     for index in 100..400 {
-        let (host, sender) = (cluster.simulation.add_host(&format!("stranger{index}")), sender.clone());
+        let (host, sender) = (cluster.simulation.add_host(&format!("unauthorized{index}")), sender.clone());
         cluster.simulation.start_program(host, move |environment| {
             let sender = sender.clone();
             async move { sender.send(measure_handshakes(environment, index, 4).await) }
         });
     }
     cluster.run_for(SECOND / 4);
-    // Among the strangers it would wait for 300 sources, or 600 ms.
+    // Among the unauthorized peers it would wait for 300 sources, or 600 ms.
     let peer_millis = measure_peer(&mut cluster);
     assert!(peer_millis < 300, "peer_millis is {peer_millis}");
     cluster.run_for(3 * SECOND);

@@ -47,9 +47,9 @@ async fn accept_errors_are_retried_with_a_delay() {
     let environment =
         Environment { sockets: Arc::new(sockets.clone()), ..Environment::from_disk(Arc::new(MemoryDisk::new())) };
     let (credentials, handler) = (create_credentials(0), Arc::new(|_, _, _| {}));
-    let (_mesh, guests) =
+    let (_mesh, inbound_queue) =
         Mesh::start(&environment, credentials, ServerId(0), "mock:1", handler, Traffic::new()).await.unwrap();
     tokio::time::sleep(SECOND * 10 - SECOND / 20).await;
     assert_eq!(sockets.0.load(Ordering::Relaxed), 100);
-    assert!(!guests.is_closed());
+    assert!(!inbound_queue.is_closed());
 }

@@ -3,7 +3,7 @@
 
 mod cluster;
 mod flooding;
-mod guests;
+mod inbound;
 mod listener;
 mod mesh;
 mod relay;

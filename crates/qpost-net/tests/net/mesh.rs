@@ -157,8 +157,8 @@ fn dropping_the_last_mesh_ends_its_tasks() {
 #[test]
 fn stalled_handshakes_do_not_block_a_peer() {
     let mut cluster = Cluster::start_connected(7, 2);
-    let stranger = cluster.simulation.add_host("stranger");
-    cluster.simulation.start_program(stranger, |environment| async move {
+    let unauthorized_peer = cluster.simulation.add_host("unauthorized");
+    cluster.simulation.start_program(unauthorized_peer, |environment| async move {
         for _ in 0..6000 {
             let sockets = environment.sockets.clone();
             tokio::spawn(async move {

@@ -17,7 +17,7 @@ use crate::parameters::Parameters;
 use crate::{Digest, Round, ServerId};
 
 /// The rounds by which a statement outlasts `epoch_rounds`. They cover the certification of the next one.
-pub const STATEMENT_GRACE_ROUNDS: Round = 10;
+pub const STATEMENT_MARGIN_ROUNDS: Round = 10;
 
 /// Identifies a signer set. A later set has a greater position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -107,7 +107,7 @@ pub struct EpochStatement {
 impl EpochStatement {
     /// Returns whether the statement is too old to rely on in `round`. Its servers may since have left.
     pub fn is_expired(&self, parameters: &Parameters, round: Round) -> bool {
-        round.saturating_sub(self.round) > parameters.epoch_rounds.saturating_add(STATEMENT_GRACE_ROUNDS)
+        round.saturating_sub(self.round) > parameters.epoch_rounds.saturating_add(STATEMENT_MARGIN_ROUNDS)
     }
 }
 
@@ -122,15 +122,15 @@ pub struct EpochCertificate {
 
 /// A signer set, and the signatures that authorize it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ChainLink {
+pub enum ChainElement {
     /// The first set of a generation, signed by the organizer.
     Root(Signed<SignerSet>),
     /// A later set, and the previous set's certificate that names it.
     Handover(SignerSet, EpochCertificate),
 }
 
-impl ChainLink {
-    /// Returns the set that the link authorizes.
+impl ChainElement {
+    /// Returns the set that the element authorizes.
     pub fn get_signers(&self) -> &SignerSet {
         match self {
             Self::Root(Signed { value: signers, .. }) | Self::Handover(signers, _) => signers,
@@ -151,10 +151,10 @@ impl ChainLink {
     }
 }
 
-/// Names one link. An invitation carries the latest that the organizer knows.
+/// Names one element. An invitation carries the latest that the organizer knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// The position of the link's signer set.
+    /// The position of the element's signer set.
     pub position: ChainPosition,
     /// The hash of the signer set and of the statement of the handover.
     pub digest: Digest,
@@ -169,11 +169,12 @@ impl Checkpoint {
 /// One page of the path from a verifier's position to the latest certified epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochProof {
-    /// Consecutive links.
-    pub links: Vec<ChainLink>,
-    /// The latest certificate, unless it is that of the latest link, or further links follow.
+    /// Consecutive elements.
+    #[serde(rename = "links")]
+    pub elements: Vec<ChainElement>,
+    /// The latest certificate, unless it is that of the latest element, or further elements follow.
     pub certificate: Option<EpochCertificate>,
-    /// The epoch of the latest certificate. `None` if further links follow, or no open epoch is certified.
+    /// The epoch of the latest certificate. `None` if further elements follow, or no open epoch is certified.
     pub epoch: Option<Epoch>,
 }
 

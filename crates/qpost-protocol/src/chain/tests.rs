@@ -25,8 +25,8 @@ fn create_signers(position: ChainPosition, server_count: usize) -> SignerSet {
     SignerSet { position, threshold: server_count / 5, keys }
 }
 
-fn create_root(position: ChainPosition, server_count: usize) -> ChainLink {
-    ChainLink::Root(get_organizer_key().sign_value(get_network(), create_signers(position, server_count)))
+fn create_root(position: ChainPosition, server_count: usize) -> ChainElement {
+    ChainElement::Root(get_organizer_key().sign_value(get_network(), create_signers(position, server_count)))
 }
 
 fn create_epoch(holder_count: usize) -> Epoch {
@@ -54,23 +54,24 @@ fn create_statement(height: u64, epoch: &Epoch) -> EpochStatement {
 
 /// Returns a chain whose sets have `sizes`, and an epoch of the last size.
 fn create_proof(sizes: &[usize]) -> EpochProof {
-    let (mut links, mut epoch) = (vec![create_root(ChainPosition::default(), sizes[0])], create_epoch(sizes[0]));
+    let (mut elements, mut epoch) = (vec![create_root(ChainPosition::default(), sizes[0])], create_epoch(sizes[0]));
     for &size in &sizes[1..] {
-        let previous = links.last().unwrap().get_signers();
+        let previous = elements.last().unwrap().get_signers();
         let signers = create_signers(previous.position.get_successor(), size);
         epoch = create_epoch(size);
         let statement = create_statement(signers.position.index, &epoch);
         let statement = EpochStatement { successor_digest: Some(signers.compute_digest()), ..statement };
-        links.push(ChainLink::Handover(signers, certify_statement(previous, statement, 0..previous.get_quorum())));
+        elements
+            .push(ChainElement::Handover(signers, certify_statement(previous, statement, 0..previous.get_quorum())));
     }
-    EpochProof { links, certificate: None, epoch: Some(epoch) }
+    EpochProof { elements, certificate: None, epoch: Some(epoch) }
 }
 
-/// Returns a proof of a small epoch that `servers` of the last set of `links` have signed.
-fn forge_proof(links: &[ChainLink], servers: Range<usize>) -> EpochProof {
+/// Returns a proof of a small epoch that `servers` of the last set of `elements` have signed.
+fn forge_proof(elements: &[ChainElement], servers: Range<usize>) -> EpochProof {
     let epoch = create_epoch(10);
-    let certificate = certify_statement(links.last().unwrap().get_signers(), create_statement(99, &epoch), servers);
-    EpochProof { links: links.to_vec(), certificate: Some(certificate), epoch: Some(epoch) }
+    let certificate = certify_statement(elements.last().unwrap().get_signers(), create_statement(99, &epoch), servers);
+    EpochProof { elements: elements.to_vec(), certificate: Some(certificate), epoch: Some(epoch) }
 }
 
 fn follow_proof(verifier: &ChainVerifier, proof: &EpochProof) -> Result<ChainVerifier, ChainError> {
@@ -93,26 +94,26 @@ fn corrupt_servers_and_all_that_missed_a_handover_are_no_quorum() {
 #[test]
 fn growth_gives_a_fifth_of_the_servers_no_quorum_of_an_earlier_set() {
     let proof = create_proof(&[250, 500]);
-    let verifier = follow_proof(&ChainVerifier::default(), &forge_proof(&proof.links[..1], 0..151)).unwrap();
+    let verifier = follow_proof(&ChainVerifier::default(), &forge_proof(&proof.elements[..1], 0..151)).unwrap();
     // Even 100 servers that all kept their keys of the earlier set are too few.
-    let mut forged = forge_proof(&proof.links[..1], 0..100);
+    let mut forged = forge_proof(&proof.elements[..1], 0..100);
     forged.certificate.as_mut().unwrap().statement.height += 1;
     assert_eq!(
         follow_proof(&verifier, &forged),
         Err(ChainError::TooFewSignatures { signature_count: 100, required: 151 })
     );
     assert!(follow_proof(&verifier, &proof).is_ok());
-    let link_bytes = encode(create_proof(&[500, 500]).links.last().unwrap()).len();
-    assert!((36_000..36_300).contains(&link_bytes), "{link_bytes}");
+    let element_bytes = encode(create_proof(&[500, 500]).elements.last().unwrap()).len();
+    assert!((36_000..36_300).contains(&element_bytes), "{element_bytes}");
 }
 
 #[test]
 fn current_keys_of_all_founders_do_not_extend_the_first_set() {
     let proof = create_proof(&[10, 20, 50]);
-    let mut forged = forge_proof(&proof.links[..1], 0..10);
+    let mut forged = forge_proof(&proof.elements[..1], 0..10);
     let certificate = forged.certificate.as_mut().unwrap();
-    let message = proof.links[0].get_signers().compute_message(get_network(), &certificate.statement);
-    let position = proof.links[2].get_signers().position;
+    let message = proof.elements[0].get_signers().compute_message(get_network(), &certificate.statement);
+    let position = proof.elements[2].get_signers().position;
     certificate.signatures = (0..10).map(|server| Some(get_key(position, server).sign_bytes(&message))).collect();
     assert_eq!(follow_proof(&ChainVerifier::default(), &forged), Err(ChainError::InvalidSignature));
 }
@@ -120,20 +121,27 @@ fn current_keys_of_all_founders_do_not_extend_the_first_set() {
 #[test]
 fn checkpoint_excludes_earlier_sets_even_if_they_kept_their_keys() {
     let proof = create_proof(&[10, 20, 50, 60]);
-    let verifier = ChainVerifier::new(Some(proof.links[2].compute_checkpoint()));
-    assert!(matches!(follow_proof(&verifier, &forge_proof(&proof.links[..1], 0..10)), Err(ChainError::MissingLink(_))));
+    let verifier = ChainVerifier::new(Some(proof.elements[2].compute_checkpoint()));
+    assert!(matches!(
+        follow_proof(&verifier, &forge_proof(&proof.elements[..1], 0..10)),
+        Err(ChainError::MissingElement(_))
+    ));
     assert_eq!(follow_proof(&verifier, &create_proof(&[10, 10, 10, 10])), Err(ChainError::CheckpointMismatch));
-    let suffix = EpochProof { links: proof.links[2..].to_vec(), ..proof.clone() };
+    let suffix = EpochProof { elements: proof.elements[2..].to_vec(), ..proof.clone() };
     assert_eq!(follow_proof(&verifier, &suffix).unwrap(), follow_proof(&verifier, &proof).unwrap());
 }
 
 #[test]
 fn pages_are_accepted_only_in_order() {
     let proof = create_proof(&[10, 11, 12, 13, 14]);
-    let follow_page =
-        |verifier: &ChainVerifier, range: Range<usize>| verifier.follow_links(get_network(), &proof.links[range], None);
+    let follow_page = |verifier: &ChainVerifier, range: Range<usize>| {
+        verifier.follow_elements(get_network(), &proof.elements[range], None)
+    };
     let verifier = follow_page(&ChainVerifier::default(), 0..2).unwrap();
-    assert_eq!(follow_page(&verifier, 3..5), Err(ChainError::MissingLink(ChainPosition { generation: 0, index: 2 })));
+    assert_eq!(
+        follow_page(&verifier, 3..5),
+        Err(ChainError::MissingElement(ChainPosition { generation: 0, index: 2 }))
+    );
     assert_eq!(follow_page(&verifier, 1..5), follow_proof(&ChainVerifier::default(), &proof));
 }
 
@@ -141,20 +149,20 @@ fn pages_are_accepted_only_in_order() {
 fn restart_takes_effect_only_once_its_set_has_signed() {
     let verifier = follow_proof(&ChainVerifier::default(), &create_proof(&[10, 20])).unwrap();
     let root = [create_root(ChainPosition::from_restart_stage(7), 10)];
-    assert_eq!(verifier.follow_links(get_network(), &root, None).unwrap(), verifier);
+    assert_eq!(verifier.follow_elements(get_network(), &root, None).unwrap(), verifier);
     let restarted = follow_proof(&verifier, &forge_proof(&root, 0..7)).unwrap();
     assert_eq!(restarted.get_next_position(), ChainPosition { generation: 8, index: 1 });
     assert_eq!(follow_proof(&restarted, &create_proof(&[10, 20, 30])), Err(ChainError::DigestMismatch));
     let foreign = get_key(ChainPosition::default(), 0).sign_value(get_network(), root[0].get_signers().clone());
     assert_eq!(
-        follow_proof(&verifier, &forge_proof(&[ChainLink::Root(foreign)], 0..7)),
+        follow_proof(&verifier, &forge_proof(&[ChainElement::Root(foreign)], 0..7)),
         Err(ChainError::InvalidSignature)
     );
 }
 
 #[test]
 fn mutated_proof_yields_no_other_epoch_or_signer_set() {
-    let (proof, mut rng) = (forge_proof(&create_proof(&[10, 11]).links, 0..7), Fixture::new(10).rng);
+    let (proof, mut rng) = (forge_proof(&create_proof(&[10, 11]).elements, 0..7), Fixture::new(10).rng);
     let expected = follow_proof(&ChainVerifier::default(), &proof).unwrap();
     for _ in 0..600 {
         let Ok(mutated) = decode::<EpochProof>(&mutate_bytes(&mut rng, encode(&proof))) else { continue };

@@ -1,13 +1,13 @@
-//! Verifies links, certificates and epochs, for clients, servers and the monitor.
+//! Verifies elements, certificates and epochs, for clients, servers and the monitor.
 
 use serde::{Deserialize, Serialize};
 
-use super::{ChainLink, ChainPosition, Checkpoint, EpochCertificate, EpochProof, EpochStatement, SignerSet};
+use super::{ChainElement, ChainPosition, Checkpoint, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use crate::epoch::{Epoch, ThresholdBound};
 use crate::keys::NetworkId;
 use crate::parameters::get_threshold;
 
-/// The reason that a link, a certificate or an epoch is refused.
+/// The reason that a chain element, a certificate or an epoch is refused.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 pub enum ChainError {
     /// A certificate lacks a quorum.
@@ -21,10 +21,10 @@ pub enum ChainError {
     /// A signature is not by the expected key.
     #[error("a signature is not by the expected signer set or by the organizer")]
     InvalidSignature,
-    /// The links before a link or certificate are absent.
-    #[error("link {} of generation {} is missing", .0.index, .0.generation)]
-    MissingLink(ChainPosition),
-    /// A link contradicts the checkpoint.
+    /// The elements before a chain element or certificate are absent.
+    #[error("element {} of generation {} is missing", .0.index, .0.generation)]
+    MissingElement(ChainPosition),
+    /// A chain element contradicts the checkpoint.
     #[error("the chain differs from the checkpoint of the invitation")]
     CheckpointMismatch,
     /// The certified hash belongs to other data.
@@ -46,9 +46,9 @@ pub enum ChainError {
 /// The latest signer set and statement that a party has verified.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainVerifier {
-    /// A link that is trusted without its predecessors. No earlier set certifies an epoch.
+    /// A chain element that is trusted without its predecessors. No earlier set certifies an epoch.
     checkpoint: Option<Checkpoint>,
-    /// The latest set, and the checkpoint of its link.
+    /// The latest set, and the checkpoint of its element.
     head: Option<(SignerSet, Checkpoint)>,
     statement: Option<EpochStatement>,
 }
@@ -65,12 +65,12 @@ impl ChainVerifier {
         self.head.as_ref().map_or(first_position, |(signers, _)| signers.position.get_successor())
     }
 
-    /// Returns the checkpoint of the latest link.
+    /// Returns the checkpoint of the latest element.
     pub fn get_head(&self) -> Option<Checkpoint> {
         self.head.as_ref().map(|&(_, checkpoint)| checkpoint)
     }
 
-    /// Returns whether the latest link is the verifier's checkpoint or a later one.
+    /// Returns whether the latest element is the verifier's checkpoint or a later one.
     pub fn has_reached_checkpoint(&self) -> bool {
         self.get_head().map(|head| head.position) >= self.checkpoint.map(|checkpoint| checkpoint.position)
     }
@@ -80,24 +80,24 @@ impl ChainVerifier {
         self.statement.as_ref().filter(|_| self.has_reached_checkpoint())
     }
 
-    /// Continues from `link` without verifying it. The caller has it from the ledger or its own disk.
-    pub fn adopt_link(&mut self, link: &ChainLink) {
-        self.head = Some((link.get_signers().clone(), link.compute_checkpoint()));
-        self.statement = link.get_statement().copied();
+    /// Continues from `element` without verifying it. The caller has it from the ledger or its own disk.
+    pub fn adopt_element(&mut self, element: &ChainElement) {
+        self.head = Some((element.get_signers().clone(), element.compute_checkpoint()));
+        self.statement = element.get_statement().copied();
     }
 
-    fn verify_link(&self, network: NetworkId, link: &ChainLink) -> Result<(), ChainError> {
-        let position = link.get_signers().position;
+    fn verify_element(&self, network: NetworkId, element: &ChainElement) -> Result<(), ChainError> {
+        let position = element.get_signers().position;
         let checkpoint = self.checkpoint.filter(|checkpoint| checkpoint.position == position);
-        if checkpoint.is_some_and(|checkpoint| checkpoint != link.compute_checkpoint()) {
+        if checkpoint.is_some_and(|checkpoint| checkpoint != element.compute_checkpoint()) {
             return Err(ChainError::CheckpointMismatch);
         }
-        match (link, &self.head) {
-            (ChainLink::Root(root), _) => {
+        match (element, &self.head) {
+            (ChainElement::Root(root), _) => {
                 root.is_signed_by(network, &network).then_some(()).ok_or(ChainError::InvalidSignature)
             }
-            (ChainLink::Handover(..), None) if checkpoint.is_some() => Ok(()),
-            (ChainLink::Handover(signers, certificate), Some((previous, _)))
+            (ChainElement::Handover(..), None) if checkpoint.is_some() => Ok(()),
+            (ChainElement::Handover(signers, certificate), Some((previous, _)))
                 if position == self.get_next_position() =>
             {
                 if certificate.statement.successor_digest != Some(signers.compute_digest()) {
@@ -105,30 +105,30 @@ impl ChainVerifier {
                 }
                 previous.verify_certificate(network, certificate)
             }
-            (ChainLink::Handover(..), _) => Err(ChainError::MissingLink(self.get_next_position())),
+            (ChainElement::Handover(..), _) => Err(ChainError::MissingElement(self.get_next_position())),
         }
     }
 
-    /// Returns the verifier after `links` and `certificate`. It skips those that are not newer than its own.
+    /// Returns the verifier after `elements` and `certificate`. It skips those that are not newer than its own.
     ///
     /// A root counts only once its set has signed something. Otherwise a restart order that the servers
     /// never applied would detach the verifier from their chain.
-    pub fn follow_links(
+    pub fn follow_elements(
         &self,
         network: NetworkId,
-        links: &[ChainLink],
+        elements: &[ChainElement],
         certificate: Option<&EpochCertificate>,
     ) -> Result<Self, ChainError> {
         let mut next = self.clone();
-        for link in links {
-            if Some(link.get_signers().position) > next.get_head().map(|head| head.position) {
-                next.verify_link(network, link)?;
-                next.adopt_link(link);
+        for element in elements {
+            if Some(element.get_signers().position) > next.get_head().map(|head| head.position) {
+                next.verify_element(network, element)?;
+                next.adopt_element(element);
             }
         }
         let known_height = next.statement.map(|statement| statement.height);
         if let Some(certificate) = certificate.filter(|certificate| Some(certificate.statement.height) > known_height) {
-            let (signers, _) = next.head.as_ref().ok_or(ChainError::MissingLink(next.get_next_position()))?;
+            let (signers, _) = next.head.as_ref().ok_or(ChainError::MissingElement(next.get_next_position()))?;
             signers.verify_certificate(network, certificate)?;
             next.statement = Some(certificate.statement);
         }
@@ -142,9 +142,9 @@ impl ChainVerifier {
         proof: &EpochProof,
         bound: ThresholdBound,
     ) -> Result<Self, ChainError> {
-        let next = self.follow_links(network, &proof.links, proof.certificate.as_ref())?;
+        let next = self.follow_elements(network, &proof.elements, proof.certificate.as_ref())?;
         if let Some(epoch) = &proof.epoch {
-            let statement = next.get_statement().ok_or(ChainError::MissingLink(next.get_next_position()))?;
+            let statement = next.get_statement().ok_or(ChainError::MissingElement(next.get_next_position()))?;
             if statement.epoch_digest != epoch.compute_digest() {
                 return Err(ChainError::DigestMismatch);
             }

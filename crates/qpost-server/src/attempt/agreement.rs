@@ -67,9 +67,11 @@ impl Attempt<'_> {
         match result {
             Ok(output) => comparison.await.map(|()| output),
             // A refusal is the more useful error.
-            Err(error) => {
-                Err(timeout(self.context.timeouts.grace, comparison).await.ok().and_then(Result::err).unwrap_or(error))
-            }
+            Err(error) => Err(timeout(self.context.timeouts.message, comparison)
+                .await
+                .ok()
+                .and_then(Result::err)
+                .unwrap_or(error)),
         }
     }
 }

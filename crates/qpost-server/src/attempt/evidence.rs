@@ -1,4 +1,4 @@
-//! Carries what a session has learned about cheaters to later attempts and to the ledger.
+//! Carries what a session has learned about Byzantine servers to later attempts and to the ledger.
 
 use std::convert::Infallible;
 
@@ -11,10 +11,10 @@ use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{Accusation, Transaction};
 
-/// This server's knowledge of cheaters that the ledger lacks.
+/// This server's knowledge of Byzantine servers that the ledger lacks.
 #[derive(Default)]
 pub struct EvidenceStore {
-    /// The cheaters whose accusation the ledger has not recorded yet.
+    /// The Byzantine servers whose accusation the ledger has not recorded yet.
     accused: watch::Sender<ServerSet>,
 }
 
@@ -28,7 +28,7 @@ impl EvidenceStore {
 }
 
 /// Waits a bounded time until the ledger has this server's accusations, so that the next attempt excludes
-/// the cheaters.
+/// the Byzantine servers.
 pub async fn wait_for_accusations(driver: &AttemptDriver) {
     let mut accused = driver.evidence.accused.subscribe();
     _ = timeout(driver.context.timeouts.step, async { accused.wait_for(ServerSet::is_empty).await.is_ok() }).await;
@@ -41,7 +41,7 @@ pub async fn wait_if_excluded(driver: &AttemptDriver, round: Round) -> bool {
         return false;
     }
     driver.context.progress.lock().waiting_reason =
-        Some("this server is excluded after an accusation of cheating".into());
+        Some("this server is excluded after an accusation of a protocol violation".into());
     tokio::select! {
         biased;
         _ = driver.context.ledger.wait_for_state(|state| !state.exclusions.get_excluded().contains(driver.context.id)) => {}

@@ -6,7 +6,7 @@ use qpost_protocol::Round;
 
 use qpost_protocol::schedule::{EARLY_FORWARD_TIME, EARLY_REQUEST_TIME};
 
-use super::{Entry, forward_pieces, join_forwarded_pieces};
+use super::{Entry, forward_pieces, reconstruct_forwarded_pieces};
 use crate::ServerError;
 
 async fn forward_round(entry: &Entry, round: Round) {
@@ -18,7 +18,7 @@ async fn forward_round(entry: &Entry, round: Round) {
     if is_idle && context.get_round() == round {
         forward_pieces(entry, &view, round);
         context.sleep_until_round_time(round, EARLY_REQUEST_TIME).await;
-        join_forwarded_pieces(entry, &view, round).await;
+        reconstruct_forwarded_pieces(entry, &view, round).await;
     }
     context.sleep_until_round_time(round, 1.0).await;
 }

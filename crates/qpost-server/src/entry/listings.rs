@@ -1,4 +1,4 @@
-//! Joins a submission's pieces within each of its client's committees, so that the cheaters of all four do not add up.
+//! Reconstructs a submission's share within each of its client's committees, so that the Byzantine servers of all four do not add up.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -10,10 +10,10 @@ use qpost_protocol::{ServerId, ServerSet};
 
 type Piece<'a> = (ServerId, &'a [Fp]);
 
-/// The result of [`Listings::join_pieces`].
+/// The result of [`Listings::reconstruct_pieces`].
 #[derive(PartialEq, Eq)]
 pub(super) enum Outcome {
-    Joined(CellShare),
+    Reconstructed(CellShare),
     /// The pieces would have yielded an honest client's share.
     Refuted,
     /// No further piece can help, but the client may be honest.
@@ -49,16 +49,16 @@ impl Listings {
         self.committees.iter().fold(ServerSet::default(), |members, listed| members.union(listed))
     }
 
-    /// Passes each committee's `pieces` to `join`, the most first. Its second argument tells whether it may search subsets.
+    /// Passes each committee's `pieces` to `reconstruct`, the most first. Its second argument tells whether it may search subsets.
     ///
     /// `allow_search` is asked at most once, and its answer holds for every committee. Unless `is_last`, it is asked only
     /// if each committee's pieces are complete: those of all listing members, or `save_count`.
-    pub fn join_pieces(
+    pub fn reconstruct_pieces(
         &self,
         pieces: &[Piece<'_>],
         is_last: bool,
         allow_search: impl FnOnce() -> bool,
-        join: impl Fn(&[Piece<'_>], &mut dyn FnMut() -> bool) -> Option<CellShare>,
+        reconstruct: impl Fn(&[Piece<'_>], &mut dyn FnMut() -> bool) -> Option<CellShare>,
     ) -> Outcome {
         let select_pieces = |listed: &ServerSet| {
             let own = Vec::from_iter(pieces.iter().copied().filter(|&(member, _)| listed.contains(member)));
@@ -73,8 +73,8 @@ impl Listings {
                 is_search_allowed = is_search_allowed.or(allow_search.take().map(|allow_search| allow_search()));
                 is_search_allowed == Some(true)
             };
-            if let Some(share) = join(own, &mut request_search) {
-                return Outcome::Joined(share);
+            if let Some(share) = reconstruct(own, &mut request_search) {
+                return Outcome::Reconstructed(share);
             }
         }
         if !is_complete {
@@ -98,9 +98,9 @@ mod tests {
         ids.into_iter().map(ServerId).collect()
     }
 
-    /// Joins the pieces of `answering` for a client of the committee 45..60, whose `listing` members have saved its
-    /// submission. Three cheaters of each other committee list it too. Only the pieces of `right` are right.
-    fn join_from(
+    /// Reconstructs shares from the pieces of `answering` for a client of the committee 45..60, whose `listing` members have saved its
+    /// submission. Three Byzantine servers of each other committee list it too. Only the pieces of `right` are right.
+    fn reconstruct_from(
         listing: Range<u16>,
         answering: Range<u16>,
         right: Range<u16>,
@@ -108,43 +108,43 @@ mod tests {
         may_search: bool,
     ) -> Outcome {
         let committees = [0, 15, 30, 45].map(|first| create_servers(first..first + 15));
-        let cheaters = (0..45).filter(|id| id % 15 < 3);
-        let members = create_servers(cheaters.clone().chain(listing));
-        let pieces = Vec::from_iter(cheaters.chain(answering).map(|id| (ServerId(id), &[][..])));
-        // The conditions under which `join_pieces` of the protocol succeeds.
-        let join = |pieces: &[Piece<'_>], allow_search: &mut dyn FnMut() -> bool| {
+        let byzantine_servers = (0..45).filter(|id| id % 15 < 3);
+        let members = create_servers(byzantine_servers.clone().chain(listing));
+        let pieces = Vec::from_iter(byzantine_servers.chain(answering).map(|id| (ServerId(id), &[][..])));
+        // The conditions under which `reconstruct_pieces` of the protocol succeeds.
+        let reconstruct = |pieces: &[Piece<'_>], allow_search: &mut dyn FnMut() -> bool| {
             let count_right = |pieces: &[Piece<'_>]| pieces.iter().filter(|(id, _)| right.contains(&id.0)).count();
             let is_decodable = 2 * count_right(pieces) >= pieces.len() + 7;
             (is_decodable || (allow_search() && count_right(&pieces[..pieces.len().min(11)]) >= 7)).then_some(SHARE)
         };
         let listings = Listings::new(&committees, &members, &create_servers(senders), SIZES).unwrap();
-        listings.join_pieces(&pieces, false, || may_search, join)
+        listings.reconstruct_pieces(&pieces, false, || may_search, reconstruct)
     }
 
     #[test]
-    fn cheaters_of_other_committees_cannot_prevent_the_join() {
-        assert!(join_from(45..60, 45..60, 45..60, 0..60, false) == Outcome::Joined(SHARE));
-        assert!(join_from(45..56, 45..56, 49..56, 0..60, true) == Outcome::Joined(SHARE));
+    fn byzantine_servers_of_other_committees_cannot_prevent_the_reconstruct() {
+        assert!(reconstruct_from(45..60, 45..60, 45..60, 0..60, false) == Outcome::Reconstructed(SHARE));
+        assert!(reconstruct_from(45..56, 45..56, 49..56, 0..60, true) == Outcome::Reconstructed(SHARE));
     }
 
     #[test]
-    fn submission_is_refuted_only_by_pieces_that_would_join_an_honest_share() {
-        assert!(join_from(45..60, 45..56, 0..0, 45..60, true) == Outcome::Refuted);
-        assert!(join_from(45..53, 45..53, 0..0, 0..60, true) == Outcome::Refuted);
-        assert!(join_from(45..60, 45..55, 49..60, 0..60, true) == Outcome::Incomplete);
-        assert!(join_from(45..53, 45..53, 47..53, 0..53, true) == Outcome::Failed);
-        assert!(join_from(45..56, 45..56, 49..56, 0..60, false) == Outcome::Failed);
+    fn submission_is_refuted_only_by_pieces_that_would_reconstruct_an_honest_share() {
+        assert!(reconstruct_from(45..60, 45..56, 0..0, 45..60, true) == Outcome::Refuted);
+        assert!(reconstruct_from(45..53, 45..53, 0..0, 0..60, true) == Outcome::Refuted);
+        assert!(reconstruct_from(45..60, 45..55, 49..60, 0..60, true) == Outcome::Incomplete);
+        assert!(reconstruct_from(45..53, 45..53, 47..53, 0..53, true) == Outcome::Failed);
+        assert!(reconstruct_from(45..56, 45..56, 49..56, 0..60, false) == Outcome::Failed);
     }
 
     #[test]
-    fn cheating_committee_does_not_use_up_the_search() {
+    fn byzantine_committee_does_not_use_up_the_search() {
         let (committees, members) = ([0, 15].map(|first| create_servers(first..first + 15)), create_servers(0..26));
         let pieces = Vec::from_iter(members.iter().map(|id| (id, &[][..])));
-        let join = |pieces: &[Piece<'_>], allow_search: &mut dyn FnMut() -> bool| {
+        let reconstruct = |pieces: &[Piece<'_>], allow_search: &mut dyn FnMut() -> bool| {
             (allow_search() && pieces[0].0.0 == 15).then_some(SHARE)
         };
         let listings = Listings::new(&committees, &members, &members, SIZES).unwrap();
-        assert!(listings.join_pieces(&pieces, false, || true, join) == Outcome::Joined(SHARE));
+        assert!(listings.reconstruct_pieces(&pieces, false, || true, reconstruct) == Outcome::Reconstructed(SHARE));
     }
 
     #[test]

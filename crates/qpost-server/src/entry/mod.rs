@@ -4,8 +4,8 @@ mod backoff;
 mod budget;
 mod early;
 mod forward;
-mod join;
 mod listings;
+mod reconstruct;
 mod relay;
 mod release;
 mod retention;
@@ -19,9 +19,9 @@ pub use self::early::run_early_forwarding;
 use self::forward::PieceRequestQuota;
 use self::forward::SentBatches;
 pub use self::forward::{answer_piece_request, forward_pieces};
-pub use self::join::{HeldShares, JoinedShares, join_forwarded_pieces};
+pub use self::reconstruct::{HeldShares, ReconstructedShares, reconstruct_forwarded_pieces};
 pub use self::relay::{RelayStore, deliver_relayed_share, relay_upload};
-use self::release::UndeliverableTally;
+use self::release::UndeliverableReporters;
 pub use self::release::{deliver_undeliverable_report, release_epochs};
 pub use self::retention::restrict_epoch_keys;
 pub use self::store::EntryStore;
@@ -43,7 +43,7 @@ pub struct Entry {
     pub requested_pieces: BatchInbox,
     sent_batches: parking_lot::Mutex<SentBatches>,
     piece_request_quota: PieceRequestQuota,
-    undeliverable: UndeliverableTally,
+    undeliverable: UndeliverableReporters,
 }
 
 impl Entry {

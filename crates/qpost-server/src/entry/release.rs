@@ -22,21 +22,21 @@ pub(super) struct UndeliverableReport {
 
 /// The key holders that have reported each of this server's shares as undeliverable, by epoch.
 #[derive(Default)]
-pub struct UndeliverableTally(Mutex<BTreeMap<u64, BTreeMap<SubmissionId, ServerSet>>>);
+pub struct UndeliverableReporters(Mutex<BTreeMap<u64, BTreeMap<SubmissionId, ServerSet>>>);
 
-impl UndeliverableTally {
-    /// Counts `report` for those of its submissions that are among `held`, which bounds the tally.
+impl UndeliverableReporters {
+    /// Counts `report` for those of its submissions that are among `held`, which bounds the memory.
     fn add_report(&self, holder: ServerId, report: &UndeliverableReport, held: &[SubmissionId]) {
-        let mut tallies = self.0.lock();
+        let mut epochs = self.0.lock();
         for &id in held.iter().filter(|&&id| report.submissions.contains(id)) {
-            tallies.entry(report.epoch).or_default().entry(id).or_default().insert(holder);
+            epochs.entry(report.epoch).or_default().entry(id).or_default().insert(holder);
         }
     }
 
     /// Returns whether more than `threshold` key holders, and thus an honest one, have reported each of `held`.
     fn are_undeliverable(&self, epoch: u64, held: &[SubmissionId], threshold: usize) -> bool {
-        let tallies = self.0.lock();
-        let find_holders = |id| tallies.get(&epoch)?.get(id);
+        let epochs = self.0.lock();
+        let find_holders = |id| epochs.get(&epoch)?.get(id);
         held.iter().all(|id| find_holders(id).is_some_and(|holders| holders.len() > threshold))
     }
 }
@@ -89,17 +89,17 @@ mod tests {
 
     #[test]
     fn each_held_submission_needs_the_reports_of_more_than_t_distinct_holders() {
-        let (tally, ids) =
-            (UndeliverableTally::default(), [1, 2, 3].map(|round| SubmissionId { round, client: ClientId(0) }));
+        let (reporters, ids) =
+            (UndeliverableReporters::default(), [1, 2, 3].map(|round| SubmissionId { round, client: ClientId(0) }));
         let add_report = |holder, epoch, reported: &[SubmissionId]| {
             let report = UndeliverableReport { epoch, submissions: reported.iter().copied().collect() };
-            tally.add_report(ServerId(holder), &report, &ids[..2]);
+            reporters.add_report(ServerId(holder), &report, &ids[..2]);
         };
         [0, 1, 1, 0].into_iter().for_each(|holder| add_report(holder, 5, &ids));
         add_report(2, 4, &ids);
         add_report(2, 5, &ids[..1]);
-        assert!(tally.are_undeliverable(5, &ids[..1], 2) && !tally.are_undeliverable(5, &ids[..2], 2));
+        assert!(reporters.are_undeliverable(5, &ids[..1], 2) && !reporters.are_undeliverable(5, &ids[..2], 2));
         add_report(3, 5, &ids[1..]);
-        assert!(tally.are_undeliverable(5, &ids[..2], 2) && !tally.are_undeliverable(5, &ids, 0));
+        assert!(reporters.are_undeliverable(5, &ids[..2], 2) && !reporters.are_undeliverable(5, &ids, 0));
     }
 }

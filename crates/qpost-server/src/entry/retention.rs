@@ -1,6 +1,6 @@
 //! While a superseded epoch stays open, a key holder keeps only the link keys that a saved submission can still need.
 //!
-//! So absent members, cheaters and bad clients postpone the erasure only for the clients of their committees. See
+//! So absent members, Byzantine servers and bad clients postpone the erasure only for the clients of their committees. See
 //! journal/closing-epochs.md.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet};
 
 use super::Entry;
 use super::forward::Batch;
-use super::join::collect_submissions;
+use super::reconstruct::collect_submissions;
 use super::release::iter_releasable_epochs;
 use super::undeliverable::find_silent_members;
 use crate::ServerError;

@@ -10,14 +10,14 @@ use qpost_field::Fp;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::COMMITTEE_CHOICES;
 use qpost_protocol::parameters::CommitteeSizes;
-use qpost_protocol::submission::join_pieces;
+use qpost_protocol::submission::reconstruct_pieces;
 use qpost_protocol::{Round, ServerId, ServerSet, SubmissionSet};
 use rand::seq::IteratorRandom;
 
 use super::Entry;
 use super::backoff::is_forwarded_by_all_members;
 use super::forward::Batch;
-use super::join::collect_submissions;
+use super::reconstruct::collect_submissions;
 use super::release::{UndeliverableReport, iter_releasable_epochs};
 use crate::ledger::{LedgerState, LedgerView, OpenEpoch};
 use crate::transport::Topic;
@@ -28,7 +28,7 @@ const MIN_SUBMISSION_AGE: Round = 3;
 const MAX_EXAMINED_SUBMISSIONS: usize = 256;
 
 /// Returns whether a committee has not saved a valid submission, of which `piece_count` members have sent pieces.
-/// The `silent_count` others may hold a share, and `can_open` tries to join the pieces.
+/// The `silent_count` others may hold a share, and `can_open` tries to reconstruct it from the pieces.
 fn is_undeliverable(
     sizes: CommitteeSizes,
     piece_count: usize,
@@ -70,13 +70,14 @@ fn find_undeliverable(
     let mut rng = entry.context.environment.entropy.create_rng();
     for (id, received) in submissions.into_iter().sample(&mut rng, MAX_EXAMINED_SUBMISSIONS) {
         let link_key = epoch_key.get_link_key(&view.state, id.client);
-        // Each committee is examined by itself, so that the liars of all four do not add up.
+        // Each committee is examined by itself, so that the Byzantine servers of all four do not add up.
         let is_undeliverable_by = |choice| {
             let committee = view.get_committees(epoch).get_committee(id.client, choice);
             let pieces: Vec<(ServerId, &[Fp])> =
                 received.pieces.iter().copied().filter(|(member, _)| committee.contains(member)).collect();
-            let can_open =
-                || link_key.iter().any(|key| join_pieces(epoch, id, holder_index, key, &pieces, || true).is_some());
+            let can_open = || {
+                link_key.iter().any(|key| reconstruct_pieces(epoch, id, holder_index, key, &pieces, || true).is_some())
+            };
             is_undeliverable(
                 epoch.get_committee_sizes(),
                 pieces.len(),

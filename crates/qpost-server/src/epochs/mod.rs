@@ -1,8 +1,8 @@
-//! This server's part in the chain of signer sets: it stores links, signs statements, and replaces its key.
+//! This server's part in the chain of signer sets: it stores elements, signs statements, and replaces its key.
 
 mod keys;
-mod links;
 mod signatures;
+mod store;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -15,23 +15,23 @@ use tokio::time::{Instant, sleep};
 
 pub use self::keys::ensure_chain_key;
 use self::keys::{erase_obsolete_keys, read_chain_key, replace_key_with_signature, restore_handover_signature};
-pub use self::links::LinkStore;
 use self::signatures::SignaturePool;
+pub use self::store::ChainStore;
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{LedgerState, LedgerView, Transaction};
 use crate::transport::Topic;
 
-/// The stored links, and the signatures of the pending statement.
+/// The stored elements, and the signatures of the pending statement.
 pub struct Chain {
     context: Arc<Context>,
-    links: Arc<LinkStore>,
+    chain_store: Arc<ChainStore>,
     pub signatures: SignaturePool,
 }
 
 impl Chain {
-    pub fn new(context: Arc<Context>, links: Arc<LinkStore>) -> Self {
-        Self { context, links, signatures: Default::default() }
+    pub fn new(context: Arc<Context>, chain_store: Arc<ChainStore>) -> Self {
+        Self { context, chain_store, signatures: Default::default() }
     }
 }
 
@@ -46,11 +46,11 @@ pub async fn read_proof(
     view: Arc<LedgerView>,
     next_position: ChainPosition,
 ) -> Result<EpochProof, Refusal> {
-    let links = chain.links.clone();
+    let chain_store = chain.chain_store.clone();
     chain
         .context
         .environment
-        .run_blocking(move || links.read_page(&view.state, next_position))
+        .run_blocking(move || chain_store.read_page(&view.state, next_position))
         .await
         .ok_or(Refusal::Unavailable)
 }
@@ -63,8 +63,8 @@ struct Signer {
     next_key: VerifyingKey,
     /// Peers drop an announcement for a position that they have not reached, so it waits until this time.
     announcement_time: Instant,
-    /// Whether the link of `position` and all its predecessors are stored.
-    has_links: bool,
+    /// Whether the element of `position` and all its predecessors are stored.
+    has_elements: bool,
     /// The height of the last signed statement, and its signature.
     last_signature: Option<(u64, Signature)>,
     /// The time at which `last_signature` is sent again.
@@ -88,16 +88,16 @@ impl Signer {
             current_key: current_key.filter(is_listed),
             next_key: next_key.get_verifying_key(),
             announcement_time: Instant::now() + chain.context.timeouts.step / 8,
-            has_links: false,
+            has_elements: false,
             last_signature,
             resend_time: Instant::now(),
         })
     }
 
-    /// Signs only with a complete chain on the disk. A quorum thus stores each link before the next exists.
+    /// Signs only with a complete chain on the disk. A quorum thus stores each element before the next exists.
     /// The key is erased before its signature of a handover is sent, so no signer of a handover can keep it.
     async fn sign_statement(&mut self, chain: &Chain, state: &LedgerState) -> Result<(), ServerError> {
-        let (Some(pending), true) = (&state.chain.pending, self.has_links) else { return Ok(()) };
+        let (Some(pending), true) = (&state.chain.pending, self.has_elements) else { return Ok(()) };
         let statement = &pending.statement;
         if self.last_signature.is_none_or(|(height, _)| height != statement.height) {
             let Some(key) = &self.current_key else { return Ok(()) };
@@ -138,7 +138,7 @@ impl Signer {
     }
 }
 
-/// Erases obsolete keys, stores each link, announces the next key, and signs each statement of the ledger.
+/// Erases obsolete keys, stores each element, announces the next key, and signs each statement of the ledger.
 pub async fn run_signer(chain: &Chain) -> Result<Infallible, ServerError> {
     let (mut signer, mut erased_at) = (Signer::load_keys(chain, &chain.context.get_view().state).await?, None);
     loop {
@@ -151,10 +151,11 @@ pub async fn run_signer(chain: &Chain) -> Result<Infallible, ServerError> {
         if signer.position != position {
             signer = Signer::load_keys(chain, state).await?;
         }
-        if !signer.has_links {
-            let (links, link) = (chain.links.clone(), state.chain.link.clone());
-            let store_link = move || links.store_decided_link(&link).map(|()| links.contains_link(&link));
-            signer.has_links = chain.context.environment.run_blocking(store_link).await?;
+        if !signer.has_elements {
+            let (chain_store, element) = (chain.chain_store.clone(), state.chain.element.clone());
+            let store_element =
+                move || chain_store.store_decided_element(&element).map(|()| chain_store.contains_element(&element));
+            signer.has_elements = chain.context.environment.run_blocking(store_element).await?;
         }
         signer.sign_statement(chain, state).await?;
         signer.announce_key(chain, state);

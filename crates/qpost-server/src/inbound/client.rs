@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::Inbound;
 use super::quota::{Quotas, Resource};
-use super::{GuestError, receive_request, send_response};
+use super::{InboundError, receive_request, send_response};
 use crate::entry::{SubmissionHeader, check_header, relay_upload, save_submission};
 use crate::epochs::read_proof;
 use crate::ledger::{LedgerState, Transaction};
@@ -202,9 +202,12 @@ pub async fn serve_client(
     quotas: &Quotas,
     admission: ClientAdmission,
     connection: Connection,
-) -> Result<(), GuestError> {
+) -> Result<(), InboundError> {
     let use_quota = |resource, limit| {
-        quotas.use_resource(inbound.context.get_round(), resource, 1, limit).then_some(()).ok_or(GuestError::OverQuota)
+        quotas
+            .use_resource(inbound.context.get_round(), resource, 1, limit)
+            .then_some(())
+            .ok_or(InboundError::OverQuota)
     };
     use_quota(Resource::ClientConnection(admission.get_id()), MAX_CONNECTIONS)?;
     let (mut sender, mut receiver) = connection.split();

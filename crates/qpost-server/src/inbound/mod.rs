@@ -1,10 +1,10 @@
 //! Connections from outside the mesh: clients, joining servers and bearers of the organizer's orders.
 
+mod bootstrap;
 mod client;
-mod inquiry;
 mod organizer;
+mod query;
 mod quota;
-mod sponsor;
 mod standby;
 
 use std::convert::Infallible;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_dropbox::Dropbox;
-use qpost_net::{FrameReceiver, FrameSender, Guest, NetError};
+use qpost_net::{FrameReceiver, FrameSender, InboundConnection, NetError};
 use qpost_protocol::codec::{DecodeError, decode, encode};
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Request, Response};
 use tokio::sync::{Mutex, mpsc};
@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use self::quota::Quotas;
-pub use self::standby::serve_guests_in_standby;
+pub use self::standby::serve_connections_in_standby;
 use crate::context::Context;
 use crate::entry::Entry;
 use crate::epochs::Chain;
@@ -30,13 +30,13 @@ use crate::pipelines::ResultStore;
 use crate::pipelines::poll::Polls;
 use crate::{Observer, ServerError};
 
-/// The time in which a guest must read a response.
+/// The time in which an initiator must read a response.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
-/// The rounds without a request after which a guest is disconnected.
+/// The rounds without a request after which an initiator is disconnected.
 const IDLE_ROUNDS: u32 = 4;
 
 /// The connections that wait to be served. They outlive a restart of the server's tasks.
-pub type GuestQueue = Mutex<mpsc::Receiver<Guest>>;
+pub type InboundQueue = Mutex<mpsc::Receiver<InboundConnection>>;
 
 /// The modules that serve requests.
 pub struct Inbound {
@@ -50,18 +50,18 @@ pub struct Inbound {
     pub dropbox: Dropbox,
 }
 
-/// The reason that a guest's connection ended. All are the guest's or the network's doing.
+/// The reason that an initiator's connection ended. All are the initiator's or the network's doing.
 #[derive(Debug, thiserror::Error)]
-enum GuestError {
+enum InboundError {
     #[error(transparent)]
     Connection(#[from] NetError),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
-    #[error("the guest is not admitted, or has another key")]
-    Stranger,
-    #[error("the guest is idle, or does not read")]
+    #[error("the initiator is not admitted, or has another key")]
+    Unauthorized,
+    #[error("the initiator is idle, or does not read")]
     Timeout(#[from] tokio::time::error::Elapsed),
-    #[error("the guest exceeds its quota of connections or requests")]
+    #[error("the initiator exceeds its quota of connections or requests")]
     OverQuota,
     #[error("this server is about to stop")]
     Leaving,
@@ -69,7 +69,7 @@ enum GuestError {
     NotUpgraded,
 }
 
-/// The names under which fault injection sees the responses to guests.
+/// The names under which fault injection sees the responses to inbound connections.
 pub const INBOUND_STEPS: [&str; 7] =
     ["acknowledgement", "mailbox reply", "poll reply", "epoch", "directory", "snapshot", "answer"];
 
@@ -77,7 +77,7 @@ async fn send_response(
     observer: &dyn Observer,
     sender: &mut FrameSender,
     response: &Response,
-) -> Result<(), GuestError> {
+) -> Result<(), InboundError> {
     let [acknowledgement, mailbox, polls, epoch, directory, snapshot, answer] = INBOUND_STEPS;
     let step = match response {
         Response::Acknowledgement { .. } => acknowledgement,
@@ -97,43 +97,43 @@ async fn send_payload(
     sender: &mut FrameSender,
     step: &str,
     #[cfg_attr(not(feature = "lab"), expect(unused_mut))] mut payload: Vec<u8>,
-) -> Result<(), GuestError> {
+) -> Result<(), InboundError> {
     #[cfg(feature = "lab")]
     observer.intercept_response(step, &mut payload);
     Ok(timeout(SEND_TIMEOUT, sender.send_frame(&payload)).await??)
 }
 
-async fn receive_request(inbound: &Inbound, receiver: &mut FrameReceiver) -> Result<Request, GuestError> {
+async fn receive_request(inbound: &Inbound, receiver: &mut FrameReceiver) -> Result<Request, InboundError> {
     let idle_timeout = (IDLE_ROUNDS * inbound.context.parameters.get_round_duration()).max(SEND_TIMEOUT);
     Ok(decode(&timeout(idle_timeout, receiver.receive_frame(MAX_REQUEST_BYTES)).await??)?)
 }
 
-async fn serve_guest(inbound: &Inbound, quotas: &Quotas, guest: Guest) -> Result<(), GuestError> {
+async fn serve_connection(inbound: &Inbound, quotas: &Quotas, accepted: InboundConnection) -> Result<(), InboundError> {
     let network = inbound.context.identity.network;
-    let Guest { remote_key, hello, connection } = guest;
+    let InboundConnection { remote_key, hello, connection } = accepted;
     match decode(&hello)? {
         // Clients choose another gateway only if they have no connection.
-        Hello::Client(_) | Hello::JoiningClient(_) if inbound.presence.is_leaving() => Err(GuestError::Leaving),
+        Hello::Client(_) | Hello::JoiningClient(_) if inbound.presence.is_leaving() => Err(InboundError::Leaving),
         Hello::Client(_) | Hello::JoiningClient(_) if !inbound.context.get_view().state.is_upgraded() => {
-            Err(GuestError::NotUpgraded)
+            Err(InboundError::NotUpgraded)
         }
         Hello::Client(id) => {
             let admission = inbound.context.get_view().state.directory.find_client(id).cloned();
             let admission = admission.filter(|client| client.keys.value.transport_key == remote_key);
-            client::serve_client(inbound, quotas, admission.ok_or(GuestError::Stranger)?, connection).await
+            client::serve_client(inbound, quotas, admission.ok_or(InboundError::Unauthorized)?, connection).await
         }
         Hello::JoiningClient(client) => {
             let is_known = inbound.context.get_view().state.directory.find_client(client.get_id()) == Some(&client);
             if client.keys.value.transport_key != remote_key || !(is_known || client.is_authentic(network)) {
-                return Err(GuestError::Stranger);
+                return Err(InboundError::Unauthorized);
             }
             client::serve_client(inbound, quotas, *client, connection).await
         }
         Hello::JoiningServer(server) => {
             if server.admission.keys.value.endpoint.transport_key != remote_key || !server.is_authentic(network) {
-                return Err(GuestError::Stranger);
+                return Err(InboundError::Unauthorized);
             }
-            sponsor::serve_joining_server(inbound, quotas, *server, connection).await
+            bootstrap::serve_joining_server(inbound, quotas, *server, connection).await
         }
         Hello::Orders(orders) if orders.iter().all(|order| order.is_authentic(network)) => {
             organizer::serve_orders(inbound, orders, connection).await
@@ -141,39 +141,47 @@ async fn serve_guest(inbound: &Inbound, quotas: &Quotas, guest: Guest) -> Result
         Hello::Survey(permit) if permit.is_signed_by(network, &network) => {
             organizer::serve_survey(inbound, quotas, &permit.value, connection).await
         }
-        Hello::Orders(_) | Hello::Survey(_) => Err(GuestError::Stranger),
-        Hello::Inquiry(inquiry) => inquiry::serve_inquiry(inbound, quotas, remote_key, inquiry, connection).await,
-        Hello::Introduction(member) => {
-            inbound.presence.record_introduction(network, remote_key, &member).then_some(()).ok_or(GuestError::Stranger)
-        }
+        Hello::Orders(_) | Hello::Survey(_) => Err(InboundError::Unauthorized),
+        Hello::Query(query) => query::serve_query(inbound, quotas, remote_key, query, connection).await,
+        Hello::Introduction(member) => inbound
+            .presence
+            .record_introduction(network, remote_key, &member)
+            .then_some(())
+            .ok_or(InboundError::Unauthorized),
     }
 }
 
-/// Runs `serve` for each guest, in a task of its own.
-async fn dispatch_guests<Task>(guests: &GuestQueue, serve: impl Fn(Guest) -> Task) -> Result<Infallible, ServerError>
+/// Runs `serve` for each inbound connection, in a task of its own.
+async fn dispatch_connections<Task>(
+    inbound_queue: &InboundQueue,
+    serve: impl Fn(InboundConnection) -> Task,
+) -> Result<Infallible, ServerError>
 where
-    Task: Future<Output = Result<(), GuestError>> + Send + 'static,
+    Task: Future<Output = Result<(), InboundError>> + Send + 'static,
 {
-    let (mut guests, mut tasks) = (guests.lock().await, JoinSet::new());
+    let (mut inbound_queue, mut tasks) = (inbound_queue.lock().await, JoinSet::new());
     loop {
         tokio::select! {
             biased;
             Some(result) = tasks.join_next() => match result {
-                Ok(Err(error)) => tracing::trace!(%error, "guest disconnected"),
+                Ok(Err(error)) => tracing::trace!(%error, "initiator disconnected"),
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                 _ => {}
             },
-            guest = guests.recv() => drop(tasks.spawn(serve(guest.ok_or(ServerError::ListenerStopped)?))),
+            accepted = inbound_queue.recv() => drop(tasks.spawn(serve(accepted.ok_or(ServerError::ListenerStopped)?))),
         }
     }
 }
 
-/// Serves the guests of a running server.
-pub async fn serve_guests(inbound: Arc<Inbound>, guests: Arc<GuestQueue>) -> Result<Infallible, ServerError> {
+/// Serves the inbound connections of a running server.
+pub async fn serve_connections(
+    inbound: Arc<Inbound>,
+    inbound_queue: Arc<InboundQueue>,
+) -> Result<Infallible, ServerError> {
     let quotas = Arc::new(Quotas::default());
-    let serve = |guest| {
+    let serve = |accepted| {
         let (inbound, quotas) = (inbound.clone(), quotas.clone());
-        async move { serve_guest(&inbound, &quotas, guest).await }
+        async move { serve_connection(&inbound, &quotas, accepted).await }
     };
-    dispatch_guests(&guests, serve).await
+    dispatch_connections(&inbound_queue, serve).await
 }

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::Inbound;
 use super::quota::{Quotas, Resource};
-use super::{GuestError, SEND_TIMEOUT, send_response};
+use super::{InboundError, SEND_TIMEOUT, send_response};
 use crate::epochs::ensure_chain_key;
 use crate::ledger::{LedgerView, Transaction};
 use crate::migration::find_absent_rows;
@@ -55,7 +55,7 @@ pub async fn serve_orders(
     inbound: &Inbound,
     orders: Vec<Signed<Order>>,
     connection: Connection,
-) -> Result<(), GuestError> {
+) -> Result<(), InboundError> {
     let results = join_all(orders.into_iter().map(|order| timeout(SEND_TIMEOUT, apply_order(inbound, order)))).await;
     let (mut sender, _receiver) = connection.split();
     for result in results {
@@ -89,7 +89,7 @@ pub async fn serve_survey(
     quotas: &Quotas,
     permit: &SurveyPermit,
     connection: Connection,
-) -> Result<(), GuestError> {
+) -> Result<(), InboundError> {
     let response = if inbound.context.environment.clock.get_unix_millis() > permit.expiry_unix_millis {
         Response::Refused(Refusal::InvitationExpired)
     } else if !quotas.use_resource(

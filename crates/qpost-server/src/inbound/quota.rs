@@ -1,4 +1,4 @@
-//! What one admitted guest may use of one server per round.
+//! What one admitted initiator may use of one server per round.
 
 use std::collections::BTreeMap;
 
@@ -44,7 +44,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn quota_is_per_guest_and_renews_each_round() {
+    fn quota_is_per_initiator_and_renews_each_round() {
         let quotas = Quotas::default();
         let use_epoch = |round, client| quotas.use_resource(round, Resource::Epoch(ClientId(client)), 1, 2);
         assert_eq!([use_epoch(5, 0), use_epoch(5, 0), use_epoch(5, 0)], [true, true, false]);

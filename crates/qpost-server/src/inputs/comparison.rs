@@ -1,6 +1,6 @@
 //! Compares a manifest's inputs with a server's own, so that a leader can neither omit nor invent many.
 //!
-//! The reports of `threshold` cheaters can differ for each server. So an omission is excused if more than `threshold`
+//! The reports of `threshold` Byzantine servers can differ for each server. So an omission is excused if more than `threshold`
 //! holders lack the input, the leader selects an input that `2 threshold` lack, and a selected input counts as
 //! invented if more than `3 threshold` lack it. No client can then make a server refuse an honest leader's manifest.
 
@@ -115,7 +115,7 @@ mod tests {
     }
 
     #[test]
-    fn cheaters_and_restarted_servers_excuse_no_omission() {
+    fn byzantine_servers_and_restarted_servers_excuse_no_omission() {
         let mut holdings = create_holdings(20, |server, client| (server < 6 && client >= 40) || server == 6);
         holdings[4..6].iter_mut().for_each(|held| held.is_supplied = false);
         assert!(is_refused(compare_with(0..40), &holdings));
@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn clients_and_equivocating_servers_cannot_get_an_honest_manifest_refused() {
-        // Servers 0 to 3 cheat. Each of the bad clients has a wrong MAC for `lacking_count` honest servers.
+        // Servers 0 to 3 deviate. Each of the bad clients has a wrong MAC for `lacking_count` honest servers.
         let cases = [1, 3, 33, 90].into_iter().flat_map(|bad_count| (0..=16).map(move |count| (bad_count, count)));
         for ((bad_count, lacking_count), is_overdue) in cases.flat_map(|case| [(case, false), (case, true)]) {
             let create_view = |denied: &Range<u32>| {

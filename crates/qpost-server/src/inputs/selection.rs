@@ -116,7 +116,7 @@ pub fn select_dealers(complete: ServerSet, holders: &ServerSet, required: InputQ
 
 /// Selects inputs and at least `quorum` holders. Returns `None` if there are too few of either.
 ///
-/// Servers excuse the omission of an input that more than `threshold` holders lack. Cheaters can report differently
+/// Servers excuse the omission of an input that more than `threshold` holders lack. Byzantine servers can report differently
 /// to each server, so the leader must select one that up to `2 threshold` lack, unless it is among a few that would
 /// add erasures to a correction. That exception does not apply to an input for which `is_overdue` holds.
 pub fn select_inputs(

@@ -1,6 +1,6 @@
 //! The ledger's admissions and revocations, as the organizer's monitor gets them.
 
-use qpost_protocol::inquiry::{AdmissionList, AdmittedServer};
+use qpost_protocol::query::{AdmissionList, AdmittedServer};
 
 use super::state::LedgerState;
 

@@ -17,7 +17,7 @@ use super::proposals::{PooledTransaction, Proposals};
 use super::snapshot::DecidedBlock;
 use super::state::LedgerState;
 use super::view::LedgerView;
-use crate::epochs::LinkStore;
+use crate::epochs::ChainStore;
 
 /// A valid block and its effect.
 struct Evaluation {
@@ -29,7 +29,7 @@ struct Evaluation {
 
 pub struct LedgerApplication {
     clock: Clock,
-    links: Arc<LinkStore>,
+    chain_store: Arc<ChainStore>,
     view: watch::Sender<Arc<LedgerView>>,
     proposals: Arc<Mutex<Proposals>>,
     /// The engine evaluates a proposal again whenever its endorsement may have changed.
@@ -39,10 +39,10 @@ pub struct LedgerApplication {
 }
 
 impl LedgerApplication {
-    pub fn new(clock: Clock, links: Arc<LinkStore>, view: LedgerView) -> Self {
+    pub fn new(clock: Clock, chain_store: Arc<ChainStore>, view: LedgerView) -> Self {
         Self {
             clock,
-            links,
+            chain_store,
             view: watch::Sender::new(Arc::new(view)),
             proposals: Arc::default(),
             last_evaluation: None,
@@ -159,7 +159,7 @@ impl Application for LedgerApplication {
         let (known_height, bound) = (current.state.height, ThresholdBound::from_epoch(&current.state.epoch));
         let view = match self.is_restoring {
             true => LedgerView::decode_own_snapshot(snapshot, current.state.network),
-            false => LedgerView::verify_snapshot(snapshot, &self.links, Some(&current), bound),
+            false => LedgerView::verify_snapshot(snapshot, &self.chain_store, Some(&current), bound),
         };
         let view = view.map_err(|error| error.to_string())?;
         if view.state.height <= known_height {

@@ -36,7 +36,7 @@ pub enum Transaction {
     JoinClient(Box<ClientAdmission>),
     /// Replaces a member's epoch key.
     AnnounceKey(Signed<KeyAnnouncement>),
-    /// Opens disputes between a member and the members that it has seen cheat.
+    /// Opens disputes between a member and the members that it has seen deviate.
     Accuse(Signed<Accusation>),
     /// Marks a member as inactive without waiting for it to miss a commit.
     LeaveServer(Signed<Departure>),

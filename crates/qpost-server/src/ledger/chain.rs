@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qpost_protocol::chain::{
-    ChainKeyAnnouncement, ChainLink, ChainPosition, EpochCertificate, EpochStatement, SignerSet,
+    ChainElement, ChainKeyAnnouncement, ChainPosition, EpochCertificate, EpochStatement, SignerSet,
 };
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{Signed, VerifyingKey};
@@ -17,7 +17,7 @@ use super::state::LedgerState;
 /// The rounds for which a handover waits for the keys of 90% of the active members, from the previous one.
 const KEY_COLLECTION_ROUNDS: Round = 3;
 
-/// The rounds per handover in the long run. Servers can make a handover due at will, and each adds a link.
+/// The rounds per handover in the long run. Servers can make a handover due at will, and each adds a chain element.
 const HANDOVER_INTERVAL_ROUNDS: Round = 3;
 /// The handovers that may follow each other without a delay.
 const HANDOVER_BURST: u64 = 10;
@@ -35,12 +35,12 @@ pub struct IssuedStatement {
 /// The end of the chain of signer sets.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ChainState {
-    /// The link of the current signer set.
-    pub link: Arc<ChainLink>,
+    /// The element of the current signer set.
+    pub element: Arc<ChainElement>,
     /// The servers of the current signer set.
     pub signer_ids: ServerSet,
-    /// The round in which `link` was recorded.
-    link_round: Round,
+    /// The round in which `element` was recorded.
+    element_round: Round,
     /// The round in which the rate limit allows a full burst of handovers again.
     refill_round: Round,
     /// The members' keys for the next set.
@@ -51,7 +51,7 @@ pub struct ChainState {
     successor: Option<(SignerSet, ServerSet)>,
     /// The latest certified statement of this generation.
     pub certified: Option<Arc<IssuedStatement>>,
-    /// The certificate of `certified`, unless it is that of `link`.
+    /// The certificate of `certified`, unless it is that of `element`.
     pub certificate: Option<Arc<EpochCertificate>>,
 }
 
@@ -59,9 +59,9 @@ impl ChainState {
     /// Starts a generation with the organizer's set `root`, whose keys belong to `signer_ids`.
     pub fn from_root(root: &Signed<SignerSet>, signer_ids: ServerSet, round: Round) -> Self {
         Self {
-            link: Arc::new(ChainLink::Root(root.clone())),
+            element: Arc::new(ChainElement::Root(root.clone())),
             signer_ids,
-            link_round: round,
+            element_round: round,
             refill_round: round,
             announcements: BTreeMap::new(),
             pending: None,
@@ -72,7 +72,7 @@ impl ChainState {
     }
 
     pub fn get_signers(&self) -> &SignerSet {
-        self.link.get_signers()
+        self.element.get_signers()
     }
 
     pub fn get_position(&self) -> ChainPosition {
@@ -100,8 +100,8 @@ impl ChainState {
         self.certificate = None;
         match self.successor.take() {
             Some((signers, signer_ids)) => {
-                self.link = Arc::new(ChainLink::Handover(signers, certificate.clone()));
-                (self.signer_ids, self.link_round) = (signer_ids, round);
+                self.element = Arc::new(ChainElement::Handover(signers, certificate.clone()));
+                (self.signer_ids, self.element_round) = (signer_ids, round);
                 self.refill_round = self.refill_round.max(round).saturating_add(HANDOVER_INTERVAL_ROUNDS);
                 self.announcements.clear();
             }
@@ -159,7 +159,7 @@ impl LedgerState {
             && change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len())
             || chain.get_signers().threshold != self.threshold;
         let has_enough_keys = candidates.len() >= get_product_quorum(self.threshold, 1)
-            && (10 * candidates.len() >= 9 * active.len() || self.round - chain.link_round >= KEY_COLLECTION_ROUNDS);
+            && (10 * candidates.len() >= 9 * active.len() || self.round - chain.element_round >= KEY_COLLECTION_ROUNDS);
         (is_outdated && has_enough_keys).then(|| {
             let keys = announcements.map(|announcement| announcement.key).collect();
             (SignerSet { position: chain.get_position().get_successor(), threshold: self.threshold, keys }, candidates)

@@ -22,7 +22,7 @@ const BACKOFF_RESET_ROUNDS: Round = 4096;
 /// The rounds after the last committed one at which the next has had a whole round to commit.
 const STALL_ROUNDS: Round = 3;
 
-/// A server's statement that it has seen others cheat.
+/// A server's statement that it has seen others deviate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Accusation {
     pub accuser: ServerId,
@@ -180,7 +180,7 @@ impl Exclusions {
     }
 
     /// Returns matched servers that have no dispute with each other or with `unmatched`. It prefers those with few
-    /// disputes, and then accusers, so a released cheater that finds another victim is excluded in turn.
+    /// disputes, and then accusers, so a released Byzantine server that finds another victim is excluded in turn.
     fn select_released(&self, unmatched: &ServerSet) -> ServerSet {
         let matched = self.disputes.iter().filter(|dispute| dispute.is_matched);
         let parties = matched.flat_map(|dispute| dispute.parties.into_iter().enumerate());
@@ -248,15 +248,15 @@ mod tests {
     }
 
     #[test]
-    fn cheaters_lose_as_many_servers_as_they_frame_and_a_quorum_remains() {
-        let (cheaters, mut rng) = (create_set(0..THRESHOLD as u16), qpost_runtime::Rng::seed_from_u64(1));
+    fn byzantine_servers_lose_as_many_servers_as_they_frame_and_a_quorum_remains() {
+        let (byzantine_servers, mut rng) = (create_set(0..THRESHOLD as u16), qpost_runtime::Rng::seed_from_u64(1));
         let mut exclusions = Exclusions::default();
         for round in 0..20_000 {
-            let (cheater, other) = (rng.random_range(0..THRESHOLD as u16), rng.random_range(0..20));
-            let (accuser, accused) = if rng.random() { (cheater, other) } else { (other, cheater) };
+            let (byzantine_server, other) = (rng.random_range(0..THRESHOLD as u16), rng.random_range(0..20));
+            let (accuser, accused) = if rng.random() { (byzantine_server, other) } else { (other, byzantine_server) };
             let excluded = apply_block(&mut exclusions, 8 * round, &[(accuser, &[accused])]);
-            assert!(excluded.difference(&cheaters).len() <= excluded.intersection(&cheaters).len());
-            assert!(excluded.len() <= 6 && exclusions.convictions.keys().all(|&id| cheaters.contains(id)));
+            assert!(excluded.difference(&byzantine_servers).len() <= excluded.intersection(&byzantine_servers).len());
+            assert!(excluded.len() <= 6 && exclusions.convictions.keys().all(|&id| byzantine_servers.contains(id)));
         }
     }
 

@@ -9,7 +9,7 @@ use super::state::LedgerState;
 const RETENTION_CHECKPOINTS: u64 = 120;
 /// The rounds for which a row stays stored after retention. A client polls on a status that is up to 3 rounds
 /// old, and accepts the reply 2 rounds later.
-pub(super) const EXPIRY_GRACE_ROUNDS: u64 = 5;
+pub(super) const EXPIRY_DELAY_ROUNDS: u64 = 5;
 
 impl LedgerState {
     /// Returns the oldest row that is within retention in `round`, which may be later than the latest block's.
@@ -42,7 +42,7 @@ impl LedgerState {
     /// Returns whether submissions are refused. Even an empty round adds a row, so a refusal cannot shrink the dropbox
     /// below one row per retained round. It ends there whatever the budget, which a lower k may have made too small.
     pub fn is_storage_full(&self) -> bool {
-        let slack_rounds = self.get_checkpoint_interval() + EXPIRY_GRACE_ROUNDS;
+        let slack_rounds = self.get_checkpoint_interval() + EXPIRY_DELAY_ROUNDS;
         let min_row_count = self.get_parameters().get_min_retention_rounds().saturating_add(slack_rounds);
         self.is_over_budget() && self.count_pollable_rows() > min_row_count
     }
@@ -76,9 +76,9 @@ impl LedgerState {
         while let Some(row_count) = self.find_budget_expiry() {
             self.extension.budget_expiries.push_back((self.round, row_count));
         }
-        let storage_rounds = self.get_parameters().retention_rounds.saturating_add(EXPIRY_GRACE_ROUNDS);
+        let storage_rounds = self.get_parameters().retention_rounds.saturating_add(EXPIRY_DELAY_ROUNDS);
         for (checkpoints, max_age) in
-            [(&mut self.row_checkpoints, storage_rounds), (&mut self.extension.budget_expiries, EXPIRY_GRACE_ROUNDS)]
+            [(&mut self.row_checkpoints, storage_rounds), (&mut self.extension.budget_expiries, EXPIRY_DELAY_ROUNDS)]
         {
             while let Some((_, row_count)) = checkpoints.pop_front_if(|(round, _)| self.round - *round > max_age) {
                 self.rows.start = self.rows.start.max(row_count);

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use qpost_protocol::admission::{ClientAdmission, Order};
 use qpost_protocol::certificate::{Certificate, Header};
-use qpost_protocol::chain::{ChainError, ChainLink, EpochCertificate};
+use qpost_protocol::chain::{ChainElement, ChainError, EpochCertificate};
 use qpost_protocol::codec::{DecodeError, decode, decode_record, encode_record};
 use qpost_protocol::keys::{NetworkId, Signed};
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
 use super::upgrade::Extension;
-use crate::epochs::LinkStore;
+use crate::epochs::ChainStore;
 
 const SNAPSHOT_VERSION: u8 = 9;
 /// The version of 0.1.0, which has no extension.
@@ -75,8 +75,8 @@ impl DecidedBlock {
 pub(super) enum BaseProof {
     /// The genesis, or the state after `MAX_HISTORY_BLOCKS` blocks without a certificate.
     None,
-    /// The certificate of the state's pending statement: the second field, or else that of the link.
-    Statement(Arc<ChainLink>, Option<Arc<EpochCertificate>>),
+    /// The certificate of the state's pending statement: the second field, or else that of the element.
+    Statement(Arc<ChainElement>, Option<Arc<EpochCertificate>>),
     /// An order that names the state's hash. The blocks follow the state after the order.
     Restart(Arc<Signed<Order>>),
 }
@@ -125,13 +125,13 @@ impl History {
         }
     }
 
-    /// Verifies that the chain in `links` certifies the base state, unless a restart order names it.
-    pub fn verify_base(&self, links: &LinkStore) -> Result<(), SnapshotError> {
+    /// Verifies that the chain in `chain_store` certifies the base state, unless a restart order names it.
+    pub fn verify_base(&self, chain_store: &ChainStore) -> Result<(), SnapshotError> {
         match &self.proof {
             BaseProof::None => Err(SnapshotError::Unproven),
             BaseProof::Restart(_) => Ok(()),
-            BaseProof::Statement(link, certificate) => {
-                let statement = links.verify_statement(link, certificate.as_deref())?;
+            BaseProof::Statement(element, certificate) => {
+                let statement = chain_store.verify_statement(element, certificate.as_deref())?;
                 self.base.is_state_of(&statement).then_some(()).ok_or(ChainError::DigestMismatch.into())
             }
         }

@@ -9,7 +9,7 @@ use qpost_protocol::keys::{NetworkId, Signed};
 
 use super::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS, SnapshotError};
 use super::state::LedgerState;
-use crate::epochs::LinkStore;
+use crate::epochs::ChainStore;
 
 /// What the ledger publishes to the server's other tasks after each block.
 #[derive(Clone)]
@@ -54,7 +54,7 @@ impl LedgerView {
         if let Some(base) = view.pending_base.take_if(|base| Some(base.height) == certified_height) {
             view.history.blocks.retain(|block| block.certificate.height > base.height);
             view.history.base = base;
-            view.history.proof = BaseProof::Statement(chain.link.clone(), chain.certificate.clone());
+            view.history.proof = BaseProof::Statement(chain.element.clone(), chain.certificate.clone());
         }
         if view.history.blocks.len() > MAX_HISTORY_BLOCKS {
             return Self::from_unproven_state(state);
@@ -94,21 +94,21 @@ impl LedgerView {
             .replay_blocks(&history.blocks, DecidedBlock::apply_to)
     }
 
-    /// Verifies another server's snapshot, whose signer set must be in `links` or follow their last.
+    /// Verifies another server's snapshot, whose signer set must be in `chain_store` or follow its last element.
     ///
     /// A `known_view` that has reached the snapshot's base state is never replaced: only the later blocks apply to it.
     pub fn verify_snapshot(
         snapshot: &[u8],
-        links: &LinkStore,
+        chain_store: &ChainStore,
         known_view: Option<&Self>,
         bound: ThresholdBound,
     ) -> Result<Self, SnapshotError> {
-        let history = History::decode_snapshot(snapshot, links.get_network())?;
+        let history = History::decode_snapshot(snapshot, chain_store.get_network())?;
         let initial_state = history.build_initial_state()?;
         let view = match known_view {
             Some(known_view) if known_view.state.height >= initial_state.height => known_view.clone(),
             _ => {
-                history.verify_base(links)?;
+                history.verify_base(chain_store)?;
                 if known_view.is_some_and(|known_view| known_view.supersedes(&initial_state, &history.proof)) {
                     return Err(SnapshotError::Outdated);
                 }
@@ -116,7 +116,7 @@ impl LedgerView {
             }
         };
         let view = view.replay_blocks(&history.blocks, DecidedBlock::verify_and_apply_to)?;
-        bound.verify_epoch(links.get_network(), &view.state.epoch)?;
+        bound.verify_epoch(chain_store.get_network(), &view.state.epoch)?;
         Ok(view)
     }
 

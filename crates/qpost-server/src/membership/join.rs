@@ -1,4 +1,4 @@
-//! Contacts a member as a guest, to join or return and to get the ledger's state.
+//! Contacts a member from outside the mesh, to join or return and to get the ledger's state.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::Presence;
 use super::epoch_keys::is_epoch_key_stored;
 use crate::ServerError;
-use crate::epochs::LinkStore;
+use crate::epochs::ChainStore;
 use crate::identity::{GENESIS_FILE, Identity, read_genesis};
 use crate::ledger::{LedgerState, LedgerView, SnapshotError};
 use crate::storage::quarantine_file;
@@ -49,9 +49,9 @@ pub enum JoinError {
 }
 
 /// A connection to a member.
-pub struct Sponsor(FrameSender, FrameReceiver);
+pub struct BootstrapPeer(FrameSender, FrameReceiver);
 
-impl Sponsor {
+impl BootstrapPeer {
     pub async fn connect_to(
         environment: &Environment,
         identity: &Identity,
@@ -82,37 +82,41 @@ impl Sponsor {
         }
     }
 
-    /// Downloads, verifies and stores the member's links that `links` lacks.
-    pub async fn fetch_links(&mut self, environment: &Environment, links: &Arc<LinkStore>) -> Result<(), JoinError> {
+    /// Downloads, verifies and stores the member's elements that `chain_store` lacks.
+    pub async fn fetch_elements(
+        &mut self,
+        environment: &Environment,
+        chain_store: &Arc<ChainStore>,
+    ) -> Result<(), JoinError> {
         loop {
-            let (store, next_position) = (links.clone(), links.get_next_position());
+            let (store, next_position) = (chain_store.clone(), chain_store.get_next_position());
             let Response::Epoch { proof, .. } = self.send_request(&Request::GetEpoch { next_position }).await? else {
-                return Err(JoinError::InvalidResponse("expected a page of links".to_owned()));
+                return Err(JoinError::InvalidResponse("expected a page of elements".to_owned()));
             };
             let is_last_page = proof.epoch.is_some();
             let result = environment.run_blocking(move || store.import_page(&proof)).await;
             let result = result.map_err(|error| JoinError::Storage(Box::new(error)))?;
             result.map_err(|error| JoinError::InvalidResponse(error.to_string()))?;
-            if is_last_page || links.get_next_position() <= next_position {
+            if is_last_page || chain_store.get_next_position() <= next_position {
                 return Ok(());
             }
         }
     }
 
-    /// Downloads and verifies the member's state, and the links before it. No stored link may supersede it.
+    /// Downloads and verifies the member's state, and the elements before it. No stored element may supersede it.
     pub async fn fetch_view(
         &mut self,
         environment: &Environment,
-        links: &Arc<LinkStore>,
+        chain_store: &Arc<ChainStore>,
         known_view: Option<&LedgerView>,
         bound: ThresholdBound,
     ) -> Result<LedgerView, JoinError> {
-        self.fetch_links(environment, links).await?;
-        let next_position = links.get_next_position();
+        self.fetch_elements(environment, chain_store).await?;
+        let next_position = chain_store.get_next_position();
         let Response::Snapshot(snapshot) = self.send_request(&Request::GetSnapshot).await? else {
             return Err(JoinError::InvalidResponse("expected a snapshot".to_owned()));
         };
-        let view = LedgerView::verify_snapshot(&snapshot, links, known_view, bound).and_then(|view| {
+        let view = LedgerView::verify_snapshot(&snapshot, chain_store, known_view, bound).and_then(|view| {
             match view.state.chain.certified {
                 None => Err(SnapshotError::Unproven),
                 Some(_) if view.state.chain.get_position().get_successor() < next_position => {
@@ -188,7 +192,7 @@ pub fn check_first_start(environment: &Environment, identity: &Identity) -> Resu
 pub async fn download_base_view(
     environment: &Environment,
     identity: &Identity,
-    links: &Arc<LinkStore>,
+    chain_store: &Arc<ChainStore>,
     bootstrap: &[Endpoint],
     presence: &Presence,
     traffic: &Traffic,
@@ -198,9 +202,14 @@ pub async fn download_base_view(
         let mut remaining = bootstrap.to_vec();
         remaining.shuffle(&mut environment.entropy.create_rng());
         let fetch_view = |endpoint| async move {
-            let mut sponsor = Sponsor::connect_to(environment, identity, &endpoint, traffic).await?;
-            sponsor
-                .fetch_view(environment, links, None, ThresholdBound { threshold: identity.min_threshold, serial: 0 })
+            let mut bootstrap_peer = BootstrapPeer::connect_to(environment, identity, &endpoint, traffic).await?;
+            bootstrap_peer
+                .fetch_view(
+                    environment,
+                    chain_store,
+                    None,
+                    ThresholdBound { threshold: identity.min_threshold, serial: 0 },
+                )
                 .await
         };
         let failures =

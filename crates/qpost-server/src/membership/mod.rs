@@ -20,7 +20,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
-use self::join::{JoinError, Sponsor, contact_servers};
+use self::join::{BootstrapPeer, JoinError, contact_servers};
 pub use self::join::{check_first_start, download_base_view, read_base_view};
 use self::leave::announce_departure;
 pub use self::leave::leave_network;
@@ -29,14 +29,14 @@ pub use self::presence::{Presence, run_introductions, send_introduction};
 use self::reachability::{JOIN_ANSWER_COUNT, MEMBER_ANSWER_COUNT, test_reachability};
 use crate::ServerError;
 use crate::context::Context;
-use crate::epochs::LinkStore;
+use crate::epochs::ChainStore;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState, LedgerView, Transaction};
 use crate::transport::derive_limits;
 pub use reachability::REACHABILITY_ACTION;
 
 /// The known servers that one attempt to join tries.
-const MAX_SPONSOR_CANDIDATES: usize = 16;
-/// The rounds without a block after which a server that lacks a consensus quorum of peers asks for a sponsor.
+const MAX_BOOTSTRAP_CANDIDATES: usize = 16;
+/// The rounds without a block after which a server that lacks a consensus quorum of peers asks for a bootstrap peer.
 const MAX_STALLED_ROUNDS: Round = 3;
 /// The rounds between two tests of a member's reachability.
 const REACHABILITY_TEST_ROUNDS: u32 = 10;
@@ -48,7 +48,7 @@ pub struct Membership {
     pub context: Arc<Context>,
     pub epoch_keys: Arc<EpochKeys>,
     pub presence: Arc<Presence>,
-    pub links: Arc<LinkStore>,
+    pub chain_store: Arc<ChainStore>,
 }
 
 fn list_peers(membership: &Membership, state: &LedgerState) -> Vec<(ServerId, Endpoint)> {
@@ -56,12 +56,12 @@ fn list_peers(membership: &Membership, state: &LedgerState) -> Vec<(ServerId, En
     peers.map(|(&id, member)| (id, member.admission.keys.value.endpoint.clone())).collect()
 }
 
-/// Returns up to [`MAX_SPONSOR_CANDIDATES`] distinct servers of `endpoints` other than this one, in random order.
+/// Returns up to [`MAX_BOOTSTRAP_CANDIDATES`] distinct servers of `endpoints` other than this one, in random order.
 fn sample_endpoints<'a>(context: &Context, endpoints: impl Iterator<Item = &'a Endpoint>) -> Vec<Endpoint> {
     let mut keys = BTreeSet::from([context.identity.admission.keys.value.endpoint.transport_key]);
     let mut endpoints: Vec<_> = endpoints.filter(|endpoint| keys.insert(endpoint.transport_key)).collect();
     endpoints.shuffle(&mut context.environment.entropy.create_rng());
-    endpoints.into_iter().take(MAX_SPONSOR_CANDIDATES).cloned().collect()
+    endpoints.into_iter().take(MAX_BOOTSTRAP_CANDIDATES).cloned().collect()
 }
 
 fn sample_connected_peers(membership: &Membership) -> Vec<Endpoint> {
@@ -90,7 +90,7 @@ struct MembershipTask<'a> {
     pending_key: Option<ExchangeKey>,
     /// An announcement of an earlier process can reach the ledger until this round.
     first_erasure_round: Round,
-    /// When this server next asks a member to sponsor it, if it is still cut off by then.
+    /// When this server next asks a member to propose it, if it is still cut off by then.
     next_join_time: Instant,
     next_test_time: Instant,
     failed_test_count: u32,
@@ -206,7 +206,7 @@ impl MembershipTask<'_> {
         view: &LedgerView,
         announcement: &Signed<KeyAnnouncement>,
     ) -> Result<LedgerView, String> {
-        let Membership { context, presence, links, .. } = self.membership;
+        let Membership { context, presence, chain_store, .. } = self.membership;
         let mut known =
             sample_endpoints(context, self.peers.iter().map(|(_, endpoint)| endpoint).chain(&self.bootstrap));
         let reachability = test_reachability(context, known.clone(), JOIN_ANSWER_COUNT).await;
@@ -220,14 +220,19 @@ impl MembershipTask<'_> {
             context.mesh.set_peers(self.peers.clone());
         }
         let contact = |endpoint| async move {
-            let mut sponsor =
-                Sponsor::connect_to(&context.environment, &context.identity, &endpoint, &context.traffic).await?;
-            // Otherwise all known servers have left, and the next test asks the members of the sponsor's state.
+            let mut bootstrap_peer =
+                BootstrapPeer::connect_to(&context.environment, &context.identity, &endpoint, &context.traffic).await?;
+            // Otherwise all known servers have left, and the next test asks the members of the bootstrap peer's state.
             if is_reachable {
-                sponsor.request_join(announcement.clone()).await?;
+                bootstrap_peer.request_join(announcement.clone()).await?;
             }
-            sponsor
-                .fetch_view(&context.environment, links, Some(view), ThresholdBound::from_epoch(&view.state.epoch))
+            bootstrap_peer
+                .fetch_view(
+                    &context.environment,
+                    chain_store,
+                    Some(view),
+                    ThresholdBound::from_epoch(&view.state.epoch),
+                )
                 .await
         };
         let contacts = contact_servers(|| presence.take_introduction().or_else(|| known.pop()), contact);
@@ -240,12 +245,12 @@ impl MembershipTask<'_> {
         })
     }
 
-    async fn contact_sponsor(&mut self, view: &LedgerView) -> Result<(), ServerError> {
+    async fn contact_bootstrap_peer(&mut self, view: &LedgerView) -> Result<(), ServerError> {
         let Membership { context, epoch_keys, .. } = self.membership;
         let announcement = self.sign_announcement(epoch_keys.find_epoch_key(&view.state.epoch).is_none()).await?;
         let result = tokio::select! {
             biased;
-            // A new block may add peers, which must not wait for a slow sponsor.
+            // A new block may add peers, which must not wait for a slow bootstrap peer.
             _ = context.ledger.wait_for_block(view.state.height) => return Ok(()),
             result = self.request_join(view, &announcement) => result,
         };
@@ -264,25 +269,25 @@ impl MembershipTask<'_> {
     }
 }
 
-/// Downloads links from connected servers whenever the ledger or a peer's snapshot is ahead of the stored ones.
-pub async fn run_link_downloads(membership: &Membership) -> Result<Infallible, ServerError> {
+/// Downloads elements from connected servers whenever the ledger or a peer's snapshot is ahead of the stored ones.
+pub async fn run_chain_downloads(membership: &Membership) -> Result<Infallible, ServerError> {
     loop {
         sleep(membership.context.timeouts.step / 8).await;
-        if !membership.links.take_download_request() {
+        if !membership.chain_store.take_download_request() {
             continue;
         }
         let mut peers = sample_connected_peers(membership);
         let contact = |endpoint| async move {
-            let mut sponsor = Sponsor::connect_to(
+            let mut bootstrap_peer = BootstrapPeer::connect_to(
                 &membership.context.environment,
                 &membership.context.identity,
                 &endpoint,
                 &membership.context.traffic,
             )
             .await?;
-            sponsor.fetch_links(&membership.context.environment, &membership.links).await
+            bootstrap_peer.fetch_elements(&membership.context.environment, &membership.chain_store).await
         };
-        // The request recurs for as long as links are missing.
+        // The request recurs for as long as elements are missing.
         _ = contact_servers(|| peers.pop(), contact).await;
     }
 }
@@ -314,7 +319,7 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         let admission = &membership.context.identity.admission;
         let member = state.find_member(admission).filter(|_| !is_cut_off);
         if member.is_none_or(|member| *member.admission != *admission) && Instant::now() >= task.next_join_time {
-            task.contact_sponsor(&view).await?;
+            task.contact_bootstrap_peer(&view).await?;
         } else if member.is_some() && membership.context.ledger.is_caught_up() {
             task.renew_epoch_key(state).await?;
             task.erase_unused_keys(state).await?;

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use qpost_net::connect;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::inquiry::Inquiry;
+use qpost_protocol::query::Query;
 use qpost_protocol::wire::Hello;
 use tokio::time::timeout;
 
@@ -49,7 +49,7 @@ impl Reachability {
 }
 
 async fn request_dial_back(context: &Context, peer: Endpoint) -> Option<bool> {
-    let hello = encode(&Hello::Inquiry(Inquiry::DialBack(context.identity.build_credential())));
+    let hello = encode(&Hello::Query(Query::DialBack(context.identity.build_credential())));
     let credentials = context.identity.get_credentials();
     let connection = connect(&context.environment, &credentials, &peer, &hello, &context.traffic).await.ok()?;
     let (_sender, mut receiver) = connection.split();

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 
 use qpost_protocol::Round;
-use qpost_protocol::inquiry::{CommitRecord, HISTORY_ROUNDS};
+use qpost_protocol::query::{CommitRecord, HISTORY_ROUNDS};
 
 use super::Monitoring;
 use crate::ledger::LedgerState;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
-use qpost_protocol::inquiry::HealthReport;
+use qpost_protocol::query::HealthReport;
 
 use self::history::{CommitHistory, record_commits};
 pub use self::probe::{ContactSummary, probe_bootstrap};

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use qpost_net::{NetError, Traffic, connect};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::{decode, encode, hash_value};
-use qpost_protocol::inquiry::{Inquiry, ProbeAnswer};
+use qpost_protocol::query::{ProbeAnswer, Query};
 use qpost_protocol::schedule::PROBE_TIME;
 use qpost_protocol::wire::{Hello, Refusal};
 use qpost_protocol::{Round, ServerId};
@@ -108,7 +108,7 @@ async fn probe_server(
     traffic: &Traffic,
 ) -> (Endpoint, ProbeResult) {
     let exchange = async {
-        let hello = encode(&Hello::Inquiry(Inquiry::Probe(identity.build_credential())));
+        let hello = encode(&Hello::Query(Query::Probe(identity.build_credential())));
         let connection = connect(environment, &identity.get_credentials(), &endpoint, &hello, traffic).await?;
         // The hello has just been sent, so the peer reads its clock about half-way to the answer.
         let ((_sender, mut receiver), start) = (connection.split(), Instant::now());

@@ -8,8 +8,8 @@ use qpost_admin::ParameterChanges;
 use qpost_protocol::ClientId;
 use qpost_protocol::parameters::get_input_lanes;
 
+use crate::cluster::{Cluster, ClusterOptions, ROUND};
 use crate::crafted_client::{Malformation, run_crafted_client};
-use crate::fleet::{Fleet, FleetOptions, ROUND};
 
 /// The rounds from queueing a message at the start of a round until it is read, without bad clients.
 const LATENCY_ROUNDS: u32 = 4;
@@ -41,61 +41,65 @@ fn list_malformations(threshold: usize) -> Vec<(Malformation, bool)> {
     ]
 }
 
-/// Starts a fleet whose last `bad_count` clients send the returned malformation.
-pub fn start_fleet(server_count: usize, honest_count: usize, bad_count: usize) -> (Fleet, Arc<Mutex<Malformation>>) {
-    let options = FleetOptions { client_count: honest_count + bad_count, has_jitter: true, row_count: 0 };
-    let mut fleet = Fleet::start_with_options(1, server_count, ParameterChanges::default(), options);
+/// Starts a cluster whose last `bad_count` clients send the returned malformation.
+pub fn start_cluster(
+    server_count: usize,
+    honest_count: usize,
+    bad_count: usize,
+) -> (Cluster, Arc<Mutex<Malformation>>) {
+    let options = ClusterOptions { client_count: honest_count + bad_count, has_jitter: true, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(1, server_count, ParameterChanges::default(), options);
     let current = Arc::new(Mutex::new(Malformation::None));
-    let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();
+    let bootstrap = cluster.network.genesis.value.servers[0].keys.value.endpoint.clone();
     for client in (honest_count..honest_count + bad_count).rev().map(|index| ClientId(index as u32)) {
-        let host = fleet.remove_last_client();
+        let host = cluster.remove_last_client();
         let (bootstrap, current) = (bootstrap.clone(), current.clone());
         let run_client = move |environment| run_crafted_client(environment, client, bootstrap.clone(), current.clone());
-        fleet.simulation.start_program(host, run_client);
+        cluster.simulation.start_program(host, run_client);
     }
-    (fleet, current)
+    (cluster, current)
 }
 
-/// Runs each malformation in turn, with two honest clients and `bad_count` others. The first `liar_count` servers
+/// Runs each malformation in turn, with two honest clients and `bad_count` others. The first `byzantine_count` servers
 /// deal wrong shares of every cell and fetch.
-fn assert_only_bad_clients_are_harmed(server_count: usize, bad_count: usize, liar_count: usize) {
-    let (mut fleet, current) = start_fleet(server_count, 2, bad_count);
-    fleet.servers[..liar_count].iter().for_each(|server| server.log.lock().corrupts_input_shares = true);
-    fleet.run_rounds(2);
+fn assert_only_bad_clients_are_harmed(server_count: usize, bad_count: usize, byzantine_count: usize) {
+    let (mut cluster, current) = start_cluster(server_count, 2, bad_count);
+    cluster.servers[..byzantine_count].iter().for_each(|server| server.log.lock().corrupts_input_shares = true);
+    cluster.run_rounds(2);
 
-    let parameters = fleet.network.genesis.value.parameters.value.clone();
+    let parameters = cluster.network.genesis.value.parameters.value.clone();
     for (malformation, is_delivered) in list_malformations(server_count / 5) {
         *current.lock() = malformation;
-        let first_round = parameters.get_round_at(fleet.simulation.get_unix_millis());
-        fleet.send_text(0, 1);
-        fleet.send_text(1, 0);
+        let first_round = parameters.get_round_at(cluster.simulation.get_unix_millis());
+        cluster.send_text(0, 1);
+        cluster.send_text(1, 0);
         let deadline = parameters.get_round_time(first_round + u64::from(LATENCY_ROUNDS), 0.0);
-        fleet
+        cluster
             .simulation
-            .run_for(std::time::Duration::from_millis(deadline - fleet.simulation.get_unix_millis()))
+            .run_for(std::time::Duration::from_millis(deadline - cluster.simulation.get_unix_millis()))
             .unwrap();
         let commit_millis =
-            fleet.servers[0].log.lock().last_commit_unix_millis.saturating_sub(deadline - parameters.round_millis);
+            cluster.servers[0].log.lock().last_commit_unix_millis.saturating_sub(deadline - parameters.round_millis);
         println!("{malformation:?}: committed {commit_millis} ms after the deadline");
-        fleet.assert_all_read(0);
+        cluster.assert_all_read(0);
 
-        for server in &fleet.servers {
+        for server in &cluster.servers {
             let log = server.log.lock();
             assert_eq!(log.abort_reasons, Vec::<String>::new(), "{malformation:?}");
             assert_eq!(log.live_counts, BTreeSet::from([server_count]), "{malformation:?}");
         }
         for fetch in (first_round..first_round + 3).flat_map(|round| [(round, ClientId(0)), (round, ClientId(1))]) {
-            let is_answered = fleet.servers.iter().any(|server| server.log.lock().answered_polls.contains(&fetch));
+            let is_answered = cluster.servers.iter().any(|server| server.log.lock().answered_polls.contains(&fetch));
             assert!(is_answered, "{malformation:?}: fetch {fetch:?}");
         }
-        let delivered = fleet.servers[0].log.lock().delivered.clone();
+        let delivered = cluster.servers[0].log.lock().delivered.clone();
         let delivered_count = delivered.iter().filter(|id| id.round == first_round && id.client.0 >= 2).count();
-        if liar_count == 0 || !is_delivered {
+        if byzantine_count == 0 || !is_delivered {
             assert_eq!(delivered_count, if is_delivered { bad_count } else { 0 }, "{malformation:?}");
         }
     }
-    assert!(fleet.clients.iter().all(|(_, log)| log.lock().resend_count == 0));
-    let steps = fleet.get_status(0).sent_bytes_by_step;
+    assert!(cluster.clients.iter().all(|(_, log)| log.lock().resend_count == 0));
+    let steps = cluster.get_status(0).sent_bytes_by_step;
     assert!(
         ["input_errors", "discard", "broadcast"].iter().all(|&step| steps.contains_key(step)),
         "steps is {steps:?}"
@@ -126,15 +130,15 @@ fn majority_of_bad_clients_and_a_fifth_of_the_dealers_harm_no_other_client() {
 #[test]
 fn undecodable_inputs_abort_nothing_while_a_fifth_of_the_servers_are_down() {
     for (honest_count, bad_count) in [(4, 3), (2, 5)] {
-        let (mut fleet, current) = start_fleet(10, honest_count, bad_count);
+        let (mut cluster, current) = start_cluster(10, honest_count, bad_count);
         *current.lock() = Malformation::WrongShares(4);
-        fleet.run_rounds(2);
-        fleet.simulation.run_for(ROUND * 9 / 10).unwrap();
-        fleet.crash_servers(8..10);
-        let round = fleet.network.genesis.value.parameters.value.get_round_at(fleet.simulation.get_unix_millis());
-        fleet.send_text(0, 1);
-        fleet.assert_all_read(LATENCY_ROUNDS);
-        let log = fleet.servers[0].log.lock();
+        cluster.run_rounds(2);
+        cluster.simulation.run_for(ROUND * 9 / 10).unwrap();
+        cluster.crash_servers(8..10);
+        let round = cluster.network.genesis.value.parameters.value.get_round_at(cluster.simulation.get_unix_millis());
+        cluster.send_text(0, 1);
+        cluster.assert_all_read(LATENCY_ROUNDS);
+        let log = cluster.servers[0].log.lock();
         assert_eq!(log.abort_reasons, Vec::<String>::new());
         let delivered_count =
             log.delivered.iter().filter(|id| id.round == round && (id.client.0 as usize) < honest_count).count();

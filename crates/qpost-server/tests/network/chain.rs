@@ -9,70 +9,70 @@ use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Refusal, Request, Response, ShareSource};
 use qpost_runtime::{Disk, Environment};
 
-use crate::fleet::{Fleet, ROUND};
+use crate::cluster::{Cluster, ROUND};
 use crate::malformed::parse_credentials;
 
-fn start_short_epochs(seed: u64, server_count: usize) -> Fleet {
-    Fleet::start_network(seed, server_count, ParameterChanges { epoch_rounds: Some(4), ..Default::default() })
+fn start_short_epochs(seed: u64, server_count: usize) -> Cluster {
+    Cluster::start_network(seed, server_count, ParameterChanges { epoch_rounds: Some(4), ..Default::default() })
 }
 
 #[test]
 fn client_returns_through_an_added_server_after_two_turnovers() {
-    let mut fleet = start_short_epochs(1, 10);
-    fleet.stop_client(1);
+    let mut cluster = start_short_epochs(1, 10);
+    cluster.stop_client(1);
     for server in 0..20 {
-        fleet.crash_servers(server..server + 1);
-        let joined = fleet.add_server();
-        fleet.wait_until_serving(joined, 5);
+        cluster.crash_servers(server..server + 1);
+        let joined = cluster.add_server();
+        cluster.wait_until_serving(joined, 5);
     }
-    fleet.send_text(0, 1);
-    fleet.start_client(1);
-    fleet.run_rounds(3);
-    let client = fleet.clients[1].1.lock().handle.clone().unwrap();
+    cluster.send_text(0, 1);
+    cluster.start_client(1);
+    cluster.run_rounds(3);
+    let client = cluster.clients[1].1.lock().handle.clone().unwrap();
     let problem = futures::executor::block_on(client.get_status()).unwrap().network.unwrap().problem.unwrap();
     assert!(problem.contains("qpost client add-server"), "{problem}");
 
-    let endpoint = fleet.network.organizer.get_registry().list_endpoints().pop().unwrap();
-    qpost_client::add_bootstrap_server(&fleet.simulation.get_environment(fleet.clients[1].0), &endpoint).unwrap();
-    fleet.send_text(1, 0);
-    fleet.assert_all_read(15);
+    let endpoint = cluster.network.organizer.get_registry().list_endpoints().pop().unwrap();
+    qpost_client::add_bootstrap_server(&cluster.simulation.get_environment(cluster.clients[1].0), &endpoint).unwrap();
+    cluster.send_text(1, 0);
+    cluster.assert_all_read(15);
 }
 
 #[test]
 fn servers_erase_their_keys_of_earlier_sets() {
-    let mut fleet = start_short_epochs(2, 10);
-    let earlier_keys = fleet.list_files(9, "chain-keys/");
+    let mut cluster = start_short_epochs(2, 10);
+    let earlier_keys = cluster.list_files(9, "chain-keys/");
     for server in 0..2 {
-        fleet.crash_servers(server..server + 1);
-        fleet.run_rounds(4);
+        cluster.crash_servers(server..server + 1);
+        cluster.run_rounds(4);
     }
-    let keys = fleet.list_files(9, "chain-keys/");
-    assert_eq!((earlier_keys.len(), keys.len(), fleet.list_files(9, "chain/").len()), (2, 2, 3));
+    let keys = cluster.list_files(9, "chain-keys/");
+    assert_eq!((earlier_keys.len(), keys.len(), cluster.list_files(9, "chain/").len()), (2, 2, 3));
     assert!(keys.iter().all(|name| !earlier_keys.contains(name)), "{keys:?}");
 }
 
 #[test]
 fn signers_erase_their_keys_before_a_handover_is_recorded_and_complete_it_after_a_crash() {
-    let mut fleet = start_short_epochs(6, 10);
-    let old_key = fleet.list_files(9, "chain-keys/").remove(0);
-    let disks = Vec::from_iter(fleet.servers[1..].iter().map(|server| fleet.simulation.get_disk(server.host)));
-    fleet.crash_servers(0..1);
+    let mut cluster = start_short_epochs(6, 10);
+    let old_key = cluster.list_files(9, "chain-keys/").remove(0);
+    let disks = Vec::from_iter(cluster.servers[1..].iter().map(|server| cluster.simulation.get_disk(server.host)));
+    cluster.crash_servers(0..1);
     let count_erased_keys = || disks.iter().filter(|disk| disk.read_file(&old_key).unwrap().is_none()).count();
-    fleet.simulation.run_until(6 * ROUND, || count_erased_keys() >= 4).unwrap();
-    fleet.crash_servers(1..10);
-    assert!((1..10).all(|server| fleet.list_files(server, "chain/").len() == 1), "the handover is already recorded");
-    (1..10).for_each(|server| fleet.restart_server(server));
-    fleet.run_rounds(4);
-    assert_eq!(fleet.list_files(9, "chain/").len(), 2);
+    cluster.simulation.run_until(6 * ROUND, || count_erased_keys() >= 4).unwrap();
+    cluster.crash_servers(1..10);
+    assert!((1..10).all(|server| cluster.list_files(server, "chain/").len() == 1), "the handover is already recorded");
+    (1..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(4);
+    assert_eq!(cluster.list_files(9, "chain/").len(), 2);
 }
 
 #[test]
 fn server_without_a_current_certificate_refuses_submissions() {
-    let mut fleet = start_short_epochs(7, 10);
-    fleet.run_rounds(2);
-    let host = fleet.remove_last_client();
-    let endpoint = fleet.network.genesis.value.servers[9].keys.value.endpoint.clone();
-    let submit_for_wrong_round = |fleet: &mut Fleet| {
+    let mut cluster = start_short_epochs(7, 10);
+    cluster.run_rounds(2);
+    let host = cluster.remove_last_client();
+    let endpoint = cluster.network.genesis.value.servers[9].keys.value.endpoint.clone();
+    let submit_for_wrong_round = |cluster: &mut Cluster| {
         let endpoint = endpoint.clone();
         let send_request = |environment: Environment| async move {
             let identity = Identity::unlock(&environment, Passphrase::refuse_request).unwrap();
@@ -86,52 +86,52 @@ fn server_without_a_current_certificate_refuses_submissions() {
                 _ => panic!("the response is no acknowledgement"),
             }
         };
-        fleet.simulation.run_task(host, ROUND, send_request).unwrap()
+        cluster.simulation.run_task(host, ROUND, send_request).unwrap()
     };
-    assert_eq!(submit_for_wrong_round(&mut fleet), Err(Refusal::WrongRound));
-    (0..4).for_each(|server| fleet.wipe_server(server));
-    fleet.run_rounds(16);
-    assert!(fleet.get_status(9).is_caught_up);
-    assert_eq!(submit_for_wrong_round(&mut fleet), Err(Refusal::Unavailable));
+    assert_eq!(submit_for_wrong_round(&mut cluster), Err(Refusal::WrongRound));
+    (0..4).for_each(|server| cluster.wipe_server(server));
+    cluster.run_rounds(16);
+    assert!(cluster.get_status(9).is_caught_up);
+    assert_eq!(submit_for_wrong_round(&mut cluster), Err(Refusal::Unavailable));
 }
 
 #[test]
 fn chain_continues_while_every_disk_is_wiped_in_turn() {
-    let mut fleet = start_short_epochs(3, 10);
-    fleet.stop_client(1);
+    let mut cluster = start_short_epochs(3, 10);
+    cluster.stop_client(1);
     for first_server in (0..10).step_by(2) {
-        (first_server..first_server + 2).for_each(|server| fleet.wipe_server(server));
-        (first_server..first_server + 2).for_each(|server| fleet.wait_until_serving(server, 10));
+        (first_server..first_server + 2).for_each(|server| cluster.wipe_server(server));
+        (first_server..first_server + 2).for_each(|server| cluster.wait_until_serving(server, 10));
     }
-    fleet.run_rounds(15);
-    fleet.start_client(1);
-    fleet.send_text(1, 0);
-    fleet.assert_all_read(6);
+    cluster.run_rounds(15);
+    cluster.start_client(1);
+    cluster.send_text(1, 0);
+    cluster.assert_all_read(6);
 }
 
 #[test]
 fn network_resumes_after_an_outage_in_which_its_certificate_expired() {
-    let mut fleet = start_short_epochs(4, 10);
-    fleet.crash_servers(0..10);
-    fleet.send_text(0, 1);
-    fleet.run_rounds(30);
-    fleet.wipe_server(0);
-    (1..8).for_each(|server| fleet.restart_server(server));
-    fleet.assert_all_read(12);
+    let mut cluster = start_short_epochs(4, 10);
+    cluster.crash_servers(0..10);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(30);
+    cluster.wipe_server(0);
+    (1..8).for_each(|server| cluster.restart_server(server));
+    cluster.assert_all_read(12);
 }
 
 #[test]
 fn restart_replaces_a_signer_set_that_has_lost_its_quorum() {
-    let mut fleet = start_short_epochs(5, 10);
-    (0..4).for_each(|server| fleet.wipe_server(server));
-    fleet.wait_for_status(9, 20, |status| {
+    let mut cluster = start_short_epochs(5, 10);
+    (0..4).for_each(|server| cluster.wipe_server(server));
+    cluster.wait_for_status(9, 20, |status| {
         status.waiting_reason.as_ref().is_some_and(|text| text.contains("7 of 10 signers"))
     });
-    fleet.send_text(0, 1);
-    let request = fleet.network.organizer.request_survey().unwrap();
+    cluster.send_text(0, 1);
+    let request = cluster.network.organizer.request_survey().unwrap();
     let run_survey = |environment| async move { survey_network(&environment, &request).await };
-    let survey = fleet.simulation.run_task(fleet.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
-    let (order, _) = fleet.network.organizer.restart_network(&survey, &RestartOptions::default()).unwrap();
-    fleet.submit_order(order).unwrap();
-    fleet.assert_all_read(10);
+    let survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    let (order, _) = cluster.network.organizer.restart_network(&survey, &RestartOptions::default()).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.assert_all_read(10);
 }

@@ -7,8 +7,8 @@ use qpost_admin::ParameterChanges;
 use qpost_protocol::{ClientId, ServerId};
 use qpost_server::Observer;
 
+use crate::cluster::{Cluster, ClusterOptions};
 use crate::crafted_client::{Malformation, run_crafted_client};
-use crate::fleet::{Fleet, FleetOptions};
 
 const SERVER_COUNT: u16 = 10;
 const COPIED_CLIENT: ClientId = ClientId(2);
@@ -52,25 +52,25 @@ impl Observer for StepRecorder {
 /// Runs rounds in which `mixed_count` holders get the second sharings, and an honest message is read in time. Returns
 /// the recorded steps, and whether a submission of the copied client was delivered.
 fn run_mixed_rounds(mixed_count: u16) -> (Vec<String>, bool) {
-    let options = FleetOptions { client_count: 3, has_jitter: false, row_count: 0 };
-    let mut fleet = Fleet::start_with_options(1, SERVER_COUNT.into(), ParameterChanges::default(), options);
-    let (host, malformation) = (fleet.remove_last_client(), Arc::new(Mutex::new(Malformation::Copied)));
-    fleet.run_rounds(2);
+    let options = ClusterOptions { client_count: 3, has_jitter: false, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(1, SERVER_COUNT.into(), ParameterChanges::default(), options);
+    let (host, malformation) = (cluster.remove_last_client(), Arc::new(Mutex::new(Malformation::Copied)));
+    cluster.run_rounds(2);
     let recorder = StepRecorder::default();
-    *fleet.servers[0].interceptor.lock() = Some(Box::new(MixingMember(mixed_count)));
-    for (index, server) in fleet.servers.iter().enumerate().skip(1) {
+    *cluster.servers[0].interceptor.lock() = Some(Box::new(MixingMember(mixed_count)));
+    for (index, server) in cluster.servers.iter().enumerate().skip(1) {
         *server.interceptor.lock() = Some(Box::new(StepRecorder { is_server_1: index == 1, ..recorder.clone() }));
     }
-    fleet.servers[0].log.lock().delivered = Default::default();
-    let bootstrap = fleet.network.genesis.value.servers[0].keys.value.endpoint.clone();
+    cluster.servers[0].log.lock().delivered = Default::default();
+    let bootstrap = cluster.network.genesis.value.servers[0].keys.value.endpoint.clone();
     let run_client =
         move |environment| run_crafted_client(environment, COPIED_CLIENT, bootstrap.clone(), malformation.clone());
-    fleet.simulation.start_program(host, run_client);
-    fleet.send_text(0, 1);
-    fleet.assert_all_read(4);
-    fleet.run_rounds(1);
-    assert!(fleet.servers.iter().all(|server| server.log.lock().abort_reasons.is_empty()));
-    let is_delivered = fleet.servers[0].log.lock().delivered.iter().any(|id| id.client == COPIED_CLIENT);
+    cluster.simulation.start_program(host, run_client);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(4);
+    cluster.run_rounds(1);
+    assert!(cluster.servers.iter().all(|server| server.log.lock().abort_reasons.is_empty()));
+    let is_delivered = cluster.servers[0].log.lock().delivered.iter().any(|id| id.client == COPIED_CLIENT);
     (recorder.steps.lock().clone(), is_delivered)
 }
 

@@ -23,7 +23,7 @@ use qpost_protocol::{ClientId, SubmissionId};
 use qpost_runtime::{Environment, Rng};
 use tokio::time::{sleep, timeout};
 
-use crate::fleet::ROUND;
+use crate::cluster::ROUND;
 
 /// What is wrong with a client's requests. A number counts key holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

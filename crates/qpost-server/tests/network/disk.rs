@@ -5,14 +5,14 @@ use qpost_runtime::Disk;
 use qpost_server::{IDENTITY_FILE, ServerStatus};
 use rand::RngExt;
 
-use crate::fleet::{Fleet, FleetOptions, ROUND};
+use crate::cluster::{Cluster, ClusterOptions, ROUND};
 
 fn is_disk_reported(status: &ServerStatus) -> bool {
     status.waiting_reason.as_ref().is_some_and(|reason| reason.contains("the disk is full"))
 }
 
-fn wait_for_client_problem(fleet: &mut Fleet, expected: &str) {
-    let (host, client) = (fleet.clients[0].0, fleet.clients[0].1.lock().handle.clone().unwrap());
+fn wait_for_client_problem(cluster: &mut Cluster, expected: &str) {
+    let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
     let expected = expected.to_owned();
     let wait = |_| async move {
         while !client.get_status().await.unwrap().network.unwrap().problem.is_some_and(|text| text.contains(&expected))
@@ -20,39 +20,39 @@ fn wait_for_client_problem(fleet: &mut Fleet, expected: &str) {
             tokio::time::sleep(ROUND / 10).await;
         }
     };
-    fleet.simulation.run_task(host, 20 * ROUND, wait).unwrap();
+    cluster.simulation.run_task(host, 20 * ROUND, wait).unwrap();
 }
 
 #[test]
 fn servers_with_full_disks_refuse_submissions_and_resume() {
-    let mut fleet = Fleet::start_network(1, 10, ParameterChanges::default());
-    fleet.send_text(0, 1);
-    fleet.wait_until_saved(1);
-    let disks: Vec<_> = fleet.servers[..7].iter().map(|server| fleet.simulation.get_disk(server.host)).collect();
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+    cluster.send_text(0, 1);
+    cluster.wait_until_saved(1);
+    let disks: Vec<_> = cluster.servers[..7].iter().map(|server| cluster.simulation.get_disk(server.host)).collect();
     disks.iter().for_each(|disk| disk.set_capacity(Some(0)));
-    fleet.send_text(0, 1);
-    (0..7).for_each(|server| fleet.wait_for_status(server, 3, is_disk_reported));
-    wait_for_client_problem(&mut fleet, "disk is full");
+    cluster.send_text(0, 1);
+    (0..7).for_each(|server| cluster.wait_for_status(server, 3, is_disk_reported));
+    wait_for_client_problem(&mut cluster, "disk is full");
     // A start on a full disk must not discard the saved shares either.
-    fleet.restart_server(0);
-    fleet.run_rounds(3);
+    cluster.restart_server(0);
+    cluster.run_rounds(3);
     disks.iter().for_each(|disk| disk.set_capacity(None));
-    fleet.assert_all_read(12);
-    fleet.wait_until_serving(0, 3);
+    cluster.assert_all_read(12);
+    cluster.wait_until_serving(0, 3);
     assert!(disks.iter().all(|disk| disk.list_files("damaged/").unwrap().is_empty()));
 }
 
 #[test]
 fn server_recovers_from_damage_to_each_kind_of_file() {
-    let mut fleet = Fleet::start_network(2, 10, ParameterChanges::default());
-    let (joined, mut rng) = (fleet.add_server(), fleet.simulation.create_rng());
-    fleet.wait_until_serving(joined, 4);
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges::default());
+    let (joined, mut rng) = (cluster.add_server(), cluster.simulation.create_rng());
+    cluster.wait_until_serving(joined, 4);
     let prefixes = ["submissions.redb", "consensus/", "base-snapshot.bin", "results/", "epoch-keys/", "dropbox/", ""];
     for (server, prefix) in prefixes.map(|prefix| (joined, prefix)).into_iter().chain([(0, "")]) {
-        fleet.send_text(0, 1);
-        fleet.run_rounds(1);
-        fleet.crash_servers(server..server + 1);
-        let disk = fleet.simulation.get_disk(fleet.servers[server].host);
+        cluster.send_text(0, 1);
+        cluster.run_rounds(1);
+        cluster.crash_servers(server..server + 1);
+        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
         let names = disk.list_files(prefix).unwrap();
         assert!(!names.is_empty(), "no file starts with {prefix}");
         for name in names.iter().filter(|&name| name != IDENTITY_FILE) {
@@ -60,11 +60,11 @@ fn server_recovers_from_damage_to_each_kind_of_file() {
             content.iter_mut().step_by(61).for_each(|byte| *byte ^= rng.random_range(1..=255));
             disk.replace_file(name, &content).unwrap();
         }
-        fleet.restart_server(server);
-        fleet.wait_until_serving(server, 12);
+        cluster.restart_server(server);
+        cluster.wait_until_serving(server, 12);
     }
-    fleet.assert_all_read(6);
-    let quarantined = fleet.simulation.get_disk(fleet.servers[0].host).list_files("damaged/").unwrap();
+    cluster.assert_all_read(6);
+    let quarantined = cluster.simulation.get_disk(cluster.servers[0].host).list_files("damaged/").unwrap();
     assert_eq!(quarantined, ["damaged/genesis.bin", "damaged/submissions.redb"]);
 }
 
@@ -73,25 +73,29 @@ fn storage_budget_refuses_submissions_until_retention_frees_rows() {
     // A row takes 54 KB, and the genesis declares 30.
     let changes =
         ParameterChanges { storage_budget_bytes: Some(1_000_000), retention_rounds: Some(12), ..Default::default() };
-    let mut fleet =
-        Fleet::start_with_options(3, 10, changes, FleetOptions { client_count: 2, has_jitter: true, row_count: 30 });
-    wait_for_client_problem(&mut fleet, "storage budget");
-    fleet.send_text(0, 1);
-    fleet.run_rounds(3);
-    assert_eq!(fleet.clients[0].1.lock().saved_count, 0);
-    fleet.assert_all_read(20);
+    let mut cluster = Cluster::start_with_options(
+        3,
+        10,
+        changes,
+        ClusterOptions { client_count: 2, has_jitter: true, row_count: 30 },
+    );
+    wait_for_client_problem(&mut cluster, "storage budget");
+    cluster.send_text(0, 1);
+    cluster.run_rounds(3);
+    assert_eq!(cluster.clients[0].1.lock().saved_count, 0);
+    cluster.assert_all_read(20);
 }
 
 /// Returns the peak bytes of the dropbox, of the ledger's snapshot and of all files, over `round_count` rounds.
-fn measure_peak_bytes(fleet: &mut Fleet, round_count: u32) -> [usize; 3] {
-    let disk = fleet.simulation.get_disk(fleet.servers[0].host);
+fn measure_peak_bytes(cluster: &mut Cluster, round_count: u32) -> [usize; 3] {
+    let disk = cluster.simulation.get_disk(cluster.servers[0].host);
     let count_bytes = |prefix| {
         disk.list_files(prefix).unwrap().iter().map(|name| disk.read_file(name).unwrap().unwrap().len()).sum::<usize>()
     };
     let mut peaks = [0; 3];
     for _ in 0..round_count / 2 {
-        fleet.send_text(0, 1);
-        fleet.run_rounds(2);
+        cluster.send_text(0, 1);
+        cluster.run_rounds(2);
         let sizes = ["dropbox/", "consensus/snapshot", ""].map(count_bytes);
         peaks = std::array::from_fn(|index| peaks[index].max(sizes[index]));
     }
@@ -102,9 +106,9 @@ fn measure_peak_bytes(fleet: &mut Fleet, round_count: u32) -> [usize; 3] {
 #[ignore = "takes several minutes"]
 fn state_and_stores_stay_flat_over_thousands_of_rounds() {
     let changes = ParameterChanges { retention_rounds: Some(50), epoch_rounds: Some(10), ..Default::default() };
-    let mut fleet = Fleet::start_network(4, 10, changes);
-    let [first, second] = [1000; 2].map(|round_count| measure_peak_bytes(&mut fleet, round_count));
+    let mut cluster = Cluster::start_network(4, 10, changes);
+    let [first, second] = [1000; 2].map(|round_count| measure_peak_bytes(&mut cluster, round_count));
     println!("peak bytes of dropbox, snapshot and all files: {first:?}, then {second:?}");
     assert!((0..3).all(|index| 10 * second[index] <= 11 * first[index]));
-    fleet.assert_all_read(6);
+    cluster.assert_all_read(6);
 }

@@ -8,7 +8,7 @@ use qpost_admin::ParameterChanges;
 use qpost_protocol::{Round, ServerId};
 use qpost_server::Observer;
 
-use crate::fleet::{Fleet, ROUND};
+use crate::cluster::{Cluster, ROUND};
 
 /// The round whose first poll attempt loses its endorsements.
 const FAULTY_ROUND: Round = 3;
@@ -35,25 +35,26 @@ impl Observer for EndorsementRecorder {
 
 #[test]
 fn server_endorses_one_transcript_per_round_although_the_membership_changes_before_a_retry() {
-    let (mut fleet, endorsements) = (Fleet::start_network(1, 12, ParameterChanges::default()), Endorsements::default());
-    for (index, server) in fleet.servers.iter().enumerate() {
+    let (mut cluster, endorsements) =
+        (Cluster::start_network(1, 12, ParameterChanges::default()), Endorsements::default());
+    for (index, server) in cluster.servers.iter().enumerate() {
         let recorder = EndorsementRecorder { server: index, endorsements: endorsements.clone() };
         *server.interceptor.lock() = Some(Box::new(recorder));
     }
     let list_endorsers = |round| {
         Vec::from_iter(endorsements.lock().iter().filter(|entry| entry.0 == round).map(|&(_, server, _)| server))
     };
-    fleet.simulation.run_until(2 * ROUND, || !list_endorsers(FAULTY_ROUND).is_empty()).unwrap();
-    let order = fleet.network.organizer.revoke_server(ServerId(11)).unwrap();
-    fleet.submit_order(order).unwrap();
-    let log = fleet.servers[0].log.clone();
+    cluster.simulation.run_until(2 * ROUND, || !list_endorsers(FAULTY_ROUND).is_empty()).unwrap();
+    let order = cluster.network.organizer.revoke_server(ServerId(11)).unwrap();
+    cluster.submit_order(order).unwrap();
+    let log = cluster.servers[0].log.clone();
     assert_eq!(log.lock().abort_reasons, Vec::<String>::new(), "the attempt ended before the revocation");
-    fleet.run_rounds(2);
+    cluster.run_rounds(2);
 
-    assert_eq!((fleet.get_status(0).member_count, log.lock().abort_reasons.len()), (11, 1));
+    assert_eq!((cluster.get_status(0).member_count, log.lock().abort_reasons.len()), (11, 1));
     assert_eq!(list_endorsers(FAULTY_ROUND), Vec::from_iter(0..12));
     assert_eq!(list_endorsers(FAULTY_ROUND + 1), Vec::from_iter(0..11));
-    let answered = fleet.servers.iter().flat_map(|server| server.log.lock().answered_polls.clone());
+    let answered = cluster.servers.iter().flat_map(|server| server.log.lock().answered_polls.clone());
     let rounds = BTreeSet::from_iter(answered.map(|(round, _)| round));
     assert!(!rounds.contains(&FAULTY_ROUND) && rounds.contains(&(FAULTY_ROUND + 1)), "rounds is {rounds:?}");
 }

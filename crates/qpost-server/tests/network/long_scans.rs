@@ -7,9 +7,9 @@ use std::time::Duration;
 use qpost_protocol::{ClientId, Round};
 use qpost_server::Observer;
 
-use crate::bad_clients::start_fleet;
+use crate::bad_clients::start_cluster;
+use crate::cluster::ROUND;
 use crate::crafted_client::Malformation;
-use crate::fleet::ROUND;
 
 const SHORT_CLIENT: ClientId = ClientId(0);
 /// Its window includes the rows that are appended during a scan, and its selectors give each row a nonzero weight.
@@ -27,18 +27,18 @@ impl Observer for SlowScanner {
 /// Delays the long scans of `slow_count` servers by `scan_delay` in [`SLOW_ROUNDS`]. Asserts that every short fetch is
 /// answered within a round, that no share is wrong, and that long fetches recover. Returns the answered long fetches.
 fn count_long_replies(slow_count: usize, scan_delay: Duration) -> usize {
-    let (mut fleet, malformation) = start_fleet(10, 1, 1);
+    let (mut cluster, malformation) = start_cluster(10, 1, 1);
     *malformation.lock() = Malformation::RandomSelectors;
-    fleet.run_rounds(3);
-    for server in &fleet.servers[..slow_count] {
+    cluster.run_rounds(3);
+    for server in &cluster.servers[..slow_count] {
         *server.interceptor.lock() = Some(Box::new(SlowScanner(scan_delay)));
     }
-    fleet.run_rounds(6);
-    fleet.servers.iter().for_each(|server| *server.interceptor.lock() = None);
-    fleet.run_rounds(3);
+    cluster.run_rounds(6);
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = None);
+    cluster.run_rounds(3);
 
     let mut delays = BTreeMap::new();
-    for server in &fleet.servers {
+    for server in &cluster.servers {
         let log = server.log.lock();
         assert_eq!((log.wrong_reply_count, &log.abort_reasons), (0, &Vec::new()));
         delays.extend(log.poll_delays.clone());

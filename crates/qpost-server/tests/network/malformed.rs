@@ -1,4 +1,4 @@
-//! Mutated and arbitrary input from members, guests and disks. A panic on any host fails the simulation.
+//! Mutated and arbitrary input from members, inbound connections and disks. A panic on any host fails the simulation.
 //!
 //! `QPOST_FUZZ_SEED` replaces the default seed.
 
@@ -13,8 +13,8 @@ use qpost_admin::ParameterChanges;
 use qpost_net::{Credentials, Handler, MAX_FRAME_BYTES, Mesh, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, ServerAdmission};
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::inquiry::Inquiry;
 use qpost_protocol::keys::{IdentitySeed, NetworkId};
+use qpost_protocol::query::Query;
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, MAX_SNAPSHOT_BYTES, Request};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::{Disk, Environment, Rng};
@@ -25,7 +25,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use crate::fleet::{Fleet, ROUND};
+use crate::cluster::{Cluster, ROUND};
 
 #[global_allocator]
 static ALLOCATOR: TrackingAllocator = TrackingAllocator;
@@ -39,15 +39,15 @@ fn get_seed() -> u64 {
     std::env::var("QPOST_FUZZ_SEED").map_or(1, |seed| seed.parse().unwrap())
 }
 
-fn start_fleet() -> Fleet {
-    Fleet::start_network(get_seed(), SERVER_COUNT, ParameterChanges::default())
+fn start_cluster() -> Cluster {
+    Cluster::start_network(get_seed(), SERVER_COUNT, ParameterChanges::default())
 }
 
 /// Checks that the network still delivers a message, and that no allocation was excessive.
 #[track_caller]
-fn assert_unharmed(fleet: &mut Fleet) {
-    fleet.send_text(0, 1);
-    fleet.assert_all_read(20);
+fn assert_unharmed(cluster: &mut Cluster) {
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(20);
     let max_bytes = ALLOCATOR.take_max_allocation_bytes();
     assert!((1..=MAX_ALLOCATION_BYTES).contains(&max_bytes), "the largest allocation has {max_bytes} bytes");
 }
@@ -63,13 +63,13 @@ fn read_server_credentials(environment: &Environment) -> Credentials {
     parse_credentials(&environment.disk.read_file(IDENTITY_FILE).unwrap().unwrap()[1..])
 }
 
-fn list_admissions(fleet: &Fleet) -> Vec<ServerAdmission> {
-    fleet.network.genesis.value.servers.clone()
+fn list_admissions(cluster: &Cluster) -> Vec<ServerAdmission> {
+    cluster.network.genesis.value.servers.clone()
 }
 
-fn replace_observer(fleet: &mut Fleet, server: usize, observer: Arc<dyn Observer>) {
-    fleet.simulation.remove_programs(fleet.servers[server].host);
-    fleet.simulation.start_program(fleet.servers[server].host, move |environment| {
+fn replace_observer(cluster: &mut Cluster, server: usize, observer: Arc<dyn Observer>) {
+    cluster.simulation.remove_programs(cluster.servers[server].host);
+    cluster.simulation.start_program(cluster.servers[server].host, move |environment| {
         let options = ServerOptions {
             listen_address: None,
             bootstrap: Vec::new(),
@@ -113,10 +113,10 @@ fn mutated_payloads_of_each_step_cause_no_panic() {
     let mutator =
         Arc::new(PayloadMutator { rng: Rng::seed_from_u64(get_seed()).into(), mutation_counts: Mutex::default() });
     loop {
-        let (mut fleet, old_counts) = (start_fleet(), mutator.mutation_counts.lock().clone());
-        replace_observer(&mut fleet, FAULTY_SERVER, mutator.clone());
-        fleet.run_rounds(3);
-        assert_unharmed(&mut fleet);
+        let (mut cluster, old_counts) = (start_cluster(), mutator.mutation_counts.lock().clone());
+        replace_observer(&mut cluster, FAULTY_SERVER, mutator.clone());
+        cluster.run_rounds(3);
+        assert_unharmed(&mut cluster);
         if *mutator.mutation_counts.lock() == old_counts {
             println!("mutation_counts is {old_counts:?}");
             assert!(["consensus", "acknowledgement", "answer"].iter().all(|&step| old_counts.contains_key(step)));
@@ -150,20 +150,20 @@ async fn flood_peers(environment: Environment, admissions: Vec<ServerAdmission>,
 
 #[test]
 fn flooding_members_neither_occupy_memory_nor_stop_delivery() {
-    let (mut fleet, zeros) = (start_fleet(), Bytes::from(vec![0; MAX_FRAME_BYTES]));
+    let (mut cluster, zeros) = (start_cluster(), Bytes::from(vec![0; MAX_FRAME_BYTES]));
     let initial_bytes = ALLOCATOR.get_live_bytes();
     ALLOCATOR.take_max_allocation_bytes();
     for index in [FAULTY_SERVER - 1, FAULTY_SERVER] {
-        let (admissions, zeros) = (list_admissions(&fleet), zeros.clone());
-        fleet.simulation.remove_programs(fleet.servers[index].host);
-        fleet.simulation.start_program(fleet.servers[index].host, move |environment| {
+        let (admissions, zeros) = (list_admissions(&cluster), zeros.clone());
+        cluster.simulation.remove_programs(cluster.servers[index].host);
+        cluster.simulation.start_program(cluster.servers[index].host, move |environment| {
             flood_peers(environment, admissions.clone(), index, zeros.clone()).map(Ok::<_, Infallible>)
         });
     }
-    let received_bytes = fleet.get_status(0).socket_bytes.received;
-    assert_unharmed(&mut fleet);
+    let received_bytes = cluster.get_status(0).socket_bytes.received;
+    assert_unharmed(&mut cluster);
     let (received_bytes, added_bytes) =
-        (fleet.get_status(0).socket_bytes.received - received_bytes, ALLOCATOR.get_live_bytes() - initial_bytes);
+        (cluster.get_status(0).socket_bytes.received - received_bytes, ALLOCATOR.get_live_bytes() - initial_bytes);
     println!("one of 3 flooded servers received {received_bytes} bytes, and all hosts hold {added_bytes} more");
     assert!(received_bytes > 64 << 20 && added_bytes < 32 << 20);
 }
@@ -194,19 +194,19 @@ async fn reflect_frames(
 
 #[test]
 fn mutated_frames_of_every_topic_cause_no_panic() {
-    let mut fleet = start_fleet();
-    let (admissions, topics) = (list_admissions(&fleet), Arc::<Mutex<BTreeSet<u8>>>::default());
+    let mut cluster = start_cluster();
+    let (admissions, topics) = (list_admissions(&cluster), Arc::<Mutex<BTreeSet<u8>>>::default());
     let shared_topics = topics.clone();
-    fleet.simulation.remove_programs(fleet.servers[FAULTY_SERVER].host);
-    fleet.simulation.start_program(fleet.servers[FAULTY_SERVER].host, move |environment| {
+    cluster.simulation.remove_programs(cluster.servers[FAULTY_SERVER].host);
+    cluster.simulation.start_program(cluster.servers[FAULTY_SERVER].host, move |environment| {
         reflect_frames(environment, admissions.clone(), shared_topics.clone())
     });
     // A server without rows sends repair requests.
-    fleet.wipe_server(0);
-    fleet.run_rounds(8);
+    cluster.wipe_server(0);
+    cluster.run_rounds(8);
     assert!(topics.lock().len() >= 6, "topics is {:?}", topics.lock());
-    fleet.crash_servers(FAULTY_SERVER..FAULTY_SERVER + 1);
-    assert_unharmed(&mut fleet);
+    cluster.crash_servers(FAULTY_SERVER..FAULTY_SERVER + 1);
+    assert_unharmed(&mut cluster);
 }
 
 /// Records the latest `Submit`, `Relay` and `Fetch` of client 1.
@@ -227,7 +227,7 @@ impl Observer for RequestRecorder {
     }
 }
 
-/// Sends `frames` on one guest connection, and returns the number of responses.
+/// Sends `frames` on one inbound connection, and returns the number of responses.
 async fn exchange_frames(
     environment: &Environment,
     credentials: &Credentials,
@@ -257,12 +257,12 @@ fn mutate_requests(rng: &mut Rng, requests: &[Request]) -> Vec<Vec<u8>> {
 
 #[test]
 fn mutated_requests_of_a_client_cause_no_panic() {
-    let (mut fleet, recorder) = (start_fleet(), Arc::<RequestRecorder>::default());
-    replace_observer(&mut fleet, 0, recorder.clone());
-    fleet.simulation.run_until(60 * ROUND, || recorder.0.lock().iter().all(Option::is_some)).unwrap();
-    fleet.stop_client(1);
-    let (host, _) = fleet.clients.pop().unwrap();
-    fleet.simulation.remove_programs(host);
+    let (mut cluster, recorder) = (start_cluster(), Arc::<RequestRecorder>::default());
+    replace_observer(&mut cluster, 0, recorder.clone());
+    cluster.simulation.run_until(60 * ROUND, || recorder.0.lock().iter().all(Option::is_some)).unwrap();
+    cluster.stop_client(1);
+    let (host, _) = cluster.clients.pop().unwrap();
+    cluster.simulation.remove_programs(host);
     let mut requests = Vec::from_iter(recorder.0.lock().iter().flatten().cloned());
     requests.extend([
         Request::GetEpoch { next_position: Default::default() },
@@ -270,7 +270,7 @@ fn mutated_requests_of_a_client_cause_no_panic() {
         Request::GetRevocations { start_index: 1 },
         Request::GetStatus { round: 1 },
     ]);
-    let (admissions, parameters) = (list_admissions(&fleet), fleet.network.genesis.value.parameters.value.clone());
+    let (admissions, parameters) = (list_admissions(&cluster), cluster.network.genesis.value.parameters.value.clone());
     let send_requests = |environment: Environment| async move {
         let identity = qpost_client::Identity::unlock(&environment, qpost_client::Passphrase::refuse_request).unwrap();
         let (credentials, hello) = (parse_credentials(&encode(&identity)), encode(&Hello::Client(ClientId(1))));
@@ -292,34 +292,30 @@ fn mutated_requests_of_a_client_cause_no_panic() {
         assert_eq!(exchange_frames(&environment, &credentials, endpoint, &hello, &frames).await, 0);
         response_count
     };
-    let response_count = fleet.simulation.run_task(host, 30 * ROUND, send_requests).unwrap();
+    let response_count = cluster.simulation.run_task(host, 30 * ROUND, send_requests).unwrap();
     assert!(response_count > 500, "response_count is {response_count}");
-    fleet.install_client(host);
-    assert_unharmed(&mut fleet);
+    cluster.install_client(host);
+    assert_unharmed(&mut cluster);
 }
 
 #[test]
 fn mutated_hellos_of_every_kind_and_requests_of_a_joining_server_cause_no_panic() {
-    let mut fleet = start_fleet();
-    let admissions = list_admissions(&fleet);
+    let mut cluster = start_cluster();
+    let admissions = list_admissions(&cluster);
     let admission = Box::new(admissions[FAULTY_SERVER].clone());
-    let organizer = &mut fleet.network.organizer;
+    let organizer = &mut cluster.network.organizer;
     let monitor = organizer.authorize_monitor(1000 * ROUND);
     let hellos = [
         Hello::Orders(organizer.set_parameters(&ParameterChanges::default()).unwrap().orders),
-        Hello::Inquiry(Inquiry::ListAdmissions(monitor.permit.clone())),
+        Hello::Query(Query::ListAdmissions(monitor.permit.clone())),
         Hello::Survey(organizer.request_survey().unwrap().permit),
-        Hello::Inquiry(Inquiry::Monitor {
-            permit: monitor.permit,
-            next_position: Default::default(),
-            known_height: None,
-        }),
+        Hello::Query(Query::Monitor { permit: monitor.permit, next_position: Default::default(), known_height: None }),
         Hello::Client(ClientId(0)),
-        Hello::JoiningClient(Box::new(fleet.network.genesis.value.clients[0].clone())),
+        Hello::JoiningClient(Box::new(cluster.network.genesis.value.clients[0].clone())),
         Hello::JoiningServer(Box::new((*admission).clone().into())),
         Hello::Introduction(admission.clone()),
-        Hello::Inquiry(Inquiry::DialBack(Box::new((*admission).clone().into()))),
-        Hello::Inquiry(Inquiry::Probe(Box::new((*admission).into()))),
+        Hello::Query(Query::DialBack(Box::new((*admission).clone().into()))),
+        Hello::Query(Query::Probe(Box::new((*admission).into()))),
     ];
     let send_hellos = |environment: Environment| async move {
         let (credentials, mut rng) = (read_server_credentials(&environment), environment.entropy.create_rng());
@@ -327,7 +323,7 @@ fn mutated_hellos_of_every_kind_and_requests_of_a_joining_server_cause_no_panic(
         let monitor_credentials = Credentials { network: monitor.network, secret: monitor.secret };
         for index in 0..480 {
             let hello = hellos.choose(&mut rng).unwrap();
-            let is_monitor = matches!(hello, Hello::Inquiry(Inquiry::Monitor { .. }));
+            let is_monitor = matches!(hello, Hello::Query(Query::Monitor { .. }));
             let (credentials, mut hello) =
                 (if is_monitor { &monitor_credentials } else { &credentials }, encode(hello));
             if index % 4 != 0 {
@@ -339,19 +335,19 @@ fn mutated_hellos_of_every_kind_and_requests_of_a_joining_server_cause_no_panic(
         }
         response_count
     };
-    let host = fleet.servers[FAULTY_SERVER].host;
-    let response_count = fleet.simulation.run_task(host, 48 * ROUND, send_hellos).unwrap();
+    let host = cluster.servers[FAULTY_SERVER].host;
+    let response_count = cluster.simulation.run_task(host, 48 * ROUND, send_hellos).unwrap();
     assert!(response_count > 10, "response_count is {response_count}");
-    assert_unharmed(&mut fleet);
+    assert_unharmed(&mut cluster);
 }
 
 #[test]
 fn mutated_files_cause_no_panic() {
-    let mut fleet = start_fleet();
-    let mut rng = fleet.simulation.create_rng();
+    let mut cluster = start_cluster();
+    let mut rng = cluster.simulation.create_rng();
     for server in (0..SERVER_COUNT).chain(0..SERVER_COUNT / 2) {
-        fleet.crash_servers(server..server + 1);
-        let disk = fleet.simulation.get_disk(fleet.servers[server].host);
+        cluster.crash_servers(server..server + 1);
+        let disk = cluster.simulation.get_disk(cluster.servers[server].host);
         for name in disk.list_files("").unwrap().iter().filter(|&name| name != IDENTITY_FILE) {
             if rng.random_bool(0.4) {
                 let mut content = disk.read_file(name).unwrap().unwrap();
@@ -359,8 +355,8 @@ fn mutated_files_cause_no_panic() {
                 disk.replace_file(name, &content).unwrap();
             }
         }
-        fleet.restart_server(server);
-        fleet.wait_until_serving(server, 12);
+        cluster.restart_server(server);
+        cluster.wait_until_serving(server, 12);
     }
-    assert_unharmed(&mut fleet);
+    assert_unharmed(&mut cluster);
 }

@@ -9,11 +9,11 @@ use qpost_admin::ParameterChanges;
 use qpost_protocol::{ClientId, ServerId};
 use qpost_server::{Observer, Phase};
 
-use crate::fleet::{Fleet, ROUND};
+use crate::cluster::{Cluster, ROUND};
 use crate::publication::withhold_steps;
 
 /// A thirtieth of a round.
-const GRACE: Duration = Duration::from_millis(333);
+const MESSAGE_TIMEOUT: Duration = Duration::from_millis(333);
 
 /// Records the step of each payload to server 1.
 struct StepRecorder(Arc<Mutex<Vec<String>>>);
@@ -25,14 +25,14 @@ impl Observer for StepRecorder {
 }
 
 /// Returns the steps of server 0, from 0.9 of a round until it starts the commit, and from then until 0.9 again.
-fn record_round(fleet: &mut Fleet) -> [Vec<String>; 2] {
+fn record_round(cluster: &mut Cluster) -> [Vec<String>; 2] {
     let (steps, log, start) =
-        (Arc::<Mutex<Vec<String>>>::default(), fleet.servers[0].log.clone(), fleet.simulation.get_elapsed());
-    *fleet.servers[0].interceptor.lock() = Some(Box::new(StepRecorder(steps.clone())));
+        (Arc::<Mutex<Vec<String>>>::default(), cluster.servers[0].log.clone(), cluster.simulation.get_elapsed());
+    *cluster.servers[0].interceptor.lock() = Some(Box::new(StepRecorder(steps.clone())));
     log.lock().phase = None;
-    fleet.simulation.run_until(ROUND, || log.lock().phase == Some(Phase::Commit)).unwrap();
+    cluster.simulation.run_until(ROUND, || log.lock().phase == Some(Phase::Commit)).unwrap();
     let critical_steps = std::mem::take(&mut *steps.lock());
-    fleet.simulation.run_for(start + ROUND - fleet.simulation.get_elapsed()).unwrap();
+    cluster.simulation.run_for(start + ROUND - cluster.simulation.get_elapsed()).unwrap();
     [critical_steps, std::mem::take(&mut *steps.lock())]
 }
 
@@ -42,11 +42,11 @@ fn count_step(steps: &[String], name: &str) -> usize {
 
 #[test]
 fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_serves_four_rounds() {
-    let (mut fleet, mut all_steps) = (Fleet::start_network(1, 10, ParameterChanges::default()), Vec::new());
+    let (mut cluster, mut all_steps) = (Cluster::start_network(1, 10, ParameterChanges::default()), Vec::new());
     let uncritical_steps = ["powers", "power_sums", "permutations", "poll_selectors", "poll_endorsement"];
-    fleet.simulation.run_for(ROUND * 9 / 10).unwrap();
+    cluster.simulation.run_for(ROUND * 9 / 10).unwrap();
     for _ in 0..8 {
-        let [critical_steps, other_steps] = record_round(&mut fleet);
+        let [critical_steps, other_steps] = record_round(&mut cluster);
         assert!(count_step(&critical_steps, "validation") > 0, "{critical_steps:?}");
         for step in uncritical_steps {
             assert_eq!(count_step(&critical_steps, step), 0, "step {step}");
@@ -62,105 +62,105 @@ fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_
 
 #[test]
 fn failed_batches_leave_the_next_shuffles_prepared() {
-    let mut fleet = Fleet::start_network(1, 10, ParameterChanges::default());
-    withhold_steps(&fleet, 1..10, &["powers"]);
-    let commit_count = fleet.servers[0].log.lock().commits.len();
-    fleet.run_rounds(5);
-    assert_eq!(fleet.servers[0].log.lock().commits[commit_count..].iter().filter(|commit| commit.1 == 1).count(), 5);
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+    withhold_steps(&cluster, 1..10, &["powers"]);
+    let commit_count = cluster.servers[0].log.lock().commits.len();
+    cluster.run_rounds(5);
+    assert_eq!(cluster.servers[0].log.lock().commits[commit_count..].iter().filter(|commit| commit.1 == 1).count(), 5);
 }
 
 #[test]
 fn submissions_are_forwarded_before_the_deadline_and_a_round_is_one_attempt() {
-    let mut fleet = Fleet::start_network(1, 10, ParameterChanges::default());
-    fleet.simulation.run_for(ROUND * 9 / 10).unwrap();
-    let [critical_steps, other_steps] = record_round(&mut fleet);
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+    cluster.simulation.run_for(ROUND * 9 / 10).unwrap();
+    let [critical_steps, other_steps] = record_round(&mut cluster);
     assert_eq!(["forward", "ready"].map(|step| count_step(&critical_steps, step)), [0, 1], "{critical_steps:?}");
     assert_eq!(count_step(&other_steps, "forward"), 1, "{other_steps:?}");
-    assert_eq!(fleet.servers[0].log.lock().commits.last().unwrap().1, 1, "attempt count");
+    assert_eq!(cluster.servers[0].log.lock().commits.last().unwrap().1, 1, "attempt count");
 }
 
 #[test]
 fn retry_keeps_its_preparation() {
-    let mut fleet = Fleet::start_network(1, 10, ParameterChanges::default());
-    withhold_steps(&fleet, 1..10, &["mailboxes"]);
-    let log = fleet.servers[0].log.clone();
-    fleet.simulation.run_until(ROUND, || !log.lock().abort_reasons.is_empty()).unwrap();
-    withhold_steps(&fleet, 1..10, &["powers"]);
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+    withhold_steps(&cluster, 1..10, &["mailboxes"]);
+    let log = cluster.servers[0].log.clone();
+    cluster.simulation.run_until(ROUND, || !log.lock().abort_reasons.is_empty()).unwrap();
+    withhold_steps(&cluster, 1..10, &["powers"]);
     let commit_count = log.lock().commits.len();
-    fleet.simulation.run_until(ROUND, || log.lock().commits.len() > commit_count).unwrap();
+    cluster.simulation.run_until(ROUND, || log.lock().commits.len() > commit_count).unwrap();
     assert_eq!(log.lock().commits.last().unwrap().1, 2, "attempt count");
 }
 
 #[test]
 fn server_that_restarts_after_the_preparation_takes_part_in_a_prepared_shuffle() {
-    let mut fleet = Fleet::start_network(2, 10, ParameterChanges::default());
-    fleet.simulation.run_for(ROUND * 88 / 100).unwrap();
-    fleet.restart_server(5);
-    fleet.send_text(0, 1);
-    let [critical_steps, _] = record_round(&mut fleet);
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges::default());
+    cluster.simulation.run_for(ROUND * 88 / 100).unwrap();
+    cluster.restart_server(5);
+    cluster.send_text(0, 1);
+    let [critical_steps, _] = record_round(&mut cluster);
     assert_eq!(count_step(&critical_steps, "powers"), 0);
-    assert_eq!(fleet.servers[0].log.lock().live_counts, [10].into());
-    assert_eq!(fleet.servers[5].log.lock().commits.last().unwrap().1, 1, "attempt count");
-    fleet.assert_all_read(4);
+    assert_eq!(cluster.servers[0].log.lock().live_counts, [10].into());
+    assert_eq!(cluster.servers[5].log.lock().commits.last().unwrap().1, 1, "attempt count");
+    cluster.assert_all_read(4);
 }
 
 #[test]
 fn silent_server_delays_only_one_synchronization() {
-    let mut fleet = Fleet::start_network(3, 10, ParameterChanges::default());
-    fleet.simulation.run_for(ROUND * 45 / 100).unwrap();
-    fleet.simulation.power_off_host(fleet.servers[5].host);
-    fleet.simulation.run_for(ROUND * 55 / 100).unwrap();
-    let (log, deadline) = (fleet.servers[0].log.clone(), fleet.simulation.get_elapsed());
-    // No preparation precedes this shuffle, so it is the first attempt to miss the server, and waits one grace period.
-    fleet.simulation.run_until(2 * GRACE, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
-    fleet.simulation.run_for(deadline + ROUND - fleet.simulation.get_elapsed()).unwrap();
-    fleet.simulation.run_until(GRACE, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
+    let mut cluster = Cluster::start_network(3, 10, ParameterChanges::default());
+    cluster.simulation.run_for(ROUND * 45 / 100).unwrap();
+    cluster.simulation.power_off_host(cluster.servers[5].host);
+    cluster.simulation.run_for(ROUND * 55 / 100).unwrap();
+    let (log, deadline) = (cluster.servers[0].log.clone(), cluster.simulation.get_elapsed());
+    // No preparation precedes this shuffle, so it is the first attempt to miss the server, and waits one message timeout.
+    cluster.simulation.run_until(2 * MESSAGE_TIMEOUT, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
+    cluster.simulation.run_for(deadline + ROUND - cluster.simulation.get_elapsed()).unwrap();
+    cluster.simulation.run_until(MESSAGE_TIMEOUT, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
 }
 
 /// Returns the time from the deadline to server 0's latest commit, as a fraction of a round.
-fn get_commit_delay(fleet: &Fleet) -> f64 {
-    let log = fleet.servers[0].log.lock();
-    let deadline = fleet.start_unix_millis + (log.commits.last().unwrap().0 + 1) * ROUND.as_millis() as u64;
+fn get_commit_delay(cluster: &Cluster) -> f64 {
+    let log = cluster.servers[0].log.lock();
+    let deadline = cluster.start_unix_millis + (log.commits.last().unwrap().0 + 1) * ROUND.as_millis() as u64;
     Duration::from_millis(log.last_commit_unix_millis - deadline).div_duration_f64(ROUND)
 }
 
 #[test]
 fn network_with_little_spare_time_recovers_from_a_late_commit_and_answers_all_polls() {
-    let mut fleet = Fleet::start_network(4, 10, ParameterChanges::default());
-    let hosts = Vec::from_iter(fleet.servers.iter().map(|server| server.host));
+    let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     for &host in &hosts {
-        fleet.simulation.set_host_bandwidth(host, NonZeroU64::new(6_000_000));
-        fleet.simulation.set_host_delay(host, Duration::from_millis(15));
+        cluster.simulation.set_host_bandwidth(host, NonZeroU64::new(6_000_000));
+        cluster.simulation.set_host_delay(host, Duration::from_millis(15));
     }
-    fleet.run_rounds(2);
-    let steady_delay = get_commit_delay(&fleet);
-    hosts.iter().for_each(|&host| fleet.simulation.pause_host(host));
-    fleet.simulation.run_for(ROUND * 6 / 10).unwrap();
-    hosts.iter().for_each(|&host| fleet.simulation.resume_host(host));
-    fleet.simulation.run_for(ROUND * 8 / 10).unwrap();
-    assert!(steady_delay < 0.85 && get_commit_delay(&fleet) > 1.0, "steady_delay {steady_delay}");
+    cluster.run_rounds(2);
+    let steady_delay = get_commit_delay(&cluster);
+    hosts.iter().for_each(|&host| cluster.simulation.pause_host(host));
+    cluster.simulation.run_for(ROUND * 6 / 10).unwrap();
+    hosts.iter().for_each(|&host| cluster.simulation.resume_host(host));
+    cluster.simulation.run_for(ROUND * 8 / 10).unwrap();
+    assert!(steady_delay < 0.85 && get_commit_delay(&cluster) > 1.0, "steady_delay {steady_delay}");
 
-    fleet.simulation.run_for(ROUND * 36 / 10).unwrap();
-    assert!(get_commit_delay(&fleet) < steady_delay + 0.05, "{} after {steady_delay}", get_commit_delay(&fleet));
+    cluster.simulation.run_for(ROUND * 36 / 10).unwrap();
+    assert!(get_commit_delay(&cluster) < steady_delay + 0.05, "{} after {steady_delay}", get_commit_delay(&cluster));
     for (round, client) in (3..8).flat_map(|round| [(round, ClientId(0)), (round, ClientId(1))]) {
         let is_answered =
-            fleet.servers.iter().any(|server| server.log.lock().answered_polls.contains(&(round, client)));
+            cluster.servers.iter().any(|server| server.log.lock().answered_polls.contains(&(round, client)));
         assert!(is_answered, "round {round}, client {client}");
     }
 }
 
 #[test]
 fn slow_answers_replace_a_failed_gateway_in_the_same_round() {
-    let mut fleet = Fleet::start_network(5, 10, ParameterChanges::default());
-    for host in Vec::from_iter(fleet.servers.iter().map(|server| server.host)) {
-        fleet.simulation.set_host_delay(host, GRACE / 4);
+    let mut cluster = Cluster::start_network(5, 10, ParameterChanges::default());
+    for host in Vec::from_iter(cluster.servers.iter().map(|server| server.host)) {
+        cluster.simulation.set_host_delay(host, MESSAGE_TIMEOUT / 4);
     }
-    withhold_steps(&fleet, 3..4, &["forward"]);
-    let log = fleet.servers[0].log.clone();
+    withhold_steps(&cluster, 3..4, &["forward"]);
+    let log = cluster.servers[0].log.clone();
     // Each member of a committee is the gateway in one of these rounds.
     for _ in 0..10 {
         let commit_count = log.lock().commits.len();
-        fleet.simulation.run_until(2 * ROUND, || log.lock().commits.len() > commit_count).unwrap();
+        cluster.simulation.run_until(2 * ROUND, || log.lock().commits.len() > commit_count).unwrap();
         let log = log.lock();
         let &(round, _) = log.commits.last().unwrap();
         assert_eq!(log.delivered.iter().filter(|id| id.round == round).count(), 2, "round {round}");

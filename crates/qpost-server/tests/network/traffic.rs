@@ -15,7 +15,7 @@ use qpost_runtime::{Clock, Environment, Listener, Sockets, Stream, Writer};
 use qpost_server::Observer;
 use tokio::io::AsyncWrite;
 
-use crate::fleet::{Fleet, FleetOptions, ROUND};
+use crate::cluster::{Cluster, ClusterOptions, ROUND};
 
 /// Each sends a text of 16 cells, so that together they overflow a mailbox.
 const SENDER_COUNT: usize = 33;
@@ -112,39 +112,39 @@ struct Outcome {
 /// While client 0 is away, `backlog_count` senders write to it, and the others to client 1. So all runs publish the
 /// same number of texts.
 fn observe_client(backlog_count: usize, is_sending: bool) -> Outcome {
-    let options = FleetOptions { client_count: 2 + SENDER_COUNT, has_jitter: false, row_count: 0 };
-    let mut fleet = Fleet::start_with_options(1, 10, ParameterChanges::default(), options);
-    (0..2).for_each(|client| fleet.stop_client(client));
+    let options = ClusterOptions { client_count: 2 + SENDER_COUNT, has_jitter: false, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(1, 10, ParameterChanges::default(), options);
+    (0..2).for_each(|client| cluster.stop_client(client));
     for index in 0..SENDER_COUNT {
-        fleet.queue_text(2 + index, usize::from(index >= backlog_count), "x".repeat(MAX_TEXT_BYTES));
+        cluster.queue_text(2 + index, usize::from(index >= backlog_count), "x".repeat(MAX_TEXT_BYTES));
     }
-    fleet.run_rounds(18);
-    (2..2 + SENDER_COUNT).for_each(|client| fleet.stop_client(client));
-    let parameters = fleet.network.genesis.value.parameters.value.clone();
+    cluster.run_rounds(18);
+    (2..2 + SENDER_COUNT).for_each(|client| cluster.stop_client(client));
+    let parameters = cluster.network.genesis.value.parameters.value.clone();
     for server in 0..10 {
-        let clock = fleet.simulation.get_environment(fleet.servers[server].host).clock;
-        *fleet.servers[server].interceptor.lock() = Some(Box::new(PollFaults(clock, parameters.clone())));
+        let clock = cluster.simulation.get_environment(cluster.servers[server].host).clock;
+        *cluster.servers[server].interceptor.lock() = Some(Box::new(PollFaults(clock, parameters.clone())));
     }
-    fleet.run_rounds(3);
+    cluster.run_rounds(3);
 
     let observations = Arc::<Mutex<Vec<Observation>>>::default();
     let shared_observations = observations.clone();
-    fleet.restart_client_with(0, move |environment| {
+    cluster.restart_client_with(0, move |environment| {
         let recorder = Recorder { clock: environment.clock.clone(), observations: shared_observations.clone() };
         Environment { sockets: Arc::new(RecordingSockets(environment.sockets.clone(), recorder)), ..environment }
     });
     if is_sending {
-        fleet.queue_text(0, 1, "x".repeat(MAX_TEXT_BYTES / 2));
+        cluster.queue_text(0, 1, "x".repeat(MAX_TEXT_BYTES / 2));
     }
     let mut has_overflowed = false;
     for round in RETURN_ROUND..RETURN_ROUND + 22 {
-        let end_millis = parameters.get_round_time(round, 1.0) - fleet.simulation.get_unix_millis();
-        fleet.simulation.run_for(std::time::Duration::from_millis(end_millis)).unwrap();
-        let (host, client) = (fleet.clients[0].0, fleet.clients[0].1.lock().handle.clone().unwrap());
-        let status = fleet.simulation.run_task(host, ROUND, |_| async move { client.get_status().await }).unwrap();
+        let end_millis = parameters.get_round_time(round, 1.0) - cluster.simulation.get_unix_millis();
+        cluster.simulation.run_for(std::time::Duration::from_millis(end_millis)).unwrap();
+        let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
+        let status = cluster.simulation.run_task(host, ROUND, |_| async move { client.get_status().await }).unwrap();
         has_overflowed |= status.unwrap().mailbox == MailboxHealth::Overflow;
     }
-    let (mut observations, log) = (observations.lock().clone(), fleet.clients[0].1.lock());
+    let (mut observations, log) = (observations.lock().clone(), cluster.clients[0].1.lock());
     observations.sort();
     Outcome { observations, read_count: log.read_texts.len(), saved_count: log.saved_count, has_overflowed }
 }

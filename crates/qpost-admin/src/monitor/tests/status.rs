@@ -1,18 +1,18 @@
 //! Stopped servers, the history, and the mock network of the browser test.
 
-use qpost_protocol::inquiry::{AdmissionList, AdmittedServer};
+use qpost_protocol::query::{AdmissionList, AdmittedServer};
 
 use super::*;
 
 /// Returns a list in which the servers from `member_count` on left in `departure_round`.
-fn list_admissions(fleet: &Fleet, member_count: u16, departure_round: u64) -> AdmissionList {
+fn list_admissions(cluster: &Cluster, member_count: u16, departure_round: u64) -> AdmissionList {
     let admit_server = |(&id, server): (&u16, &MockServer)| AdmittedServer {
         grant: server.admission.grant.clone(),
         endpoint: Some(server.admission.keys.value.endpoint.clone()),
         is_member: id < member_count,
         departure_round: (id >= member_count).then_some(departure_round),
     };
-    AdmissionList { servers: fleet.servers.iter().map(admit_server).collect(), ..Default::default() }
+    AdmissionList { servers: cluster.servers.iter().map(admit_server).collect(), ..Default::default() }
 }
 
 #[test]
@@ -26,12 +26,12 @@ fn unreachable_servers_count_at_once_although_their_peers_still_report_them() {
 
 #[tokio::test]
 async fn stopped_servers_are_listed_and_raise_an_alert_unless_they_were_replaced() {
-    let fleet = Fleet::create_fleet(13).await;
+    let cluster = Cluster::create_cluster(13).await;
     let answers = vec![Answer::Report { report: create_report(), clock_offset_millis: 0 }; 10];
-    let survey = Survey { epoch: fleet.create_epoch(0, 0..10), is_certificate_expired: false, answers };
-    let admissions = list_admissions(&fleet, 10, CURRENT_ROUND);
+    let query = HealthQuery { epoch: cluster.create_epoch(0, 0..10), is_certificate_expired: false, answers };
+    let admissions = list_admissions(&cluster, 10, CURRENT_ROUND);
     let summarize = |history: &mut History, round| {
-        NetworkHealth::from_survey(&survey, &admissions, history, round * ROUND_MILLIS, u64::MAX)
+        NetworkHealth::from_query(&query, &admissions, history, round * ROUND_MILLIS, u64::MAX)
     };
     let health = summarize(&mut History::default(), CURRENT_ROUND);
     assert!(matches!(&health.alerts[..], [alert] if alert.condition.contains("lost 3 servers")), "{:?}", health.alerts);
@@ -39,7 +39,7 @@ async fn stopped_servers_are_listed_and_raise_an_alert_unless_they_were_replaced
     assert_eq!((server.operator.as_deref(), &server.state), (Some("operator 12"), &ServerState::Stopped));
 
     // A server that has stopped can leave the epoch before it leaves the membership.
-    let servers = crate::monitor::servers::list_servers(&survey, &list_admissions(&fleet, 11, CURRENT_ROUND), 0);
+    let servers = crate::monitor::servers::list_servers(&query, &list_admissions(&cluster, 11, CURRENT_ROUND), 0);
     assert!(servers[10].state.to_string().starts_with("not serving"));
 
     // The membership had the same size before the departures.
@@ -62,9 +62,9 @@ fn damaged_history_is_named() {
 #[tokio::test]
 #[ignore = "serves the browser test"]
 async fn serve_500_mock_servers() {
-    let mut fleet = Fleet::create_fleet(512).await;
-    let (proof, round) = (fleet.prove_epochs(&[(7, 0..500)], 7), fleet.round);
-    let admissions = list_admissions(&fleet, 500, round - 30);
+    let mut cluster = Cluster::create_cluster(512).await;
+    let (proof, round) = (cluster.prove_epochs(&[(7, 0..500)], 7), cluster.round);
+    let admissions = list_admissions(&cluster, 500, round - 30);
     let create_commit =
         |round| CommitRecord { round, duration_millis: 9000 + round % 7 * 500, attempt_count: 1, live_count: 492 };
     let report = HealthReport {
@@ -78,29 +78,29 @@ async fn serve_500_mock_servers() {
         ..create_report()
     };
     let state = Arc::new((report, proof, admissions));
-    for MockServer { mesh, mut guests, .. } in std::mem::take(&mut fleet.servers).into_values().take(492) {
+    for MockServer { mesh, mut inbound_queue, .. } in std::mem::take(&mut cluster.servers).into_values().take(492) {
         let state = state.clone();
         tokio::spawn(async move {
             let (_mesh, (report, proof, admissions)) = (mesh, &*state);
-            while let Some(guest) = guests.recv().await {
+            while let Some(inbound) = inbound_queue.recv().await {
                 let report = HealthReport {
                     unix_millis: qpost_runtime::Clock::from_system().get_unix_millis(),
                     ..report.clone()
                 };
-                let answer = match decode(&guest.hello).unwrap() {
-                    Hello::Inquiry(Inquiry::Monitor { known_height, .. }) => {
+                let answer = match decode(&inbound.hello).unwrap() {
+                    Hello::Query(Query::Monitor { known_height, .. }) => {
                         encode(&MonitorAnswer::Ok((report, known_height.is_none().then(|| proof.clone()))))
                     }
                     _ => encode(admissions),
                 };
-                _ = guest.connection.split().0.send_frame(&answer).await;
+                _ = inbound.connection.split().0.send_frame(&answer).await;
             }
         });
     }
     let path = std::path::PathBuf::from(std::env::var("CREDENTIAL_PATH").unwrap());
     OutputFile::create(&path)
         .unwrap()
-        .commit_content(&encode_token(&fleet.organizer.authorize_monitor(LIFETIME)))
+        .commit_content(&encode_token(&cluster.organizer.authorize_monitor(LIFETIME)))
         .unwrap();
     while path.exists() {
         tokio::time::sleep(Duration::from_millis(100)).await;

@@ -4,7 +4,7 @@ use qpost_runtime::{Disk, Environment, MemoryDisk};
 use qpost_simulation::{TrackingAllocator, mutate_bytes};
 
 use super::*;
-use crate::conversation::{Arrival, Conversation, Horizon, Payload};
+use crate::conversation::{Arrival, Conversation, Payload, Watermark};
 use crate::identity::EPOCH_FILE;
 use crate::{BOOTSTRAP_FILE, Passphrase, restore_backup};
 
@@ -92,8 +92,8 @@ fn mutated_payloads_of_a_peer_cause_no_panic() {
         payload.receipts.iter().flatten().for_each(|&receipt| drop(recipient.outgoing.apply_receipt(receipt)));
         let find_in_history = |_| Ok::<_, ()>(None);
         recipient.incoming.record_payload(&payload, Arrival { round, row: round }, find_in_history).unwrap();
-        let horizon = Horizon { round, retention_rounds: 8, lowest_pending_row: None, lowest_scheduled_row: None };
-        while recipient.incoming.take_step(horizon, find_in_history).unwrap().is_some() {}
+        let watermark = Watermark { round, retention_rounds: 8, lowest_pending_row: None, lowest_scheduled_row: None };
+        while recipient.incoming.take_step(watermark, find_in_history).unwrap().is_some() {}
     }
     assert!(decoded_count > 500, "decoded_count is {decoded_count}");
     assert_allocations_bounded();

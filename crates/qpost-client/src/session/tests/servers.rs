@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_field::{Fp, Matrix, Prf, compute_interpolation_matrix, get_lane_points, get_party_point};
-use qpost_net::{Credentials, Guest, Mesh, Traffic};
+use qpost_net::{Credentials, InboundConnection, Mesh, Traffic};
 use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
-use qpost_protocol::chain::{ChainLink, ChainPosition, EpochCertificate, EpochProof, EpochStatement, SignerSet};
+use qpost_protocol::chain::{ChainElement, ChainPosition, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::index::{STAMP_INDEX, encode_stamp};
@@ -18,7 +18,7 @@ use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, Parame
 use qpost_protocol::poll::{FetchUpload, list_gateways};
 use qpost_protocol::position::Position;
 use qpost_protocol::revocation::{RevocationPermit, Target};
-use qpost_protocol::submission::{EntryShare, SubmissionUpload, join_pieces};
+use qpost_protocol::submission::{EntryShare, SubmissionUpload, reconstruct_pieces};
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Outcome, PublicStatus, Refusal, Request, Response, ShareSource};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
@@ -156,7 +156,7 @@ pub fn prove_epoch(epoch: &Epoch, round: Round, signer_count: u16) -> EpochProof
     let message = signers.compute_message(get_network(), &statement);
     let sign = |id| (id < signer_count).then(|| get_seed(id).get_signing_key().sign_bytes(&message));
     EpochProof {
-        links: vec![ChainLink::Root(get_organizer_key().sign_value(get_network(), signers))],
+        elements: vec![ChainElement::Root(get_organizer_key().sign_value(get_network(), signers))],
         certificate: Some(EpochCertificate { statement, signatures: (0..SERVER_COUNT).map(sign).collect() }),
         epoch: Some(epoch.clone()),
     }
@@ -362,10 +362,10 @@ impl Servers {
     }
 
     fn reconstruct_cell(&self, id: SubmissionId, epoch: &Epoch, shares: &[(ServerId, EntryShare)]) -> Option<Vec<Fp>> {
-        let join_share = |(index, key): (usize, LinkKey)| {
+        let reconstruct_share = |(index, key): (usize, LinkKey)| {
             let pieces: Vec<_> =
                 shares.iter().map(|(member, share)| (*member, share.get_piece(epoch, id, index))).collect();
-            join_pieces(
+            reconstruct_pieces(
                 epoch,
                 id,
                 index,
@@ -375,7 +375,7 @@ impl Servers {
             )
             .map(|share| share.elements)
         };
-        let shares = self.derive_link_keys(id.client, epoch.number).into_iter().enumerate().map(join_share);
+        let shares = self.derive_link_keys(id.client, epoch.number).into_iter().enumerate().map(reconstruct_share);
         Some(reconstruct_elements(shares.collect::<Option<_>>()?, epoch.input_lanes, 0))
     }
 
@@ -396,7 +396,7 @@ impl Servers {
             }
             let [(high, _), (low, _)] =
                 [CellLayout::HIGH_DIGIT_INDEX, layout.get_low_digit_index()].map(|start| find_digit(&cell[start..]));
-            let recipient = ClientId(qpost_protocol::cell::join_digits(high, low) as u32);
+            let recipient = ClientId(qpost_protocol::cell::combine_digits(high, low) as u32);
             self.kept_cells.push((id, recipient));
             self.mailboxes.entry(recipient).or_default().push(Position { row, column }.to_element());
         }
@@ -456,13 +456,13 @@ pub async fn run_servers(environment: Environment, servers: Arc<Mutex<Servers>>)
     for id in 0..SERVER_COUNT {
         let credentials = Credentials { network: get_network(), secret: get_seed(id).get_transport_secret() };
         let (address, handler) = (get_endpoint(id).address, Arc::new(|_, _, _| {}));
-        let (mesh, mut guests) =
+        let (mesh, mut inbound_queue) =
             Mesh::start(&environment, credentials, ServerId(id), &address, handler, Traffic::new()).await?;
         let (environment, servers) = (environment.clone(), servers.clone());
         tokio::spawn(async move {
             let _mesh = mesh;
-            while let Some(guest) = guests.recv().await {
-                tokio::spawn(serve_guest(environment.clone(), servers.clone(), ServerId(id), guest));
+            while let Some(inbound) = inbound_queue.recv().await {
+                tokio::spawn(serve_connection(environment.clone(), servers.clone(), ServerId(id), inbound));
             }
         });
     }
@@ -474,8 +474,13 @@ pub async fn run_servers(environment: Environment, servers: Arc<Mutex<Servers>>)
     Ok(())
 }
 
-async fn serve_guest(environment: Environment, servers: Arc<Mutex<Servers>>, server: ServerId, guest: Guest) {
-    let client = match decode(&guest.hello).unwrap() {
+async fn serve_connection(
+    environment: Environment,
+    servers: Arc<Mutex<Servers>>,
+    server: ServerId,
+    inbound: InboundConnection,
+) {
+    let client = match decode(&inbound.hello).unwrap() {
         Hello::Client(client) => client,
         Hello::JoiningClient(admission) => {
             let (id, directory) = (admission.get_id(), &mut servers.lock().directory);
@@ -484,9 +489,9 @@ async fn serve_guest(environment: Environment, servers: Arc<Mutex<Servers>>, ser
             }
             id
         }
-        _ => panic!("a client sent another guest's hello"),
+        _ => panic!("a client sent a hello of another kind"),
     };
-    let ((mut sender, mut receiver), (outlet, mut responses)) = (guest.connection.split(), mpsc::unbounded_channel());
+    let ((mut sender, mut receiver), (outlet, mut responses)) = (inbound.connection.split(), mpsc::unbounded_channel());
     let (shared_servers, mut rng) = (servers.clone(), environment.entropy.create_rng());
     let mut encode_response = move |response: Response| {
         let (frame, is_mutated) = (encode(&response), rng.random_bool(shared_servers.lock().mutation_probability));

@@ -139,6 +139,6 @@ fn payload_and_submission_of_release_0_1_0_decode() {
     assert!(!is_answer);
     for fragment in [None, Some((5u64, 2u8))] {
         let bytes = encode(&(ClientId(1), fragment, false));
-        assert_eq!(encode(&decode::<Cargo>(&bytes).unwrap()), bytes);
+        assert_eq!(encode(&decode::<SubmittedPayload>(&bytes).unwrap()), bytes);
     }
 }

@@ -18,7 +18,7 @@ fn send_once(sender: &Party, recipient: &Party, index: usize) -> Cell {
     cell
 }
 
-/// Records `cells` with their rows, and reads what the horizon of `backlog` allows.
+/// Records `cells` with their rows, and reads what the watermark of `backlog` allows.
 fn receive_cells(recipient: &Party, sender: &Party, cells: Vec<(u64, Cell)>, backlog: &Backlog, round: Round) {
     recipient.update(|records| {
         for (row, (_, frame)) in cells {
@@ -29,9 +29,9 @@ fn receive_cells(recipient: &Party, sender: &Party, cells: Vec<(u64, Cell)>, bac
                 Arrival { round, row },
             )?;
         }
-        let horizon = records.compute_horizon(backlog, round, RETENTION_ROUNDS)?;
-        records.decrypt_cells(&recipient.secret, horizon)?;
-        records.read_messages(horizon, |_| Ok(false))
+        let watermark = records.compute_watermark(backlog, round, RETENTION_ROUNDS)?;
+        records.decrypt_cells(&recipient.secret, watermark)?;
+        records.read_messages(watermark, |_| Ok(false))
     });
 }
 

@@ -15,7 +15,7 @@ use qpost_runtime::{Entropy, MemoryDisk};
 use rand::SeedableRng;
 
 use super::*;
-use crate::conversation::{Arrival, CellResult, Horizon};
+use crate::conversation::{Arrival, CellResult, Watermark};
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::testing::create_client;
@@ -82,13 +82,13 @@ impl Party {
     fn submit_cell(&self, round: Round, result: CellResult) -> Option<Cell> {
         let directory = self.client.context.open_directory().unwrap();
         self.update(|records| {
-            let Some((_, frame, cargo)) = records.take_frame(&self.secret, &directory, round, 0)? else {
+            let Some((_, frame, submitted_payload)) = records.take_frame(&self.secret, &directory, round, 0)? else {
                 return Ok(None);
             };
             records.record_result(
                 self.contact.id,
                 qpost_protocol::SubmissionId { round, client: self.contact.id },
-                &cargo,
+                &submitted_payload,
                 result,
             )?;
             Ok(Some((round, encode(&frame))))
@@ -101,7 +101,7 @@ impl Party {
     }
 
     fn receive_cell(&self, from: &Party, cell: &Cell, lowest_pending_row: Option<u64>) {
-        let horizon = Horizon {
+        let watermark = Watermark {
             round: cell.0,
             retention_rounds: 100_000,
             lowest_pending_row,
@@ -110,8 +110,8 @@ impl Party {
         self.update(|records| {
             let arrival = Arrival { round: cell.0, row: cell.0 };
             records.record_frame(&self.secret, &from.contact, decode(&cell.1).unwrap(), arrival)?;
-            records.decrypt_cells(&self.secret, horizon)?;
-            records.read_messages(horizon, |_| Ok(false))
+            records.decrypt_cells(&self.secret, watermark)?;
+            records.read_messages(watermark, |_| Ok(false))
         });
     }
 

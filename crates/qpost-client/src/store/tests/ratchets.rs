@@ -229,8 +229,8 @@ proptest! {
         prop_assert!(exchange_cells(&parties[0], &parties[1], 400..440) == 0);
         for (party, expected) in parties.iter().zip(expected) {
             // A restore leaves gaps, which time out. No resend after retention has happened yet.
-            let horizon = Horizon { round: 440, retention_rounds: 0, lowest_pending_row: None, lowest_scheduled_row: None };
-            party.update(|records| records.read_messages(horizon, |_| Ok(false)));
+            let watermark = Watermark { round: 440, retention_rounds: 0, lowest_pending_row: None, lowest_scheduled_row: None };
+            party.update(|records| records.read_messages(watermark, |_| Ok(false)));
             let texts = party.list_texts();
             prop_assert!(expected.iter().all(|text| texts.contains(text)), "{texts:?} lacks one of {expected:?}");
         }

@@ -41,7 +41,7 @@ fn create_large_store() {
                 records.insert(SEEN_FRAMES, (sender.id.0.into(), index.wrapping_mul(0x9e37_79b9_7f4a_7c15), 0), &())?;
                 records.record_payload(party.contact.id, sender, &payload, true, Arrival { round: 0, row: 0 })?;
                 records.read_messages(
-                    Horizon { round: 0, retention_rounds: 1, lowest_pending_row: None, lowest_scheduled_row: None },
+                    Watermark { round: 0, retention_rounds: 1, lowest_pending_row: None, lowest_scheduled_row: None },
                     |_| Ok(false),
                 )?;
             }

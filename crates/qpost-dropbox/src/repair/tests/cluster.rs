@@ -331,7 +331,8 @@ async fn run_server(
         };
         payload.into_iter().for_each(|payload| handle.deliver_message(from, payload));
     });
-    let (mesh, _guests) = Mesh::start(&environment, credentials, own_id, "0.0.0.0:7000", handler, traffic).await?;
+    let (mesh, _inbound_queue) =
+        Mesh::start(&environment, credentials, own_id, "0.0.0.0:7000", handler, traffic).await?;
     mesh.set_peers(state.lock().peers.clone());
     state.lock().processes.insert(own_id, (dropbox.clone(), mesh.clone()));
     let load = state.lock().load.clone();

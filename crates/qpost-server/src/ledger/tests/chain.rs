@@ -1,14 +1,16 @@
-//! When the ledger hands over to a new signer set, and how a server stores and serves the links.
+//! When the ledger hands over to a new signer set, and how a server stores and serves the elements.
 
-use qpost_protocol::chain::{ChainKeyAnnouncement, ChainLink, ChainVerifier, Checkpoint, EpochCertificate, EpochProof};
+use qpost_protocol::chain::{
+    ChainElement, ChainKeyAnnouncement, ChainVerifier, Checkpoint, EpochCertificate, EpochProof,
+};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_runtime::{Disk, MemoryDisk};
 
 use super::*;
-use crate::epochs::LinkStore;
+use crate::epochs::ChainStore;
 
-pub fn open_links(checkpoint: Option<Checkpoint>) -> LinkStore {
-    LinkStore::open(Arc::new(MemoryDisk::new()), get_network(), checkpoint).unwrap()
+pub fn open_chain_store(checkpoint: Option<Checkpoint>) -> ChainStore {
+    ChainStore::open(Arc::new(MemoryDisk::new()), get_network(), checkpoint).unwrap()
 }
 
 /// Returns the state after the certification of the first epoch.
@@ -59,17 +61,17 @@ impl LedgerState {
     }
 }
 
-/// Returns a state whose chain has `handover_count` handovers among 100 servers, and all its links.
-fn create_long_chain(handover_count: usize) -> (LedgerState, Vec<ChainLink>) {
+/// Returns a state whose chain has `handover_count` handovers among 100 servers, and all its elements.
+fn create_long_chain(handover_count: usize) -> (LedgerState, Vec<ChainElement>) {
     let mut state = create_certified_state(100);
-    let mut links = vec![(*state.chain.link).clone()];
+    let mut elements = vec![(*state.chain.element).clone()];
     for _ in 0..handover_count {
         state.round += 3;
         state.announce_chain_keys(&create_set(0..100), &create_set(0..10));
         state.try_certify(61).unwrap();
-        links.push((*state.chain.link).clone());
+        elements.push((*state.chain.element).clone());
     }
-    (state, links)
+    (state, elements)
 }
 
 #[test]
@@ -141,29 +143,31 @@ fn long_term_keys_cannot_keep_a_fork_current() {
 
 #[test]
 fn long_chain_is_served_in_pages_and_survives_damage() {
-    let ((state, links), disk) = (create_long_chain(60), Arc::new(MemoryDisk::new()));
-    let source = LinkStore::open(disk.clone(), get_network(), None).unwrap();
-    links.iter().for_each(|link| source.store_decided_link(link).unwrap());
-    let (copy, mut verifier) = (open_links(Some(links[58].compute_checkpoint())), ChainVerifier::default());
+    let ((state, elements), disk) = (create_long_chain(60), Arc::new(MemoryDisk::new()));
+    let source = ChainStore::open(disk.clone(), get_network(), None).unwrap();
+    elements.iter().for_each(|element| source.store_decided_element(element).unwrap());
+    let (copy, mut verifier) = (open_chain_store(Some(elements[58].compute_checkpoint())), ChainVerifier::default());
     for has_epoch in [false, true] {
         let page = source.read_page(&state, copy.get_next_position()).unwrap();
         assert_eq!(page.epoch.is_some(), has_epoch);
         verifier = verifier.follow_proof(get_network(), &page, ThresholdBound::default()).unwrap();
         copy.import_page(&page).unwrap().unwrap();
     }
-    assert!(copy.contains_link(&state.chain.link));
+    assert!(copy.contains_element(&state.chain.element));
 
-    disk.replace_file(&disk.list_files("chain/").unwrap()[40], b"damaged link").unwrap();
-    let reopened = LinkStore::open(disk, get_network(), None).unwrap();
-    reopened.store_decided_link(&state.chain.link).unwrap();
+    disk.replace_file(&disk.list_files("chain/").unwrap()[40], b"damaged element").unwrap();
+    let reopened = ChainStore::open(disk, get_network(), None).unwrap();
+    reopened.store_decided_element(&state.chain.element).unwrap();
     assert_eq!((reopened.get_next_position().index, reopened.take_download_request()), (40, true));
 }
 
 #[test]
-fn links_that_follow_a_later_one_are_not_stored_unverified() {
-    let (_, links) = create_long_chain(2);
-    let store = open_links(Some(links[2].compute_checkpoint()));
-    let foreign_root = ChainLink::Root(sign_value(0, links[0].get_signers().clone()));
-    _ = store.import_page(&EpochProof { links: vec![links[2].clone(), foreign_root], ..Default::default() }).unwrap();
+fn elements_that_follow_a_later_one_are_not_stored_unverified() {
+    let (_, elements) = create_long_chain(2);
+    let store = open_chain_store(Some(elements[2].compute_checkpoint()));
+    let foreign_root = ChainElement::Root(sign_value(0, elements[0].get_signers().clone()));
+    _ = store
+        .import_page(&EpochProof { elements: vec![elements[2].clone(), foreign_root], ..Default::default() })
+        .unwrap();
     assert_eq!(store.get_next_position().index, 0);
 }

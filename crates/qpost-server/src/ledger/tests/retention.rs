@@ -1,7 +1,7 @@
 //! How the storage budget shortens retention.
 
 use super::*;
-use crate::ledger::retention::EXPIRY_GRACE_ROUNDS;
+use crate::ledger::retention::EXPIRY_DELAY_ROUNDS;
 
 const DAY_ROUNDS: u64 = 24;
 const ROUND_ROWS: u64 = 10;
@@ -25,7 +25,7 @@ fn rows_are_kept_for_30_days_or_as_long_as_the_budget_holds_them() {
     for (budget_days, expected_days) in [(100, 30), (15, 15), (8, 8)] {
         let states = list_states(budget_days);
         assert!(states.iter().all(|state| state.get_dropbox_bytes() < state.get_parameters().storage_budget_bytes));
-        for (earlier, state) in states.iter().zip(&states[EXPIRY_GRACE_ROUNDS as usize..]) {
+        for (earlier, state) in states.iter().zip(&states[EXPIRY_DELAY_ROUNDS as usize..]) {
             assert!(state.rows.start <= earlier.find_first_pollable_row(earlier.round));
             assert_eq!(state.estimate_retention_rounds(), expected_days * DAY_ROUNDS);
         }

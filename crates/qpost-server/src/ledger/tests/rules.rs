@@ -3,7 +3,7 @@
 use qpost_protocol::wire::{Outcome, Refusal};
 
 use super::*;
-use crate::ledger::retention::EXPIRY_GRACE_ROUNDS;
+use crate::ledger::retention::EXPIRY_DELAY_ROUNDS;
 
 const REJECTED: Result<(), InvalidBlock> = Err(InvalidBlock::Transaction(Refusal::Rejected));
 
@@ -135,7 +135,7 @@ fn state_stays_flat_over_thousands_of_rounds_without_releases() {
             if round % 20 == 19 {
                 state.try_join(10).unwrap();
             }
-            assert!(state.rows.end - state.rows.start <= 52 + EXPIRY_GRACE_ROUNDS);
+            assert!(state.rows.end - state.rows.start <= 52 + EXPIRY_DELAY_ROUNDS);
             encode(&state).len()
         };
         (0..1500).map(measure_bytes).max().unwrap()
@@ -183,12 +183,12 @@ fn restart_is_refused_for_another_state_or_too_few_survivors() {
 }
 
 #[test]
-fn pollable_row_stays_stored_for_the_grace_period() {
+fn pollable_row_stays_stored_for_the_expiry_delay() {
     let (mut state, mut first_pollable_rows) = (create_genesis_state(10), Vec::new());
     for _ in 0..80 {
         state.run_rounds(1, &create_set(0..10));
         first_pollable_rows.push(state.find_first_pollable_row(state.round));
-        let oldest_index = first_pollable_rows.len().saturating_sub(1 + EXPIRY_GRACE_ROUNDS as usize);
+        let oldest_index = first_pollable_rows.len().saturating_sub(1 + EXPIRY_DELAY_ROUNDS as usize);
         assert_eq!(state.rows.start, first_pollable_rows[oldest_index]);
     }
     assert!(state.rows.start > 0);

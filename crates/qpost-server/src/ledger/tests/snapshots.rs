@@ -6,9 +6,9 @@ use qpost_protocol::chain::ChainError;
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_runtime::{Clock, Environment, MemoryDisk};
 
-use super::chain::open_links;
+use super::chain::open_chain_store;
 use super::*;
-use crate::epochs::LinkStore;
+use crate::epochs::ChainStore;
 use crate::ledger::chain::STATEMENT_INTERVAL_BLOCKS;
 use crate::ledger::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS};
 use crate::ledger::{LedgerApplication, LedgerView, SnapshotError};
@@ -24,18 +24,18 @@ fn sign_block(block: &Block, state: &LedgerState, signers: &ServerSet) -> Arc<De
     Arc::new(DecidedBlock { bytes: bytes.into(), certificate })
 }
 
-/// A server's view and links.
+/// A server's view and elements.
 #[derive(Clone)]
 pub struct Replica {
     pub view: LedgerView,
-    links: Arc<LinkStore>,
+    chain_store: Arc<ChainStore>,
 }
 
 impl Replica {
     /// Returns the replica after the certification of the first epoch.
     pub fn new(server_count: u16) -> Self {
         let view = LedgerView::from_unproven_state(create_genesis_state(server_count));
-        let mut replica = Self { view, links: Arc::new(open_links(None)) };
+        let mut replica = Self { view, chain_store: Arc::new(open_chain_store(None)) };
         replica.run_transactions(Vec::new());
         replica.certify_statements();
         replica
@@ -43,7 +43,7 @@ impl Replica {
 
     fn run_block(&mut self, block: &Block, signers: &ServerSet) {
         let state = self.view.state.apply_block(block).unwrap();
-        self.links.store_decided_link(&state.chain.link).unwrap();
+        self.chain_store.store_decided_element(&state.chain.element).unwrap();
         self.view = self.view.append_block(sign_block(block, &state, signers), state);
     }
 
@@ -72,13 +72,13 @@ impl Replica {
         }
     }
 
-    /// Verifies `snapshot` as a server that has all links, but no state.
+    /// Verifies `snapshot` as a server that has all elements, but no state.
     pub fn verify_snapshot(&self, snapshot: &[u8]) -> Result<LedgerView, SnapshotError> {
-        LedgerView::verify_snapshot(snapshot, &self.links, None, ThresholdBound::default())
+        LedgerView::verify_snapshot(snapshot, &self.chain_store, None, ThresholdBound::default())
     }
 
     async fn start_application(&self) -> LedgerApplication {
-        let mut application = LedgerApplication::new(Clock::from_system(), self.links.clone(), self.view.clone());
+        let mut application = LedgerApplication::new(Clock::from_system(), self.chain_store.clone(), self.view.clone());
         application.restore_state(&Environment::from_disk(Arc::new(MemoryDisk::new()))).await.unwrap();
         application
     }
@@ -199,13 +199,14 @@ fn history_is_bounded_with_and_without_certificates() {
 }
 
 #[test]
-fn snapshot_beyond_the_stored_links_requests_their_download() {
-    let (mut replica, links) = (Replica::new(10), open_links(None));
+fn snapshot_beyond_the_stored_elements_requests_their_download() {
+    let (mut replica, chain_store) = (Replica::new(10), open_chain_store(None));
     replica.run_rounds(3, &create_set(1..10));
     replica.hand_over_chain();
-    let result = LedgerView::verify_snapshot(&replica.view.encode_snapshot(), &links, None, ThresholdBound::default());
-    assert!(matches!(result, Err(SnapshotError::Chain(ChainError::MissingLink(_)))));
-    assert!(links.take_download_request());
+    let result =
+        LedgerView::verify_snapshot(&replica.view.encode_snapshot(), &chain_store, None, ThresholdBound::default());
+    assert!(matches!(result, Err(SnapshotError::Chain(ChainError::MissingElement(_)))));
+    assert!(chain_store.take_download_request());
 }
 
 #[test]
@@ -217,7 +218,7 @@ fn unrelated_parameter_change_does_not_admit_a_lower_threshold() {
         let order = create_order(Order::SetParameters(small.view.state.sign_next_parameters(min_threshold)));
         replica.run_transactions(vec![order]);
         let (snapshot, bound) = (replica.view.encode_snapshot(), ThresholdBound { threshold: 3, serial: 0 });
-        assert_eq!(LedgerView::verify_snapshot(&snapshot, &replica.links, None, bound).is_ok(), is_accepted);
+        assert_eq!(LedgerView::verify_snapshot(&snapshot, &replica.chain_store, None, bound).is_ok(), is_accepted);
     }
 }
 

@@ -147,7 +147,7 @@ pub async fn run_polls(
             opened_fetches.send_replace(None);
             forward_fetches(polls, &polls.context.get_view().state, id.round);
             // After a stall, the attempt would otherwise start before the other gateways' batches arrive.
-            tokio::time::sleep(polls.context.timeouts.grace).await;
+            tokio::time::sleep(polls.context.timeouts.message).await;
         }
         // A server whose rows are withheld still enters with the others, since the manifest would otherwise omit it.
         wait_for_due_attempt(&polls.driver, id, wait_for_poll_start(polls, id.round, &mut stored)).await;

@@ -116,7 +116,7 @@ impl Polls {
         let excluded = self.context.get_view().state.exclusions.get_excluded();
         let live_servers = self.context.mesh.get_connected().difference(&excluded);
         if let Some(relayed) = self.rounds.lock().get_mut(&message.round) {
-            relayed.add_shares(from, &message, &live_servers, self.context.timeouts.grace);
+            relayed.add_shares(from, &message, &live_servers, self.context.timeouts.message);
             self.shares_added.notify_one();
         }
     }
@@ -128,7 +128,7 @@ impl Polls {
                 .rounds
                 .lock()
                 .values_mut()
-                .filter_map(|relayed| relayed.send_due_replies(self.context.timeouts.grace))
+                .filter_map(|relayed| relayed.send_due_replies(self.context.timeouts.message))
                 .min();
             let requests =
                 Vec::from_iter(self.rounds.lock().values_mut().flat_map(|relayed| relayed.requests.drain(..)));

@@ -164,7 +164,7 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
     let (context, threshold, store) = (&publisher.context, state.threshold, publisher.dropbox.open_code(code));
     let (first_row, quorum) = (state.rows.end - layout.get_row_count(), get_dealer_quorum(threshold, layout.degree));
     let (mut received, mut required_count) = (Arc::new(BTreeMap::new()), quorum);
-    let mut request_time = Instant::now() + context.timeouts.grace;
+    let mut request_time = Instant::now() + context.timeouts.message;
     while !store.has_rows(first_row.max(state.rows.start)..state.rows.end) {
         publisher.row_inbox.take_shares(stage, code, Arc::make_mut(&mut received));
         let mut rng = context.environment.entropy.create_rng();
@@ -180,7 +180,7 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
         } else if timeout_at(request_time, publisher.row_inbox.shares_added.notified()).await.is_err()
             || Instant::now() >= request_time
         {
-            (request_time, required_count) = (Instant::now() + context.timeouts.grace, quorum);
+            (request_time, required_count) = (Instant::now() + context.timeouts.message, quorum);
             let candidates = participants.intersection(&context.mesh.get_connected());
             let request_count = (2 * quorum.saturating_sub(received.len())).max(threshold);
             for holder in candidates.iter().filter(|id| !received.contains_key(id)).sample(&mut rng, request_count) {

@@ -14,7 +14,7 @@ use super::manifest::{
 };
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
-use crate::entry::join_forwarded_pieces;
+use crate::entry::reconstruct_forwarded_pieces;
 use crate::inputs::{Holdings, HoldingsReport};
 use crate::ledger::LedgerView;
 use crate::pipelines::lanes::start_session;
@@ -64,16 +64,16 @@ pub async fn run_shuffle(
 ) -> Result<AttemptResult, AttemptError> {
     let (state, round) = (attempt.state, attempt.id.round);
     #[cfg_attr(not(feature = "lab"), expect(unused_mut))]
-    let mut joined = join_forwarded_pieces(&rounds.entry, view, round).await;
+    let mut reconstructed = reconstruct_forwarded_pieces(&rounds.entry, view, round).await;
     #[cfg(feature = "lab")]
-    for (&id, share) in joined.held.values_mut().flatten() {
+    for (&id, share) in reconstructed.held.values_mut().flatten() {
         rounds.context.observer.observe_cell_share(id, &share.elements);
         rounds.context.observer.intercept_input_share(&mut share.elements);
     }
     let mailboxes = rounds.results.load_mailboxes(state).await;
     let pool = rounds.preparations.pool.list_unused(state);
     let report = Report {
-        submissions: describe_holdings(attempt, &rounds.entry, &joined),
+        submissions: describe_holdings(attempt, &rounds.entry, &reconstructed),
         preparations: pool.iter().map(Preparation::get_id).collect(),
         has_mailboxes: mailboxes.is_some(),
     };
@@ -92,7 +92,7 @@ pub async fn run_shuffle(
         .context
         .observer
         .observe_inputs(&Vec::from_iter(submissions.values().flat_map(|selection| selection.inputs.iter())));
-    let groups = build_input_groups(attempt, submissions, &report.submissions, joined.held);
+    let groups = build_input_groups(attempt, submissions, &report.submissions, reconstructed.held);
     let serial = preparations.last().map_or(0, |(id, _)| id.serial);
     let find_shares = |id| pool.iter().find(|own| own.get_id() == id).cloned();
     let preparations = Vec::from_iter(preparations.iter().cloned().map(|(id, holders)| PreparedShuffle {

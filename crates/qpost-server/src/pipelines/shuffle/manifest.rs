@@ -7,7 +7,7 @@ use qpost_protocol::submission::CellShare;
 use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
 
 use crate::attempt::Attempt;
-use crate::entry::{Entry, HeldShares, JoinedShares};
+use crate::entry::{Entry, HeldShares, ReconstructedShares};
 use crate::inputs::{Holdings, InputComparison, Selection, select_inputs};
 use crate::ledger::LedgerState;
 
@@ -21,14 +21,14 @@ fn is_overdue(state: &LedgerState, id: SubmissionId) -> bool {
     state.get_last_sealed_round().is_some_and(|round| round > id.round)
 }
 
-pub fn describe_holdings(attempt: &Attempt<'_>, entry: &Entry, joined: &JoinedShares) -> EpochHoldings {
+pub fn describe_holdings(attempt: &Attempt<'_>, entry: &Entry, reconstructed: &ReconstructedShares) -> EpochHoldings {
     let is_supplied = entry.forwarded_pieces.count_senders(attempt.id.round) >= attempt.state.get_round_quorum();
     let describe_shares = |(&epoch, shares): (&u64, &BTreeMap<SubmissionId, CellShare>)| {
-        let refuted = joined.refuted.get(&epoch).cloned().unwrap_or_default();
+        let refuted = reconstructed.refuted.get(&epoch).cloned().unwrap_or_default();
         let nonces = Vec::from_iter(shares.iter().map(|(&id, share)| (id, share.nonce)));
         (epoch, Holdings::new(&nonces, is_supplied, refuted))
     };
-    joined.held.iter().map(describe_shares).collect()
+    reconstructed.held.iter().map(describe_shares).collect()
 }
 
 pub fn select_submissions(attempt: &Attempt<'_>, reports: &BTreeMap<ServerId, &EpochHoldings>) -> Submissions {
@@ -67,7 +67,7 @@ pub fn check_submissions(
         if !inputs.iter().all(is_pending) {
             return Err("it names a submission that is not pending");
         }
-        // With this server's missing shares, cheaters could make any submission fail to decode.
+        // With this server's missing shares, Byzantine servers could make any submission fail to decode.
         if holders.contains(attempt.context.id) && !report.get(&number).is_some_and(|held| held.is_informative(inputs))
         {
             return Err("it names this server as holder of submissions that were not forwarded to it");

@@ -76,7 +76,7 @@ async fn run_attempt(rounds: &Rounds, view: &LedgerView, id: AttemptId) -> Resul
         };
         announce_result(rounds, attempt, result).await?;
         let wait_for_ledger = async {
-            sleep(rounds.context.timeouts.overdue + rounds.context.timeouts.grace).await;
+            sleep(rounds.context.timeouts.overdue + rounds.context.timeouts.message).await;
             // With enough holders only consensus is left, and a new attempt would not help it.
             if rounds.context.ledger.has_ready_action() {
                 std::future::pending::<()>().await;
@@ -91,7 +91,7 @@ async fn run_attempt(rounds: &Rounds, view: &LedgerView, id: AttemptId) -> Resul
     // A server that is slightly behind the quorum still gets its shares.
     let wait_until_obsolete = async {
         wait_for_next_stage(rounds, id.stage).await;
-        sleep(rounds.context.timeouts.grace).await;
+        sleep(rounds.context.timeouts.message).await;
     };
     tokio::select! {
         biased;

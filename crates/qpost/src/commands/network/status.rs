@@ -11,7 +11,7 @@ use super::create_diskless_environment;
 use crate::commands::{run_future, run_interruptibly};
 use crate::output::{print_fields, print_json, print_line, start_spinner};
 
-const SURVEY_MESSAGE: &str = "Asking the servers";
+const QUERY_MESSAGE: &str = "Asking the servers";
 /// The latest rounds that the text output lists.
 const LISTED_ROUNDS: usize = 10;
 
@@ -26,14 +26,14 @@ fn open_monitor(args: MonitorArgs, is_page: bool) -> Result<Monitor> {
 }
 
 pub fn print_status(args: MonitorArgs, json: bool) -> Result<()> {
-    let (mut monitor, spinner) = (open_monitor(args, false)?, start_spinner(SURVEY_MESSAGE));
+    let (mut monitor, spinner) = (open_monitor(args, false)?, start_spinner(QUERY_MESSAGE));
     let health = run_interruptibly(monitor.query_health())?;
     drop(spinner);
     if json { print_json(&health) } else { print_health(&health) }
 }
 
 pub fn serve_status_page(args: MonitorArgs, port: u16) -> Result<()> {
-    let (monitor, spinner) = (open_monitor(args, true)?, start_spinner(SURVEY_MESSAGE));
+    let (monitor, spinner) = (open_monitor(args, true)?, start_spinner(QUERY_MESSAGE));
     let serve_page = async {
         let page = StatusPage::start_listening(monitor, port).await?;
         drop(spinner);

@@ -43,11 +43,11 @@ const DEALING_STEPS: [&str; 9] = [
     "poll_products",
 ];
 
-/// The servers whose messages a cheater corrupts.
+/// The servers whose messages a Byzantine server corrupts.
 #[derive(Clone, Copy, Debug)]
 enum Receivers {
     All,
-    /// One server, a different one for each cheater.
+    /// One server, a different one for each Byzantine server.
     One,
     /// The servers with the lowest indices.
     First(usize),
@@ -56,15 +56,15 @@ enum Receivers {
 #[derive(Clone, Debug)]
 struct Scenario {
     server_count: usize,
-    cheater_count: usize,
+    byzantine_count: usize,
     client_count: usize,
-    /// The rounds in which each client sends one message. The cheating starts with the first.
+    /// The rounds in which each client sends one message. The deviation starts with the first.
     round_count: u64,
     /// Empty means all.
     steps: Vec<&'static str>,
     receivers: Receivers,
     mode: CorruptionMode,
-    /// The steps in which a cheater sends nothing to any server.
+    /// The steps in which a Byzantine server sends nothing to any server.
     silent_steps: &'static [&'static str],
     /// Whether server 0 restarts with an empty disk in the second round, and so needs a snapshot and repair.
     has_wiped_server: bool,
@@ -88,10 +88,10 @@ struct Outcome {
 }
 
 impl Scenario {
-    fn new(server_count: usize, cheater_count: usize, steps: &[&'static str], mode: CorruptionMode) -> Self {
+    fn new(server_count: usize, byzantine_count: usize, steps: &[&'static str], mode: CorruptionMode) -> Self {
         Self {
             server_count,
-            cheater_count,
+            byzantine_count,
             steps: steps.to_vec(),
             client_count: 4,
             round_count: 4,
@@ -106,8 +106,8 @@ impl Scenario {
     fn build_workload(&self) -> Workload {
         let client_count = self.client_count;
         let corrupt_server = |index: usize| {
-            // Consecutive servers get seeds instead of shares, so each victim precedes its cheater.
-            let server = (index + 1) * self.server_count / self.cheater_count - 1;
+            // Consecutive servers get seeds instead of shares, so each victim precedes its Byzantine server.
+            let server = (index + 1) * self.server_count / self.byzantine_count - 1;
             let receivers = match self.receivers {
                 Receivers::All => Vec::new(),
                 Receivers::One => vec![server - 1],
@@ -126,7 +126,7 @@ impl Scenario {
         let send_messages = |round| {
             (0..client_count).map(move |from| (round, Action::Send { from, to: (from + 1) % client_count, bytes: 100 }))
         };
-        let mut events = Vec::from_iter((0..self.cheater_count).map(corrupt_server));
+        let mut events = Vec::from_iter((0..self.byzantine_count).map(corrupt_server));
         events.extend((0..self.round_count).flat_map(send_messages));
         events.extend(self.has_wiped_server.then_some((1, Action::ServerRestart { server: 0, disk: DiskState::Wipe })));
         events.sort_by_key(|&(round, _)| round);
@@ -179,9 +179,9 @@ impl Scenario {
 }
 
 /// Returns a scenario for each step in turn.
-fn list_step_scenarios(server_count: usize, cheater_count: usize, mode: CorruptionMode) -> Vec<Scenario> {
+fn list_step_scenarios(server_count: usize, byzantine_count: usize, mode: CorruptionMode) -> Vec<Scenario> {
     let steps = Step::ALL.iter().map(|step| step.get_name()).chain(SERVER_STEPS).chain(INBOUND_STEPS);
-    steps.map(|step| Scenario::new(server_count, cheater_count, &[step], mode)).collect()
+    steps.map(|step| Scenario::new(server_count, byzantine_count, &[step], mode)).collect()
 }
 
 /// Asserts that every promise holds, and that every message is read within 5 rounds.
@@ -214,7 +214,7 @@ fn victim_is_not_excluded_for_its_accusation() {
     assert_eq!(assert_delivery(&Scenario { receivers: Receivers::One, ..scenario }).participant_count, 10);
 }
 
-/// The cheaters also withhold everything that the victims' shares could replace.
+/// The Byzantine servers also withhold everything that the victims' shares could replace.
 #[test]
 fn delivery_continues_although_a_fifth_of_the_servers_each_wrong_one_receiver_and_go_silent() {
     let silent_steps: [&[&str]; 2] =
@@ -232,7 +232,7 @@ fn delivery_continues_although_a_fifth_of_the_servers_each_wrong_one_receiver_an
 }
 
 #[test]
-fn cheater_is_excluded_again_after_its_exclusion_expires() {
+fn byzantine_server_is_excluded_again_after_its_exclusion_expires() {
     let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
     let outcome = assert_delivery(&Scenario { round_count: 20, ..scenario });
     let retried_rounds = Vec::from_iter(outcome.history.entries.iter().filter_map(|entry| match *entry {
@@ -268,8 +268,8 @@ fn leader_that_omits_or_replays_submissions_costs_an_attempt() {
 fn gateways_that_alter_or_withhold_shares_and_parts_delay_no_message() {
     for mode in [CorruptionMode::LastElement, CorruptionMode::Omit] {
         // Each server is the gateway once in 10 rounds.
-        for (cheater_count, step) in [(10, "relay"), (2, "forward")] {
-            let scenario = Scenario { round_count: 10, ..Scenario::new(10, cheater_count, &[step], mode) };
+        for (byzantine_count, step) in [(10, "relay"), (2, "forward")] {
+            let scenario = Scenario { round_count: 10, ..Scenario::new(10, byzantine_count, &[step], mode) };
             let outcome = assert_delivery(&scenario);
             assert_eq!(outcome.max_delivery_latency, 1, "{scenario:?}");
             assert_timely_reads(&outcome.history, &outcome.trace, |_| FetchFault::default());
@@ -292,7 +292,7 @@ fn gateways_and_committee_members_that_lie_to_clients_only_delay_mail() {
         let Outcome { verdict, history, trace, .. } =
             Scenario { client_count: 12, ..Scenario::new(10, 1, &INBOUND_STEPS, mode) }.simulate();
         assert!(verdict.violations.is_empty(), "{mode:?}: {:#?}", verdict.violations);
-        // Server 9 cheats. It may cost a client only the fetches whose gateway it is.
+        // Server 9 deviates. It may cost a client only the fetches whose gateway it is.
         assert_timely_reads(&history, &trace, |fetch| FetchFault {
             affects_mailbox: fetch.gateway == 9,
             affects_polls: fetch.gateway == 9,
@@ -347,9 +347,9 @@ fn corrupting_any_step_keeps_the_promises() {
     let with_receivers = |scenario: Scenario| {
         [Receivers::All, Receivers::One].map(|receivers| Scenario { receivers, ..scenario.clone() })
     };
-    let list_scenarios = |cheater_count| {
+    let list_scenarios = |byzantine_count| {
         Vec::from_iter(
-            list_step_scenarios(20, cheater_count, CorruptionMode::LastElement).into_iter().flat_map(with_receivers),
+            list_step_scenarios(20, byzantine_count, CorruptionMode::LastElement).into_iter().flat_map(with_receivers),
         )
     };
     list_scenarios(2).par_iter().for_each(|scenario| _ = assert_delivery(scenario));
@@ -358,14 +358,14 @@ fn corrupting_any_step_keeps_the_promises() {
 
 #[test]
 #[ignore = "a measurement that takes minutes"]
-fn measure_latency_under_cheating() {
+fn measure_latency_with_byzantine_servers() {
     let get_number = |name| std::env::var(name).expect(name).parse::<usize>().expect(name);
-    let (server_count, cheater_count) = (get_number("SERVERS"), get_number("CHEATERS"));
+    let (server_count, byzantine_count) = (get_number("SERVERS"), get_number("BYZANTINE"));
     let mut scenarios = Vec::new();
     for mode in [CorruptionMode::SecondHalf, CorruptionMode::LastElement, CorruptionMode::Omit] {
-        scenarios.push(Scenario::new(server_count, cheater_count, &[], mode));
+        scenarios.push(Scenario::new(server_count, byzantine_count, &[], mode));
         if std::env::var("EACH_STEP").is_ok_and(|name| name == format!("{mode:?}")) {
-            scenarios.extend(list_step_scenarios(server_count, cheater_count, mode));
+            scenarios.extend(list_step_scenarios(server_count, byzantine_count, mode));
         }
     }
     scenarios.extend(scenarios.clone().into_iter().map(|scenario| Scenario { receivers: Receivers::One, ..scenario }));

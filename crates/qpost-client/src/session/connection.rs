@@ -40,7 +40,7 @@ impl Backoff {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum LinkState {
+pub enum ConnectionState {
     /// The first attempt has not ended.
     Connecting,
     Connected,
@@ -54,14 +54,14 @@ pub struct Delivery {
     pub received_unix_millis: u64,
 }
 
-/// The handle of a link's task. Dropping it closes the connection.
-pub struct Link {
+/// The handle of a connection's task. Dropping it closes the connection.
+pub struct MemberConnection {
     frames: mpsc::Sender<Vec<u8>>,
-    state: Arc<Mutex<LinkState>>,
+    state: Arc<Mutex<ConnectionState>>,
     task: JoinHandle<()>,
 }
 
-impl Link {
+impl MemberConnection {
     pub fn start(
         session: Arc<Session>,
         server: ServerId,
@@ -70,14 +70,14 @@ impl Link {
         deliveries: mpsc::Sender<Box<Delivery>>,
     ) -> Self {
         let (frames, mut frame_receiver) = mpsc::channel(QUEUE_FRAMES);
-        let state = Arc::new(Mutex::new(LinkState::Connecting));
+        let state = Arc::new(Mutex::new(ConnectionState::Connecting));
         let task_state = state.clone();
         let task = tokio::spawn(async move {
             let mut backoff = Backoff::new(&session);
             loop {
                 match session.connect(&endpoint).await {
                     Ok(connection) => {
-                        *task_state.lock() = LinkState::Connected;
+                        *task_state.lock() = ConnectionState::Connected;
                         let start = tokio::time::Instant::now();
                         exchange_frames(&session, server, connection, &mut frame_receiver, &deliveries).await;
                         if start.elapsed() > max_retry_delay {
@@ -86,7 +86,7 @@ impl Link {
                     }
                     Err(error) => tracing::debug!(%server, %error, "cannot connect"),
                 }
-                *task_state.lock() = LinkState::Failed;
+                *task_state.lock() = ConnectionState::Failed;
                 while frame_receiver.try_recv().is_ok() {}
                 backoff.sleep(max_retry_delay).await;
             }
@@ -94,17 +94,17 @@ impl Link {
         Self { frames, state, task }
     }
 
-    pub fn get_state(&self) -> LinkState {
+    pub fn get_state(&self) -> ConnectionState {
         *self.state.lock()
     }
 
-    /// Queues `frame`, and returns whether the link accepted it. A frame is never sent twice.
+    /// Queues `frame`, and returns whether the connection accepted it. A frame is never sent twice.
     pub fn send_frame(&self, frame: Vec<u8>) -> bool {
-        self.get_state() != LinkState::Failed && self.frames.try_send(frame).is_ok()
+        self.get_state() != ConnectionState::Failed && self.frames.try_send(frame).is_ok()
     }
 }
 
-impl Drop for Link {
+impl Drop for MemberConnection {
     fn drop(&mut self) {
         self.task.abort();
     }

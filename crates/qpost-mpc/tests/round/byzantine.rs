@@ -37,11 +37,11 @@ async fn corrupting_any_step_never_yields_a_wrong_result() {
 
     let mut outcomes = BTreeSet::new();
     for step in steps {
-        // The cheaters include the leader. They corrupt the messages to one, to some, or to all servers.
+        // The Byzantine servers include the leader. They corrupt the messages to one, to some, or to all servers.
         for victims in [create_servers([9]), create_servers(7..11), create_servers(0..15)] {
             world.network.set_interceptor(move |envelope| {
-                let is_cheater = create_servers(0..3).contains(envelope.sender);
-                if envelope.step == step && is_cheater && victims.contains(envelope.receiver) {
+                let is_byzantine = create_servers(0..3).contains(envelope.sender);
+                if envelope.step == step && is_byzantine && victims.contains(envelope.receiver) {
                     corrupt_payload(envelope);
                 }
                 Action::Deliver

@@ -37,7 +37,7 @@ use self::committee_shuffle::CommitteeNetwork;
 use self::logs::LogSummary;
 use self::reconstruction::CellSharing;
 use self::report::evaluate_view;
-pub use self::report::{AttackResult, ControlResult, LinkReport};
+pub use self::report::{AttackResult, ControlResult, LinkingReport};
 use self::scenario::{Scenario, get_send_probability};
 use self::simulation::{WARMUP_ROUNDS, simulate_scenario};
 use self::statistics::SIGNIFICANCE_LEVEL;
@@ -57,7 +57,7 @@ const MIN_CLIENTS: usize = 4;
 
 /// The settings of [`run_link_test`].
 #[derive(Clone, Debug, clap::Args)]
-pub struct LinkOptions {
+pub struct LinkingOptions {
     /// The number of servers
     #[arg(long, default_value_t = 20)]
     pub servers: usize,
@@ -93,8 +93,8 @@ pub struct LinkOptions {
     pub history: Option<PathBuf>,
 }
 
-fn record_run(options: &LinkOptions) -> Result<(Scenario, Transcript)> {
-    let LinkOptions { servers, clients, rounds, seed, .. } = *options;
+fn record_run(options: &LinkingOptions) -> Result<(Scenario, Transcript)> {
+    let LinkingOptions { servers, clients, rounds, seed, .. } = *options;
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     if let Some((directory, history)) = options.directory.as_ref().zip(options.history.as_ref()) {
         return run_directory::read_run(directory, history, &mut rng);
@@ -127,7 +127,7 @@ fn build_prior(scenario: &Scenario, knows_send_times: bool) -> Prior {
 }
 
 /// Simulates code with `weakness`, and attacks that run with a coalition that knows the send times.
-fn attack_weakened_run(weakness: Weakness, options: &LinkOptions) -> Result<ControlResult> {
+fn attack_weakened_run(weakness: Weakness, options: &LinkingOptions) -> Result<ControlResult> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let scenario = Scenario::generate_traffic(CONTROL_CLIENTS, WARMUP_ROUNDS..WARMUP_ROUNDS + CONTROL_ROUNDS, &mut rng);
     let transcript = simulate_scenario(&scenario, MIN_SERVERS, options.seed, 1, Some(weakness))?.transcript;
@@ -137,7 +137,7 @@ fn attack_weakened_run(weakness: Weakness, options: &LinkOptions) -> Result<Cont
     Ok(ControlResult::from_attacks(weakness.get_name(), attacks, view.decoded_mailbox_count))
 }
 
-fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptions) -> Result<LinkReport> {
+fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkingOptions) -> Result<LinkingReport> {
     ensure!(!scenario.trials.is_empty(), "the run has no two conversations among four distinct clients");
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     // The coalition must be independent of the scenario, which is drawn from stream 0.
@@ -170,7 +170,7 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
     let view = View::from_transcript(transcript, &coalition.servers, &prior);
     let mut logs = LogSummary::default();
     transcript.servers.iter().for_each(|server| logs.add_log(&server.log));
-    Ok(LinkReport {
+    Ok(LinkingReport {
         servers: transcript.servers.len(),
         clients: scenario.client_count - scenario.colluder_recipients.len(),
         colluding_clients: scenario.colluder_recipients.len(),
@@ -189,7 +189,7 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkOptio
 }
 
 /// Simulates or reads a run, and runs the attacks and the controls on it.
-pub fn run_link_test(options: &LinkOptions) -> Result<LinkReport> {
+pub fn run_link_test(options: &LinkingOptions) -> Result<LinkingReport> {
     let (scenario, transcript) = record_run(options)?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(0, usize::from)).build()?;
     pool.install(|| analyze_run(&scenario, &transcript, options))

@@ -10,8 +10,8 @@ use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::EpochProof;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::inquiry::{HealthReport, Inquiry, MonitorAnswer};
 use qpost_protocol::keys::ExchangeKey;
+use qpost_protocol::query::{HealthReport, MonitorAnswer, Query};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES};
 use qpost_runtime::Environment;
 
@@ -20,7 +20,7 @@ use crate::error::AdminError;
 
 const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
 const CONCURRENT_SERVERS: usize = 128;
-/// Bounds a survey, whatever memberships the servers return.
+/// Bounds a query, whatever memberships the servers return.
 const MAX_DIALS: usize = 1 << 16;
 
 /// The result of asking one server.
@@ -36,7 +36,7 @@ pub(crate) enum Answer {
 }
 
 /// The latest membership, and the answer of each of its servers in the same order.
-pub(crate) struct Survey {
+pub(crate) struct HealthQuery {
     pub epoch: Epoch,
     /// Whether the certificate of `epoch` has expired.
     pub is_certificate_expired: bool,
@@ -47,10 +47,10 @@ async fn query_server(
     environment: &Environment,
     credentials: &Credentials,
     endpoint: &Endpoint,
-    inquiry: Inquiry,
+    query: Query,
 ) -> (Answer, Option<EpochProof>) {
     let exchange = async {
-        let hello = encode(&Hello::Inquiry(inquiry));
+        let hello = encode(&Hello::Query(query));
         let connection = connect(environment, credentials, endpoint, &hello, &Traffic::default()).await?;
         let (_sender, mut receiver) = connection.split();
         receiver.receive_frame(MAX_RESPONSE_BYTES).await
@@ -114,14 +114,14 @@ impl Answers {
                     continue;
                 }
                 self.0.insert(key.clone(), None);
-                let inquiry = Inquiry::Monitor {
+                let query = Query::Monitor {
                     permit: credential.permit.clone(),
                     next_position: credential.membership.get_verifier().get_next_position(),
                     known_height: credential.membership.get_height(),
                 };
-                queries.push(async move {
-                    (query_server(environment, credentials, &endpoint, inquiry).await, endpoint, key)
-                });
+                queries.push(
+                    async move { (query_server(environment, credentials, &endpoint, query).await, endpoint, key) },
+                );
             }
             let Some(((mut answer, proof), endpoint, key)) = queries.next().await else { return };
             if let Some(proof) = proof {
@@ -163,10 +163,10 @@ impl Answers {
 }
 
 /// Asks the servers for their reports, and advances `credential` to the latest membership that one proves.
-pub(crate) async fn survey_servers(
+pub(crate) async fn run_health_query(
     environment: &Environment,
     credential: &mut MonitorCredential,
-) -> Result<Survey, AdminError> {
+) -> Result<HealthQuery, AdminError> {
     if environment.clock.get_unix_millis() > credential.permit.value.expiry_unix_millis {
         return Err(AdminError::InvalidInput("the token has expired: ask the organizer to sign a new one".into()));
     }
@@ -188,7 +188,7 @@ pub(crate) async fn survey_servers(
     let get_answer =
         |endpoint| answers.find_answer(endpoint).cloned().unwrap_or(Answer::Failure("it was not asked".into()));
     let is_certificate_expired = credential.membership.is_expired(environment.clock.get_unix_millis());
-    Ok(Survey {
+    Ok(HealthQuery {
         is_certificate_expired,
         answers: epoch.holders.iter().map(|holder| get_answer(&holder.endpoint)).collect(),
         epoch,

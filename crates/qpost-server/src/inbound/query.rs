@@ -4,19 +4,19 @@ use qpost_net::Connection;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::codec::encode;
 use qpost_protocol::delegation::ServerCredential;
-use qpost_protocol::inquiry::{Inquiry, MonitorAnswer, MonitorPermit, ProbeAnswer};
 use qpost_protocol::keys::{ExchangeKey, Signed};
+use qpost_protocol::query::{MonitorAnswer, MonitorPermit, ProbeAnswer, Query};
 use qpost_protocol::wire::Refusal;
 
 use super::Inbound;
 use super::quota::{Quotas, Resource};
-use super::{GuestError, send_payload};
+use super::{InboundError, send_payload};
 use crate::epochs::read_proof;
 use crate::membership::send_introduction;
 use crate::monitoring::build_health_report;
 
 /// The limit per key and round.
-const MAX_INQUIRIES: usize = 32;
+const MAX_QUERIES: usize = 32;
 
 fn is_server_authentic(inbound: &Inbound, remote_key: ExchangeKey, server: &ServerCredential) -> bool {
     let (view, admission) = (inbound.context.get_view(), &server.admission);
@@ -52,25 +52,25 @@ async fn answer_monitor(inbound: &Inbound, next_position: ChainPosition, known_h
     Ok((build_health_report(&inbound.monitoring), proof))
 }
 
-/// Answers `inquiry` if the organizer has authorized `remote_key` for it, and otherwise sends nothing.
-pub async fn serve_inquiry(
+/// Answers `query` if the organizer has authorized `remote_key` for it, and otherwise sends nothing.
+pub async fn serve_query(
     inbound: &Inbound,
     quotas: &Quotas,
     remote_key: ExchangeKey,
-    inquiry: Inquiry,
+    query: Query,
     connection: Connection,
-) -> Result<(), GuestError> {
-    let has_quota = |resource| quotas.use_resource(inbound.context.get_round(), resource, 1, MAX_INQUIRIES);
-    let answer = match inquiry {
-        Inquiry::Probe(server) if is_server_authentic(inbound, remote_key, &server) => {
-            has_quota(Resource::Probe(server.admission.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
+) -> Result<(), InboundError> {
+    let has_quota = |resource| quotas.use_resource(inbound.context.get_round(), resource, 1, MAX_QUERIES);
+    let answer = match query {
+        Query::Probe(server) if is_server_authentic(inbound, remote_key, &server) => {
+            has_quota(Resource::Probe(server.admission.get_id())).then_some(()).ok_or(InboundError::OverQuota)?;
             encode(&answer_probe(inbound, &server))
         }
-        Inquiry::DialBack(server) if is_server_authentic(inbound, remote_key, &server) => {
-            has_quota(Resource::Probe(server.admission.get_id())).then_some(()).ok_or(GuestError::OverQuota)?;
+        Query::DialBack(server) if is_server_authentic(inbound, remote_key, &server) => {
+            has_quota(Resource::Probe(server.admission.get_id())).then_some(()).ok_or(InboundError::OverQuota)?;
             encode(&send_introduction(&inbound.context, &server.admission.keys.value.endpoint).await)
         }
-        Inquiry::Monitor { permit, next_position, known_height }
+        Query::Monitor { permit, next_position, known_height }
             if is_monitor_authentic(inbound, remote_key, &permit) =>
         {
             let has_quota = has_quota(Resource::Monitor(remote_key));
@@ -80,11 +80,11 @@ pub async fn serve_inquiry(
                 Err(Refusal::OverQuota)
             })
         }
-        Inquiry::ListAdmissions(permit) if is_monitor_authentic(inbound, remote_key, &permit) => {
-            has_quota(Resource::Monitor(remote_key)).then_some(()).ok_or(GuestError::OverQuota)?;
+        Query::ListAdmissions(permit) if is_monitor_authentic(inbound, remote_key, &permit) => {
+            has_quota(Resource::Monitor(remote_key)).then_some(()).ok_or(InboundError::OverQuota)?;
             encode(&inbound.context.get_view().state.build_admission_list())
         }
-        _ => return Err(GuestError::Stranger),
+        _ => return Err(InboundError::Unauthorized),
     };
     send_payload(&*inbound.context.observer, &mut connection.split().0, "answer", answer).await
 }

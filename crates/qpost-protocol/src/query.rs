@@ -1,6 +1,6 @@
 //! Questions about a server's health, from other servers and from the organizer's monitor.
 //!
-//! The server answers the [`Inquiry`] of a [`Hello`](crate::wire::Hello) with one frame. No answer depends on
+//! The server answers the [`Query`] of a [`Hello`](crate::wire::Hello) with one frame. No answer depends on
 //! a recipient, or on whether a cell is real.
 
 use serde::{Deserialize, Serialize};
@@ -30,16 +30,16 @@ impl Signable for MonitorPermit {
     const DOMAIN: &'static str = "monitor permit";
 }
 
-/// A guest's only question.
+/// An initiator's only question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Inquiry {
+pub enum Query {
     /// From a server, with its admission. The answer is a [`ProbeAnswer`].
     Probe(Box<ServerCredential>),
     /// From a monitor. The answer is a [`MonitorAnswer`].
     Monitor {
         /// The permit of the connection's static key.
         permit: Signed<MonitorPermit>,
-        /// The first link that the monitor lacks.
+        /// The first element that the monitor lacks.
         next_position: ChainPosition,
         /// The height of the statement whose epoch the monitor has.
         known_height: Option<u64>,
@@ -50,7 +50,7 @@ pub enum Inquiry {
     ListAdmissions(Signed<MonitorPermit>),
 }
 
-/// The server's Unix time in milliseconds, or the reason that the guest cannot be a member.
+/// The server's Unix time in milliseconds, or the reason that the initiator cannot be a member.
 pub type ProbeAnswer = Result<u64, Refusal>;
 
 /// The server's report, and the next page of its chain if it has a later statement than the monitor.

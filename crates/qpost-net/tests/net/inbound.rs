@@ -1,11 +1,13 @@
-//! Guest connections and handshake errors, on loopback.
+//! Inbound connections and handshake errors, on loopback.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qpost_net::{Connection, Credentials, Guest, MAX_FRAME_BYTES, MAX_HELLO_BYTES, Mesh, NetError, Traffic, connect};
+use qpost_net::{
+    Connection, Credentials, InboundConnection, MAX_FRAME_BYTES, MAX_HELLO_BYTES, Mesh, NetError, Traffic, connect,
+};
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::PROTOCOL_VERSION;
@@ -24,7 +26,7 @@ fn create_environment() -> Environment {
 struct Server {
     mesh: Mesh,
     endpoint: Endpoint,
-    guests: mpsc::Receiver<Guest>,
+    inbound_queue: mpsc::Receiver<InboundConnection>,
     frames: mpsc::UnboundedReceiver<Bytes>,
     traffic: Traffic,
 }
@@ -33,24 +35,24 @@ async fn start_server(index: u16) -> Server {
     let ((sender, frames), traffic) = (mpsc::unbounded_channel(), Traffic::new());
     let handler = Arc::new(move |_, _, payload| sender.send(payload).unwrap());
     let (environment, credentials) = (create_environment(), create_credentials(index));
-    let (mesh, guests) =
+    let (mesh, inbound_queue) =
         Mesh::start(&environment, credentials, ServerId(index), "127.0.0.1:0", handler, traffic.clone()).await.unwrap();
     let endpoint = Endpoint { address: mesh.get_local_address().to_owned(), ..create_endpoint(index) };
-    Server { mesh, endpoint, guests, frames, traffic }
+    Server { mesh, endpoint, inbound_queue, frames, traffic }
 }
 
-async fn connect_guest(credentials: &Credentials, endpoint: &Endpoint) -> Result<Connection, NetError> {
+async fn connect_to_server(credentials: &Credentials, endpoint: &Endpoint) -> Result<Connection, NetError> {
     connect(&create_environment(), credentials, endpoint, b"", &Traffic::new()).await
 }
 
 #[tokio::test]
-async fn guest_exchanges_frames_within_the_limit() {
+async fn inbound_connection_exchanges_frames_within_the_limit() {
     let (mut server, credentials, traffic) = (start_server(0).await, create_credentials(9), Traffic::new());
     let hello = [5; MAX_HELLO_BYTES];
     let connection = connect(&create_environment(), &credentials, &server.endpoint, &hello, &traffic).await.unwrap();
-    let guest = server.guests.recv().await.unwrap();
-    assert_eq!((guest.remote_key, &guest.hello[..]), (credentials.secret.get_public_key(), &hello[..]));
-    let ((mut sender, _receiver), (_sender, mut receiver)) = (connection.split(), guest.connection.split());
+    let inbound = server.inbound_queue.recv().await.unwrap();
+    assert_eq!((inbound.remote_key, &inbound.hello[..]), (credentials.secret.get_public_key(), &hello[..]));
+    let ((mut sender, _receiver), (_sender, mut receiver)) = (connection.split(), inbound.connection.split());
 
     let payload: Vec<u8> = (0..3_000_000u32).map(|index| (index % 251) as u8).collect();
     let receive_with_cancellation = async {
@@ -92,7 +94,7 @@ async fn wrong_network_or_key_is_refused() {
     let wrong_network = Credentials { network: VerifyingKey([3; 32]), ..create_credentials(9) };
     let wrong_key = Endpoint { transport_key: create_endpoint(1).transport_key, ..server.endpoint.clone() };
     for (credentials, endpoint) in [(wrong_network, &server.endpoint), (create_credentials(9), &wrong_key)] {
-        assert!(matches!(connect_guest(&credentials, endpoint).await, Err(NetError::HandshakeRefused { .. })));
+        assert!(matches!(connect_to_server(&credentials, endpoint).await, Err(NetError::HandshakeRefused { .. })));
     }
 }
 
@@ -116,7 +118,7 @@ async fn connect_through_relay(
         }
         Ok(transcript)
     });
-    (connect_guest(&create_credentials(9), &endpoint).await, relay)
+    (connect_to_server(&create_credentials(9), &endpoint).await, relay)
 }
 
 #[tokio::test]
@@ -136,7 +138,7 @@ async fn version_mismatch_is_named() {
         stream
     };
     let credentials = create_credentials(9);
-    let (result, _stream) = tokio::join!(connect_guest(&credentials, &endpoint), mock_server);
+    let (result, _stream) = tokio::join!(connect_to_server(&credentials, &endpoint), mock_server);
     assert!(result.err().unwrap().to_string().contains("protocol version 65535"));
 }
 
@@ -145,17 +147,17 @@ async fn wire_hides_the_key_and_detects_a_changed_record() {
     let mut server = start_server(0).await;
     let (connection, relay) = connect_through_relay(&server, 200).await;
     connection.unwrap().split().0.send_frame(&[7; 200]).await.unwrap();
-    let (_sender, mut receiver) = server.guests.recv().await.unwrap().connection.split();
+    let (_sender, mut receiver) = server.inbound_queue.recv().await.unwrap().connection.split();
     assert!(matches!(receiver.receive_frame(200).await, Err(NetError::PeerMisbehaved(_))));
     let (transcript, key) = (relay.await.unwrap().unwrap(), create_credentials(9).secret.get_public_key());
     assert!(transcript.windows(32).all(|window| window != key.0 && window != [7; 32]));
 }
 
 #[tokio::test]
-async fn replayed_mutated_and_truncated_handshakes_yield_no_guest() {
+async fn replayed_mutated_and_truncated_handshakes_yield_no_inbound_connection() {
     let mut server = start_server(0).await;
     let (connection, relay) = connect_through_relay(&server, usize::MAX).await;
-    drop((server.guests.recv().await.unwrap(), connection.unwrap()));
+    drop((server.inbound_queue.recv().await.unwrap(), connection.unwrap()));
     let transcript = relay.await.unwrap().unwrap();
     let (sockets, mut rng) = (create_environment().sockets, Entropy::from_seed(0).create_rng());
     for case in 0..300 {
@@ -172,7 +174,7 @@ async fn replayed_mutated_and_truncated_handshakes_yield_no_guest() {
         drop(stream.writer);
         let _ = stream.reader.read_to_end(&mut Vec::new()).await;
     }
-    assert!(server.guests.is_empty());
-    let _connection = connect_guest(&create_credentials(9), &server.endpoint).await.unwrap();
-    assert!(server.guests.recv().await.is_some());
+    assert!(server.inbound_queue.is_empty());
+    let _connection = connect_to_server(&create_credentials(9), &server.endpoint).await.unwrap();
+    assert!(server.inbound_queue.recv().await.is_some());
 }

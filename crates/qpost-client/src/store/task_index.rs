@@ -4,7 +4,7 @@ use qpost_protocol::ClientId;
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
-use super::{AGENDA, Key, PEER_STATES, PEERS, RawKey, Records, Transaction};
+use super::{Key, PEER_STATES, PEERS, RawKey, Records, TASK_INDEX, Transaction};
 use crate::conversation::Conversation;
 use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
@@ -67,7 +67,7 @@ impl Peer {
         }
     }
 
-    fn list_agenda_keys(&self, is_selected: impl Fn(Task) -> bool) -> Vec<Key> {
+    fn list_task_keys(&self, is_selected: impl Fn(Task) -> bool) -> Vec<Key> {
         let Conversation { outgoing, incoming } = &self.conversation;
         let tasks = [
             (Task::SendFragment, outgoing.find_queued_message()),
@@ -86,7 +86,7 @@ impl Peer {
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     /// Returns the first `limit` peers whose `task` has a due value of at most `max_due`.
     pub(super) fn list_due_peers(&self, task: Task, max_due: u64, limit: usize) -> Result<Vec<ClientId>> {
-        self.list_values(AGENDA, (task as u64, 0, 0)..=(task as u64, max_due, u64::MAX), limit)
+        self.list_values(TASK_INDEX, (task as u64, 0, 0)..=(task as u64, max_due, u64::MAX), limit)
     }
 
     pub(super) fn find_peer(&self, id: ClientId) -> Result<Option<Peer>> {
@@ -127,10 +127,10 @@ impl Transaction<'_> {
         let key = (id.0.into(), 0, 0);
         let Some(mut peer) = self.find_peer(id)? else { return Ok(None) };
         let (old_conversation, old_state) = (peer.conversation.clone(), peer.state);
-        let (old_keys, was_accepted) = (peer.list_agenda_keys(|_| true), peer.is_accepted());
+        let (old_keys, was_accepted) = (peer.list_task_keys(|_| true), peer.is_accepted());
         let output = function(self, &mut peer)?;
         if peer.conversation != old_conversation || peer.state != old_state {
-            self.replace_tasks(id, old_keys, peer.list_agenda_keys(|task| peer.is_scheduled(task)))?;
+            self.replace_tasks(id, old_keys, peer.list_task_keys(|task| peer.is_scheduled(task)))?;
             self.insert(PEERS, key, &peer)?;
             self.insert(PEER_STATES, key, &peer.state)?;
         }
@@ -142,15 +142,11 @@ impl Transaction<'_> {
 
     /// Removes the receipts for `peer` from the index, until its conversation changes.
     pub(super) fn skip_receipts(&mut self, peer: &Peer) -> Result<()> {
-        self.replace_tasks(
-            peer.contact.id,
-            peer.list_agenda_keys(|task| matches!(task, Task::SendReceipts)),
-            Vec::new(),
-        )
+        self.replace_tasks(peer.contact.id, peer.list_task_keys(|task| matches!(task, Task::SendReceipts)), Vec::new())
     }
 
     fn replace_tasks(&mut self, id: ClientId, old_keys: Vec<Key>, new_keys: Vec<Key>) -> Result<()> {
-        old_keys.into_iter().try_for_each(|key| self.remove(AGENDA, key))?;
-        new_keys.into_iter().try_for_each(|key| self.insert(AGENDA, key, &id))
+        old_keys.into_iter().try_for_each(|key| self.remove(TASK_INDEX, key))?;
+        new_keys.into_iter().try_for_each(|key| self.insert(TASK_INDEX, key, &id))
     }
 }

@@ -138,7 +138,7 @@ pub struct ClientLog {
     pub read_texts: Vec<String>,
 }
 
-pub struct FleetOptions {
+pub struct ClusterOptions {
     pub client_count: usize,
     /// Whether the latency of packets is random.
     pub has_jitter: bool,
@@ -146,7 +146,7 @@ pub struct FleetOptions {
     pub row_count: u64,
 }
 
-pub struct Fleet {
+pub struct Cluster {
     pub simulation: Simulation,
     pub network: Network,
     /// The start of round 0.
@@ -163,14 +163,14 @@ fn add_server_host(simulation: &mut Simulation, index: usize) -> (HostId, Server
     (host, ServerHost { environment: simulation.get_environment(host), address: format!("server{index}:7400") })
 }
 
-impl Fleet {
+impl Cluster {
     /// Starts `server_count` servers and two clients, and waits for the first commits.
     pub fn start_network(seed: u64, server_count: usize, changes: ParameterChanges) -> Self {
         Self::start_with_options(
             seed,
             server_count,
             changes,
-            FleetOptions { client_count: 2, has_jitter: true, row_count: 0 },
+            ClusterOptions { client_count: 2, has_jitter: true, row_count: 0 },
         )
     }
 
@@ -178,9 +178,9 @@ impl Fleet {
         seed: u64,
         server_count: usize,
         changes: ParameterChanges,
-        options: FleetOptions,
+        options: ClusterOptions,
     ) -> Self {
-        let FleetOptions { client_count, has_jitter, row_count } = options;
+        let ClusterOptions { client_count, has_jitter, row_count } = options;
         let filter = tracing_subscriber::EnvFilter::builder().with_default_directive("off".parse().unwrap());
         _ = tracing_subscriber::fmt()
             .with_env_filter(filter.from_env_lossy())
@@ -212,7 +212,7 @@ impl Fleet {
             prefill_dropbox(&server.environment, |elements| elements.fill(Fp::ZERO)).unwrap();
         }
         let sent_texts = vec![Vec::new(); client_hosts.len()];
-        let mut fleet = Self {
+        let mut cluster = Self {
             simulation,
             network,
             start_unix_millis,
@@ -221,10 +221,10 @@ impl Fleet {
             clients: Vec::new(),
             sent_texts,
         };
-        hosts.into_iter().for_each(|host| fleet.install_server(host));
-        client_hosts.into_iter().for_each(|host| fleet.install_client(host));
-        fleet.run_rounds(3);
-        fleet
+        hosts.into_iter().for_each(|host| cluster.install_server(host));
+        client_hosts.into_iter().for_each(|host| cluster.install_client(host));
+        cluster.run_rounds(3);
+        cluster
     }
 
     fn install_server(&mut self, host: HostId) {

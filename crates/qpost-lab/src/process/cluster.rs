@@ -15,7 +15,7 @@ use super::child::{ChildCommand, ChildConfig};
 use super::handle::ChildHandle;
 use super::provision::{Manifest, prepare_directory};
 use crate::disk;
-use crate::driver::{BOOTSTRAP_SERVER_COUNT, Fleet};
+use crate::driver::{BOOTSTRAP_SERVER_COUNT, Cluster};
 use crate::node::client::ClientCommand;
 use crate::node::organizer::submit_with_retries;
 use crate::node::server::FaultPlan;
@@ -26,7 +26,7 @@ use crate::workload::{Action, Partition, Stall, Workload};
 const MAX_CLIENTS_PER_PROCESS: usize = 400;
 const MIN_CLIENTS_PER_PROCESS: usize = 20;
 
-pub(super) struct ProcessFleet<'a> {
+pub(super) struct ProcessCluster<'a> {
     pub manifest: Manifest,
     executable: &'a Path,
     options: &'a RunOptions,
@@ -50,13 +50,13 @@ fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-impl<'a> ProcessFleet<'a> {
+impl<'a> ProcessCluster<'a> {
     /// Provisions the network, and starts this machine's clients. On a single machine it also starts the founders.
     pub fn start_nodes(executable: &'a Path, workload: &Workload, options: &'a RunOptions) -> Result<Self> {
         let (directory, shard) = (&options.directory, options.find_shard()?);
         fs::create_dir_all(directory.join("logs")).with_context(|| format!("cannot create {}", directory.display()))?;
         let (sender, receiver) = mpsc::channel();
-        let mut fleet = Self {
+        let mut cluster = Self {
             _lock: lock_directory(directory)?,
             manifest: prepare_directory(workload, options, shard)?,
             executable,
@@ -74,10 +74,10 @@ impl<'a> ProcessFleet<'a> {
             receiver,
         };
         if options.host.is_none() {
-            (0..workload.header.servers).try_for_each(|server| fleet.start_server(server))?;
+            (0..workload.header.servers).try_for_each(|server| cluster.start_server(server))?;
         }
-        fleet.start_clients(workload.header.clients)?;
-        Ok(fleet)
+        cluster.start_clients(workload.header.clients)?;
+        Ok(cluster)
     }
 
     fn start_clients(&mut self, client_count: usize) -> Result<()> {
@@ -109,7 +109,7 @@ impl<'a> ProcessFleet<'a> {
     }
 }
 
-impl Fleet for ProcessFleet<'_> {
+impl Cluster for ProcessCluster<'_> {
     fn get_unix_millis(&self) -> u64 {
         Clock::from_system().get_unix_millis()
     }
@@ -234,7 +234,7 @@ impl Fleet for ProcessFleet<'_> {
     }
 }
 
-impl Drop for ProcessFleet<'_> {
+impl Drop for ProcessCluster<'_> {
     /// Kills all children before it waits for any, so that none reacts to the end of the others.
     fn drop(&mut self) {
         self.client_processes.iter_mut().chain(self.servers.values_mut()).for_each(ChildHandle::kill_child);

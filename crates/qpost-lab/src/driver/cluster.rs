@@ -8,12 +8,12 @@ use crate::node::server::FaultPlan;
 use crate::record::TimedObservation;
 use crate::workload::Action;
 
-/// The servers that [`Fleet::update_bootstrap`] adds. The newest may not have joined yet.
+/// The servers that [`Cluster::update_bootstrap`] adds. The newest may not have joined yet.
 pub(crate) const BOOTSTRAP_SERVER_COUNT: usize = 4;
 
 /// The nodes of one machine or simulation. The clients are already started, and so are the
 /// founding servers unless the run is distributed.
-pub(crate) trait Fleet {
+pub(crate) trait Cluster {
     fn get_unix_millis(&self) -> u64;
     /// Lets the nodes run until `unix_millis`, and returns all new observations.
     fn run_until(&mut self, unix_millis: u64) -> Result<Vec<TimedObservation>>;

@@ -7,7 +7,7 @@ use qpost_protocol::wire::{Refusal, Request, Response};
 use super::Inbound;
 use super::client::build_epoch_response;
 use super::quota::{Quotas, Resource};
-use super::{GuestError, receive_request, send_response};
+use super::{InboundError, receive_request, send_response};
 use crate::ledger::Transaction;
 
 /// The limits per joining server and round.
@@ -25,7 +25,7 @@ async fn handle_request(
     if view.state.chain.certified.is_none() {
         return Err(Refusal::Unavailable);
     }
-    // A server that has not caught up serves its state too: the guest may be needed for the quorum
+    // A server that has not caught up serves its state too: the initiator may be needed for the quorum
     // that catching up waits for. Only its refusals are unreliable.
     let checked = view.state.check_server_admission(admission, delegation.as_ref(), inbound.context.get_round());
     checked.map_err(|refusal| if inbound.context.ledger.is_caught_up() { refusal } else { Refusal::Unavailable })?;
@@ -65,7 +65,7 @@ pub async fn serve_joining_server(
     quotas: &Quotas,
     credential: ServerCredential,
     connection: Connection,
-) -> Result<(), GuestError> {
+) -> Result<(), InboundError> {
     let (mut sender, mut receiver) = connection.split();
     while quotas.use_resource(
         inbound.context.get_round(),
@@ -77,5 +77,5 @@ pub async fn serve_joining_server(
         let response = handle_request(inbound, quotas, &credential, request).await.unwrap_or_else(Response::Refused);
         send_response(&*inbound.context.observer, &mut sender, &response).await?;
     }
-    Err(GuestError::OverQuota)
+    Err(InboundError::OverQuota)
 }

@@ -57,7 +57,7 @@ pub struct Answer {
 }
 
 /// The acknowledgements of one submission.
-pub struct Tally {
+pub struct AcknowledgementSet {
     pub round: Round,
     pub sent_unix_millis: u64,
     sizes: CommitteeSizes,
@@ -66,7 +66,7 @@ pub struct Tally {
     answers: BTreeMap<ServerId, Option<Answer>>,
 }
 
-impl Tally {
+impl AcknowledgementSet {
     pub fn new(
         round: Round,
         sent_unix_millis: u64,
@@ -175,10 +175,11 @@ impl Tally {
 mod tests {
     use super::*;
 
-    /// Returns the tally of 15 members, of which each group gives the same result, value and outcome.
-    fn create_tally(groups: &[(usize, Result<(), Refusal>, u64, Outcome)]) -> Tally {
+    /// Returns the acknowledgement set of 15 members, of which each group gives the same result, value and outcome.
+    fn create_acknowledgements(groups: &[(usize, Result<(), Refusal>, u64, Outcome)]) -> AcknowledgementSet {
         let members: Vec<_> = (0..15).map(ServerId).collect();
-        let mut tally = Tally::new(9, 0, CommitteeSizes::from_holder_count(15), vec![8], &members);
+        let mut acknowledgements =
+            AcknowledgementSet::new(9, 0, CommitteeSizes::from_holder_count(15), vec![8], &members);
         let answers = groups.iter().flat_map(|group| std::iter::repeat_n(group, group.0));
         for (member, &(_, result, value, outcome)) in members.into_iter().zip(answers) {
             let status = PublicStatus {
@@ -192,31 +193,41 @@ mod tests {
             };
             // A repeated answer does not count twice.
             for _ in 0..2 {
-                tally.record_answer(
+                acknowledgements.record_answer(
                     member,
                     Answer { result, status, outcomes: vec![outcome], clock_offset: value as i64 },
                 );
             }
         }
-        tally
+        acknowledgements
     }
 
     #[test]
     fn six_false_answers_change_no_agreed_value() {
-        let tally = create_tally(&[(6, Err(Refusal::Backlog), 999, Outcome::Lost), (9, Ok(()), 5, Outcome::Delivered)]);
-        assert_eq!(tally.list_outcomes(), [(8, Outcome::Delivered)]);
-        assert_eq!((tally.find_status().unwrap().row_count, tally.find_clock_offset(0)), (5, Some(5)));
-        assert!(!tally.is_saved() && tally.is_committee_failing());
+        let acknowledgements = create_acknowledgements(&[
+            (6, Err(Refusal::Backlog), 999, Outcome::Lost),
+            (9, Ok(()), 5, Outcome::Delivered),
+        ]);
+        assert_eq!(acknowledgements.list_outcomes(), [(8, Outcome::Delivered)]);
+        assert_eq!(
+            (acknowledgements.find_status().unwrap().row_count, acknowledgements.find_clock_offset(0)),
+            (5, Some(5))
+        );
+        assert!(!acknowledgements.is_saved() && acknowledgements.is_committee_failing());
     }
 
     #[test]
     fn applies_the_thresholds_exactly() {
-        assert!(create_tally(&[(11, Ok(()), 0, Outcome::Pending)]).is_saved());
-        assert!(!create_tally(&[(10, Ok(()), 0, Outcome::Pending)]).is_saved());
-        assert!(!create_tally(&[(7, Err(Refusal::StorageFull), 0, Outcome::Pending)]).is_committee_failing());
-        let tally = create_tally(&[(6, Ok(()), 0, Outcome::Lost)]);
+        assert!(create_acknowledgements(&[(11, Ok(()), 0, Outcome::Pending)]).is_saved());
+        assert!(!create_acknowledgements(&[(10, Ok(()), 0, Outcome::Pending)]).is_saved());
         assert!(
-            tally.list_outcomes().is_empty() && tally.find_status().is_none() && tally.find_clock_offset(0).is_none()
+            !create_acknowledgements(&[(7, Err(Refusal::StorageFull), 0, Outcome::Pending)]).is_committee_failing()
+        );
+        let acknowledgements = create_acknowledgements(&[(6, Ok(()), 0, Outcome::Lost)]);
+        assert!(
+            acknowledgements.list_outcomes().is_empty()
+                && acknowledgements.find_status().is_none()
+                && acknowledgements.find_clock_offset(0).is_none()
         );
     }
 
@@ -225,9 +236,10 @@ mod tests {
         for (false_count, false_offset) in (0..=8).flat_map(|count| [(count, 0), (count, 999)]) {
             for honest_count in 0..=15 - false_count {
                 let groups = [(false_count, false_offset), (honest_count, 5)];
-                let tally = create_tally(&groups.map(|(count, offset)| (count, Ok(()), offset, Outcome::Pending)));
+                let acknowledgements =
+                    create_acknowledgements(&groups.map(|(count, offset)| (count, Ok(()), offset, Outcome::Pending)));
                 let expected = if false_count == 8 { false_offset as i64 } else { 5 };
-                assert_eq!(tally.find_clock_offset(5).unwrap_or(5), expected, "groups is {groups:?}");
+                assert_eq!(acknowledgements.find_clock_offset(5).unwrap_or(5), expected, "groups is {groups:?}");
             }
         }
     }

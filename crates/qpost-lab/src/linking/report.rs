@@ -107,7 +107,7 @@ impl ControlResult {
 
 /// The outcome of [`super::run_link_test`].
 #[derive(Debug, Serialize)]
-pub struct LinkReport {
+pub struct LinkingReport {
     /// The number of servers.
     pub servers: usize,
     /// The number of honest clients.
@@ -138,7 +138,7 @@ pub struct LinkReport {
     pub committee_shuffle: Option<ControlResult>,
 }
 
-impl LinkReport {
+impl LinkingReport {
     /// Fails if an attack beats chance, a mailbox decodes, a log names a client, or no attack breaks a control.
     pub fn require_success(&self) -> Result<()> {
         let leaks = Vec::from_iter(self.attacks.iter().filter(|result| result.is_significant()).map(|leak| &leak.name));
@@ -155,7 +155,7 @@ impl LinkReport {
     }
 }
 
-impl fmt::Display for LinkReport {
+impl fmt::Display for LinkingReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { servers, clients, message_count, coalition, victim_count, .. } = self;
         let size = self.coalition_servers.len();

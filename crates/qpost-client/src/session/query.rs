@@ -13,12 +13,12 @@ use rand::seq::IndexedRandom;
 use tokio::time::error::Elapsed;
 
 use super::Session;
-use super::tally::estimate_offset;
+use super::acknowledgements::estimate_offset;
 use super::view::View;
 
-/// The servers that one survey contacts at most, among the key holders.
+/// The servers that one query contacts at most, among the key holders.
 pub const MAX_CANDIDATES: usize = 16;
-/// The refusals after which a survey ends, since the other servers would refuse as well.
+/// The refusals after which a query ends, since the other servers would refuse as well.
 const MAX_REFUSALS: usize = 3;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest wait for a response before the next server is contacted as well.
@@ -44,7 +44,7 @@ impl Exchange {
     }
 }
 
-pub struct Survey<'a> {
+pub struct ServerQuery<'a> {
     session: &'a Session,
     request: Vec<u8>,
     /// Contacted from the end.
@@ -57,7 +57,7 @@ pub struct Survey<'a> {
     last_error: Option<String>,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> ServerQuery<'a> {
     /// Prepares to contact key holders of `view`, and after them `bootstrap` in order.
     pub fn new(session: &'a Session, view: Option<&View>, bootstrap: &[Endpoint], request: &Request) -> Self {
         let mut candidates: Vec<Endpoint> = bootstrap.iter().rev().cloned().collect();
@@ -77,7 +77,7 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// Prepares to contact `sample_size` distinct key holders. The refusals of a minority do not end the survey.
+    /// Prepares to contact `sample_size` distinct key holders. The refusals of a minority do not end the query.
     pub fn with_sample_size(session: &'a Session, view: &View, sample_size: usize, request: &Request) -> Self {
         let candidates = sample_holders(session, view, sample_size);
         Self {
@@ -92,7 +92,7 @@ impl<'a> Survey<'a> {
         self.candidates.push(endpoint);
     }
 
-    /// Describes why a finished survey without refusals has found no epoch.
+    /// Describes why a finished query without refusals has found no epoch.
     pub fn describe_failure(&self) -> String {
         match &self.last_error {
             _ if self.has_response => "no server has a newer epoch".to_owned(),
@@ -101,7 +101,7 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// Returns the next response that is not a refusal, or `None` at the end of the survey.
+    /// Returns the next response that is not a refusal, or `None` at the end of the query.
     pub async fn receive_response(&mut self) -> Option<Exchange> {
         while self.refusals.len() < self.max_refusal_count {
             if let Some(endpoint) = self.candidates.pop() {

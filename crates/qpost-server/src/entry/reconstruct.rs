@@ -6,7 +6,7 @@ use std::sync::Arc;
 use qpost_field::Fp;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch};
-use qpost_protocol::submission::{CellShare, get_part_length, get_piece_length, join_pieces, open_part};
+use qpost_protocol::submission::{CellShare, get_part_length, get_piece_length, open_part, reconstruct_pieces};
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use tokio::time::sleep;
 
@@ -25,7 +25,7 @@ pub type HeldShares = BTreeMap<u64, BTreeMap<SubmissionId, CellShare>>;
 
 /// What this server has recovered from the forwarded batches.
 #[derive(Default)]
-pub struct JoinedShares {
+pub struct ReconstructedShares {
     pub held: HeldShares,
     /// The submissions whose pieces yield no valid share although an honest client's would, by epoch.
     pub refuted: BTreeMap<u64, SubmissionSet>,
@@ -43,7 +43,7 @@ pub(super) struct Received<'a> {
 /// A submission that enough members have saved, and whose gateway has sent no valid part.
 struct MissingShare {
     listings: Listings,
-    /// The number of pieces from which joining has failed.
+    /// The number of pieces from which reconstructing has failed.
     tried_piece_count: usize,
 }
 
@@ -95,13 +95,13 @@ pub(super) fn collect_submissions<'a>(
 ///
 /// A part counts only if `reconstruct_count` members of one committee have saved the submission, so a gateway
 /// cannot bring in one that its committee has refused.
-fn open_batches(entry: &Entry, view: &LedgerView, round: Round) -> (JoinedShares, MissingShares) {
+fn open_batches(entry: &Entry, view: &LedgerView, round: Round) -> (ReconstructedShares, MissingShares) {
     let batches = entry.forwarded_pieces.decode_batches(round);
     let senders: ServerSet = batches.iter().map(|&(member, _)| member).collect();
-    let (mut joined, mut missing) = (JoinedShares::default(), MissingShares::new());
+    let (mut reconstructed, mut missing) = (ReconstructedShares::default(), MissingShares::new());
     for epoch in view.state.iter_open_epochs() {
         let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { continue };
-        let (shares, sizes) = (joined.held.entry(epoch.number).or_default(), epoch.get_committee_sizes());
+        let (shares, sizes) = (reconstructed.held.entry(epoch.number).or_default(), epoch.get_committee_sizes());
         let mut submissions = Vec::from_iter(collect_submissions(view, (epoch, holder_index), round, &batches));
         let assignment = view.get_committees(epoch);
         rotate_submissions(&mut submissions, round);
@@ -114,25 +114,25 @@ fn open_batches(entry: &Entry, view: &LedgerView, round: Round) -> (JoinedShares
             };
             let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
             let outcome = match parts.iter().find_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part)) {
-                Some(share) => Outcome::Joined(share),
-                None => listings.join_pieces(
+                Some(share) => Outcome::Reconstructed(share),
+                None => listings.reconstruct_pieces(
                     &pieces,
                     true,
                     || budget.take_search(id.client),
-                    |pieces, allow_search| join_pieces(epoch, id, holder_index, &link_key, pieces, allow_search),
+                    |pieces, allow_search| reconstruct_pieces(epoch, id, holder_index, &link_key, pieces, allow_search),
                 ),
             };
-            if let Outcome::Joined(share) = outcome {
+            if let Outcome::Reconstructed(share) = outcome {
                 shares.insert(id, share);
             } else if id.round == round {
                 missing.insert((epoch.number, id), MissingShare { listings, tried_piece_count: 0 });
             } else if outcome == Outcome::Refuted || refuted_clients.contains(&id.client) {
                 refuted_clients.insert(id.client);
-                joined.refuted.entry(epoch.number).or_default().insert(id);
+                reconstructed.refuted.entry(epoch.number).or_default().insert(id);
             }
         }
     }
-    (joined, missing)
+    (reconstructed, missing)
 }
 
 fn request_pieces(entry: &Entry, view: &LedgerView, round: Round, missing: &MissingShares) {
@@ -152,14 +152,14 @@ fn request_pieces(entry: &Entry, view: &LedgerView, round: Round, missing: &Miss
     }
 }
 
-/// Joins the requested pieces that have arrived. A share stops being missing once it is joined, or once
+/// Reconstructs shares from the requested pieces that have arrived. A share stops being missing once it is reconstructed, or once
 /// no further piece can help.
-fn join_answers(
+fn reconstruct_answers(
     entry: &Entry,
     view: &LedgerView,
     round: Round,
     is_last: bool,
-    joined: &mut JoinedShares,
+    reconstructed: &mut ReconstructedShares,
     missing: &mut MissingShares,
 ) {
     let batches = entry.requested_pieces.decode_batches(round);
@@ -172,15 +172,17 @@ fn join_answers(
                 continue;
             }
             let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
-            let outcome = entry.listings.join_pieces(
+            let outcome = entry.listings.reconstruct_pieces(
                 &pieces,
                 is_last,
                 || true,
-                |pieces, allow_search| join_pieces(epoch, id, holder_index, &link_key, pieces, allow_search),
+                |pieces, allow_search| reconstruct_pieces(epoch, id, holder_index, &link_key, pieces, allow_search),
             );
             match outcome {
-                Outcome::Joined(share) => _ = joined.held.entry(epoch.number).or_default().insert(id, share),
-                Outcome::Refuted => _ = joined.refuted.entry(epoch.number).or_default().insert(id),
+                Outcome::Reconstructed(share) => {
+                    _ = reconstructed.held.entry(epoch.number).or_default().insert(id, share)
+                }
+                Outcome::Refuted => _ = reconstructed.refuted.entry(epoch.number).or_default().insert(id),
                 Outcome::Failed => {}
                 Outcome::Incomplete => continue,
             }
@@ -191,17 +193,17 @@ fn join_answers(
 
 /// Recovers this server's shares of the submissions that were forwarded at the deadline of `round`.
 /// It waits only if a gateway has failed, or a client has sent a wrong MAC.
-pub async fn join_forwarded_pieces(entry: &Entry, view: &LedgerView, round: Round) -> JoinedShares {
-    let (mut joined, mut missing) = open_batches(entry, view, round);
+pub async fn reconstruct_forwarded_pieces(entry: &Entry, view: &LedgerView, round: Round) -> ReconstructedShares {
+    let (mut reconstructed, mut missing) = open_batches(entry, view, round);
     // An earlier attempt of this round may have requested the pieces.
-    join_answers(entry, view, round, false, &mut joined, &mut missing);
+    reconstruct_answers(entry, view, round, false, &mut reconstructed, &mut missing);
     request_pieces(entry, view, round, &missing);
     for check_number in 1..=ANSWER_CHECK_COUNT {
         if missing.is_empty() {
             break;
         }
         sleep(entry.context.timeouts.pieces / ANSWER_CHECK_COUNT).await;
-        join_answers(entry, view, round, check_number == ANSWER_CHECK_COUNT, &mut joined, &mut missing);
+        reconstruct_answers(entry, view, round, check_number == ANSWER_CHECK_COUNT, &mut reconstructed, &mut missing);
     }
-    joined
+    reconstructed
 }

@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 use super::logging::set_log_time;
 use super::{LinkOptions, SimulationOptions};
 use crate::disk;
-use crate::driver::{BOOTSTRAP_SERVER_COUNT, Fleet};
+use crate::driver::{BOOTSTRAP_SERVER_COUNT, Cluster};
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
 use crate::node::instrumentation::Instrumentation;
@@ -46,7 +46,7 @@ struct Server {
     next_disk: Option<MemoryDisk>,
 }
 
-pub(super) struct SimulatedFleet {
+pub(super) struct SimulatedCluster {
     pub genesis_timeline: Timeline,
     simulation: Simulation,
     rng: Rng,
@@ -78,7 +78,7 @@ fn add_server_host(simulation: &mut Simulation, server: usize) -> (HostId, Serve
     (host, ServerHost { environment: simulation.get_environment(host), address: format!("{name}:{SERVER_PORT}") })
 }
 
-impl SimulatedFleet {
+impl SimulatedCluster {
     /// Provisions the network, and starts the founding servers and the clients.
     pub fn start_nodes(
         header: &Header,
@@ -109,7 +109,7 @@ impl SimulatedFleet {
         simulation.crash_host(organizer);
 
         let endpoints = network.genesis.value.servers.iter().map(|server| server.keys.value.endpoint.clone());
-        let mut fleet = Self {
+        let mut cluster = Self {
             genesis_timeline: Timeline { genesis_unix_millis, round_millis, first_round: 0 },
             rng: simulation.create_rng(),
             simulation,
@@ -130,13 +130,13 @@ impl SimulatedFleet {
             unix_millis: Arc::new(Mutex::new(genesis_unix_millis)),
             observations: Arc::default(),
         };
-        server_hosts.into_iter().for_each(|host| fleet.install_server(host));
-        client_hosts.into_iter().for_each(|host| fleet.install_client(host, seed));
+        server_hosts.into_iter().for_each(|host| cluster.install_server(host));
+        client_hosts.into_iter().for_each(|host| cluster.install_client(host, seed));
         let pairs = Vec::from_iter((0..header.servers).flat_map(|high| (0..high).map(move |low| [low, high])));
         let unconnected_count = (pairs.len() as f64 * links.unconnected_percent / 100.0).ceil() as usize;
-        fleet.unconnected_pairs = pairs.sample(&mut fleet.rng, unconnected_count).copied().collect();
-        fleet.block_partitioned_paths();
-        Ok(fleet)
+        cluster.unconnected_pairs = pairs.sample(&mut cluster.rng, unconnected_count).copied().collect();
+        cluster.block_partitioned_paths();
+        Ok(cluster)
     }
 
     fn create_sink(&self) -> Sink {
@@ -231,7 +231,7 @@ impl SimulatedFleet {
     }
 }
 
-impl Fleet for SimulatedFleet {
+impl Cluster for SimulatedCluster {
     fn get_unix_millis(&self) -> u64 {
         self.simulation.get_unix_millis()
     }

@@ -1,0 +1,202 @@
+//! The stored elements of the chain's latest generation, from its root on.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use qpost_protocol::chain::{
+    ChainElement, ChainError, ChainPosition, ChainVerifier, Checkpoint, EpochCertificate, EpochProof, EpochStatement,
+};
+use qpost_protocol::codec::{DecodeError, encode};
+use qpost_protocol::keys::NetworkId;
+use qpost_runtime::Disk;
+
+use super::get_position_name;
+use crate::ServerError;
+use crate::ledger::LedgerState;
+use crate::storage::{read_record, write_record};
+
+const ELEMENT_VERSION: u8 = 2;
+const ELEMENT_DIRECTORY: &str = "chain/";
+/// A page ends with the element that reaches this length, unless that is a root.
+const PAGE_BYTES: usize = 384 << 10;
+
+struct Index {
+    /// One per stored element.
+    checkpoints: Vec<Checkpoint>,
+    /// At the last stored element.
+    verifier: ChainVerifier,
+}
+
+impl Index {
+    fn new(checkpoint: Option<Checkpoint>) -> Self {
+        Self { checkpoints: Vec::new(), verifier: ChainVerifier::new(checkpoint) }
+    }
+
+    fn get_next_position(&self) -> ChainPosition {
+        self.checkpoints.last().map(|last| last.position.get_successor()).unwrap_or_default()
+    }
+
+    fn find_checkpoint(&self, position: ChainPosition) -> Option<Checkpoint> {
+        let checkpoint = self.checkpoints.get(usize::try_from(position.index).ok()?);
+        checkpoint.copied().filter(|checkpoint| checkpoint.position == position)
+    }
+
+    /// Returns whether `element` follows the last element, or is the root of a later generation.
+    fn is_next_element(&self, element: &ChainElement) -> bool {
+        match element {
+            ChainElement::Root(root) => root.value.position >= self.get_next_position(),
+            ChainElement::Handover(signers, _) => signers.position == self.get_next_position(),
+        }
+    }
+
+    fn push_element(&mut self, element: &ChainElement) {
+        if matches!(element, ChainElement::Root(_)) {
+            self.checkpoints.clear();
+        }
+        self.checkpoints.push(element.compute_checkpoint());
+        self.verifier.adopt_element(element);
+    }
+}
+
+/// One file per element. Methods that take a chain element or a page may block.
+pub struct ChainStore {
+    disk: Arc<dyn Disk>,
+    network: NetworkId,
+    /// The checkpoint of this server's invitation.
+    checkpoint: Option<Checkpoint>,
+    index: Mutex<Index>,
+    /// Whether a snapshot or the ledger has named a chain element whose predecessors are not stored.
+    is_download_needed: AtomicBool,
+}
+
+impl ChainStore {
+    /// Loads the stored elements up to the first damaged one.
+    pub fn open(disk: Arc<dyn Disk>, network: NetworkId, checkpoint: Option<Checkpoint>) -> Result<Self, ServerError> {
+        let mut index = Index::new(checkpoint);
+        for name in disk.list_files(ELEMENT_DIRECTORY)? {
+            match read_record(&*disk, &name, ELEMENT_VERSION) {
+                Ok(Some(element)) if index.is_next_element(&element) => index.push_element(&element),
+                Ok(_) | Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => {
+                    tracing::warn!(name, "removing a chain element that is damaged or lacks its predecessor");
+                    disk.remove_file(&name)?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Self { disk, network, checkpoint, index: Mutex::new(index), is_download_needed: false.into() })
+    }
+
+    pub fn get_network(&self) -> NetworkId {
+        self.network
+    }
+
+    /// Returns the position of the first element that is not stored.
+    pub fn get_next_position(&self) -> ChainPosition {
+        self.index.lock().get_next_position()
+    }
+
+    /// Returns whether `element` and all its predecessors are stored.
+    pub fn contains_element(&self, element: &ChainElement) -> bool {
+        self.index.lock().find_checkpoint(element.get_signers().position) == Some(element.compute_checkpoint())
+    }
+
+    /// Returns whether elements were found missing since the last call.
+    pub fn take_download_request(&self) -> bool {
+        self.is_download_needed.swap(false, Ordering::Relaxed)
+    }
+
+    fn remove_elements(&self, index: &mut Index) -> Result<(), ServerError> {
+        *index = Index::new(self.checkpoint);
+        Ok(self.disk.list_files(ELEMENT_DIRECTORY)?.iter().rev().try_for_each(|name| self.disk.remove_file(name))?)
+    }
+
+    fn append_element(&self, index: &mut Index, element: &ChainElement) -> Result<(), ServerError> {
+        if matches!(element, ChainElement::Root(_)) {
+            self.remove_elements(index)?;
+        }
+        write_record(
+            &*self.disk,
+            &get_position_name(ELEMENT_DIRECTORY, element.get_signers().position),
+            ELEMENT_VERSION,
+            element,
+        )?;
+        index.push_element(element);
+        Ok(())
+    }
+
+    /// Stores the current `element` of the ledger, or requests a download if its predecessor is not stored.
+    pub fn store_decided_element(&self, element: &ChainElement) -> Result<(), ServerError> {
+        let (mut index, position) = (self.index.lock(), element.get_signers().position);
+        if index.is_next_element(element) {
+            return self.append_element(&mut index, element);
+        }
+        self.is_download_needed.fetch_or(position > index.get_next_position(), Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Verifies a downloaded page, and stores its new elements. The inner error is the sender's fault.
+    pub fn import_page(&self, proof: &EpochProof) -> Result<Result<(), ChainError>, ServerError> {
+        let mut index = self.index.lock();
+        let verifier = match index.verifier.follow_elements(self.network, &proof.elements, proof.certificate.as_ref()) {
+            Ok(verifier) => verifier,
+            // Only the checkpoint confirms the elements before it, so the stored ones may be the wrong ones.
+            Err(error) if !index.verifier.has_reached_checkpoint() => {
+                return self.remove_elements(&mut index).map(|()| Err(error));
+            }
+            Err(error) => return Ok(Err(error)),
+        };
+        let end_position = verifier.get_head().map(|head| head.position.get_successor()).unwrap_or_default();
+        let new_positions = index.get_next_position()..end_position;
+        for element in proof.elements.iter().skip_while(|element| element.get_signers().position < new_positions.start)
+        {
+            if !(new_positions.contains(&element.get_signers().position) && index.is_next_element(element)) {
+                break;
+            }
+            self.append_element(&mut index, element)?;
+        }
+        Ok(Ok(()))
+    }
+
+    /// Returns the statement that a snapshot's `element` and `certificate` prove.
+    pub fn verify_statement(
+        &self,
+        element: &ChainElement,
+        certificate: Option<&EpochCertificate>,
+    ) -> Result<EpochStatement, ChainError> {
+        let mut verifier = self.index.lock().verifier.clone();
+        if self.contains_element(element) {
+            verifier.adopt_element(element);
+        }
+        let verifier = verifier.follow_elements(self.network, std::slice::from_ref(element), certificate).inspect_err(
+            |error| {
+                self.is_download_needed.fetch_or(matches!(error, ChainError::MissingElement(_)), Ordering::Relaxed);
+            },
+        )?;
+        let statement = verifier.get_statement().filter(|_| verifier.get_head() == Some(element.compute_checkpoint()));
+        statement.copied().ok_or(ChainError::DigestMismatch)
+    }
+
+    /// Returns the page from `next_position` toward the certified epoch of `state`, or `None` if a chain element is unreadable.
+    pub fn read_page(&self, state: &LedgerState, next_position: ChainPosition) -> Option<EpochProof> {
+        let (chain, last) = (&state.chain, state.chain.get_position());
+        let first = next_position.max(ChainPosition { index: 0, ..last });
+        let (mut elements, mut byte_count) = (Vec::new(), 0);
+        for position in (first.index..=last.index).map(|index| ChainPosition { index, ..first }) {
+            if position > last {
+                break;
+            } else if byte_count >= PAGE_BYTES && position.index > 1 {
+                return Some(EpochProof { elements, certificate: None, epoch: None });
+            }
+            let element = match position == last {
+                true => (*chain.element).clone(),
+                false => read_record(&*self.disk, &get_position_name(ELEMENT_DIRECTORY, position), ELEMENT_VERSION)
+                    .ok()??,
+            };
+            byte_count += encode(&element).len();
+            elements.push(element);
+        }
+        let epoch = state.find_certified_epoch().map(|epoch| (**epoch).clone());
+        Some(EpochProof { elements, certificate: chain.certificate.as_deref().cloned(), epoch })
+    }
+}
