@@ -12,7 +12,6 @@ use crate::frame::{FrameDecoder, FrameEncoder, Priority, limit_length};
 use crate::handshake::{Hello, Initiator, limit_duration};
 use crate::record::{RecordReader, RecordWriter, TAG_BYTES};
 use crate::recovery::{Recovery, decrypt_record};
-use crate::traffic::Meter;
 use crate::{Credentials, MAX_HELLO_BYTES, NetError, Topic, Traffic};
 
 /// Connects to the server at `endpoint` and authenticates it. The server receives an [`InboundConnection`] with `hello`.
@@ -53,16 +52,15 @@ impl Connection {
     pub(crate) fn new(cipher: StatelessTransportState, writer: RecordWriter, reader: RecordReader) -> Self {
         let cipher = Arc::new(cipher);
         Self {
-            sender: FrameSender { cipher: cipher.clone(), nonce: 0, writer, is_interrupted: false, recovery: None },
+            sender: FrameSender { cipher: cipher.clone(), nonce: 0, writer, is_interrupted: false },
             receiver: FrameReceiver { cipher, nonce: 0, reader, decoder: FrameDecoder::default(), recovery: None },
         }
     }
 
-    /// Lets each end pull the other's later records on another path.
-    pub(crate) fn enable_recovery(&mut self) -> Arc<Recovery> {
-        let recovery = Arc::new(Recovery::new(self.sender.cipher.clone(), self.sender.nonce, self.receiver.nonce));
-        (self.sender.recovery, self.receiver.recovery) = (Some(recovery.clone()), Some(recovery.clone()));
-        recovery
+    /// Lets the further records take other paths. The [`Recovery`] encrypts those that this end sends.
+    pub(crate) fn enable_recovery(self) -> (Arc<Recovery>, RecordWriter, FrameReceiver) {
+        let recovery = Arc::new(Recovery::new(self.sender.cipher, self.sender.nonce, self.receiver.nonce));
+        (recovery.clone(), self.sender.writer, FrameReceiver { recovery: Some(recovery), ..self.receiver })
     }
 
     /// Returns the two halves. Dropping the sender ends the peer's input.
@@ -77,7 +75,6 @@ pub struct FrameSender {
     nonce: u64,
     writer: RecordWriter,
     is_interrupted: bool,
-    recovery: Option<Arc<Recovery>>,
 }
 
 impl FrameSender {
@@ -96,26 +93,12 @@ impl FrameSender {
             encoder.push_frame(Priority::Normal, 0, Bytes::copy_from_slice(payload.as_ref()))?;
         }
         while let Some(plaintext) = encoder.pop_plaintext() {
-            self.send_plaintext(plaintext).await?;
+            let encrypt = |record: &mut [u8]| Ok(self.cipher.write_message(self.nonce, &plaintext, record)?);
+            self.writer.write_record(plaintext.len() + TAG_BYTES, encrypt).await?;
+            self.nonce += 1;
         }
         self.is_interrupted = false;
         Ok(())
-    }
-
-    /// Encrypts and writes one record. Not cancel-safe.
-    pub(crate) async fn send_plaintext(&mut self, plaintext: Vec<u8>) -> Result<(), NetError> {
-        let (cipher, nonce) = (&self.cipher, self.nonce);
-        self.nonce += 1;
-        let record_bytes = plaintext.len() + TAG_BYTES;
-        self.writer.write_record(record_bytes, |record| Ok(cipher.write_message(nonce, &plaintext, record)?)).await?;
-        if let Some(recovery) = &self.recovery {
-            recovery.retain_record(plaintext);
-        }
-        Ok(())
-    }
-
-    pub(crate) fn get_meter(&self) -> Meter {
-        self.writer.meter.clone()
     }
 }
 
@@ -150,29 +133,35 @@ impl FrameReceiver {
         }
     }
 
-    /// Returns the plaintext of the next record, from the socket or from a pull. Cancel-safe.
+    /// Returns the plaintext of the next record, from the socket or from a relay. Cancel-safe.
     async fn receive_plaintext(&mut self) -> Result<Vec<u8>, NetError> {
-        let Some(recovery) = self.recovery.clone() else { return self.read_plaintext().await };
+        let Self { cipher, nonce, reader, recovery, .. } = self;
+        let decrypt_next = |nonce: &mut u64, record: &[u8]| {
+            let plaintext = decrypt_record(cipher, *nonce, record);
+            plaintext.inspect(|_| *nonce += 1).ok_or(NetError::PeerMisbehaved("a record that fails authentication"))
+        };
+        let Some(recovery) = recovery else {
+            return reader.read_record(u16::MAX.into(), |record| decrypt_next(nonce, record)).await;
+        };
         loop {
-            if let Some(plaintext) = recovery.pop_plaintext() {
+            if let Some(plaintext) = recovery.received.lock().pop_plaintext() {
                 return Ok(plaintext);
             }
-            let index = self.nonce;
+            let accept_record = |record: &[u8]| {
+                // After a detour, the sender names the next index. A wrong one fails that record's authentication.
+                if let Some(index) = record.try_into().ok().map(u64::from_be_bytes).filter(|index| index > nonce) {
+                    *nonce = index;
+                    return Ok(());
+                }
+                let (index, plaintext) = (*nonce, decrypt_next(nonce, record)?);
+                recovery.received.lock().accept_socket_record(index, plaintext);
+                Ok(())
+            };
             tokio::select! {
                 biased;
-                plaintext = self.read_plaintext() => recovery.accept_plaintext(index, plaintext?),
-                () = recovery.wait_for_pulled_record() => {}
+                result = reader.read_record(u16::MAX.into(), accept_record) => result?,
+                () = recovery.wait_for_relayed_record() => {}
             }
         }
-    }
-
-    async fn read_plaintext(&mut self) -> Result<Vec<u8>, NetError> {
-        let decrypt = |record: &[u8]| {
-            decrypt_record(&self.cipher, self.nonce, record)
-                .ok_or(NetError::PeerMisbehaved("a record that fails authentication"))
-        };
-        let plaintext = self.reader.read_record(u16::MAX.into(), decrypt).await?;
-        self.nonce += 1;
-        Ok(plaintext)
     }
 }

@@ -51,6 +51,9 @@ pub enum NetError {
     /// Newer large frames of other peers have displaced the peer's.
     #[error("the peer did not complete a large frame in time")]
     LargeFrameEvicted,
+    /// Relays have dropped a record that its sender no longer retains.
+    #[error("the peer has missed a record that is no longer retained")]
+    RecordLost,
     /// The caller broke a precondition.
     #[error("API misuse: {0}")]
     Misuse(&'static str),

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
 use qpost_runtime::{Reader, Stream, Writer};
-use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::traffic::Meter;
 use crate::{NetError, Traffic};
@@ -19,7 +19,7 @@ pub(crate) const MAX_PLAINTEXT_BYTES: usize = u16::MAX as usize - TAG_BYTES;
 pub(crate) fn split_stream(stream: Stream, traffic: &Traffic) -> (RecordWriter, RecordReader) {
     let meter = Meter::new(traffic);
     (
-        RecordWriter { socket: stream.writer, meter: meter.clone() },
+        RecordWriter { socket: stream.writer, meter: meter.clone(), unwritten: BytesMut::new() },
         RecordReader { socket: stream.reader, meter, buffer: BytesMut::new() },
     )
 }
@@ -27,6 +27,7 @@ pub(crate) fn split_stream(stream: Stream, traffic: &Traffic) -> (RecordWriter, 
 pub(crate) struct RecordWriter {
     socket: Writer,
     pub(crate) meter: Meter,
+    unwritten: BytesMut,
 }
 
 impl RecordWriter {
@@ -36,18 +37,33 @@ impl RecordWriter {
         max_bytes: usize,
         fill: impl FnOnce(&mut [u8]) -> Result<usize, NetError>,
     ) -> Result<(), NetError> {
-        let mut record = vec![0; LENGTH_BYTES + max_bytes];
-        let length = fill(&mut record[LENGTH_BYTES..])?;
-        let prefix = u16::try_from(length).map_err(|_| NetError::Misuse("a record exceeds 65,535 bytes"))?;
-        record[..LENGTH_BYTES].copy_from_slice(&prefix.to_be_bytes());
-        let mut remaining = &record[..LENGTH_BYTES + length];
-        while !remaining.is_empty() {
-            match self.socket.write_buf(&mut remaining).await? {
-                0 => return Err(NetError::Closed),
-                byte_count => self.meter.add_sent(byte_count),
-            }
-        }
+        let mut content = vec![0; max_bytes];
+        let length = fill(&mut content)?;
+        self.push_record(&content[..length])?;
+        poll_fn(|context| self.poll_flush(context)).await
+    }
+
+    /// Queues one record for [`Self::poll_flush`].
+    pub(crate) fn push_record(&mut self, content: &[u8]) -> Result<(), NetError> {
+        let prefix = u16::try_from(content.len()).map_err(|_| NetError::Misuse("a record exceeds 65,535 bytes"))?;
+        self.unwritten.reserve(LENGTH_BYTES + content.len());
+        self.unwritten.extend_from_slice(&prefix.to_be_bytes());
+        self.unwritten.extend_from_slice(content);
         Ok(())
+    }
+
+    /// Writes the queued records.
+    pub(crate) fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
+        while !self.unwritten.is_empty() {
+            let byte_count = ready!(Pin::new(&mut self.socket).poll_write(context, &self.unwritten))?;
+            if byte_count == 0 {
+                return Poll::Ready(Err(NetError::Closed));
+            }
+            self.meter.add_sent(byte_count);
+            self.unwritten.advance(byte_count);
+        }
+        self.unwritten = BytesMut::new();
+        Poll::Ready(Ok(()))
     }
 }
 

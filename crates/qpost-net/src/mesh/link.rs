@@ -1,55 +1,85 @@
 //! Moves frames over one established mesh connection.
 
+use std::convert::Infallible;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 
+use parking_lot::Mutex;
 use qpost_protocol::ServerId;
 
 use super::Shared;
 use super::queue::SendQueue;
 use super::relay::{MAX_RELAYED_BYTES, RELAY_TOPIC};
 use crate::frame::Priority;
+use crate::record::RecordWriter;
+use crate::recovery::{Recovery, Route};
 use crate::traffic::Meter;
-use crate::{Connection, FrameReceiver, FrameSender, NetError, Topic};
+use crate::{FrameReceiver, NetError, Topic};
 
 /// The number of progress checks per idle timeout. An idle connection sends a keep-alive at every second check.
 const CHECKS_PER_TIMEOUT: u32 = 6;
+/// The checks without a record after which a keep-alive is late.
+const CHECKS_BEFORE_PULL: u32 = 3;
 
-/// Serves `connection` until it fails, and returns the cause.
+/// Serves a connection until it fails, and returns the cause.
 pub(super) async fn run_link(
     shared: &Arc<Shared>,
     peer: ServerId,
     queue: &SendQueue,
-    connection: Connection,
+    (recovery, writer, receiver): (&Recovery, RecordWriter, FrameReceiver),
 ) -> NetError {
-    let meter = connection.sender.get_meter();
+    let meter = writer.meter.clone();
     // The reader is last: it is the only branch with which the peer can exhaust the task's budget.
     tokio::select! {
         biased;
         error = queue.wait_for_failure() => error,
-        error = write_frames(shared, peer, queue, connection.sender) => error,
-        error = monitor_progress(shared, queue, meter) => error,
-        error = read_frames(shared, peer, connection.receiver) => error,
+        Err(error) = write_frames(shared, peer, queue, recovery, writer) => error,
+        error = monitor_progress(shared, peer, queue, recovery, meter) => error,
+        error = read_frames(shared, peer, receiver) => error,
     }
 }
 
 /// Each priority waits for the pacer on its own, so that a bulk record that is held back delays no normal one.
-async fn write_frames(shared: &Shared, peer: ServerId, queue: &SendQueue, sender: FrameSender) -> NetError {
-    let sender = &tokio::sync::Mutex::new(sender);
+async fn write_frames(
+    shared: &Shared,
+    peer: ServerId,
+    queue: &SendQueue,
+    recovery: &Recovery,
+    writer: RecordWriter,
+) -> Result<Infallible, NetError> {
+    let writer = &Mutex::new(writer);
     let write_records = |priority| async move {
         loop {
             let (plaintext, later_bytes) = queue.wait_for_plaintext(priority).await;
             shared.pacer.wait_for_turn(peer, priority, plaintext.len(), later_bytes).await;
             shared.relaying.lock().add_written_bytes(plaintext.len());
-            if let Err(error) = sender.lock().await.send_plaintext(plaintext).await {
-                return error;
+            match recovery.add_record(&plaintext)? {
+                (record, Route::Socket) => writer.lock().push_record(&record.bytes)?,
+                (record, Route::SocketAfterDetour) => {
+                    writer.lock().push_record(&record.nonce.to_be_bytes())?;
+                    writer.lock().push_record(&record.bytes)?;
+                }
+                (record, Route::Relay(relay)) => shared.send_detoured_record(relay, peer, record),
+            }
+            tokio::select! {
+                biased;
+                result = poll_fn(|context| writer.lock().poll_flush(context)) => result?,
+                () = recovery.wait_for_detour() => {}
             }
         }
     };
+    // The arrival of what a stalled socket has not accepted yet ends the detour.
+    let flush_during_detour = poll_fn(|context| {
+        ready!(writer.lock().poll_flush(context))?;
+        Poll::Pending
+    });
     tokio::select! {
         biased;
-        error = write_records(Priority::Normal) => error,
-        error = write_records(Priority::Background) => error,
-        error = write_records(Priority::Bulk) => error,
+        result = write_records(Priority::Normal) => result,
+        result = write_records(Priority::Background) => result,
+        result = write_records(Priority::Bulk) => result,
+        result = flush_during_detour => result,
     }
 }
 
@@ -93,12 +123,25 @@ async fn read_frames(shared: &Arc<Shared>, peer: ServerId, mut receiver: FrameRe
     }
 }
 
-/// Requests keep-alives, and returns once either direction has moved no byte for the idle timeout. It counts checks
-/// instead of elapsed time, so that a pause of this process is not attributed to the peer.
-async fn monitor_progress(shared: &Shared, queue: &SendQueue, meter: Meter) -> NetError {
+/// Requests keep-alives, pulls a missing one, and returns once either direction has made no progress for the idle timeout.
+/// It counts checks instead of elapsed time, so that a pause of this process is not attributed to the peer.
+async fn monitor_progress(
+    shared: &Shared,
+    peer: ServerId,
+    queue: &SendQueue,
+    recovery: &Recovery,
+    meter: Meter,
+) -> NetError {
+    let get_progress = || {
+        let (totals, sent_count, received) =
+            (meter.get_connection_totals(), recovery.get_sent_count(), recovery.received.lock());
+        // Bytes behind a gap are of no use.
+        let received_bytes = (!received.has_gap()).then_some(totals.bytes_received);
+        ((sent_count, totals.bytes_sent), (received.get_count(), received_bytes))
+    };
     let (mut checks_without_read, mut checks_without_write) = (0, 0);
     loop {
-        let previous = meter.get_connection_totals();
+        let (previously_sent, previously_received) = get_progress();
         let timeout_changed = shared.idle_timeout_changed.notified();
         let timeout = shared.get_idle_timeout();
         if tokio::time::timeout(timeout / CHECKS_PER_TIMEOUT, timeout_changed).await.is_ok() {
@@ -106,16 +149,18 @@ async fn monitor_progress(shared: &Shared, queue: &SendQueue, meter: Meter) -> N
             queue.request_keep_alive();
             continue;
         }
-        queue.get_recovery().inspect(|recovery| recovery.remove_old_records());
-        let current = meter.get_connection_totals();
-        checks_without_read =
-            if current.bytes_received == previous.bytes_received { checks_without_read + 1 } else { 0 };
-        checks_without_write = if current.bytes_sent == previous.bytes_sent { checks_without_write + 1 } else { 0 };
+        recovery.remove_old_records(timeout / CHECKS_PER_TIMEOUT * (CHECKS_BEFORE_PULL + 1));
+        let (sent, received) = get_progress();
+        checks_without_read = if received == previously_received { checks_without_read + 1 } else { 0 };
+        checks_without_write = if sent == previously_sent { checks_without_write + 1 } else { 0 };
         if checks_without_read >= CHECKS_PER_TIMEOUT {
             return NetError::Timeout { operation: "reading from the peer", timeout };
         }
         if checks_without_write >= CHECKS_PER_TIMEOUT {
             return NetError::Timeout { operation: "writing to the peer", timeout };
+        }
+        if checks_without_read >= CHECKS_BEFORE_PULL || received.1.is_none() {
+            shared.pull_records(peer);
         }
         if checks_without_write > 0 {
             queue.request_keep_alive();

@@ -4,7 +4,8 @@
 //! If both have sent their hello, the dial of the lower id wins. The confirmation names the dial that its sender has
 //! abandoned, so that a late arrival of that dial does not replace the connection.
 //!
-//! After each failed dial, the lower id dials once through a tunnel. A tunnel ends when either end can reach the other.
+//! After each failed dial, the lower id dials once through a tunnel. So does either end of a connection that ends on a
+//! detour. A tunnel ends when either end can reach the other.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -119,7 +120,7 @@ impl PeerTask {
         let (mut replacement, mut disconnection_time) = (None, Instant::now());
         loop {
             // Boxed, so that a connected peer holds no memory for a handshake.
-            let (mut connection, path) = match Box::pin(self.establish_connection(replacement.take())).await {
+            let (connection, path) = match Box::pin(self.establish_connection(replacement.take())).await {
                 Ok(connection) => connection,
                 Err(error) => {
                     if matches!(error, NetError::VersionMismatch { .. }) {
@@ -136,14 +137,15 @@ impl PeerTask {
             };
             let start = Instant::now();
             let id = self.shared.next_connection_id.fetch_add(1, Ordering::Relaxed);
-            queue.reset_connection(Some(Established { id, path, recovery: connection.enable_recovery() }));
+            let (recovery, writer, receiver) = connection.enable_recovery();
+            queue.reset_connection(Some(Established { id, path, recovery: recovery.clone() }));
             self.shared.publish_connected();
             self.next_path = if self.shared.own_id < self.id { path } else { Path::Direct };
             tokio::select! {
                 biased;
                 connection = self.inbound_dials.receive_connection(|| true) => replacement = Some(connection),
                 () = wait_for_direct_path(&self.shared, &self.endpoint), if path == Path::Tunnel => self.next_path = Path::Direct,
-                error = run_link(&self.shared, self.id, &queue, connection) => match error {
+                error = run_link(&self.shared, self.id, &queue, (&recovery, writer, receiver)) => match error {
                     NetError::Io(_) | NetError::Closed | NetError::Timeout { .. } => {
                         tracing::debug!(peer = %self.id, %error, "lost the connection to peer");
                     }
@@ -155,6 +157,9 @@ impl PeerTask {
             self.shared.tunnels.lock().remove_relay(self.id);
             disconnection_time = Instant::now();
             self.shared.publish_connected();
+            if recovery.has_detour() && path == Path::Direct {
+                self.next_path = Path::Tunnel;
+            }
             if start.elapsed() >= STABLE_DURATION {
                 self.backoff = MIN_BACKOFF;
             } else {

@@ -1,4 +1,4 @@
-//! Datagrams that a third server forwards: pulls of late records, and the bytes of tunnels.
+//! Datagrams that a third server forwards: pulls, records, and the bytes of tunnels.
 //!
 //! Their content is encrypted and authenticated end to end. A relay can drop a datagram or misname its source, which
 //! costs time and nothing else.
@@ -18,7 +18,7 @@ use super::Shared;
 use super::tunnel::{TunnelKey, accept_tunnel};
 use crate::Topic;
 use crate::frame::Priority;
-use crate::recovery::{Ciphertext, PULL_PATH_COUNT};
+use crate::recovery::{Ciphertext, PULL_PATH_COUNT, Recovery};
 
 /// The topic that the mesh reserves for datagrams. The handler never receives it.
 pub const RELAY_TOPIC: Topic = Topic::MAX;
@@ -36,6 +36,8 @@ const MAX_RESEND_CREDIT_BYTES: usize = 256 << 10;
 pub(super) enum Datagram {
     /// A pull or a record of the connection between the source and the destination.
     Recovery(Ciphertext),
+    /// A record that was not pulled.
+    Detour(Ciphertext),
     /// Starts a tunnel.
     Open { tunnel_id: u64 },
     /// The next bytes of a tunnel. An empty one closes it.
@@ -79,7 +81,25 @@ impl Relaying {
 impl Shared {
     /// Returns up to `count` random peers other than `destination` to which this server has a direct connection.
     pub(super) fn select_relays(&self, destination: ServerId, count: usize) -> Vec<ServerId> {
-        self.direct_peers.lock().iter().filter(|&id| id != destination).sample(&mut self.relaying.lock().rng, count)
+        let mut peers = Vec::from_iter(self.direct_peers.lock().iter().filter(|&id| id != destination));
+        let draw_peer = || {
+            let index = (0..peers.len()).choose(&mut self.relaying.lock().rng)?;
+            Some(peers.swap_remove(index))
+        };
+        std::iter::from_fn(draw_peer).filter(|&id| !self.has_detour(id)).take(count).collect()
+    }
+
+    fn get_recovery(&self, peer: ServerId) -> Option<Arc<Recovery>> {
+        self.peers.read().get(&peer)?.queue.get_recovery()
+    }
+
+    /// Returns whether the connection to `peer` uses a detour in either direction.
+    pub(super) fn has_detour(&self, peer: ServerId) -> bool {
+        self.get_recovery(peer).is_some_and(|recovery| recovery.has_detour())
+    }
+
+    fn has_direct_path(&self, peer: ServerId) -> bool {
+        !self.has_detour(peer) && self.direct_peers.lock().contains(peer)
     }
 
     /// Sends `datagram` to `destination` through `relay`.
@@ -87,13 +107,20 @@ impl Shared {
         self.send_relay_frame(relay, &RelayFrame::ToRelay { destination, datagram });
     }
 
+    /// Sends `record` on a detour. It is dropped if `relay` needs one too, since two detours could carry each other
+    /// without end. The pull for it then selects another relay.
+    pub(super) fn send_detoured_record(&self, relay: ServerId, destination: ServerId, record: Ciphertext) {
+        if self.has_direct_path(relay) {
+            self.send_datagram(relay, destination, Datagram::Detour(record));
+        }
+    }
+
     fn send_relay_frame(&self, to: ServerId, frame: &RelayFrame) {
         self.enqueue_frame(&self.peers.read(), to, Priority::Normal, RELAY_TOPIC, codec::encode(frame).into());
     }
 
     pub(super) fn pull_records(&self, peer: ServerId) {
-        let recovery = self.peers.read().get(&peer).and_then(|peer| peer.queue.get_recovery());
-        let Some(pull) = recovery.and_then(|recovery| recovery.create_pull()) else { return };
+        let Some(pull) = self.get_recovery(peer).and_then(|recovery| recovery.create_pull()) else { return };
         for relay in self.select_relays(peer, PULL_PATH_COUNT) {
             self.send_datagram(relay, peer, Datagram::Recovery(pull.clone()));
         }
@@ -117,9 +144,8 @@ impl Shared {
         };
         // The queue must stay within its allowance, or the source could have the destination disconnected.
         let max_queued_bytes = MAX_QUEUED_BYTES.min(self.limits.read().queue_bytes / 2);
-        let is_direct = self.direct_peers.lock().contains(destination);
-        let has_room =
-            is_direct && queue.is_some_and(|queue| queue.get_queued_bytes() + byte_count <= max_queued_bytes);
+        let has_room = self.has_direct_path(destination)
+            && queue.is_some_and(|queue| queue.get_queued_bytes() + byte_count <= max_queued_bytes);
         let duration = self.pacer.estimate_duration(byte_count * peer_count);
         if has_room && self.relaying.lock().charge_source(source, duration) {
             self.send_relay_frame(destination, &RelayFrame::FromRelay { source, datagram });
@@ -134,18 +160,26 @@ impl Shared {
         match datagram {
             Datagram::Open { tunnel_id } => accept_tunnel(self, create_key(tunnel_id)),
             Datagram::Data { tunnel_id, bytes } => self.tunnels.lock().deliver_bytes(create_key(tunnel_id), bytes),
-            Datagram::Recovery(ciphertext) => {
-                let Some(recovery) = self.peers.read().get(&source).and_then(|peer| peer.queue.get_recovery()) else {
-                    return;
-                };
-                let records = {
-                    let credit_bytes = &mut self.relaying.lock().resend_credit_bytes;
-                    let records = recovery.accept_ciphertext(&ciphertext, *credit_bytes);
-                    *credit_bytes -= records.iter().map(|record| record.bytes.len()).sum::<usize>();
-                    records
-                };
-                records.into_iter().for_each(|record| self.send_datagram(relay, source, Datagram::Recovery(record)));
+            Datagram::Recovery(ciphertext) => _ = self.accept_ciphertext(relay, source, &ciphertext),
+            Datagram::Detour(record) => {
+                if self.get_recovery(source).is_some_and(|recovery| recovery.accept_detoured_record(&record)) {
+                    self.pull_records(source);
+                }
             }
         }
+    }
+
+    /// Passes `ciphertext` to the connection to `source`, and sends its answer.
+    fn accept_ciphertext(&self, relay: ServerId, source: ServerId, ciphertext: &Ciphertext) -> Option<()> {
+        let queue = self.peers.read().get(&source)?.queue.clone();
+        let records = {
+            let (recovery, credit_bytes) = (queue.get_recovery()?, &mut self.relaying.lock().resend_credit_bytes);
+            let records = recovery.accept_ciphertext(relay, ciphertext, *credit_bytes);
+            records.inspect(|records| *credit_bytes -= records.iter().map(|record| record.bytes.len()).sum::<usize>())
+        };
+        for record in records.map_err(|error| queue.fail_connection(error)).ok()? {
+            self.send_datagram(relay, source, Datagram::Recovery(record));
+        }
+        Some(())
     }
 }

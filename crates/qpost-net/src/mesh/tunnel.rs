@@ -65,7 +65,8 @@ pub(super) fn accept_tunnel(shared: &Arc<Shared>, key: TunnelKey) {
     let stream = create_stream(shared, key);
     let is_needed = (shared.peers.read().get(&key.peer))
         .is_some_and(|peer| peer.start.elapsed() >= TUNNEL_DELAY && peer.queue.get_connection_id().is_none());
-    if is_needed {
+    // A stalled socket does not show that the peer has closed it.
+    if is_needed || shared.has_detour(key.peer) {
         let task_shared = shared.clone();
         let handshake = async move { route_stream(&task_shared, stream, async {}, None).await };
         let task = shared.runtime.spawn(tokio::time::timeout(TUNNEL_TIMEOUT, handshake));

@@ -1,4 +1,4 @@
-//! Pulls and tunnels. All durations are virtual.
+//! Pulls, detours and tunnels. All durations are virtual.
 
 use std::sync::Arc;
 
@@ -15,6 +15,19 @@ fn start_with_broken_pair(seed: u64) -> Cluster {
     let mut cluster = Cluster::start_connected(seed, 4);
     cluster.simulation.partition_hosts(&[HostId(0)], &[HostId(1)]);
     cluster
+}
+
+/// Like [`start_with_broken_pair`], but the pair has no connection that could take a detour.
+fn start_with_unconnected_pair(seed: u64) -> Cluster {
+    let mut cluster = start_with_broken_pair(seed);
+    cluster.simulation.crash_host(HostId(1));
+    cluster.simulation.restart_host(HostId(1));
+    cluster
+}
+
+fn count_relayed_bytes(cluster: &Cluster) -> u64 {
+    let totals = cluster.traffic.get_topic_totals().pop().filter(|(topic, _)| *topic == RELAY_TOPIC);
+    totals.map_or(0, |(_, totals)| totals.bytes_sent)
 }
 
 /// Sends one frame for each of `topics` from server 0 to server 1, and returns the expected deliveries.
@@ -80,9 +93,70 @@ fn answers_to_repeated_pulls_stay_within_the_budget() {
     assert!((200_000..300_000).contains(&(cluster.traffic.get_totals().bytes_sent - bytes_before)));
 }
 
+/// Asserts that frames from server 0 reach server 1 without a pull.
+fn assert_timely_delivery(cluster: &mut Cluster) {
+    let expected = send_frames(cluster, 0..3, 20_000);
+    cluster.run_for(SECOND / 2);
+    assert!(cluster.take_deliveries() == expected);
+}
+
+#[test]
+fn broken_connection_takes_a_detour_until_its_socket_recovers_and_loses_no_frame() {
+    let mut cluster = start_with_broken_pair(6);
+    let connected = cluster.get_mesh(1).watch_connected();
+    let expected = send_frames(&cluster, 0..3, 2000);
+    cluster.run_for(SECOND * 20);
+    assert_eq!(pull_frames(&mut cluster), expected);
+    for _ in 0..100 {
+        assert_timely_delivery(&mut cluster);
+        cluster.run_for(SECOND * 3);
+    }
+    cluster.simulation.heal_partitions();
+    let mut expected = Vec::new();
+    for _ in 0..1000 {
+        expected.extend(send_frames(&cluster, 0..3, 100));
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.run_for(SECOND);
+    assert!(cluster.take_deliveries() == expected);
+    let relayed_bytes = count_relayed_bytes(&cluster);
+    assert_timely_delivery(&mut cluster);
+    assert!(count_relayed_bytes(&cluster) - relayed_bytes < 1000 && !connected.has_changed().unwrap());
+}
+
+#[test]
+fn detour_starts_without_a_caller_that_pulls_and_leaves_a_relay_that_drops_records() {
+    let mut cluster = start_with_broken_pair(7);
+    let (connected, expected) = (cluster.get_mesh(1).watch_connected(), send_frames(&cluster, 0..3, 2000));
+    cluster.run_for(SECOND * 45);
+    assert_eq!(cluster.take_deliveries(), expected);
+    for (dropping_relay, honest_relay) in [(2, 3), (3, 2), (2, 3)] {
+        assert_timely_delivery(&mut cluster);
+        cluster.get_mesh(dropping_relay).set_interceptor(Arc::new(|_, _, _| Bytes::new()));
+        cluster.get_mesh(honest_relay).set_interceptor(Arc::new(|_, _, frame| frame));
+        let expected = send_frames(&cluster, 0..3, 2000);
+        assert_eq!(pull_frames(&mut cluster), expected);
+    }
+    assert!(!connected.has_changed().unwrap());
+}
+
+#[test]
+fn detour_that_loses_a_record_for_good_is_replaced_by_a_tunnel_at_once() {
+    let mut cluster = start_with_broken_pair(8);
+    cluster.run_for(SECOND * 45);
+    let connection_id = cluster.get_mesh(1).get_connection_id(ServerId(0));
+    (2..4).for_each(|relay| cluster.get_mesh(relay).set_interceptor(Arc::new(|_, _, _| Bytes::new())));
+    send_frames(&cluster, 0..3, 100_000);
+    cluster.run_for(SECOND);
+    (2..4).for_each(|relay| cluster.get_mesh(relay).set_interceptor(Arc::new(|_, _, frame| frame)));
+    assert_eq!(pull_frames(&mut cluster), []);
+    assert_ne!(cluster.get_mesh(1).get_connection_id(ServerId(0)), connection_id);
+    assert_timely_delivery(&mut cluster);
+}
+
 #[test]
 fn pair_that_cannot_connect_uses_a_tunnel_until_it_can() {
-    let mut cluster = start_with_broken_pair(3);
+    let mut cluster = start_with_unconnected_pair(3);
     let assert_delivery = |cluster: &mut Cluster| {
         cluster.run_for(SECOND * 400);
         let expected = send_frames(cluster, 0..3, 100_000);
@@ -97,16 +171,14 @@ fn pair_that_cannot_connect_uses_a_tunnel_until_it_can() {
     }
     cluster.simulation.heal_partitions();
     cluster.run_for(SECOND * 400);
-    let count_relayed_bytes =
-        |cluster: &Cluster| cluster.traffic.get_topic_totals().pop().filter(|(topic, _)| *topic == RELAY_TOPIC);
     let relayed_bytes = count_relayed_bytes(&cluster);
     assert_delivery(&mut cluster);
-    assert!(relayed_bytes.is_some() && count_relayed_bytes(&cluster) == relayed_bytes);
+    assert!(relayed_bytes > 0 && count_relayed_bytes(&cluster) == relayed_bytes);
 }
 
 #[test]
 fn relay_closes_a_tunnel_that_exceeds_its_part_of_the_rate() {
-    let mut cluster = start_with_broken_pair(4);
+    let mut cluster = start_with_unconnected_pair(4);
     (2..4).for_each(|relay| cluster.get_mesh(relay).set_pacing(Pacing { bytes_per_second: 7_500, max_delay: SECOND }));
     cluster.run_for(SECOND * 200);
     let get_connection_ids =

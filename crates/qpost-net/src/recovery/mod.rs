@@ -1,0 +1,157 @@
+//! Delivery of a connection's records on other paths than its socket.
+//!
+//! After a lost packet, TCP holds all later bytes until a retransmission timeout, and on a broken path for good. The
+//! receiver can *pull* those records through a relay. If a pull shows that the socket has stalled, the sender starts a
+//! *detour*: it sends its further records through that relay until the socket advances. Records keep their encryption and
+//! their index, so no path needs trust, and each record is accepted once, in order.
+
+mod received;
+mod sent;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use qpost_protocol::{ServerId, codec};
+use serde::{Deserialize, Serialize};
+use snow::StatelessTransportState;
+use tokio::sync::Notify;
+
+use self::received::ReceivedRecords;
+pub(crate) use self::sent::Route;
+use self::sent::SentRecords;
+use crate::NetError;
+use crate::record::TAG_BYTES;
+
+/// The number of paths on which one pull is sent and answered.
+pub(crate) const PULL_PATH_COUNT: usize = 2;
+/// The nonces from here on encrypt pulls, and those below it records.
+const FIRST_PULL_NONCE: u64 = 1 << 63;
+
+/// A record or a pull, encrypted with the keys of its connection.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Ciphertext {
+    pub nonce: u64,
+    pub bytes: Bytes,
+}
+
+/// A request for the records that follow those that have arrived.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Pull {
+    /// The records that have arrived on any path, up to the first gap.
+    received_count: u64,
+    /// The records that have arrived on the socket.
+    socket_count: u64,
+}
+
+/// The state that both halves of one connection share with the mesh.
+pub(crate) struct Recovery {
+    cipher: Arc<StatelessTransportState>,
+    sent: Mutex<SentRecords>,
+    pub(crate) received: Mutex<ReceivedRecords>,
+    has_relayed_record: Notify,
+    has_started_detour: Notify,
+}
+
+impl Recovery {
+    /// Starts after `sent_count` and `received_count` records.
+    pub(crate) fn new(cipher: Arc<StatelessTransportState>, sent_count: u64, received_count: u64) -> Self {
+        Self {
+            cipher,
+            sent: Mutex::new(SentRecords::new(sent_count)),
+            received: Mutex::new(ReceivedRecords::new(received_count)),
+            has_relayed_record: Notify::new(),
+            has_started_detour: Notify::new(),
+        }
+    }
+
+    /// Encrypts and retains the next record, and returns it with its route.
+    pub(crate) fn add_record(&self, plaintext: &[u8]) -> Result<(Ciphertext, Route), NetError> {
+        let mut sent = self.sent.lock();
+        let record = self.encrypt_bytes(sent.get_count(), plaintext)?;
+        let route = sent.add_record(record.bytes.clone());
+        Ok((record, route))
+    }
+
+    pub(crate) fn get_sent_count(&self) -> u64 {
+        self.sent.lock().get_count()
+    }
+
+    /// Frees the records that are older than `max_age`.
+    pub(crate) fn remove_old_records(&self, max_age: Duration) {
+        self.sent.lock().remove_old_records(max_age);
+    }
+
+    /// Returns whether either direction uses a detour.
+    pub(crate) fn has_detour(&self) -> bool {
+        let is_sending_on_detour = self.sent.lock().has_detour();
+        is_sending_on_detour || self.received.lock().has_detour
+    }
+
+    /// Waits until the records that this end sends take a detour.
+    pub(crate) async fn wait_for_detour(&self) {
+        let has_started = self.has_started_detour.notified();
+        if !self.sent.lock().has_detour() {
+            has_started.await;
+        }
+    }
+
+    /// Waits until a relay may have delivered a record.
+    pub(crate) async fn wait_for_relayed_record(&self) {
+        self.has_relayed_record.notified().await;
+    }
+
+    pub(crate) fn create_pull(&self) -> Option<Ciphertext> {
+        let (pull_count, pull) = self.received.lock().create_pull();
+        self.encrypt_bytes(FIRST_PULL_NONCE + pull_count, &codec::encode(&pull)).ok()
+    }
+
+    /// Handles a pull or a record from `relay`, and returns the records to send back, of at most `max_bytes` together.
+    /// It ignores what the peer has not encrypted, and a replayed pull.
+    pub(crate) fn accept_ciphertext(
+        &self,
+        relay: ServerId,
+        ciphertext: &Ciphertext,
+        max_bytes: usize,
+    ) -> Result<Vec<Ciphertext>, NetError> {
+        let Some(plaintext) = decrypt_record(&self.cipher, ciphertext.nonce, &ciphertext.bytes) else {
+            return Ok(Vec::new());
+        };
+        if ciphertext.nonce < FIRST_PULL_NONCE {
+            self.received.lock().accept_record(ciphertext.nonce, plaintext);
+            self.has_relayed_record.notify_one();
+            return Ok(Vec::new());
+        }
+        let pull = codec::decode(&plaintext).map_err(|_| NetError::PeerMisbehaved("a malformed pull"))?;
+        let mut sent = self.sent.lock();
+        let records = sent.answer_pull(relay, ciphertext.nonce, pull, max_bytes);
+        if sent.has_detour() {
+            self.has_started_detour.notify_waiters();
+        }
+        records
+    }
+
+    /// Handles a record of a detour. Returns whether the socket has advanced, which a pull must tell the peer.
+    pub(crate) fn accept_detoured_record(&self, record: &Ciphertext) -> bool {
+        let plaintext = decrypt_record(&self.cipher, record.nonce, &record.bytes);
+        let Some(plaintext) = plaintext.filter(|_| record.nonce < FIRST_PULL_NONCE) else { return false };
+        let has_socket_advanced = self.received.lock().accept_detoured_record(record.nonce, plaintext);
+        self.has_relayed_record.notify_one();
+        has_socket_advanced
+    }
+
+    fn encrypt_bytes(&self, nonce: u64, plaintext: &[u8]) -> Result<Ciphertext, NetError> {
+        let mut bytes = vec![0; plaintext.len() + TAG_BYTES];
+        self.cipher.write_message(nonce, plaintext, &mut bytes)?;
+        Ok(Ciphertext { nonce, bytes: bytes.into() })
+    }
+}
+
+/// Returns the plaintext of `record`, or `None` if it fails authentication.
+pub(crate) fn decrypt_record(cipher: &StatelessTransportState, nonce: u64, record: &[u8]) -> Option<Vec<u8>> {
+    let mut plaintext = vec![0; record.len()];
+    let length = cipher.read_message(nonce, record, &mut plaintext).ok()?;
+    plaintext.truncate(length);
+    Some(plaintext)
+}
