@@ -42,5 +42,6 @@ pub fn create_healthy_status() -> ServerStatus {
         socket_bytes: ByteCounts { sent: 1000, received: 900 },
         attempts: Vec::new(),
         sent_bytes_by_step: [("shuffle".to_owned(), 600)].into(),
+        received_repair_bytes: 0,
     }
 }

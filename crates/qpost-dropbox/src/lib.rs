@@ -11,6 +11,6 @@ pub use error::DropboxError;
 pub use released::ReleasedCode;
 pub use repair::{
     MAX_REPAIR_PAYLOAD_BYTES, NetworkLoad, RepairConfig, RepairHandle, RepairInbox, RepairView, create_repair_channel,
-    run_repair,
+    prefill_cache, run_repair,
 };
 pub use store::{CodeStore, Dropbox};

@@ -60,6 +60,26 @@ fn run_delivers_every_message_although_a_server_dies_in_the_shuffle() {
     assert!(!output.status.success() && get_error_text(&output).contains("ExactlyOnce"));
 }
 
+#[test]
+fn steady_repair_starts_with_a_newcomer_and_warm_caches() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    fs::write(directory.join("workload"), r#"{"type":"header","servers":10,"clients":2,"rounds":2}"#).unwrap();
+    let arguments = "run --workload workload --dir run --round-seconds 2 --history history --report report \
+                     --prefill-days 0.75 --steady-repair";
+    let output = run_lab(directory, arguments);
+    assert!(output.status.success(), "{}", get_error_text(&output));
+
+    let report: Value = serde_json::from_slice(&fs::read(directory.join("report")).unwrap()).unwrap();
+    let get_maximum = |group: &str, field: &str| report[group][field]["max"].as_f64().unwrap();
+    assert_eq!([&report["established_servers"]["server_count"], &report["newcomers"]["server_count"]], [9, 1]);
+    assert!(get_maximum("newcomers", "socket_bytes") > get_maximum("newcomers", "socket_bytes_without_repair"));
+    assert!(get_maximum("established_servers", "ip_bytes") > get_maximum("established_servers", "socket_bytes"));
+    let caches =
+        (0..10).flat_map(|server| fs::read_dir(directory.join(format!("run/servers/{server}/dropbox/decoded"))));
+    assert!(caches.flatten().count() >= 1080);
+}
+
 /// Kills the process when a test ends early.
 struct Machine(Child);
 

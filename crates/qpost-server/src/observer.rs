@@ -151,6 +151,9 @@ pub struct ServerStatus {
     pub socket_bytes: ByteCounts,
     /// Payload bytes sent, by protocol step.
     pub sent_bytes_by_step: BTreeMap<String, u64>,
+    /// Payload bytes received for repair.
+    #[serde(default)]
+    pub received_repair_bytes: u64,
     /// The attempts of the latest round of each pipeline.
     #[serde(default)]
     pub attempts: Vec<AttemptTrace>,

@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 
 use qpost_field::{Elements, Matrix};
 use qpost_protocol::code::Code;
@@ -16,6 +17,8 @@ use twox_hash::XxHash3_64;
 use super::codeword::compute_share;
 use super::message::{Span, get_chunk_rows};
 use super::{Context, RepairView};
+use crate::DropboxError;
+use crate::store::split_rows;
 
 /// The decoders of a chunk. A later one is asked only when the earlier ones fail.
 const DECODERS_PER_CHUNK: usize = 4;
@@ -29,8 +32,12 @@ pub(super) fn select_decoders(members: &ServerSet, chunk: u64) -> Vec<ServerId> 
     let seed = XxHash3_64::oneshot(&chunk.to_le_bytes());
     let compute_score = |server: ServerId| XxHash3_64::oneshot_with_seed(seed, &u64::from(server.0).to_le_bytes());
     let mut scores: Vec<(u64, ServerId)> = members.iter().map(|server| (compute_score(server), server)).collect();
+    if scores.len() > DECODERS_PER_CHUNK {
+        scores.select_nth_unstable(DECODERS_PER_CHUNK);
+        scores.truncate(DECODERS_PER_CHUNK);
+    }
     scores.sort_unstable();
-    scores.into_iter().take(DECODERS_PER_CHUNK).map(|(_, server)| server).collect()
+    scores.into_iter().map(|(_, server)| server).collect()
 }
 
 /// Returns whether `server` is a decoder of `chunk` of `code`. The chunk may be newer than `view`.
@@ -71,6 +78,24 @@ pub(super) fn save_lane_values(disk: &dyn Disk, code: Code, span: Span, lane_val
     disk.replace_file(&get_file_name(code, span), &encode_record(CACHE_VERSION, &(code, span, values)))
 }
 
+/// Caches the chunks of `rows` whose first decoder among `decoders` is `own_id`, as earlier newcomers would have caused.
+/// `decode_rows` returns the lanes x codewords matrix of its rows.
+pub fn prefill_cache(
+    disk: &dyn Disk,
+    code: Code,
+    rows: Range<u64>,
+    decoders: &ServerSet,
+    own_id: ServerId,
+    decode_rows: impl Fn(Range<u64>) -> Result<Matrix, DropboxError>,
+) -> Result<(), DropboxError> {
+    for (chunk, rows) in split_rows(rows, get_chunk_rows(code)) {
+        if select_decoders(decoders, chunk).first() == Some(&own_id) {
+            save_lane_values(disk, code, Span::from_rows(rows.clone()), &decode_rows(rows)?)?;
+        }
+    }
+    Ok(())
+}
+
 /// Deletes the cached chunks that have left retention, moved to other decoders, or belong to a deleted code.
 pub(super) async fn prune_periodically(context: &Context) -> Infallible {
     loop {
@@ -93,8 +118,6 @@ fn prune_cache(disk: &dyn Disk, view: &RepairView, own_id: ServerId) -> io::Resu
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use qpost_field::Fp;
     use qpost_protocol::code::DropboxCodes;
     use qpost_runtime::MemoryDisk;

@@ -32,6 +32,7 @@ use rand::RngExt;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+pub use self::cache::prefill_cache;
 use self::channel::Channel;
 pub use self::channel::{RepairHandle, RepairInbox, create_repair_channel};
 use self::limits::{get_download_rate, get_link_download_rate};

@@ -1,6 +1,7 @@
 //! The lab's build of a server: an observer that reports, and that injects planned faults.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -40,6 +41,7 @@ pub(crate) struct LabObserver {
     plan: Arc<Mutex<FaultPlan>>,
     /// The first round without a mid-round sample, or `None` before the first status.
     next_sample_round: Mutex<Option<Round>>,
+    is_newcomer: AtomicBool,
     /// Also sees everything, and each payload after its corruption.
     recorder: Arc<dyn Observer>,
     is_shuffle_disabled: bool,
@@ -61,6 +63,7 @@ impl LabObserver {
             sink,
             plan,
             next_sample_round: Mutex::default(),
+            is_newcomer: true.into(),
             recorder: Arc::new(()),
             is_shuffle_disabled: false,
         }
@@ -149,11 +152,16 @@ impl Observer for LabObserver {
             return;
         }
         tracing::debug!(?status);
+        if !is_process_start && status.is_member && status.missing_row_count == 0 {
+            self.is_newcomer.store(false, Ordering::Relaxed);
+        }
         (self.sink)(Observation::Usage(Usage {
             server: self.server,
             round: status.round,
             is_process_start,
+            is_newcomer: self.is_newcomer.load(Ordering::Relaxed),
             socket_bytes: status.socket_bytes,
+            received_repair_bytes: status.received_repair_bytes,
             sent_bytes_by_step: status.sent_bytes_by_step.clone(),
             ..Usage::default()
         }));

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tracing::Instrument;
 use tracing_subscriber::EnvFilter;
 
+use super::packets::PacketMeter;
 use super::partition::{Dialer, PartitionTable, PartitionedSockets};
 use super::provision::Manifest;
 use super::resources::measure_resources;
@@ -149,9 +150,10 @@ fn spawn_command_reader(
 
 /// The write is synchronous, so an observation survives a SIGKILL. A thread of the parent drains the pipe.
 fn create_sink(directory: PathBuf) -> Sink {
-    let clock = Clock::from_system();
+    let (clock, packet_meter) = (Clock::from_system(), Mutex::new(PacketMeter::default()));
     Arc::new(move |mut observation| {
         if let Observation::Usage(usage) = &mut observation {
+            usage.ip_traffic = packet_meter.lock().measure_traffic(usage.socket_bytes);
             measure_resources(usage, &directory);
         }
         let is_written = write_line(&mut io::stdout().lock(), &(clock.get_unix_millis(), &observation)).is_ok();

@@ -3,6 +3,7 @@
 mod child;
 mod cluster;
 mod handle;
+mod packets;
 mod partition;
 mod prefill;
 mod provision;
@@ -40,6 +41,12 @@ pub struct RunOptions {
     /// Start with this many days of typical traffic in the dropbox, at 1,440 rounds a day
     #[arg(long, default_value_t = 0.0)]
     pub prefill_days: f64,
+    /// Start with the prefilled rows under the steady repair of 10% churn an hour
+    #[arg(long)]
+    pub steady_repair: bool,
+    /// The entries of --hosts with the slowest links. With --steady-repair, their servers cache no rows
+    #[arg(long, value_delimiter = ',', requires_all = ["hosts", "steady_repair"])]
+    pub light_hosts: Vec<String>,
     /// The uplink speed to which each server of this machine paces its messages [default: the server's]
     #[arg(long)]
     pub upload_mbit_per_second: Option<NonZeroU32>,
@@ -105,6 +112,10 @@ impl RunOptions {
         ensure!(max_drain_rounds <= 100_000, "--max-drain-rounds is {max_drain_rounds}, expected at most 100000");
         for (option, hosts) in [("--hosts", &self.hosts), ("--client-hosts", &self.client_hosts)] {
             ensure!(BTreeSet::from_iter(hosts).len() == hosts.len(), "{option} has a repeated entry");
+        }
+        ensure!(!self.steady_repair || prefill_days > 0.0, "--steady-repair needs --prefill-days above 0");
+        for host in &self.light_hosts {
+            ensure!(self.hosts.contains(host), "--light-hosts has {host}, which is not in --hosts");
         }
         Ok(())
     }

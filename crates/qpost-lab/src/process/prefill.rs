@@ -2,15 +2,28 @@
 //!
 //! Each codeword has one random value in all its lanes. Every server thus has the same share, and hard links store it once.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
-use qpost_field::Prf;
+use qpost_admin::NetworkLayout;
+use qpost_dropbox::{Dropbox, prefill_cache};
+use qpost_field::{Matrix, Prf};
+use qpost_protocol::ServerId;
+use qpost_protocol::code::Code;
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_runtime::{DirectoryDisk, Disk, Environment};
 use qpost_server::prefill_dropbox;
+use rand::SeedableRng;
+use rand::seq::index::sample;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
+use super::RunOptions;
+
+/// The members that are younger than an hour at 10% churn an hour, and so still repair: 1 - exp(-0.1).
+const NEWCOMER_FRACTION: f64 = 0.095;
 /// A day is counted in 60 s rounds, so that short test rounds do not inflate the dropbox.
 const ROUNDS_PER_DAY: f64 = 1440.0;
 /// The days with every client online that the default storage budget holds.
@@ -23,26 +36,66 @@ pub(super) fn count_rows(day_count: f64, client_count: usize) -> u64 {
     (day_count.min(BUDGET_DAYS) * ROUNDS_PER_DAY * client_count.div_ceil(COLUMN_COUNT) as f64).ceil() as u64
 }
 
-/// Stores the rows of the genesis in each of `server_directories`.
-pub(super) fn prefill_servers(server_directories: &[impl AsRef<Path>]) -> Result<()> {
-    let Some((first, others)) = server_directories.split_first() else { return Ok(()) };
-    let mut prf = Prf::new(&ROW_KEY, b"prefilled rows");
-    prefill_dropbox(&Environment::from_directory(first.as_ref())?, |elements| prf.fill(elements))?;
-    others.iter().try_for_each(|directory| link_dropbox(first.as_ref(), directory.as_ref()))
+/// Returns the founders that start as newcomers, each with the fraction of the rows that it still lacks.
+fn select_newcomers(founder_count: usize) -> BTreeMap<usize, f64> {
+    let newcomer_count = (NEWCOMER_FRACTION * founder_count as f64).round() as usize;
+    let servers = sample(&mut ChaCha8Rng::seed_from_u64(0), founder_count, newcomer_count);
+    servers.into_iter().zip((0..).map(|rank| (f64::from(rank) + 0.5) / newcomer_count as f64)).collect()
 }
 
-/// Gives the server directory `target` the dropbox of `source`. Full segments, to which no server appends, become hard
-/// links. The last segment and the index are copied.
+/// Stores the `row_count` rows of the genesis on `servers`, which are this machine's among `founder_count`.
+pub(super) fn prefill_servers(
+    options: &RunOptions,
+    servers: &[usize],
+    founder_count: usize,
+    code: Code,
+    row_count: u64,
+) -> Result<()> {
+    let get_directory = |server| NetworkLayout::new(&options.directory).get_server_directory(server);
+    let Some((&first, others)) = servers.split_first() else { return Ok(()) };
+    let (environment, mut prf) =
+        (Environment::from_directory(&get_directory(first))?, Prf::new(&ROW_KEY, b"prefilled rows"));
+    prefill_dropbox(&environment, |elements| prf.fill(elements))?;
+    others.iter().try_for_each(|&server| link_dropbox(&get_directory(first), &get_directory(server)))?;
+    if !options.steady_repair {
+        return Ok(());
+    }
+    let (newcomers, store) =
+        (select_newcomers(founder_count), Dropbox::open(&environment, COLUMN_COUNT)?.open_code(code));
+    let is_light = |server| options.light_hosts.iter().any(|host| host == options.get_host(server));
+    let decoders = (0..founder_count).filter(|&server| !newcomers.contains_key(&server) && !is_light(server));
+    let decoders = decoders.map(|server| ServerId(server as u16)).collect();
+    servers.par_iter().try_for_each(|&server| {
+        let disk = DirectoryDisk::open(&get_directory(server))?;
+        prefill_cache(&disk, code, 0..row_count, &decoders, ServerId(server as u16), |rows| {
+            let share = store.read_rows(rows)?;
+            Ok(Matrix::from_vec(code.get_lanes(), share.len(), share.repeat(code.get_lanes())))
+        })
+    })?;
+    for (&server, missing_fraction) in newcomers.iter().filter(|(server, _)| servers.contains(server)) {
+        let disk = DirectoryDisk::open(&get_directory(server))?;
+        let (segments, _) = list_dropbox_files(&disk)?;
+        let missing_count = (missing_fraction * segments.len() as f64).round() as usize;
+        segments[..missing_count].iter().try_for_each(|name| disk.remove_file(name))?;
+    }
+    Ok(())
+}
+
+/// Returns the full segments, oldest first, and the other files. No server appends to a full segment.
+fn list_dropbox_files(disk: &DirectoryDisk) -> Result<(Vec<String>, Vec<String>)> {
+    let parse_segment = |name: &str| name.rsplit('/').next()?.parse::<u64>().ok();
+    let names = disk.list_files("dropbox/")?;
+    let last_segment = names.iter().filter_map(|name| parse_segment(name)).max();
+    Ok(names.into_iter().partition(|name| parse_segment(name).is_some_and(|segment| Some(segment) != last_segment)))
+}
+
+/// Gives the server directory `target` the dropbox of `source`. Full segments become hard links.
 fn link_dropbox(source: &Path, target: &Path) -> Result<()> {
     let (source_disk, target_disk) = (DirectoryDisk::open(source)?, DirectoryDisk::open(target)?);
-    let parse_segment = |name: &str| name.rsplit('/').next()?.parse::<u64>().ok();
-    let names = source_disk.list_files("dropbox/")?;
-    let last_segment = names.iter().filter_map(|name| parse_segment(name)).max();
-    let (linked_names, copied_names): (Vec<_>, Vec<_>) =
-        names.iter().partition(|name| parse_segment(name).is_some_and(|segment| Some(segment) != last_segment));
+    let (linked_names, copied_names) = list_dropbox_files(&source_disk)?;
     // The copies also create the directories.
-    for name in copied_names {
+    for name in &copied_names {
         target_disk.replace_file(name, &source_disk.read_file(name)?.unwrap_or_default())?;
     }
-    Ok(linked_names.into_iter().try_for_each(|name| fs::hard_link(source.join(name), target.join(name)))?)
+    Ok(linked_names.iter().try_for_each(|name| fs::hard_link(source.join(name), target.join(name)))?)
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use qpost_admin::{NetworkLayout, ProvisionOptions, ServerHost, StartTime, provision_selected_directories};
 use qpost_protocol::admission::Endpoint;
+use qpost_protocol::code::Code;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::Parameters;
 use qpost_runtime::{DirectoryDisk, Disk, Environment, MemoryDisk};
@@ -50,7 +51,8 @@ impl Manifest {
 /// Provisions this machine's nodes, unless the same distributed run has already done so.
 pub(super) fn prepare_directory(workload: &Workload, options: &RunOptions, shard: Shard) -> Result<Manifest> {
     let RunOptions { directory, round_seconds, base_port, prefill_days, seed, start_unix_millis, .. } = options;
-    let base = (round_seconds, base_port, prefill_days, seed, start_unix_millis);
+    let prefill = (prefill_days, options.steady_repair, &options.light_hosts);
+    let base = (round_seconds, base_port, prefill, seed, start_unix_millis);
     let settings = serde_json::to_vec(&(base, options.get_hosts(), shard, &workload.header, workload.count_servers()))?;
     let settings_hash = hash_value("lab settings", &settings);
     let base_port = options.choose_base_port(workload.count_servers())?;
@@ -114,8 +116,9 @@ fn provision_nodes(workload: &Workload, options: &RunOptions, shard: Shard, base
     let parameters = network.genesis.value.parameters.value.clone();
     if row_count > 0 && shard.servers.index.is_some() {
         eprintln!("prefilling {row_count} dropbox rows");
-        let servers = shard.servers.iter_nodes(server_count);
-        prefill::prefill_servers(&Vec::from_iter(servers.map(|server| layout.get_server_directory(server))))?;
+        let servers = Vec::from_iter(shard.servers.iter_nodes(server_count));
+        let code = Code::from_lanes(parameters.founding_code_lanes);
+        prefill::prefill_servers(options, &servers, server_count, code, row_count)?;
     }
     let mut admissions = network.genesis.value.servers.clone();
     for server in server_count..workload.count_servers() {

@@ -66,13 +66,24 @@ impl Commit {
     }
 }
 
+/// The IP packets of a process, with their headers, acknowledgements and retransmissions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct IpTraffic {
+    pub bytes: ByteCounts,
+    pub sent_packets: u64,
+}
+
 /// The counters of a server process, at its start and at the middle of each round.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub server: usize,
     pub round: Round,
     pub is_process_start: bool,
+    /// Whether the process has not yet been a member with every row at the middle of a round.
+    pub is_newcomer: bool,
     pub socket_bytes: ByteCounts,
+    pub ip_traffic: IpTraffic,
+    pub received_repair_bytes: u64,
     pub sent_bytes_by_step: BTreeMap<String, u64>,
     pub cpu_seconds: f64,
     pub peak_rss_bytes: u64,

@@ -1,19 +1,22 @@
 //! The measurements of a run. Costs and round figures exclude the warm-up and the drain.
 
 mod backlog;
+mod costs;
 mod plot;
 mod trend;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use qpost_server::AttemptTrace;
 use serde::{Deserialize, Serialize};
 
+pub use self::costs::GroupCosts;
+use self::costs::{ServerCosts, compute_step_bytes, sum_server_costs};
 pub use self::plot::{Axis, Measurement, draw_cost_plot};
 pub use self::trend::TrendInterval;
 use crate::check::{Presence, Verdict, check_history, match_messages};
 use crate::history::{Entry, History, Outcome};
-use crate::record::{Observation, Record, Usage};
+use crate::record::{Observation, Record};
 
 /// The median and maximum over servers or clients. Both are 0 without samples.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -89,6 +92,10 @@ pub struct Report {
     pub privacy_threshold: usize,
     /// Each server's mean bytes sent or received at its sockets, whichever is larger.
     pub server_bytes_per_round: Spread,
+    /// The servers that were no newcomers in any measured round.
+    pub established_servers: GroupCosts,
+    /// The other servers, in the rounds from the start of a process until it first has every row.
+    pub newcomers: GroupCosts,
     /// Each client's mean bytes sent plus received at its sockets.
     pub client_bytes_per_round: Spread,
     /// Each server's mean user plus system time.
@@ -127,75 +134,6 @@ fn list_attempts(record: &Record) -> Vec<AttemptTrace> {
     traces.collect()
 }
 
-/// What one server used, over all its processes.
-#[derive(Default)]
-struct ServerCosts {
-    round_count: u64,
-    sent_bytes: u64,
-    received_bytes: u64,
-    cpu_seconds: f64,
-    peak_rss_bytes: u64,
-    bytes_by_step: BTreeMap<String, u64>,
-}
-
-impl ServerCosts {
-    fn add_interval(&mut self, start: &Usage, end: &Usage) {
-        self.round_count += end.round.saturating_sub(start.round);
-        self.sent_bytes += end.socket_bytes.sent.saturating_sub(start.socket_bytes.sent);
-        self.received_bytes += end.socket_bytes.received.saturating_sub(start.socket_bytes.received);
-        self.cpu_seconds += end.cpu_seconds - start.cpu_seconds;
-        self.peak_rss_bytes = self.peak_rss_bytes.max(end.peak_rss_bytes);
-        for (step, bytes) in &end.sent_bytes_by_step {
-            let start_bytes = start.sent_bytes_by_step.get(step).copied().unwrap_or(0);
-            *self.bytes_by_step.entry(step.clone()).or_default() += bytes.saturating_sub(start_bytes);
-        }
-    }
-
-    fn divide_by_rounds(&self, total: f64) -> f64 {
-        total / self.round_count.max(1) as f64
-    }
-
-    fn get_bytes_per_round(&self) -> f64 {
-        self.divide_by_rounds(self.sent_bytes.max(self.received_bytes) as f64).round()
-    }
-
-    fn get_step_bytes_per_round(&self, step: &str) -> f64 {
-        self.divide_by_rounds(self.bytes_by_step.get(step).copied().unwrap_or(0) as f64)
-    }
-}
-
-/// Sums each server's counters from the middle of round 0 to the middle of the round after the
-/// last. That interval holds the submissions and the computation of exactly the workload's rounds.
-fn sum_server_costs(record: &Record) -> Vec<ServerCosts> {
-    let measured_rounds = record.timeline.first_round..=record.timeline.first_round + record.header.rounds;
-    let mut previous_samples: BTreeMap<usize, Usage> = BTreeMap::new();
-    let mut costs: BTreeMap<usize, ServerCosts> = BTreeMap::new();
-    for (_, observation) in &record.observations {
-        let Observation::Usage(usage) = observation else { continue };
-        if !measured_rounds.contains(&usage.round) {
-            continue;
-        }
-        if usage.is_process_start {
-            // The interval starts at zero, so that catching up before the first status is counted.
-            previous_samples.insert(usage.server, Usage { round: usage.round, ..Usage::default() });
-        } else if let Some(previous) = previous_samples.insert(usage.server, usage.clone()) {
-            costs.entry(usage.server).or_default().add_interval(&previous, usage);
-        }
-    }
-    costs.into_values().collect()
-}
-
-fn compute_step_bytes(costs: &[ServerCosts]) -> BTreeMap<String, StepBytes> {
-    let busiest = costs.iter().max_by(|left, right| left.get_bytes_per_round().total_cmp(&right.get_bytes_per_round()));
-    let steps: BTreeSet<&String> = costs.iter().flat_map(|server| server.bytes_by_step.keys()).collect();
-    let compute_bytes = |step: &str| StepBytes {
-        mean: (costs.iter().map(|server| server.get_step_bytes_per_round(step)).sum::<f64>() / costs.len() as f64)
-            .round(),
-        busiest: busiest.map_or(0.0, |server| server.get_step_bytes_per_round(step).round()),
-    };
-    steps.into_iter().map(|step| (step.clone(), compute_bytes(step))).collect()
-}
-
 impl Report {
     /// Measures and checks a run. `history` is that of `record`.
     pub fn from_run(record: &Record, history: &History) -> Self {
@@ -232,7 +170,7 @@ impl Report {
         let messages = conversations.values().flatten();
         let presence = Presence::from_events(history.iter_events());
         let latencies_without_backlog = backlog::list_latencies_without_backlog(&conversations, &presence);
-        let costs = sum_server_costs(record);
+        let costs = sum_server_costs(record, |_| true);
         let verdict = check_history(history);
         Self {
             name: record.header.name.clone(),
@@ -247,6 +185,8 @@ impl Report {
             rounds_aborted: outcomes.iter().filter(|&&outcome| outcome == Outcome::Aborted).count(),
             privacy_threshold: commits.map(|(_, reports)| reports[0].1.threshold).min().unwrap_or(0),
             server_bytes_per_round: Spread::from_samples(costs.iter().map(ServerCosts::get_bytes_per_round)),
+            established_servers: GroupCosts::from_servers(costs.iter().filter(|server| !server.was_newcomer)),
+            newcomers: GroupCosts::from_servers(sum_server_costs(record, |start| start.is_newcomer).iter()),
             client_bytes_per_round: Spread::from_samples(
                 client_totals.values().map(|(byte_count, round_count)| (byte_count / round_count) as f64),
             ),
@@ -279,7 +219,7 @@ mod tests {
     use qpost_server::ByteCounts;
 
     use super::*;
-    use crate::record::{Shard, Timeline};
+    use crate::record::{Shard, Timeline, Usage};
     use crate::workload::Header;
 
     #[test]

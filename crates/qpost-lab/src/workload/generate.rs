@@ -1,5 +1,7 @@
 //! The seeded workload generator.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use qpost_protocol::parameters::{CELL_TEXT_BYTES, FETCH_CELLS, MAX_TEXT_BYTES};
 use rand::distr::Distribution;
@@ -54,6 +56,12 @@ pub struct GeneratorOptions {
     /// The fraction of clients that go offline once and return
     #[arg(long, default_value_t = 0.1)]
     pub absent_fraction: f64,
+    /// The fraction of clients that are online in each round, in sessions of --session-rounds
+    #[arg(long, default_value_t = 1.0)]
+    pub online_fraction: f64,
+    /// The length of each session, if --online-fraction is below 1
+    #[arg(long, default_value_t = 10)]
+    pub session_rounds: u64,
     /// The fraction of servers that are killed and replaced per 60 rounds; above 1 speeds churn up
     #[arg(long, default_value_t = 0.0)]
     pub churn_per_hour: f64,
@@ -83,6 +91,8 @@ impl GeneratorOptions {
             zipf_exponent: 1.0,
             burst_probability: 0.1,
             absent_fraction: 0.1,
+            online_fraction: 1.0,
+            session_rounds: 10,
             churn_per_hour: 0.0,
             kill_fraction: 0.0,
             pause_fraction: 0.0,
@@ -91,11 +101,18 @@ impl GeneratorOptions {
         }
     }
 
+    /// Returns whether `round` is in a session of `client`. Sessions are periodic, with evenly spread starts.
+    fn is_in_session(&self, client: usize, round: u64) -> bool {
+        let period_count = round as f64 * self.online_fraction / self.session_rounds as f64;
+        ((client as f64 + 0.5) / self.clients as f64 + period_count).fract() < self.online_fraction
+    }
+
     fn validate_ranges(&self) -> Result<()> {
         for (name, value, limit) in [
             ("--zipf-exponent", self.zipf_exponent, 10.0),
             ("--burst-probability", self.burst_probability, 1.0),
             ("--absent-fraction", self.absent_fraction, 1.0),
+            ("--online-fraction", self.online_fraction, 1.0),
             ("--churn-per-hour", self.churn_per_hour, 60.0),
             ("--kill-fraction", self.kill_fraction, 1.0),
             ("--pause-fraction", self.pause_fraction, 1.0),
@@ -103,13 +120,14 @@ impl GeneratorOptions {
             ensure!((0.0..=limit).contains(&value), "{name} is {value}, expected 0 to {limit}");
         }
         ensure!(self.clients >= 2, "--clients is {}, expected at least 2", self.clients);
+        ensure!(self.session_rounds > 0, "--session-rounds is 0, expected at least 1");
         let fault_round = self.fault_round.unwrap_or(0);
         ensure!(fault_round < self.rounds, "--fault-round is {fault_round}, but there are {} rounds", self.rounds);
         Ok(())
     }
 }
 
-/// Generates a workload. Every absent client returns, and every paused server resumes.
+/// Generates a workload. Every absent client that has mail returns, and every paused server resumes.
 pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload> {
     let name = format!("{:?}-seed-{}", options.load, options.seed).to_lowercase();
     let header = Header::from_sizes(&name, options.servers, options.clients, options.rounds);
@@ -136,17 +154,18 @@ fn generate_traffic(options: &GeneratorOptions, rng: &mut ChaCha8Rng) -> Result<
     let mut events = Vec::new();
     let mut backlogs = vec![0_usize; options.clients];
     let mut cell_budget = 0.0;
+    let mut offline_clients = BTreeSet::new();
     for round in 0..options.rounds {
         let mut add_event = |action| events.push(Event { action, round, offset: 0.0 });
         let mut senders = Vec::new();
         for (client, absence) in absences.iter().enumerate() {
-            if absence.contains(&round) {
-                if absence.start == round {
+            if absence.contains(&round) || !options.is_in_session(client, round) {
+                if offline_clients.insert(client) {
                     add_event(Action::ClientOffline { client });
                 }
                 continue;
             }
-            if !absence.is_empty() && absence.end == round {
+            if offline_clients.remove(&client) {
                 add_event(Action::ClientOnline { client });
             }
             backlogs[client] = backlogs[client].saturating_sub(READ_RATE);
@@ -156,7 +175,7 @@ fn generate_traffic(options: &GeneratorOptions, rng: &mut ChaCha8Rng) -> Result<
 
         let burst_recipient = rng.random_bool(options.burst_probability).then(|| recipients_by_rank[ranks.sample(rng)]);
         let is_typical = options.load == Load::Typical;
-        cell_budget += TYPICAL_REAL_FRACTION * options.clients as f64;
+        cell_budget += TYPICAL_REAL_FRACTION * options.online_fraction * options.clients as f64;
         for from in senders {
             let has_capacity = |&to: &usize| to != from && backlogs[to] < MAX_BACKLOG_CELLS;
             // A burst borrows cells from the budget of later rounds.
@@ -181,6 +200,13 @@ fn generate_traffic(options: &GeneratorOptions, rng: &mut ChaCha8Rng) -> Result<
                 cell_budget -= bytes.div_ceil(CELL_TEXT_BYTES) as f64;
             }
         }
+    }
+    let correspondents = events.iter().filter_map(|event| match event.action {
+        Action::Send { from, to, .. } => Some([from, to]),
+        _ => None,
+    });
+    for &client in BTreeSet::from_iter(correspondents.flatten()).intersection(&offline_clients) {
+        events.push(Event::from_time(options.rounds as f64, Action::ClientOnline { client }));
     }
     Ok(events)
 }
@@ -250,6 +276,29 @@ mod tests {
             count_cells_by_recipient(&GeneratorOptions { load: Load::Saturated, absent_fraction: 0.0, ..base });
         assert_eq!(counts.iter().sum::<usize>(), 300 * 20);
         assert!(counts[0] <= 20 * READ_RATE + MAX_BACKLOG_CELLS);
+    }
+
+    #[test]
+    fn short_sessions_keep_a_fifth_of_the_clients_online_and_every_recipient_returns() {
+        let base = GeneratorOptions::from_sizes(500, 5000, 15, 3);
+        let workload =
+            generate_workload(&GeneratorOptions { online_fraction: 0.2, absent_fraction: 0.0, ..base }).unwrap();
+        let (mut online_clients, mut recipients) = (BTreeSet::from_iter(0..5000), BTreeSet::new());
+        for events in workload.events.chunk_by(|left, right| left.round == right.round) {
+            let previous_clients = online_clients.clone();
+            for event in events {
+                match event.action {
+                    Action::ClientOffline { client } => assert!(online_clients.remove(&client)),
+                    Action::ClientOnline { client } => assert!(online_clients.insert(client)),
+                    Action::Send { to, .. } => _ = recipients.insert(to),
+                    _ => {}
+                }
+            }
+            if (1..15).contains(&events[0].round) {
+                assert_eq!([online_clients.len(), online_clients.difference(&previous_clients).count()], [1000, 100]);
+            }
+        }
+        assert!(recipients.len() > 100 && recipients.is_subset(&online_clients));
     }
 
     #[test]

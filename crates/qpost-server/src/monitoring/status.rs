@@ -76,6 +76,9 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         contacts,
         socket_bytes: ByteCounts { sent: totals.bytes_sent, received: totals.bytes_received },
         sent_bytes_by_step,
+        received_repair_bytes: (monitoring.context.traffic.get_topic_totals().into_iter())
+            .find_map(|(topic, totals)| (topic == Topic::Repair as u8).then_some(totals.bytes_received))
+            .unwrap_or(0),
         attempts: monitoring.attempts.list_traces(),
     }
 }
