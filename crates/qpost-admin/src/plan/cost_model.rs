@@ -91,7 +91,8 @@ fn add_fetches(traffic: &mut Traffic, scheme: FetchScheme, window: Window, count
         |step, count, degree| traffic.add_transposition(step, Layout::new([count, 1, 1], 1, degree), 1);
     if scheme.is_long(window) {
         // Each fetch has one lane of the digits and of their products.
-        let fetch_lanes = balance_lanes(count, get_expansion_lanes(&scheme, scheme.holder_count));
+        let fetch_lanes =
+            balance_lanes(count, get_expansion_lanes(scheme.holder_count, scheme.holder_count, scheme.threshold));
         let fetch_tiles = count.div_ceil(fetch_lanes);
         let product_count = FETCH_CELLS * tile_count / count.max(1) * fetch_tiles;
         add_sharings(Step::PollSelectors, fetch_tiles * scheme.get_input_rows(window), scheme.get_input_degree());

@@ -7,19 +7,22 @@ use std::cmp::Reverse;
 
 use qpost_field::Fp;
 use qpost_protocol::parameters::{FETCH_CELLS, get_lanes};
-use qpost_protocol::poll::{FetchScheme, LONG_POLL_ELEMENTS};
+use qpost_protocol::poll::LONG_POLL_ELEMENTS;
 use qpost_protocol::window::multiply_digits;
 
-use super::inputs::Transposition;
+use super::merging::Transposition;
 use super::plan::PollPlan;
-use super::selectors::SelectorTile;
 use crate::layer::{Request, Shared};
 use crate::{Layout, SessionConfig, Tensor, balance_lanes};
 
-/// Returns the most long fetches in one sharing. Their product needs at most 75% of the key holders, and 90% of the
-/// participants.
-pub fn get_expansion_lanes(scheme: &FetchScheme, participant_count: usize) -> usize {
-    get_lanes(participant_count.min(scheme.holder_count * 5 / 6), scheme.threshold)
+/// The tiles of the products alternate between this many requests, whose disjoint lane points allow merging.
+pub(super) const PRODUCT_REQUEST_COUNT: usize = 2;
+
+/// Returns the most long fetches in one sharing. Their product needs at most 90% of the participants. Of the servers beyond
+/// 3 `threshold` that remain after the loss of a fifth of the members, it needs three quarters.
+pub fn get_expansion_lanes(member_count: usize, participant_count: usize, threshold: usize) -> usize {
+    let surplus_count = (member_count - member_count / 5).saturating_sub(3 * threshold);
+    get_lanes(participant_count, threshold).min(3 * surplus_count / 8).max(1)
 }
 
 /// The long fetches of one input group.
@@ -29,8 +32,8 @@ pub(super) struct Expansion {
     /// The fetches of one tile.
     lanes: usize,
     input_lanes: usize,
-    /// For each plane of the products, its tile of fetches, its tile of selector elements and its poll.
-    planes: Vec<[usize; 3]>,
+    /// For each tile of the products, its tile of fetches and its tile of selector elements.
+    tiles: Vec<[usize; 2]>,
 }
 
 impl Expansion {
@@ -39,15 +42,12 @@ impl Expansion {
         let get_length = |&(_, fetch): &(usize, usize)| plan.fetches[fetch].get_selector_length();
         inputs.sort_by_key(|input| Reverse(get_length(input)));
         let scheme = plan.fetches[inputs.first()?.1].scheme;
-        let max_lanes =
-            get_expansion_lanes(&FetchScheme { threshold: config.threshold, ..scheme }, config.participants.len());
-        let (lanes, mut planes) = (balance_lanes(inputs.len(), max_lanes), Vec::new());
+        let max_lanes = get_expansion_lanes(config.member_count, config.participants.len(), config.threshold);
+        let (lanes, mut tiles) = (balance_lanes(inputs.len(), max_lanes), Vec::new());
         for (fetch_tile, inputs) in inputs.chunks(lanes).enumerate() {
-            for element_tile in 0..get_length(&inputs[0]).div_ceil(scheme.input_lanes) {
-                planes.extend((0..FETCH_CELLS).map(|poll| [fetch_tile, element_tile, poll]));
-            }
+            tiles.extend((0..get_length(&inputs[0]).div_ceil(scheme.input_lanes)).map(|index| [fetch_tile, index]));
         }
-        Some(Self { inputs, lanes, input_lanes: scheme.input_lanes, planes })
+        Some(Self { inputs, lanes, input_lanes: scheme.input_lanes, tiles })
     }
 
     /// Returns the transposition to `[input row, digit element; fetch]` from the group's `shares`, which have the packing of `layout`.
@@ -59,19 +59,23 @@ impl Expansion {
         Transposition { source: shares.as_ref().map(arrange_shares), first_lane: 0, lanes: self.lanes }
     }
 
-    /// Requests `[plane, fetch; selector element]`.
-    pub fn request_products(&self, digits: &Shared) -> Request {
+    /// Requests `[tile and poll, fetch; selector element]`.
+    pub fn request_products(&self, digits: &Shared) -> [Request; PRODUCT_REQUEST_COUNT] {
         let Layout { plane_count, row_count, degree, .. } = digits.get_layout();
-        let layout = Layout::new([self.planes.len(), self.input_lanes, self.lanes], self.lanes, 2 * degree);
-        let products = digits.as_ref().map(|digits| {
-            Tensor::from_fn(layout, |_, plane, row| {
-                let [fetch_tile, element_tile, poll] = self.planes[plane];
-                let digits = &digits.get_shares()[fetch_tile * plane_count * row_count + poll * LONG_POLL_ELEMENTS..];
-                // The scan ignores the elements by which the last tile exceeds a selector.
-                multiply_digits(&digits[..LONG_POLL_ELEMENTS], element_tile * self.input_lanes + row)
-            })
-        });
-        Request::transpose(products, self.input_lanes)
+        std::array::from_fn(|request_index| {
+            let tiles = Vec::from_iter(self.tiles.iter().skip(request_index).step_by(PRODUCT_REQUEST_COUNT));
+            let layout = Layout::new([tiles.len() * FETCH_CELLS, self.input_lanes, self.lanes], self.lanes, 2 * degree);
+            let products = digits.as_ref().map(|digits| {
+                Tensor::from_fn(layout, |_, plane, row| {
+                    let ([fetch_tile, element_tile], poll) = (tiles[plane / FETCH_CELLS], plane % FETCH_CELLS);
+                    let digits =
+                        &digits.get_shares()[fetch_tile * plane_count * row_count + poll * LONG_POLL_ELEMENTS..];
+                    // The scan ignores the elements by which the last tile exceeds a selector.
+                    multiply_digits(&digits[..LONG_POLL_ELEMENTS], element_tile * self.input_lanes + row)
+                })
+            });
+            Request::transpose(products, self.input_lanes).with_first_lane(request_index * self.input_lanes)
+        })
     }
 
     /// Returns the index of each fetch in the products and in the plan.
@@ -79,9 +83,19 @@ impl Expansion {
         self.inputs.iter().map(|&(_, fetch)| fetch).enumerate().collect()
     }
 
-    /// Returns the share of one tile of the selector of `poll`.
-    pub fn get_product(&self, products: &Tensor, tile: &SelectorTile, poll: usize) -> Fp {
-        let plane = self.planes.partition_point(|&plane| plane < [tile.input / self.lanes, tile.index, poll]);
-        products.get_share(0, plane, tile.input % self.lanes)
+    fn find_tile(&self, output: usize, element_tile: usize) -> usize {
+        self.tiles.partition_point(|&tile| tile < [output / self.lanes, element_tile])
+    }
+
+    /// Returns the index of the first lane point of [`Self::get_product`].
+    pub fn get_first_lane(&self, output: usize, element_tile: usize) -> usize {
+        self.find_tile(output, element_tile) % PRODUCT_REQUEST_COUNT * self.input_lanes
+    }
+
+    /// Returns the share of one tile of the selector of `poll`, in the fetch with the index `output` in `products`.
+    pub fn get_product(&self, products: &[&Tensor], output: usize, element_tile: usize, poll: usize) -> Fp {
+        let tile = self.find_tile(output, element_tile);
+        let plane = tile / PRODUCT_REQUEST_COUNT * FETCH_CELLS + poll;
+        products[tile % PRODUCT_REQUEST_COUNT].get_share(0, plane, output % self.lanes)
     }
 }

@@ -1,15 +1,29 @@
-//! Deals two clients' selectors as one sharing.
+//! Deals two tiles of selectors as one sharing.
 //!
 //! Even clients share at the first L lane points, and odd ones at the next L. A sharing times the vanishing polynomial of
 //! the other L points is zero there, so the sum of two such products holds both selectors. It needs t + 2L dealers instead
 //! of twice t + L. The later check of the values uses the separate sharings, so neither client can alter the other's lanes.
+//! The tiles of long selectors alternate between the two sets of points too.
 
 use qpost_field::{Fp, add_scaled, batch_invert};
 
-use super::inputs::Transposition;
-use crate::layer::{Shared, get_spare_count};
+use crate::layer::{Request, Shared, get_spare_count};
 use crate::tensor::evaluate_vanishing_polynomial;
 use crate::{Layout, SessionConfig, Tensor};
+
+/// A tensor of selectors or digits, and the lanes to which it is transposed.
+pub(super) struct Transposition {
+    pub source: Shared,
+    pub first_lane: usize,
+    pub lanes: usize,
+}
+
+impl Transposition {
+    /// Requests the transposition of `transform(source)`.
+    pub fn create_request(&self, transform: impl FnOnce(&Tensor) -> Tensor) -> Request {
+        Request::transpose(self.source.as_ref().map(transform), self.lanes).with_first_lane(self.first_lane)
+    }
+}
 
 /// Groups `transpositions` into adjacent pairs that can be merged and single ones. There are no pairs unless that saves
 /// bytes, and the dealers suffice without the light servers and after the loss of 3t / 4.

@@ -10,12 +10,14 @@
 //! The gateway sees the syndromes of the replies. They reveal nothing only if all honest replies lie on one polynomial,
 //! so a server replies only with selector shares that it has verified, under the endorsed transcript.
 
+mod combinations;
 mod expansion;
-mod inputs;
+mod layers;
 mod merging;
 mod plan;
 mod scan;
 mod selectors;
+mod spreads;
 #[cfg(test)]
 mod tests;
 

@@ -9,6 +9,7 @@ use qpost_protocol::window::MAX_WINDOW_ROWS;
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 
 use self::scenario::{RowFault, STORED_ROWS, Scenario};
+use super::layers::WRONG_DEALERS;
 use super::{PlannedFetch, PollPlan, RowSource, SelectorShares, scan_windows};
 use crate::Step;
 use crate::memory::Action;
@@ -62,11 +63,49 @@ async fn wrong_values_from_a_fifth_of_the_dealers_never_reach_a_reply() {
 #[tokio::test(start_paused = true)]
 async fn errors_in_one_lane_of_the_first_layer_are_found_before_any_reply() {
     let mut scenario = Scenario::with_mixed_fetches(60);
-    super::inputs::WRONG_DEALERS.set((0..60).step_by(5).map(ServerId).collect());
+    WRONG_DEALERS.set((0..60).step_by(5).map(|id| (Step::PollSelectors, ServerId(id))).collect());
     scenario.answer_fetches().await;
-    super::inputs::WRONG_DEALERS.take();
+    WRONG_DEALERS.take();
     scenario.assert_all_read();
     assert!(scenario.network.get_sent_bytes().keys().any(|&(_, step)| step == Step::InputShares));
+}
+
+/// With 60 participants, the long selectors are dealt without surplus, and their masked sums are opened. With 55, their
+/// syndromes test the first layer too, and nothing is opened unless they are nonzero.
+#[tokio::test(start_paused = true)]
+async fn both_checks_of_long_selectors_find_an_error_in_one_lane_of_a_layer_without_surplus() {
+    let mut byte_counts = Vec::new();
+    for (participant_count, wrong_step, is_opened) in [
+        (60, None, true),
+        (55, None, false),
+        (60, Some(Step::PollLongSelectors), true),
+        (60, Some(Step::PollSelectors), true),
+        (55, Some(Step::PollSelectors), true),
+    ] {
+        let mut scenario = Scenario::with_mixed_fetches(60);
+        for index in 0..6 {
+            let window = (0..1_000_000).into();
+            scenario.add_fetch(FetchHeader { window, is_upper_half: index % 2 == 0, is_narrow: false });
+        }
+        scenario.participants = scenario.participants.iter().take(participant_count).collect();
+        WRONG_DEALERS.set((0..60).step_by(5).filter_map(|id| Some((wrong_step?, ServerId(id)))).collect());
+        scenario.answer_fetches().await;
+        WRONG_DEALERS.take();
+        scenario.assert_all_read();
+        assert_eq!(scenario.count_sent_bytes(Step::PollValueCheck) > 0, is_opened);
+        assert_eq!(scenario.count_sent_bytes(Step::InputShares) > 0, wrong_step == Some(Step::PollSelectors));
+        byte_counts.push(scenario.count_sent_bytes(Step::PollLongSelectors) / (participant_count as u64 - 12));
+    }
+    assert!(4 * byte_counts[0] < 3 * byte_counts[1] && byte_counts[2] > 2 * byte_counts[0], "{byte_counts:?}");
+}
+
+#[test]
+fn expansion_keeps_several_lanes_after_the_loss_of_a_fifth() {
+    let sizes = [(500, 500), (500, 400), (400, 400)];
+    assert_eq!(
+        sizes.map(|(members, participants)| super::get_expansion_lanes(members, participants, 100)),
+        [37, 30, 7]
+    );
 }
 
 fn create_short_scenario(server_count: usize) -> Scenario {
@@ -86,10 +125,7 @@ async fn selectors_of_two_clients_are_dealt_together_while_enough_servers_deal()
         scenario.dealers = scenario.dealers.iter().take(dealer_count).collect();
         scenario.answer_fetches().await;
         scenario.assert_all_read();
-        let sent_bytes = scenario.network.get_sent_bytes().into_iter();
-        byte_counts.push(
-            sent_bytes.filter(|((_, step), _)| *step == Step::PollSelectors).map(|(_, bytes)| bytes).sum::<u64>(),
-        );
+        byte_counts.push(scenario.count_sent_bytes(Step::PollSelectors));
     }
     assert!(10 * byte_counts[0] < 9 * byte_counts[1], "{byte_counts:?}");
 }

@@ -19,9 +19,9 @@ use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::MpcError;
 use crate::memory::MemoryNetwork;
 use crate::poll::{FetchInputs, PlannedFetch, PollPlan, RowSource, endorse_selectors, scan_windows, share_selectors};
+use crate::{MpcError, Step};
 
 /// They span the boundary of an index page in every code of these tests.
 pub const STORED_ROWS: Range<u64> = 56_080..56_120;
@@ -208,6 +208,11 @@ impl Scenario {
             })
         });
         assert!(expected.eq(secrets.open_polls(epoch, &self.keys, &reply).unwrap()), "fetch {index}");
+    }
+
+    /// Returns the bytes that all servers have sent in `step`.
+    pub fn count_sent_bytes(&self, step: Step) -> u64 {
+        self.network.get_sent_bytes().iter().filter(|((_, other), _)| *other == step).map(|(_, bytes)| bytes).sum()
     }
 
     pub fn assert_all_read(&self) {
