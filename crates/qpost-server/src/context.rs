@@ -60,6 +60,10 @@ impl Context {
         self.environment.clock.get_unix_millis().wrapping_sub(self.parameters.get_round_time(round, 1.0)).cast_signed()
     }
 
+    pub fn has_round_time_passed(&self, round: Round, fraction: f64) -> bool {
+        self.environment.clock.get_unix_millis() > self.parameters.get_round_time(round, fraction)
+    }
+
     pub async fn sleep_until_round_time(&self, round: Round, fraction: f64) {
         self.environment.clock.sleep_until(self.parameters.get_round_time(round, fraction)).await;
     }

@@ -15,7 +15,7 @@ use qpost_runtime::Environment;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;
 
-use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations, run_on_thread};
+use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations, run_attempts, run_on_thread};
 use crate::context::Context;
 use crate::entry::{Entry, run_early_forwarding};
 use crate::epochs::{Chain, ChainStore, run_certification, run_signer};
@@ -30,10 +30,10 @@ use crate::migration::complete_upgrade;
 use crate::monitoring::{Monitoring, report_status, run_status_reports};
 use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
 use crate::pipelines::ResultStore;
-use crate::pipelines::poll::{Polls, run_gateway, run_polls};
-use crate::pipelines::prepare::{Preparations, run_preparations};
+use crate::pipelines::poll::{PollPipeline, Polls, run_gateway};
+use crate::pipelines::prepare::Preparations;
 use crate::pipelines::publish::{Publisher, run_repair_updates, run_row_receiver, run_row_sender, run_settlement};
-use crate::pipelines::shuffle::{Rounds, run_rounds};
+use crate::pipelines::shuffle::Rounds;
 use crate::routing::Router;
 use crate::transport::Topic;
 use crate::{Observer, ServerError};
@@ -348,7 +348,7 @@ async fn start_tasks(
     let upgrade = Arc::new(SetOnce::new());
 
     let (mailbox_sender, mailboxes) = watch::channel(None);
-    let (fetch_sender, fetches) = watch::channel(None);
+    let ((fetch_sender, fetches), first_round) = (watch::channel(None), context.get_round());
     macro_rules! spawn_task {
         (|$($handle:ident),+| $task:expr) => {{
             $(let $handle = $handle.clone();)+
@@ -385,15 +385,18 @@ async fn start_tasks(
     spawn_after_upgrade!(|publisher, monitoring| run_settlement(&publisher, mailbox_sender, || report_status(
         &monitoring
     )));
-    spawn_pipeline!(|preparations| run_preparations(&preparations));
-    spawn_pipeline!(|rounds| run_rounds(&rounds));
+    spawn_pipeline!(|preparations| run_attempts(&preparations.driver, &*preparations));
+    spawn_pipeline!(|rounds| run_attempts(&rounds.driver, &*rounds));
     spawn_after_upgrade!(|publisher| run_row_sender(&publisher));
     spawn_after_upgrade!(|publisher| run_row_receiver(&publisher));
     spawn_after_upgrade!(|publisher, monitoring| run_repair_updates(&publisher, repair_view_sender, || report_status(
         &monitoring
     )));
     spawn_task!(|context| run_accusations(&context, &evidence));
-    spawn_pipeline!(|polls| run_polls(&polls, fetch_sender, repair_view));
+    spawn_pipeline!(|polls| async {
+        let pipeline = PollPipeline { polls: &polls, first_round, opened_fetches: fetch_sender, stored: repair_view };
+        run_attempts(&polls.driver, &pipeline).await
+    });
     spawn_after_upgrade!(|polls| run_gateway(&polls, mailboxes, fetches));
     tasks.spawn(serve_connections(inbound, inbound_queue));
     spawn_task!(|monitoring| run_status_reports(&monitoring));

@@ -1,13 +1,13 @@
 //! Applies the rules of [`crate::inputs`] to an attempt.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 
 use qpost_protocol::ServerId;
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::{Attempt, AttemptError};
-use crate::inputs::{HoldingsReport, InputComparison, InputQuorum, find_objection};
+use crate::inputs::{InputComparison, InputQuorum, InputReport, ManifestFault, find_objection, iter_holdings};
 
 impl Attempt<'_> {
     /// Returns the requirement of inputs that need `quorum` dealers. An attempt avoids the cost of a correction as
@@ -21,15 +21,14 @@ impl Attempt<'_> {
         }
     }
 
-    async fn compare_inputs<Report: HoldingsReport>(
+    async fn compare_inputs<Details: DeserializeOwned>(
         &self,
         mut comparisons: Vec<InputComparison>,
-    ) -> Result<(), &'static str> {
+    ) -> Result<(), ManifestFault> {
         if find_objection(&comparisons).is_some() {
-            let reports: BTreeMap<ServerId, Report> = self.query_reports().await;
+            let reports = self.query_reports::<InputReport<Details>>().await;
             for comparison in &mut comparisons {
-                let holdings =
-                    Vec::from_iter(reports.values().filter_map(|report| report.find_holdings(comparison.group)));
+                let holdings = Vec::from_iter(iter_holdings(&reports, comparison.group).map(|(_, held)| held));
                 comparison.apply_holdings(&holdings, self.state.threshold);
             }
         }
@@ -38,7 +37,7 @@ impl Attempt<'_> {
 
     /// Runs `work`, unless the manifest of `leader` omits or invents inputs. If it seems to, this server asks the others
     /// for their reports, concurrently with `work`, which therefore must reveal nothing.
-    pub async fn run_with_comparison<Report: HoldingsReport, T>(
+    pub async fn run_with_comparison<Details: DeserializeOwned, T>(
         &self,
         leader: ServerId,
         comparisons: Vec<InputComparison>,
@@ -48,7 +47,7 @@ impl Attempt<'_> {
         let is_inflated = |each: &InputComparison| 2 * each.missing.len() > each.selected.len();
         let is_sequential = comparisons.iter().any(is_inflated);
         let comparison = async {
-            let verdict = self.compare_inputs::<Report>(comparisons).await;
+            let verdict = self.compare_inputs::<Details>(comparisons).await;
             verdict.map_err(|reason| AttemptError::ManifestRefused { leader, reason })
         };
         if is_sequential {

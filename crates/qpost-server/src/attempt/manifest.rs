@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use super::inbox::{InboxState, MessageKind};
 use super::{Attempt, AttemptError};
+use crate::inputs::ManifestFault;
 
 /// The leaders that may leave or time out before a server gives up the attempt.
 const MAX_FAILED_LEADERS: usize = 4;
@@ -40,7 +41,7 @@ pub struct Manifest<Inputs> {
 
 impl<Inputs> Manifest<Inputs> {
     /// Returns the error of a server that refuses the manifest.
-    pub fn describe_refusal(&self, reason: &'static str) -> AttemptError {
+    pub fn describe_refusal(&self, reason: ManifestFault) -> AttemptError {
         AttemptError::ManifestRefused { leader: self.leader, reason }
     }
 }
@@ -88,8 +89,8 @@ impl Attempt<'_> {
             Err(error) = self.send_manifest(are_sufficient, select_inputs) => return Err(error),
         };
         let refuse = |reason| AttemptError::ManifestRefused { leader, reason };
-        let manifest = decode::<Manifest<Inputs>>(&manifest).ok().filter(|manifest| manifest.leader == leader);
-        let manifest = manifest.ok_or(refuse("it is malformed"))?;
+        let decoded = decode::<Manifest<Inputs>>(&manifest).ok().filter(|manifest| manifest.leader == leader);
+        let manifest = decoded.ok_or(refuse(ManifestFault::Malformed { byte_count: manifest.len() }))?;
         let (members, participants) = (self.state.get_member_set(), &manifest.participants);
         let ready = self.find_ready_servers(&self.driver.inbox.state.lock());
         *self.driver.history.silent_servers.lock() = self.get_candidates().difference(&ready.union(participants));
@@ -97,16 +98,17 @@ impl Attempt<'_> {
         if !participants.contains(self.context.id) {
             return Err(AttemptError::LeftOut(leader));
         }
-        if !participants.contains(leader) || participants.intersection(&members).len() < self.quorum {
-            return Err(refuse("it names too few members"));
+        let member_count = participants.intersection(&members).len();
+        if !participants.contains(leader) || member_count < self.quorum {
+            return Err(refuse(ManifestFault::TooFewMembers { member_count, quorum: self.quorum }));
         }
         // A server that has just joined may be missing from `state`. It must get no shares below the threshold that its
         // join has raised.
         let latest = &self.context.get_view().state;
         let newcomers =
             if latest.threshold <= self.state.threshold { latest.get_member_set() } else { ServerSet::default() };
-        if !participants.is_subset(&members.union(&newcomers)) {
-            return Err(refuse("it names servers outside the membership"));
+        if let Some(server) = participants.difference(&members.union(&newcomers)).iter().next() {
+            return Err(refuse(ManifestFault::NotMember(server)));
         }
         let links = self.driver.inbox.state.lock().collect_links(&members);
         *self.driver.history.light_servers.lock() = links.select_light_servers(self.state.threshold);

@@ -3,12 +3,12 @@
 
 mod agreement;
 mod channel;
+mod driver;
 mod evidence;
 mod history;
 mod inbox;
 mod links;
 mod manifest;
-mod schedule;
 mod session;
 mod synchronization;
 mod thread;
@@ -22,15 +22,16 @@ use qpost_mpc::MpcError;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::timeout;
 
-pub use self::evidence::{EvidenceStore, run_accusations, wait_for_accusations, wait_if_excluded};
+pub use self::driver::{AttemptOutcome, AttemptPipeline, run_attempts, wait_for_due_attempt};
+pub use self::evidence::{EvidenceStore, run_accusations};
 pub use self::history::{AttemptHistory, AttemptTrace, Pipeline, StepWait};
 pub use self::inbox::{AttemptId, AttemptInbox};
 use self::inbox::{MessageKind, encode_message};
 pub use self::manifest::Manifest;
-pub use self::schedule::wait_for_due_attempt;
 pub use self::session::AttemptSession;
 pub use self::thread::run_on_thread;
 use crate::context::Context;
+use crate::inputs::ManifestFault;
 use crate::ledger::LedgerState;
 use crate::transport::Topic;
 use crate::{ServerError, ServerEvent};
@@ -51,7 +52,7 @@ pub enum AttemptError {
     #[error("the manifest of leader {0} leaves this server out")]
     LeftOut(ServerId),
     #[error("the manifest of leader {leader} is refused: {reason}")]
-    ManifestRefused { leader: ServerId, reason: &'static str },
+    ManifestRefused { leader: ServerId, reason: ManifestFault },
     #[error(transparent)]
     Computation(#[from] MpcError),
     #[error(transparent)]
@@ -119,7 +120,7 @@ impl Drop for Attempt<'_> {
 }
 
 impl<'a> Attempt<'a> {
-    pub fn new(driver: &'a AttemptDriver, state: &'a LedgerState, id: AttemptId, quorum: usize) -> Self {
+    fn new(driver: &'a AttemptDriver, state: &'a LedgerState, id: AttemptId, quorum: usize) -> Self {
         driver.inbox.retain_peers(&state.get_member_set());
         driver.inbox.set_active_attempt(Some(id));
         let trace = AttemptTrace {
@@ -155,7 +156,7 @@ impl<'a> Attempt<'a> {
             never = self.announce_attempt() => match never {},
             result = run => result,
             never = self.answer_queries() => match never {},
-            _ = schedule::wait_for_peer_attempt(self.driver, self.id.get_successor()) => {
+            _ = driver::wait_for_peer_attempt(self.driver, self.id.get_successor()) => {
                 Err(AttemptError::Superseded)
             }
         };

@@ -5,14 +5,9 @@
 //! invented if more than `3 threshold` lack it. No client can then make a server refuse an honest leader's manifest.
 
 use qpost_protocol::{SubmissionId, SubmissionSet};
-use serde::de::DeserializeOwned;
 
-use super::selection::{Holdings, MIN_TOLERATED_OMISSIONS, count_lacking};
-
-/// A report that has holdings, in groups such as epochs.
-pub trait HoldingsReport: DeserializeOwned {
-    fn find_holdings(&self, group: u64) -> Option<&Holdings>;
-}
+use super::selection::{MIN_TOLERATED_OMISSIONS, count_lacking};
+use super::{Holdings, ManifestFault};
 
 /// One group's inputs, in this server's holdings and in the manifest.
 #[derive(Default)]
@@ -57,15 +52,18 @@ impl InputComparison {
 }
 
 /// Returns the reason to refuse a manifest, unless the other servers' holdings explain it.
-pub fn find_objection(comparisons: &[InputComparison]) -> Option<&'static str> {
+pub fn find_objection(comparisons: &[InputComparison]) -> Option<ManifestFault> {
     let sum = |count: fn(&InputComparison) -> usize| comparisons.iter().map(count).sum::<usize>();
-    let tolerated_count = MIN_TOLERATED_OMISSIONS.max(sum(|each| each.expected.len()) / 10);
-    if sum(|each| each.list_omitted().len()) > tolerated_count {
-        Some("it leaves out more than 10% of the inputs")
-    } else if sum(|each| each.list_omitted().intersection(&each.overdue).len()) > 0 {
-        Some("it leaves out a submission that two seals have passed over")
-    } else if sum(|each| each.missing.len()) > tolerated_count {
-        Some("more than 10% of its inputs have too few holders")
+    let (expected_count, omitted_count) = (sum(|each| each.expected.len()), sum(|each| each.list_omitted().len()));
+    let overdue_count = sum(|each| each.list_omitted().intersection(&each.overdue).len());
+    let (invented_count, tolerated_count) =
+        (sum(|each| each.missing.len()), MIN_TOLERATED_OMISSIONS.max(expected_count / 10));
+    if omitted_count > tolerated_count {
+        Some(ManifestFault::OmittedInputs { omitted_count, expected_count })
+    } else if overdue_count > 0 {
+        Some(ManifestFault::OmittedOverdueInputs(overdue_count))
+    } else if invented_count > tolerated_count {
+        Some(ManifestFault::InventedInputs { invented_count, tolerated_count })
     } else {
         None
     }

@@ -2,8 +2,12 @@
 
 mod batches;
 mod comparison;
+mod fault;
+mod messages;
 mod selection;
 
 pub use self::batches::{BatchInbox, encode_batch};
-pub use self::comparison::{HoldingsReport, InputComparison, find_objection};
-pub use self::selection::{Holdings, InputQuorum, Selection, select_dealers, select_inputs};
+pub use self::comparison::{InputComparison, find_objection};
+pub use self::fault::ManifestFault;
+pub use self::messages::{Holdings, InputManifest, InputReport, Selection, iter_holdings};
+pub use self::selection::{InputQuorum, select_dealers, select_inputs};

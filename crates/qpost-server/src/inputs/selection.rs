@@ -5,10 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::codec::hash_value;
-use qpost_protocol::poll::Nonce;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
-use serde::{Deserialize, Serialize};
+
+use super::{Holdings, Selection};
 
 /// The inputs that an attempt may leave out in any case, since holdings differ slightly.
 pub const MIN_TOLERATED_OMISSIONS: usize = 2;
@@ -21,59 +20,6 @@ pub struct InputQuorum {
     pub threshold: usize,
     /// The dealers beyond `quorum` without which the attempt starts with a correction.
     pub spare_count: usize,
-}
-
-/// The inputs of one kind that a server holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holdings {
-    pub inputs: SubmissionSet,
-    /// Whether a quorum has forwarded to the server. The inputs that it lacks are then the fault of others.
-    pub is_supplied: bool,
-    /// The inputs that it lacks because their client has sent it no valid share.
-    pub refuted: SubmissionSet,
-    /// The hash of `inputs` and their nonces. Servers with the same hash hold the same sharing of each input.
-    pub nonce_digest: Digest,
-}
-
-impl Holdings {
-    /// `nonces` must be in ascending order of submission.
-    pub fn new(nonces: &[(SubmissionId, Nonce)], is_supplied: bool, refuted: SubmissionSet) -> Self {
-        let inputs = nonces.iter().map(|&(id, _)| id).collect();
-        Self { inputs, is_supplied, refuted, nonce_digest: hash_value("input nonces", &nonces) }
-    }
-
-    /// Refuses a manifest that names `own_id` among `dealers` with another `nonce_digest`. The first reshare opens
-    /// syndromes, which would reveal the difference of two sharings of one input.
-    pub fn check_dealers(
-        &self,
-        own_id: ServerId,
-        dealers: &ServerSet,
-        nonce_digest: Digest,
-    ) -> Result<(), &'static str> {
-        if dealers.contains(own_id) && self.nonce_digest != nonce_digest {
-            return Err("it names this server as dealer of sharings with other nonces");
-        }
-        Ok(())
-    }
-
-    /// Returns whether it means anything that the server lacks one of `inputs`. A server that has just restarted
-    /// lacks most inputs.
-    pub fn is_informative(&self, inputs: &SubmissionSet) -> bool {
-        let held_count = self.inputs.intersection(inputs).len();
-        2 * held_count >= inputs.len() || (self.is_supplied && !self.inputs.is_empty())
-    }
-}
-
-/// The inputs of one kind in a manifest.
-#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Selection {
-    pub inputs: SubmissionSet,
-    /// The servers that deal in a correction.
-    pub holders: ServerSet,
-    /// The holders that deal first, which lack no input. Without any, the attempt starts with a correction.
-    pub dealers: ServerSet,
-    /// The [`Holdings::nonce_digest`] of every dealer.
-    pub nonce_digest: Digest,
 }
 
 /// Returns the inputs that more than half of `holdings` have. Their candidates come from the smaller half, so a

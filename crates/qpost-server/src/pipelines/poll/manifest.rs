@@ -11,34 +11,24 @@ use serde::{Deserialize, Serialize};
 
 use super::fetches::{OpenedFetch, OpenedFetches};
 use crate::attempt::{Attempt, AttemptId};
-use crate::inputs::{Holdings, HoldingsReport, InputComparison, InputQuorum, select_dealers, select_inputs};
+use crate::inputs::{
+    Holdings, InputComparison, InputManifest, InputQuorum, InputReport, ManifestFault, Selection, iter_holdings,
+    select_dealers, select_inputs,
+};
 use crate::ledger::LedgerState;
 
-#[derive(Serialize, Deserialize)]
-pub struct PollReport {
-    fetches: Holdings,
-    /// The hash of the fetches and their headers.
-    pub digest: Digest,
-}
+/// The input group of all fetches.
+pub const FETCH_GROUP: u64 = 0;
 
-impl HoldingsReport for PollReport {
-    fn find_holdings(&self, _: u64) -> Option<&Holdings> {
-        Some(&self.fetches)
-    }
-}
+/// The details are the hash of the fetches and their headers.
+pub type PollReport = InputReport<Digest>;
 
+/// The leader's choice besides the fetches.
 #[derive(Serialize, Deserialize)]
-pub struct PollInputs {
-    pub fetches: SubmissionSet,
-    /// The participants that deal in a correction.
-    pub holders: ServerSet,
-    /// The holders that deal selectors first. Without any, the attempt starts with a correction.
-    pub dealers: ServerSet,
-    /// The [`Holdings::nonce_digest`] of every dealer.
-    pub nonce_digest: Digest,
+pub struct PollDetails {
     /// The participant that broadcasts the headers, unless all have reported the same.
     pub source: Option<ServerId>,
-    /// The [`PollReport::digest`] of the source. Servers with the same one keep their headers, whatever it broadcasts.
+    /// The reported digest of the source. Servers with the same one keep their headers, whatever it broadcasts.
     pub header_digest: Digest,
     pub rows: Range<u64>,
     /// The leader's choice, since servers learn of a change of the polled code at different times.
@@ -52,21 +42,21 @@ pub fn build_report(opened: &OpenedFetches, quorum: usize) -> PollReport {
         .iter()
         .map(|(&client, fetch)| (SubmissionId { round: opened.round, client }, fetch.share.context.nonce));
     let is_supplied = opened.batch_count >= quorum;
-    PollReport {
-        fetches: Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default()),
-        digest: hash_value("fetches", &headers),
-    }
+    let holdings = Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default());
+    PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details: hash_value("fetches", &headers) }
 }
 
 /// Returns `None` if all `reports` are equal. Otherwise `attempt` selects one of a majority with equal reports, or else of
 /// the half that holds the most of `fetches`, so a Byzantine server gains little by claiming all.
 fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetches: &SubmissionSet) -> Option<ServerId> {
-    reports.iter().find(|(_, report)| report.digest != reports[0].1.digest)?;
+    reports.iter().find(|(_, report)| report.details != reports[0].1.details)?;
     let mut reports = reports.to_vec();
-    reports.sort_by_key(|(_, report)| report.digest);
-    let mut groups = reports.chunk_by(|left, right| left.1.digest == right.1.digest);
+    reports.sort_by_key(|(_, report)| report.details);
+    let mut groups = reports.chunk_by(|left, right| left.1.details == right.1.details);
     let reports = groups.find(|group| 2 * group.len() > reports.len()).unwrap_or(&reports);
-    let count_held = |report: &PollReport| report.fetches.inputs.intersection(fetches).len();
+    let count_held = |report: &PollReport| {
+        report.holdings.get(&FETCH_GROUP).map_or(0, |held| held.inputs.intersection(fetches).len())
+    };
     let mut counts = Vec::from_iter(reports.iter().map(|&(_, report)| count_held(report)));
     let median = *counts.select_nth_unstable(reports.len() / 2).1;
     let candidates = reports.iter().filter(|(_, report)| count_held(report) >= median).map(|&(id, _)| id);
@@ -95,7 +85,8 @@ impl Quorums {
 /// Returns whether an honest server holds fetches, but fewer than `holder_count` of `reports` do. A quorum of reports
 /// can include members without a key of the epoch.
 pub fn lacks_holders(reports: &BTreeMap<ServerId, PollReport>, holder_count: usize, threshold: usize) -> bool {
-    (threshold + 1..holder_count).contains(&reports.values().filter(|report| !report.fetches.inputs.is_empty()).count())
+    let holders = iter_holdings(reports, FETCH_GROUP).filter(|(_, held)| !held.inputs.is_empty());
+    (threshold + 1..holder_count).contains(&holders.count())
 }
 
 /// `rows` is the leader's latest view of the dropbox.
@@ -105,18 +96,18 @@ pub fn select_poll_inputs(
     quorum: InputQuorum,
     rows: Range<u64>,
     code_lanes: usize,
-) -> PollInputs {
-    let holdings: Vec<_> = reports.iter().map(|(&id, report)| (id, &report.fetches)).collect();
-    let selection = select_inputs(&holdings, quorum, |_| false).unwrap_or_default();
-    let holders = selection.holders;
+) -> InputManifest<PollDetails> {
+    let holdings = Vec::from_iter(iter_holdings(reports, FETCH_GROUP));
+    let mut selection = select_inputs(&holdings, quorum, |_| false).unwrap_or_default();
     let reports = Vec::from_iter(reports.iter().map(|(&id, report)| (id, report)));
     let source = select_source(attempt, &reports, &selection.inputs);
     // A server whose headers differ from the source's treats those shares as missing.
-    let digest = reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.digest);
-    let matching: ServerSet = reports.iter().filter(|(_, own)| Some(own.digest) == digest).map(|&(id, _)| id).collect();
-    let dealers = select_dealers(selection.dealers.intersection(&matching), &holders, quorum);
-    let (nonce_digest, header_digest) = (selection.nonce_digest, digest.unwrap_or_default());
-    PollInputs { fetches: selection.inputs, holders, dealers, nonce_digest, source, header_digest, rows, code_lanes }
+    let digest = reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.details);
+    let matching: ServerSet =
+        reports.iter().filter(|(_, own)| Some(own.details) == digest).map(|&(id, _)| id).collect();
+    selection.dealers = select_dealers(selection.dealers.intersection(&matching), &selection.holders, quorum);
+    let details = PollDetails { source, header_digest: digest.unwrap_or_default(), rows, code_lanes };
+    InputManifest { selections: [(FETCH_GROUP, selection)].into(), details }
 }
 
 /// Returns whether `rows` leaves out stored rows, which clients would then count as covered. `earliest` and `latest`
@@ -125,37 +116,37 @@ fn hides_rows(rows: &Range<u64>, earliest: &Range<u64>, latest: &Range<u64>) -> 
     rows.end < earliest.end || rows.start > latest.start
 }
 
-/// Returns this server's version of each fetch of `inputs`.
+/// Returns this server's version of each fetch of `selection`.
 pub fn check_manifest<'a>(
     attempt: &Attempt<'_>,
-    inputs: &PollInputs,
+    (selection, details): (&Selection, &PollDetails),
     opened: &'a OpenedFetches,
     report: &PollReport,
-) -> Result<Vec<Option<&'a OpenedFetch>>, &'static str> {
+) -> Result<Vec<Option<&'a OpenedFetch>>, ManifestFault> {
     let latest = attempt.context.get_view();
-    if hides_rows(&inputs.rows, &attempt.state.rows, &latest.state.rows) {
-        return Err("it leaves out stored rows");
+    if hides_rows(&details.rows, &attempt.state.rows, &latest.state.rows) {
+        return Err(ManifestFault::OmittedRows { rows: details.rows.clone(), stored_rows: latest.state.rows.clone() });
     }
-    if ![attempt.state, &latest.state].iter().any(|state| state.codes.stored_lanes.contains(&inputs.code_lanes)) {
-        return Err("it names a dropbox code that is not stored");
+    if ![attempt.state, &latest.state].iter().any(|state| state.codes.stored_lanes.contains(&details.code_lanes)) {
+        return Err(ManifestFault::UnknownCode(details.code_lanes));
     }
-    report.fetches.check_dealers(attempt.context.id, &inputs.dealers, inputs.nonce_digest)?;
+    report.holdings[&FETCH_GROUP].check_dealers(attempt.context.id, &selection.dealers, selection.nonce_digest)?;
     let find_fetch = |id: SubmissionId| {
         let fetch = opened.fetches.get(&id.client);
         if id.round != opened.round || id.client.0 as usize >= latest.state.get_parameters().client_capacity {
-            Err("it names a fetch of another round or of no client")
-        } else if fetch.is_none() && inputs.source.is_none() {
-            Err("it names a fetch that this server lacks, and no source of headers")
+            Err(ManifestFault::InvalidFetch(id))
+        } else if fetch.is_none() && details.source.is_none() {
+            Err(ManifestFault::MissingHeaderSource(id))
         } else {
             Ok(fetch)
         }
     };
-    inputs.fetches.iter().map(find_fetch).collect()
+    selection.inputs.iter().map(find_fetch).collect()
 }
 
-/// Compares the fetches of `inputs` with those in this server's `report`.
-pub fn compare_fetches(inputs: &PollInputs, report: &PollReport, quorum: usize) -> InputComparison {
-    let (held, selected) = (&report.fetches.inputs, inputs.fetches.clone());
+/// Compares the fetches of `selection` with those in this server's `report`.
+pub fn compare_fetches(selection: &Selection, report: &PollReport, quorum: usize) -> InputComparison {
+    let (held, selected) = (&report.holdings[&FETCH_GROUP].inputs, selection.inputs.clone());
     let (expected, deferrable, missing) = (held.clone(), held.clone(), selected.difference(held));
     InputComparison { expected, deferrable, quorum, selected, missing, ..InputComparison::default() }
 }
@@ -167,48 +158,41 @@ mod tests {
     use super::*;
 
     /// Returns the manifest of 10 servers, given each one's clients and digest.
-    fn create_manifest(describe_report: impl Fn(u16) -> (Range<u32>, u8)) -> PollInputs {
-        let create_report = |(clients, digest): (Range<u32>, u8)| PollReport {
-            fetches: Holdings {
-                inputs: clients.map(|client| SubmissionId { round: 3, client: ClientId(client) }).collect(),
-                is_supplied: true,
-                ..Holdings::default()
-            },
-            digest: [digest; 32],
+    fn create_manifest(describe_report: impl Fn(u16) -> (Range<u32>, u8)) -> (Selection, PollDetails) {
+        let create_report = |(clients, digest): (Range<u32>, u8)| {
+            let inputs = clients.map(|client| SubmissionId { round: 3, client: ClientId(client) }).collect();
+            let holdings = Holdings { inputs, is_supplied: true, ..Holdings::default() };
+            PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details: [digest; 32] }
         };
         let reports = (0..10).map(|server| (ServerId(server), create_report(describe_report(server)))).collect();
-        select_poll_inputs(
-            AttemptId::from_round(0, 3),
-            &reports,
-            InputQuorum { quorum: 5, threshold: 2, spare_count: 2 },
-            0..5,
-            1,
-        )
+        let quorum = InputQuorum { quorum: 5, threshold: 2, spare_count: 2 };
+        let mut manifest = select_poll_inputs(AttemptId::from_round(0, 3), &reports, quorum, 0..5, 1);
+        (manifest.selections.remove(&FETCH_GROUP).unwrap(), manifest.details)
     }
 
     #[test]
     fn headers_have_a_source_only_if_the_reports_differ() {
-        assert_eq!(create_manifest(|_| (0..4, 0)).source, None);
-        let manifest = create_manifest(|server| (0..4, server as u8 % 2));
-        assert!(manifest.source.is_some());
-        assert_eq!((manifest.holders.len(), manifest.fetches.len()), (10, 4));
-        assert_eq!(manifest.dealers, ServerSet::default());
+        assert_eq!(create_manifest(|_| (0..4, 0)).1.source, None);
+        let (selection, details) = create_manifest(|server| (0..4, server as u8 % 2));
+        assert!(details.source.is_some());
+        assert_eq!((selection.holders.len(), selection.inputs.len()), (10, 4));
+        assert_eq!(selection.dealers, ServerSet::default());
     }
 
     #[test]
     fn servers_that_lack_a_fetch_take_part_but_are_no_source() {
-        let manifest = create_manifest(|server| if server < 2 { (1..4, 1) } else { (0..4, 0) });
-        assert_eq!((manifest.holders.len(), manifest.fetches.len()), (10, 4));
-        assert_eq!(manifest.dealers, (2..10).map(ServerId).collect());
-        assert!(manifest.source.is_some_and(|source| source.0 >= 2));
+        let (selection, details) = create_manifest(|server| if server < 2 { (1..4, 1) } else { (0..4, 0) });
+        assert_eq!((selection.holders.len(), selection.inputs.len()), (10, 4));
+        assert_eq!(selection.dealers, (2..10).map(ServerId).collect());
+        assert!(details.source.is_some_and(|source| source.0 >= 2));
     }
 
     #[test]
     fn source_has_the_headers_of_a_majority() {
         for first_deviating in 0..7 {
             let deviating = first_deviating..first_deviating + 4;
-            let inputs = create_manifest(|server| (0..4, deviating.contains(&server).into()));
-            assert!(inputs.header_digest == [0; 32] && !deviating.contains(&inputs.source.unwrap().0));
+            let (_, details) = create_manifest(|server| (0..4, deviating.contains(&server).into()));
+            assert!(details.header_digest == [0; 32] && !deviating.contains(&details.source.unwrap().0));
         }
     }
 

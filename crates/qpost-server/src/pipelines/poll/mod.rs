@@ -24,7 +24,7 @@ use qpost_protocol::{Round, ServerId, SubmissionId};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout_at;
 
-pub use self::attempts::run_polls;
+pub use self::attempts::PollPipeline;
 use self::collector::{RelayedFetch, RelayedRound};
 pub use self::mailbox::run_gateway;
 use self::replies::{ReplyMessage, WithheldShares, send_withheld_share};

@@ -3,7 +3,6 @@
 mod pool;
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_mpc::{MAX_BATCH_SIZE, Preparation, PreparationId, add_slot_margin, prepare_shuffles};
@@ -15,9 +14,9 @@ pub use self::pool::MAX_POOL_SIZE;
 use self::pool::PreparationPool;
 use super::lanes::start_session;
 use crate::ServerError;
-use crate::attempt::{Attempt, AttemptDriver, AttemptError, AttemptId, wait_for_due_attempt};
+use crate::attempt::{Attempt, AttemptDriver, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline};
 use crate::context::Context;
-use crate::ledger::LedgerState;
+use crate::ledger::{LedgerState, LedgerView};
 
 /// A server asks for a batch once it has fewer suitable preparations, which leaves time for two failed attempts.
 const MIN_POOL_SIZE: u64 = 4;
@@ -70,54 +69,48 @@ async fn compute_batch(preparations: &Preparations, attempt: &Attempt<'_>) -> Re
     Ok(prepare_shuffles(&mut session, lanes, add_slot_margin(last_count).min(client_count), serials).await?)
 }
 
-/// Waits until the preparation of `round` is due. It follows the previous round's commit unless that is late.
-async fn wait_for_preparation_start(preparations: &Preparations, round: Round) {
-    preparations.context.sleep_until_round_time(round, PREPARATION_START_TIME).await;
-    let is_idle = |state: &LedgerState| {
-        state.sealed.is_none() && state.get_last_sealed_round().map_or(0, |last| last + 1) >= round
-    };
-    tokio::select! {
-        biased;
-        _ = preparations.context.ledger.wait_for_state(is_idle) => {}
-        () = preparations.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME) => {}
-    }
-}
-
-async fn run_batch(preparations: &Preparations, round: Round) -> Vec<Preparation> {
-    let (view, id) = (preparations.context.get_view(), AttemptId::from_round(0, round));
-    if view.state.exclusions.get_excluded().contains(preparations.context.id) {
-        return Vec::new();
-    }
-    let attempt = Attempt::new(&preparations.driver, &view.state, id, view.state.get_round_quorum());
-    let result = attempt.run_work(compute_batch(preparations, &attempt)).await;
-    let millis_after_deadline = preparations.context.get_millis_after_deadline(round);
-    match &result {
-        Ok(batch) => tracing::debug!(round, batch_size = batch.len(), millis_after_deadline, "shuffles prepared"),
-        // Only a few servers, such as new ones, have asked for this batch.
-        Err(AttemptError::BelowQuorum { .. } | AttemptError::Superseded) => {}
-        Err(error) => tracing::warn!(round, %error, "preparation aborted"),
-    }
-    result.unwrap_or_default()
-}
-
 /// Computes a batch whenever more than t servers have too few preparations, whatever the ledger's stage is.
-pub async fn run_preparations(preparations: &Preparations) -> Result<Infallible, ServerError> {
-    let (context, mut earliest_round) = (&preparations.context, 0);
-    loop {
-        context.wait_for_membership().await;
-        let earliest = AttemptId::from_round(0, context.get_round().max(earliest_round));
-        let start = async {
-            wait_for_preparation_start(preparations, earliest.round).await;
-            if count_suitable_preparations(preparations, &context.get_view().state) >= MIN_POOL_SIZE {
-                context.sleep_until_round_time(earliest.round, 1.0).await;
-            }
-        };
-        let round = wait_for_due_attempt(&preparations.driver, earliest, start).await.round;
-        earliest_round = round + 1;
-        let latest_entry = context.parameters.get_round_time(round, LATEST_PREPARATION_ENTRY_TIME);
-        if context.environment.clock.get_unix_millis() <= latest_entry {
-            preparations.pool.add_batch(run_batch(preparations, round)).await;
+impl AttemptPipeline for Preparations {
+    fn get_first_attempt(&self, _: &LedgerState) -> AttemptId {
+        let round = self.context.get_round();
+        let is_late = self.context.has_round_time_passed(round, LATEST_PREPARATION_ENTRY_TIME);
+        AttemptId::from_round(0, round + Round::from(is_late))
+    }
+
+    /// A preparation follows the previous round's commit unless that is late.
+    async fn wait_for_start(&self, AttemptId { round, .. }: AttemptId) {
+        self.context.sleep_until_round_time(round, PREPARATION_START_TIME).await;
+        let is_idle =
+            |state: &LedgerState| state.sealed.is_none() && state.get_last_sealed_round() >= round.checked_sub(1);
+        tokio::select! {
+            biased;
+            _ = self.context.ledger.wait_for_state(is_idle) => {}
+            () = self.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME) => {}
         }
+        if count_suitable_preparations(self, &self.context.get_view().state) >= MIN_POOL_SIZE {
+            self.context.sleep_until_round_time(round, 1.0).await;
+        }
+    }
+
+    async fn begin_attempt(&self, id: AttemptId, _: bool) -> Option<(Arc<LedgerView>, usize)> {
+        let view = self.context.get_view();
+        (id >= self.get_first_attempt(&view.state)).then(|| (view.clone(), view.state.get_round_quorum()))
+    }
+
+    async fn run_attempt(&self, attempt: Attempt<'_>, _: &LedgerView) -> Result<AttemptOutcome, ServerError> {
+        let run_batch = async {
+            let (round, result) = (attempt.id.round, attempt.run_work(compute_batch(self, &attempt)).await);
+            let millis_after_deadline = self.context.get_millis_after_deadline(round);
+            match &result {
+                Ok(batch) => tracing::debug!(round, size = batch.len(), millis_after_deadline, "shuffles prepared"),
+                // Only a few servers, such as new ones, have asked for this batch.
+                Err(AttemptError::BelowQuorum { .. } | AttemptError::Superseded) => {}
+                Err(error) => tracing::warn!(round, %error, "preparation aborted"),
+            }
+            result.unwrap_or_default()
+        };
+        self.pool.add_batch(run_batch).await;
+        Ok(AttemptOutcome::Finished)
     }
 }
 

@@ -9,35 +9,27 @@ use serde::{Deserialize, Serialize};
 use super::Rounds;
 use super::destination::{AttemptResult, build_destination, build_result};
 use super::manifest::{
-    EpochHoldings, Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions,
-    describe_holdings, select_submissions,
+    Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions, describe_holdings,
+    select_submissions,
 };
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
 use crate::entry::reconstruct_forwarded_pieces;
-use crate::inputs::{Holdings, HoldingsReport};
+use crate::inputs::{InputManifest, InputReport, ManifestFault};
 use crate::ledger::LedgerView;
 use crate::pipelines::lanes::start_session;
 use crate::pipelines::prepare::{MAX_POOL_SIZE, select_preparations};
 
-/// What a server holds.
+/// What a server holds besides submissions.
 #[derive(Serialize, Deserialize)]
-struct Report {
-    submissions: EpochHoldings,
+struct ReportDetails {
     preparations: Vec<PreparationId>,
     has_mailboxes: bool,
 }
 
-impl HoldingsReport for Report {
-    fn find_holdings(&self, epoch: u64) -> Option<&Holdings> {
-        self.submissions.get(&epoch)
-    }
-}
-
-/// The leader's choice.
+/// The leader's choice besides the submissions.
 #[derive(Serialize, Deserialize)]
-struct Inputs {
-    submissions: Submissions,
+struct ManifestDetails {
     /// Each preparation and its holders.
     preparations: Vec<(PreparationId, ServerSet)>,
     mailbox_holders: ServerSet,
@@ -47,14 +39,16 @@ fn list_submissions(submissions: &Submissions) -> SubmissionSet {
     submissions.values().fold(SubmissionSet::default(), |all, selection| all.union(&selection.inputs))
 }
 
-fn select_inputs(attempt: &Attempt<'_>, reports: &BTreeMap<ServerId, Report>) -> Inputs {
-    let submissions =
-        select_submissions(attempt, &reports.iter().map(|(&id, report)| (id, &report.submissions)).collect());
-    let submission_count = submissions.values().map(|selection| selection.inputs.len()).sum();
-    let pools = reports.iter().map(|(&id, report)| (id, &report.preparations));
+fn select_inputs(
+    attempt: &Attempt<'_>,
+    reports: &BTreeMap<ServerId, InputReport<ReportDetails>>,
+) -> InputManifest<ManifestDetails> {
+    let selections = select_submissions(attempt, reports);
+    let submission_count = selections.values().map(|selection| selection.inputs.len()).sum();
+    let pools = reports.iter().map(|(&id, report)| (id, &report.details.preparations));
     let preparations = select_preparations(attempt, pools, submission_count);
-    let mailbox_holders = reports.iter().filter(|(_, report)| report.has_mailboxes).map(|(&id, _)| id).collect();
-    Inputs { submissions, preparations, mailbox_holders }
+    let mailbox_holders = reports.iter().filter(|(_, own)| own.details.has_mailboxes).map(|(&id, _)| id).collect();
+    InputManifest { selections, details: ManifestDetails { preparations, mailbox_holders } }
 }
 
 pub async fn run_shuffle(
@@ -72,18 +66,19 @@ pub async fn run_shuffle(
     }
     let mailboxes = rounds.results.load_mailboxes(state).await;
     let pool = rounds.preparations.pool.list_unused(state);
-    let report = Report {
-        submissions: describe_holdings(attempt, &rounds.entry, &reconstructed),
+    let details = ReportDetails {
         preparations: pool.iter().map(Preparation::get_id).collect(),
         has_mailboxes: mailboxes.is_some(),
     };
+    let report = InputReport { holdings: describe_holdings(attempt, &rounds.entry, &reconstructed), details };
     let manifest = attempt.agree_on_manifest(&report, |_| true, |reports| Ok(select_inputs(attempt, reports))).await?;
-    let (participants, Inputs { submissions, preparations, mailbox_holders }) =
-        (&manifest.participants, &manifest.inputs);
-    check_submissions(attempt, participants, submissions, &report.submissions)
+    let (participants, submissions) = (&manifest.participants, &manifest.inputs.selections);
+    let ManifestDetails { preparations, mailbox_holders } = &manifest.inputs.details;
+    check_submissions(attempt, participants, submissions, &report.holdings)
         .map_err(|reason| manifest.describe_refusal(reason))?;
     if preparations.len() > MAX_POOL_SIZE {
-        return Err(manifest.describe_refusal("it names more preparations than a server keeps"));
+        let fault = ManifestFault::TooManyPreparations { count: preparations.len(), max_count: MAX_POOL_SIZE };
+        return Err(manifest.describe_refusal(fault));
     }
     let mailbox_holders = mailbox_holders.intersection(participants);
     let destination = build_destination(attempt, (round, &list_submissions(submissions)), mailbox_holders, mailboxes)?;
@@ -92,7 +87,7 @@ pub async fn run_shuffle(
         .context
         .observer
         .observe_inputs(&Vec::from_iter(submissions.values().flat_map(|selection| selection.inputs.iter())));
-    let groups = build_input_groups(attempt, submissions, &report.submissions, reconstructed.held);
+    let groups = build_input_groups(attempt, submissions, &report.holdings, reconstructed.held);
     let serial = preparations.last().map_or(0, |(id, _)| id.serial);
     let find_shares = |id| pool.iter().find(|own| own.get_id() == id).cloned();
     let preparations = Vec::from_iter(preparations.iter().cloned().map(|(id, holders)| PreparedShuffle {
@@ -105,8 +100,9 @@ pub async fn run_shuffle(
     rounds.context.report_phase(round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest);
     let shuffle = async { Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?) };
-    let comparisons = compare_submissions(attempt, submissions, &report.submissions);
-    let (output, rejections) = attempt.run_with_comparison::<Report, _>(manifest.leader, comparisons, shuffle).await?;
+    let comparisons = compare_submissions(attempt, submissions, &report.holdings);
+    let (output, rejections) =
+        attempt.run_with_comparison::<ReportDetails, _>(manifest.leader, comparisons, shuffle).await?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
     build_result(attempt, manifest.participants, (round, accepted, rejected), serial, output)
 }

@@ -8,7 +8,7 @@ use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
 
 use crate::attempt::Attempt;
 use crate::entry::{Entry, HeldShares, ReconstructedShares};
-use crate::inputs::{Holdings, InputComparison, Selection, select_inputs};
+use crate::inputs::{Holdings, InputComparison, InputReport, ManifestFault, Selection, iter_holdings, select_inputs};
 use crate::ledger::LedgerState;
 
 /// The submissions that a server holds, by epoch.
@@ -31,11 +31,15 @@ pub fn describe_holdings(attempt: &Attempt<'_>, entry: &Entry, reconstructed: &R
     reconstructed.held.iter().map(describe_shares).collect()
 }
 
-pub fn select_submissions(attempt: &Attempt<'_>, reports: &BTreeMap<ServerId, &EpochHoldings>) -> Submissions {
+pub fn select_submissions<Details>(
+    attempt: &Attempt<'_>,
+    reports: &BTreeMap<ServerId, InputReport<Details>>,
+) -> Submissions {
     let state = attempt.state;
     let inputs = state.iter_open_epochs().filter_map(|epoch| {
-        let holders = reports.iter().filter(|(id, _)| epoch.find_holder_index(**id).is_some());
-        let holdings: Vec<_> = holders.filter_map(|(&id, report)| Some((id, report.get(&epoch.number)?))).collect();
+        let holdings = Vec::from_iter(
+            iter_holdings(reports, epoch.number).filter(|&(id, _)| epoch.find_holder_index(id).is_some()),
+        );
         let quorum = attempt.get_input_quorum(state.get_input_quorum(epoch));
         Some((epoch.number, select_inputs(&holdings, quorum, |id| is_overdue(state, id))?))
     });
@@ -48,29 +52,31 @@ pub fn check_submissions(
     participants: &ServerSet,
     submissions: &Submissions,
     report: &EpochHoldings,
-) -> Result<(), &'static str> {
+) -> Result<(), ManifestFault> {
     let state = attempt.state;
     for (&number, Selection { inputs, holders, dealers, nonce_digest, .. }) in submissions {
-        let epoch = state.find_open_epoch(number).ok_or("it names an epoch that is not open")?;
-        let are_key_holders = holders.iter().all(|id| epoch.find_holder_index(id).is_some());
-        if !are_key_holders || !holders.is_subset(participants) || !dealers.is_subset(holders) {
-            return Err("it names a dealer that is not a participating key holder");
+        let epoch = state.find_open_epoch(number).ok_or(ManifestFault::ClosedEpoch(number))?;
+        let is_valid = |id| epoch.find_holder_index(id).is_some() && participants.contains(id) && holders.contains(id);
+        if let Some(dealer) = holders.union(dealers).iter().find(|&id| !is_valid(id)) {
+            return Err(ManifestFault::InvalidDealer { dealer, epoch: number });
         }
-        if (if dealers.is_empty() { holders } else { dealers }).len() < state.get_input_quorum(epoch) {
-            return Err("it names too few dealers");
+        let dealer_count = if dealers.is_empty() { holders.len() } else { dealers.len() };
+        let quorum = state.get_input_quorum(epoch);
+        if dealer_count < quorum {
+            return Err(ManifestFault::TooFewDealers { epoch: number, dealer_count, quorum });
         }
         let is_pending = |id: SubmissionId| {
             id.round <= attempt.id.round
                 && state.is_submission_pending(number, id)
                 && state.directory.find_client(id.client).is_some()
         };
-        if !inputs.iter().all(is_pending) {
-            return Err("it names a submission that is not pending");
+        if let Some(id) = inputs.iter().find(|&id| !is_pending(id)) {
+            return Err(ManifestFault::NotPending(id));
         }
         // With this server's missing shares, Byzantine servers could make any submission fail to decode.
         if holders.contains(attempt.context.id) && !report.get(&number).is_some_and(|held| held.is_informative(inputs))
         {
-            return Err("it names this server as holder of submissions that were not forwarded to it");
+            return Err(ManifestFault::NotForwarded(number));
         }
         report.get(&number).map_or(Ok(()), |held| held.check_dealers(attempt.context.id, dealers, *nonce_digest))?;
     }

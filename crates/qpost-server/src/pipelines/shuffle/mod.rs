@@ -5,7 +5,6 @@ mod destination;
 mod manifest;
 mod released;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use tokio::time::{sleep, timeout};
@@ -14,9 +13,7 @@ use self::destination::AttemptResult;
 use super::ResultStore;
 use super::prepare::Preparations;
 use super::publish::{Publisher, wait_for_rows};
-use crate::attempt::{
-    Attempt, AttemptDriver, AttemptError, AttemptId, wait_for_accusations, wait_for_due_attempt, wait_if_excluded,
-};
+use crate::attempt::{Attempt, AttemptDriver, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline};
 use crate::context::Context;
 use crate::entry::{Entry, forward_pieces, report_undeliverable, restrict_epoch_keys};
 use crate::ledger::{LedgerState, LedgerView};
@@ -30,20 +27,6 @@ pub struct Rounds {
     pub preparations: Arc<Preparations>,
     pub publisher: Arc<Publisher>,
     pub driver: AttemptDriver,
-}
-
-/// Returns the first attempt of the ledger's current stage.
-fn get_first_attempt(state: &LedgerState) -> AttemptId {
-    let round = match &state.sealed {
-        Some(sealed) => sealed.seal.round,
-        None => state.get_last_sealed_round().map_or(0, |round| round + 1),
-    };
-    AttemptId::from_round(state.stage, round)
-}
-
-/// Waits until the ledger has left `stage`.
-async fn wait_for_next_stage(rounds: &Rounds, stage: u64) {
-    rounds.context.ledger.wait_for_state(|state| state.stage != stage).await;
 }
 
 /// Fsyncs and announces this server's shares of an action. Its commit erases the bodies of the previous one, so the
@@ -66,11 +49,9 @@ async fn announce_result(
 }
 
 /// Takes part in one attempt. `Ok` means that the ledger has moved to the next stage.
-async fn run_attempt(rounds: &Rounds, view: &LedgerView, id: AttemptId) -> Result<(), AttemptError> {
-    let state = &view.state;
-    let attempt = &Attempt::new(&rounds.driver, state, id, state.get_round_quorum());
+async fn run_until_commit(rounds: &Rounds, attempt: &Attempt<'_>, view: &LedgerView) -> Result<(), AttemptError> {
     let work = attempt.run_work(async move {
-        let result = match &state.sealed {
+        let result = match &view.state.sealed {
             Some(sealed) => released::run_completion(rounds, attempt, sealed).await?,
             None => cells::run_shuffle(rounds, attempt, view).await?,
         };
@@ -84,13 +65,13 @@ async fn run_attempt(rounds: &Rounds, view: &LedgerView, id: AttemptId) -> Resul
         };
         tokio::select! {
             biased;
-            () = wait_for_next_stage(rounds, id.stage) => Ok(()),
+            () = rounds.wait_for_stage_end(attempt.id.stage) => Ok(()),
             () = wait_for_ledger => Err(AttemptError::Timeout("enough holders")),
         }
     });
     // A server that is slightly behind the quorum still gets its shares.
     let wait_until_obsolete = async {
-        wait_for_next_stage(rounds, id.stage).await;
+        rounds.wait_for_stage_end(attempt.id.stage).await;
         sleep(rounds.context.timeouts.message).await;
     };
     tokio::select! {
@@ -100,58 +81,56 @@ async fn run_attempt(rounds: &Rounds, view: &LedgerView, id: AttemptId) -> Resul
     }
 }
 
-/// Takes part in attempts until the ledger leaves `stage`.
-async fn run_stage(rounds: &Rounds, first_attempt: AttemptId) -> Result<(), ServerError> {
-    let (mut earliest, mut forwarded_round) = (first_attempt, None);
-    loop {
-        let start = async {
-            rounds.context.sleep_until_round_time(earliest.round, 1.0).await;
-            let view = rounds.context.get_view();
-            if earliest.index == 0 && view.state.sealed.is_none() {
-                // Finishing a preparation takes less time than starting again.
-                let preparation = rounds.preparations.pool.wait_if_empty(&view.state);
-                _ = timeout(2 * rounds.context.timeouts.step, preparation).await;
-            }
+impl AttemptPipeline for Rounds {
+    fn get_first_attempt(&self, state: &LedgerState) -> AttemptId {
+        let round = match &state.sealed {
+            Some(sealed) => sealed.seal.round,
+            None => state.get_last_sealed_round().map_or(0, |round| round + 1),
         };
-        let id = tokio::select! {
-            biased;
-            () = wait_for_next_stage(rounds, earliest.stage) => return Ok(()),
-            id = wait_for_due_attempt(&rounds.driver, earliest, start) => id,
-        };
-        let view = rounds.context.get_view();
-        if view.state.stage != id.stage || !view.state.has_current_certificate(rounds.context.get_round()) {
-            return Ok(());
+        AttemptId::from_round(state.stage, round)
+    }
+
+    async fn wait_for_stage_end(&self, stage: u64) {
+        self.context.ledger.wait_for_state(|state| state.stage != stage).await;
+    }
+
+    async fn wait_for_start(&self, id: AttemptId) {
+        self.context.sleep_until_round_time(id.round, 1.0).await;
+        let state = &self.context.get_view().state;
+        if id.index == 0 && state.sealed.is_none() {
+            // Finishing a preparation takes less time than starting again.
+            _ = timeout(2 * self.context.timeouts.step, self.preparations.pool.wait_if_empty(state)).await;
         }
-        let is_sealed = view.state.sealed.is_some();
-        if !is_sealed && forwarded_round.replace(id.round) != Some(id.round) {
-            rounds.context.report_phase(id.round, Phase::Forward);
-            forward_pieces(&rounds.entry, &view, id.round);
+    }
+
+    async fn begin_attempt(&self, id: AttemptId, is_first_of_round: bool) -> Option<(Arc<LedgerView>, usize)> {
+        let view = self.context.get_view();
+        if view.state.stage != id.stage || !view.state.has_current_certificate(self.context.get_round()) {
+            return None;
         }
-        if wait_if_excluded(&rounds.driver, id.round).await {
-            continue;
+        if is_first_of_round && view.state.sealed.is_none() {
+            self.context.report_phase(id.round, Phase::Forward);
+            forward_pieces(&self.entry, &view, id.round);
         }
-        let result = run_attempt(rounds, &view, id).await;
-        if !is_sealed {
-            report_undeliverable(&rounds.entry, &view, id.round);
-            restrict_epoch_keys(&rounds.entry, &view, id.round).await?;
+        Some((view.clone(), view.state.get_round_quorum()))
+    }
+
+    async fn run_attempt(&self, attempt: Attempt<'_>, view: &LedgerView) -> Result<AttemptOutcome, ServerError> {
+        let round = attempt.id.round;
+        let result = run_until_commit(self, &attempt, view).await;
+        drop(attempt);
+        if view.state.sealed.is_none() {
+            report_undeliverable(&self.entry, view, round);
+            restrict_epoch_keys(&self.entry, view, round).await?;
         }
         match result {
-            Ok(()) => return Ok(()),
-            Err(AttemptError::Local(error)) => return Err(error),
+            Ok(()) => Ok(AttemptOutcome::Finished),
+            Err(AttemptError::Local(error)) => Err(error),
             Err(error) => {
-                rounds.context.report_abort(id.round, Phase::Shuffle, &error);
-                rounds.context.progress.lock().waiting_reason = Some(error.to_string());
+                self.context.report_abort(round, Phase::Shuffle, &error);
+                self.context.progress.lock().waiting_reason = Some(error.to_string());
+                Ok(AttemptOutcome::Failed)
             }
         }
-        wait_for_accusations(&rounds.driver).await;
-        earliest = id.get_successor();
-    }
-}
-
-/// Runs rounds for as long as this server's disk works.
-pub async fn run_rounds(rounds: &Rounds) -> Result<Infallible, ServerError> {
-    loop {
-        let first_attempt = get_first_attempt(&rounds.context.wait_for_membership().await.state);
-        run_stage(rounds, first_attempt).await?;
     }
 }

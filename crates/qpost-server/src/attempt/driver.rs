@@ -1,0 +1,124 @@
+//! The loop that runs the attempts of every pipeline, and keeps the servers in the same one without a coordinator.
+//!
+//! A server enters an attempt at its pipeline's start time, after its previous attempt failed, or when more
+//! than t servers have entered it, since one of those is honest. No timeout runs until a quorum has
+//! entered, so a server that fails alone does not run ahead of the others.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use qpost_protocol::Round;
+
+use super::evidence::{wait_for_accusations, wait_if_excluded};
+use super::inbox::AttemptId;
+use super::{Attempt, AttemptDriver};
+use crate::ServerError;
+use crate::ledger::{LedgerState, LedgerView};
+
+/// The attempts after which a pipeline waits for the next deadline.
+const MAX_ATTEMPTS_PER_ROUND: u8 = 4;
+
+/// How an attempt has ended for this server.
+pub enum AttemptOutcome {
+    /// The pipeline has no further attempt in this round.
+    Finished,
+    /// The attempt may be retried.
+    Failed,
+}
+
+/// What differs between the pipelines. [`run_attempts`] calls the methods in this order.
+pub trait AttemptPipeline {
+    /// The fraction of the next round after which a failed attempt is not retried.
+    const LATEST_RETRY_TIME: Option<f64> = None;
+
+    /// Returns the earliest attempt that this server may enter now.
+    fn get_first_attempt(&self, state: &LedgerState) -> AttemptId;
+
+    /// Waits until attempts of `stage` have no use.
+    async fn wait_for_stage_end(&self, _stage: u64) {
+        std::future::pending().await
+    }
+
+    /// Waits until this server starts attempt `id` by itself.
+    async fn wait_for_start(&self, id: AttemptId);
+
+    /// Forwards the inputs of attempt `id`, also if this server is excluded. Returns the attempt's view and its fewest
+    /// participants, or `None` if the attempt has become obsolete.
+    async fn begin_attempt(&self, id: AttemptId, is_first_of_round: bool) -> Option<(Arc<LedgerView>, usize)>;
+
+    /// Takes part in `attempt`, and uses its result.
+    async fn run_attempt(&self, attempt: Attempt<'_>, view: &LedgerView) -> Result<AttemptOutcome, ServerError>;
+}
+
+/// Runs the attempts of `pipeline` for as long as this server's disk works.
+pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: &P) -> Result<Infallible, ServerError> {
+    let (context, mut earliest, mut begun_round) = (&driver.context, AttemptId::from_round(0, 0), None);
+    loop {
+        let first = pipeline.get_first_attempt(&context.wait_for_membership().await.state);
+        earliest = if first.stage == earliest.stage { earliest.max(first) } else { first };
+        let id = tokio::select! {
+            biased;
+            () = pipeline.wait_for_stage_end(earliest.stage) => continue,
+            id = wait_for_due_attempt(driver, earliest, pipeline.wait_for_start(earliest)) => id,
+        };
+        let round = Some((id.stage, id.round));
+        let Some((view, quorum)) = pipeline.begin_attempt(id, begun_round != round).await else { continue };
+        begun_round = round;
+        if wait_if_excluded(driver, id.round).await {
+            continue;
+        }
+        earliest = AttemptId::from_round(id.stage, id.round + 1);
+        if let AttemptOutcome::Failed =
+            pipeline.run_attempt(Attempt::new(driver, &view.state, id, quorum), &view).await?
+        {
+            wait_for_accusations(driver).await;
+            if !P::LATEST_RETRY_TIME.is_some_and(|time| context.has_round_time_passed(id.round + 1, time)) {
+                earliest = id.get_successor();
+            }
+        }
+    }
+}
+
+impl AttemptId {
+    pub fn from_round(stage: u64, round: Round) -> Self {
+        Self { stage, round, index: 0 }
+    }
+
+    /// Returns the attempt that follows a failure of this one.
+    pub fn get_successor(self) -> Self {
+        match self.index.saturating_add(1) {
+            index if index < MAX_ATTEMPTS_PER_ROUND => Self { index, ..self },
+            _ => Self::from_round(self.stage, self.round + 1),
+        }
+    }
+}
+
+/// Waits until more than t servers are in `earliest` or a later attempt of the same stage, and returns
+/// the latest attempt for which that holds.
+pub async fn wait_for_peer_attempt(driver: &AttemptDriver, earliest: AttemptId) -> AttemptId {
+    let threshold = driver.context.get_view().state.threshold;
+    driver
+        .inbox
+        .wait_for_value(|state| {
+            let excluded = driver.context.get_view().state.exclusions.get_excluded();
+            let attempts = state.peers.iter().filter(|&(&id, _)| !excluded.contains(id)).map(|(_, peer)| peer.attempt);
+            let mut attempts: Vec<_> = attempts.filter(|id| id.stage == earliest.stage && *id >= earliest).collect();
+            (attempts.len() > threshold).then(|| *attempts.select_nth_unstable_by(threshold, |a, b| b.cmp(a)).1)
+        })
+        .await
+}
+
+/// Waits until `earliest` or a later attempt is due, and returns the latest that is. `earliest` is due once
+/// `start` completes.
+pub async fn wait_for_due_attempt(
+    driver: &AttemptDriver,
+    earliest: AttemptId,
+    start: impl Future<Output = ()>,
+) -> AttemptId {
+    let attempt = tokio::select! {
+        biased;
+        attempt = wait_for_peer_attempt(driver, earliest) => attempt,
+        () = start => earliest,
+    };
+    attempt.max(AttemptId::from_round(earliest.stage, driver.context.get_round().saturating_sub(1)))
+}
