@@ -6,6 +6,7 @@ pub mod certificate;
 pub mod chain;
 pub mod code;
 pub mod codec;
+pub mod confirmation;
 pub mod delegation;
 pub mod epoch;
 #[cfg(test)]

@@ -32,8 +32,6 @@ pub const COMMITTEE_SIZE: usize = 15;
 pub const MAX_PENDING_SUBMISSIONS: usize = 3;
 /// The commits that may pass over a submission before its sender resends. It stays pending.
 pub const RESEND_COMMITS: usize = 10;
-/// The rounds, up to that of its commit, whose submissions a mailbox reply confirms.
-pub const CONFIRMATION_ROUNDS: Round = u32::BITS as Round;
 
 const DEFAULT_EPOCH_ROUNDS: u64 = 60;
 const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);

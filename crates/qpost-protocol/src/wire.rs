@@ -22,8 +22,6 @@ pub const MAX_REQUEST_BYTES: usize = 256 << 10;
 pub const MAX_RESPONSE_BYTES: usize = 1 << 20;
 /// The size limit of a response to a joining server.
 pub const MAX_SNAPSHOT_BYTES: usize = 128 << 20;
-/// The earlier submissions whose outcome one request may ask for.
-pub const MAX_OUTCOME_QUERIES: usize = 8;
 /// The admissions in one page of the directory.
 pub const DIRECTORY_PAGE_ENTRIES: usize = 1024;
 
@@ -70,8 +68,6 @@ pub enum Request {
         choice: u8,
         /// The member's share.
         share: ShareSource,
-        /// The rounds of earlier submissions, real or dummy, whose outcome the client lacks.
-        queries: Vec<Round>,
     },
     /// To one of the [gateways](crate::poll::list_gateways), before the round's deadline. After the deadline it sends
     /// [`Response::Polls`] and one or two [`Response::Mailbox`], unless the servers fail.
@@ -132,8 +128,6 @@ pub enum Response {
         result: Result<(), Refusal>,
         /// The server's public state.
         status: PublicStatus,
-        /// One outcome for each of the request's `queries`.
-        outcomes: Vec<Outcome>,
     },
     /// The client's mailbox. Its version is the dropbox's row count.
     Mailbox {
@@ -199,19 +193,6 @@ pub struct PublicStatus {
     pub directory_length: u32,
     /// The number of revoked clients.
     pub revoked_count: u32,
-}
-
-/// What became of a submission.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Outcome {
-    /// It can still be shuffled, or 0.1.0 has sealed its round but not committed it.
-    Pending,
-    /// A committed round holds it.
-    Delivered,
-    /// It will never be delivered: it was invalid, or its round was voided.
-    Lost,
-    /// It is overdue, and this server has no record of it. Its sender resends, although it may still be delivered.
-    Unknown,
 }
 
 /// The reason that a server does not serve a request.

@@ -25,8 +25,6 @@ pub enum CellResult {
     Closed,
     Saved,
     Delivered,
-    /// It is too old for a mailbox reply to confirm. The cell is resent as a precaution, and a saved message stays saved.
-    Unconfirmed,
     /// It was refused, not saved, lost or overdue.
     Failed,
 }
@@ -251,7 +249,7 @@ impl Outgoing {
             CellResult::Saved => Some((Stage::Saved, round)),
             CellResult::Delivered => Some((Stage::Delivered, round)),
             CellResult::Closed if cell.is_some_and(|(stage, _)| stage == Stage::Saved) => return Vec::new(),
-            CellResult::Closed | CellResult::Unconfirmed | CellResult::Failed => {
+            CellResult::Closed | CellResult::Failed => {
                 return vec![message.requeue_fragments(index..index + 1)];
             }
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::parameters::CommitteeSizes;
-use qpost_protocol::wire::{Outcome, PublicStatus, Refusal};
+use qpost_protocol::wire::{PublicStatus, Refusal};
 use qpost_protocol::{Round, ServerId};
 
 use crate::advice::{describe_missing_acknowledgements, describe_refusal};
@@ -52,7 +52,6 @@ pub fn find_agreed_value<T: Ord>(values: impl Iterator<Item = T>, min_count: usi
 pub struct Answer {
     pub result: Result<(), Refusal>,
     pub status: PublicStatus,
-    pub outcomes: Vec<Outcome>,
     pub clock_offset: i64,
 }
 
@@ -61,26 +60,13 @@ pub struct AcknowledgementSet {
     pub round: Round,
     pub sent_unix_millis: u64,
     sizes: CommitteeSizes,
-    queries: Vec<Round>,
     /// The members to which the submission was sent.
     answers: BTreeMap<ServerId, Option<Answer>>,
 }
 
 impl AcknowledgementSet {
-    pub fn new(
-        round: Round,
-        sent_unix_millis: u64,
-        sizes: CommitteeSizes,
-        queries: Vec<Round>,
-        members: &[ServerId],
-    ) -> Self {
-        Self {
-            round,
-            sent_unix_millis,
-            sizes,
-            queries,
-            answers: members.iter().map(|&member| (member, None)).collect(),
-        }
+    pub fn new(round: Round, sent_unix_millis: u64, sizes: CommitteeSizes, members: &[ServerId]) -> Self {
+        Self { round, sent_unix_millis, sizes, answers: members.iter().map(|&member| (member, None)).collect() }
     }
 
     /// Records the first answer of a member, and returns whether it makes the submission saved.
@@ -136,15 +122,6 @@ impl AcknowledgementSet {
         })
     }
 
-    /// Returns the queried submissions that have an agreed outcome.
-    pub fn list_outcomes(&self) -> Vec<(Round, Outcome)> {
-        let find_outcome = |(index, &round): (usize, &Round)| {
-            let votes = self.iter_answers().filter_map(|answer| answer.outcomes.get(index).copied());
-            Some((round, find_agreed_value(votes, self.sizes.reconstruct_count)?))
-        };
-        self.queries.iter().enumerate().filter_map(find_outcome).collect()
-    }
-
     /// Returns, for each counter, the highest value that `reconstruct_count` members have reached.
     /// Counters only grow, so members that answer on either side of a commit still agree.
     pub fn find_status(&self) -> Option<PublicStatus> {
@@ -175,13 +152,12 @@ impl AcknowledgementSet {
 mod tests {
     use super::*;
 
-    /// Returns the acknowledgement set of 15 members, of which each group gives the same result, value and outcome.
-    fn create_acknowledgements(groups: &[(usize, Result<(), Refusal>, u64, Outcome)]) -> AcknowledgementSet {
+    /// Returns the acknowledgement set of 15 members, of which each group gives the same result and value.
+    fn create_acknowledgements(groups: &[(usize, Result<(), Refusal>, u64)]) -> AcknowledgementSet {
         let members: Vec<_> = (0..15).map(ServerId).collect();
-        let mut acknowledgements =
-            AcknowledgementSet::new(9, 0, CommitteeSizes::from_holder_count(15), vec![8], &members);
+        let mut acknowledgements = AcknowledgementSet::new(9, 0, CommitteeSizes::from_holder_count(15), &members);
         let answers = groups.iter().flat_map(|group| std::iter::repeat_n(group, group.0));
-        for (member, &(_, result, value, outcome)) in members.into_iter().zip(answers) {
+        for (member, &(_, result, value)) in members.into_iter().zip(answers) {
             let status = PublicStatus {
                 unix_millis: 0,
                 epoch: value,
@@ -193,10 +169,7 @@ mod tests {
             };
             // A repeated answer does not count twice.
             for _ in 0..2 {
-                acknowledgements.record_answer(
-                    member,
-                    Answer { result, status, outcomes: vec![outcome], clock_offset: value as i64 },
-                );
+                acknowledgements.record_answer(member, Answer { result, status, clock_offset: value as i64 });
             }
         }
         acknowledgements
@@ -204,11 +177,7 @@ mod tests {
 
     #[test]
     fn six_false_answers_change_no_agreed_value() {
-        let acknowledgements = create_acknowledgements(&[
-            (6, Err(Refusal::Backlog), 999, Outcome::Lost),
-            (9, Ok(()), 5, Outcome::Delivered),
-        ]);
-        assert_eq!(acknowledgements.list_outcomes(), [(8, Outcome::Delivered)]);
+        let acknowledgements = create_acknowledgements(&[(6, Err(Refusal::Backlog), 999), (9, Ok(()), 5)]);
         assert_eq!(
             (acknowledgements.find_status().unwrap().row_count, acknowledgements.find_clock_offset(0)),
             (5, Some(5))
@@ -218,17 +187,11 @@ mod tests {
 
     #[test]
     fn applies_the_thresholds_exactly() {
-        assert!(create_acknowledgements(&[(11, Ok(()), 0, Outcome::Pending)]).is_saved());
-        assert!(!create_acknowledgements(&[(10, Ok(()), 0, Outcome::Pending)]).is_saved());
-        assert!(
-            !create_acknowledgements(&[(7, Err(Refusal::StorageFull), 0, Outcome::Pending)]).is_committee_failing()
-        );
-        let acknowledgements = create_acknowledgements(&[(6, Ok(()), 0, Outcome::Lost)]);
-        assert!(
-            acknowledgements.list_outcomes().is_empty()
-                && acknowledgements.find_status().is_none()
-                && acknowledgements.find_clock_offset(0).is_none()
-        );
+        assert!(create_acknowledgements(&[(11, Ok(()), 0)]).is_saved());
+        assert!(!create_acknowledgements(&[(10, Ok(()), 0)]).is_saved());
+        assert!(!create_acknowledgements(&[(7, Err(Refusal::StorageFull), 0)]).is_committee_failing());
+        let acknowledgements = create_acknowledgements(&[(6, Ok(()), 0)]);
+        assert!(acknowledgements.find_status().is_none() && acknowledgements.find_clock_offset(0).is_none());
     }
 
     #[test]
@@ -236,8 +199,7 @@ mod tests {
         for (false_count, false_offset) in (0..=8).flat_map(|count| [(count, 0), (count, 999)]) {
             for honest_count in 0..=15 - false_count {
                 let groups = [(false_count, false_offset), (honest_count, 5)];
-                let acknowledgements =
-                    create_acknowledgements(&groups.map(|(count, offset)| (count, Ok(()), offset, Outcome::Pending)));
+                let acknowledgements = create_acknowledgements(&groups.map(|(count, offset)| (count, Ok(()), offset)));
                 let expected = if false_count == 8 { false_offset as i64 } else { 5 };
                 assert_eq!(acknowledgements.find_clock_offset(5).unwrap_or(5), expected, "groups is {groups:?}");
             }

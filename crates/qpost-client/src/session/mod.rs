@@ -5,7 +5,6 @@
 //! processes the replies, so that no socket ever waits for work that depends on mail.
 
 mod acknowledgements;
-mod confirmation;
 mod connection;
 mod gateway;
 mod health;

@@ -270,8 +270,7 @@ impl RoundLoop {
             self.members.get(server).is_some_and(|member| member.connection.send_frame(frame.clone()))
         });
         let (sent_unix_millis, sizes) = (self.session.get_local_time(), self.view.epoch.get_committee_sizes());
-        self.status_acknowledgements =
-            Some(AcknowledgementSet::new(round, sent_unix_millis, sizes, Vec::new(), &recipients));
+        self.status_acknowledgements = Some(AcknowledgementSet::new(round, sent_unix_millis, sizes, &recipients));
     }
 
     /// Passes the status on which the answers to `GetStatus` agree to the worker, and ignores later answers.
@@ -350,7 +349,7 @@ impl RoundLoop {
     }
 
     fn send_requests(&mut self, round: Round, requests: Requests) -> BTreeMap<ServerId, Vec<u8>> {
-        let Requests { submits, relay, fetch, queries, needs_other_committee } = requests;
+        let Requests { submits, relay, fetch, needs_other_committee } = requests;
         self.needs_other_committee = needs_other_committee;
         let sent_unix_millis = self.session.get_local_time();
         self.upload_start = Instant::now();
@@ -371,13 +370,8 @@ impl RoundLoop {
             attached_submits.extend(fallback.map(|frame| (member, frame)));
         }
 
-        self.acknowledgements = Some(AcknowledgementSet::new(
-            round,
-            sent_unix_millis,
-            self.view.epoch.get_committee_sizes(),
-            queries,
-            &recipients,
-        ));
+        self.acknowledgements =
+            Some(AcknowledgementSet::new(round, sent_unix_millis, self.view.epoch.get_committee_sizes(), &recipients));
         if self.meter.round == round {
             self.meter.cells_sent += SEND_CELLS * usize::from(!recipients.is_empty());
             self.meter.polls_sent += FETCH_CELLS * usize::from(is_fetch_sent);
@@ -390,7 +384,7 @@ impl RoundLoop {
     fn handle_delivery(&mut self, Delivery { server, response, received_unix_millis }: Delivery) {
         let current_offset = self.session.get_clock_offset();
         match response {
-            Response::Acknowledgement { round, result, status, outcomes } => {
+            Response::Acknowledgement { round, result, status } => {
                 let Some(acknowledgements) =
                     self.acknowledgements.as_mut().filter(|acknowledgements| acknowledgements.round == round)
                 else {
@@ -407,8 +401,7 @@ impl RoundLoop {
                     self.session.health.lock().upload_duration =
                         self.upload_start.elapsed().div_duration_f64(round_duration);
                 }
-                let is_newly_saved =
-                    acknowledgements.record_answer(server, Answer { result, status, outcomes, clock_offset });
+                let is_newly_saved = acknowledgements.record_answer(server, Answer { result, status, clock_offset });
                 let is_complete = acknowledgements.iter_members().all(|(_, has_answered)| has_answered);
                 if is_newly_saved {
                     self.queue_job(Job::RecordSaved { id: SubmissionId { round, client: self.get_client_id() } });
@@ -431,9 +424,7 @@ impl RoundLoop {
                     acknowledgements.sent_unix_millis,
                     received_unix_millis,
                 );
-                if acknowledgements
-                    .record_answer(server, Answer { result: Ok(()), status, outcomes: Vec::new(), clock_offset })
-                {
+                if acknowledgements.record_answer(server, Answer { result: Ok(()), status, clock_offset }) {
                     self.close_status_acknowledgements();
                 }
             }
@@ -455,8 +446,7 @@ impl RoundLoop {
         if acknowledgements.is_committee_failing() || self.needs_other_committee {
             self.choice = (self.choice + 1) % COMMITTEE_CHOICES;
         }
-        let (status, outcomes, round) =
-            (self.adopt_status(&acknowledgements), acknowledgements.list_outcomes(), acknowledgements.round);
+        let (status, round) = (self.adopt_status(&acknowledgements), acknowledgements.round);
         let mut health = self.session.health.lock();
         if acknowledgements.find_refusal() == Some(Refusal::OverQuota) {
             health.record_conflict(round, ConflictSource::Committee);
@@ -468,13 +458,7 @@ impl RoundLoop {
         self.session.set_problem(health.choose_problem(round, acknowledgements.describe_problem()));
         self.statuses.send_replace(status);
         let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
-        self.queue_job(Job::RecordAcknowledgements {
-            view,
-            id,
-            is_saved: acknowledgements.is_saved(),
-            outcomes,
-            status,
-        });
+        self.queue_job(Job::RecordAcknowledgements { view, id, is_saved: acknowledgements.is_saved(), status });
     }
 
     fn report_send_time(&self, round: Round) {

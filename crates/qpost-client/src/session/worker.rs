@@ -6,15 +6,15 @@ use std::sync::atomic::Ordering;
 
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::codec::encode;
-use qpost_protocol::reply::{MailboxReply, PollReply};
+use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Outcome};
+use qpost_protocol::reply::{MailboxFormat, MailboxReply, PollReply};
 use qpost_protocol::submission::{EntryShare, split_submission};
-use qpost_protocol::wire::{MAX_OUTCOME_QUERIES, Outcome, PublicStatus, Request, ShareSource};
+use qpost_protocol::wire::{PublicStatus, Request, ShareSource};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::confirmation::Confirmations;
 use super::prepared_rounds::PreparedRounds;
 use super::reader::Reader;
 use super::view::View;
@@ -26,13 +26,10 @@ use crate::error::Result;
 use crate::receipt_schedule::derive_max_backlog;
 use crate::store::{ROUND_MILLIS, SINGLE_KEY, SubmittedPayload, Transaction, USAGE, WIRE_STATE};
 
-/// The submissions without an outcome at which the oldest counts as failed.
-const MAX_UNRESOLVED_SUBMISSIONS: usize = 4 * MAX_OUTCOME_QUERIES;
-
 /// The state that shapes future requests.
 ///
 /// It is stored only once per round and at shutdown. Storing it together with mail would let the
-/// queries after a crash reveal whether the last round had any.
+/// requests after a crash reveal whether the last round had any.
 #[derive(Default, Serialize, Deserialize)]
 pub struct WireState {
     pub is_admitted: bool,
@@ -55,7 +52,6 @@ pub struct Requests {
     pub submits: Vec<SubmitFrames>,
     pub relay: Vec<u8>,
     pub fetch: Vec<u8>,
-    pub queries: Vec<Round>,
     /// Whether the following rounds should use the next committee.
     pub needs_other_committee: bool,
 }
@@ -77,7 +73,6 @@ pub enum Job {
         view: Arc<View>,
         id: SubmissionId,
         is_saved: bool,
-        outcomes: Vec<(Round, Outcome)>,
         status: Option<PublicStatus>,
     },
     /// It directly precedes `Prepare`, so its duration must not depend on mail.
@@ -97,7 +92,22 @@ pub enum Job {
 #[derive(Default)]
 struct MailboxState {
     wire: WireState,
-    confirmations: Confirmations,
+    /// The latest submission that was saved and then lost.
+    lost_round: Option<Round>,
+    /// The last round before the latest change of committee.
+    change_round: Option<Round>,
+}
+
+impl MailboxState {
+    /// Returns whether the client should move to its next committee after `round`, because this one has saved a
+    /// submission, real or dummy, that was not delivered.
+    fn take_committee_change(&mut self, round: Round) -> bool {
+        let is_due = self.lost_round > self.change_round;
+        if is_due {
+            self.change_round = self.lost_round.max(Some(round));
+        }
+        is_due
+    }
 }
 
 pub struct Worker {
@@ -116,17 +126,17 @@ impl Worker {
             Job::Prepare { view, id, choice, may_send_mail, response } => {
                 let requests = store
                     .update(|records| worker.prepare_requests(context, records, view, id, choice, may_send_mail))?;
-                // If the round loop has ended, the submission's outcome will be `Unknown`.
+                // If the round loop has ended, the next session resends the cell.
                 let _ = response.send(requests);
             }
             Job::RecordSaved { id } => {
                 worker.get_mailbox(id).wire.is_admitted = true;
                 store.update(|records| worker.record_result(records, id, CellResult::Saved))?;
             }
-            Job::RecordAcknowledgements { view, id, is_saved, outcomes, status } => store.update(|records| {
-                let mut outcomes = worker.get_mailbox(id).confirmations.filter_outcomes(id.round, outcomes);
-                outcomes.extend((!is_saved).then_some((id.round, Outcome::Lost)));
-                worker.record_outcomes(records, id.client, outcomes)?;
+            Job::RecordAcknowledgements { view, id, is_saved, status } => store.update(|records| {
+                if !is_saved {
+                    worker.resolve_submission(records, id, CellResult::Failed)?;
+                }
                 let Some(status) = status else { return Ok(()) };
                 worker.reader.record_status(status);
                 worker.reader.retry_deferred_cells(context, records, &view, id.round)
@@ -136,9 +146,7 @@ impl Worker {
                 if !worker.reader.open_mailbox(context, records, id, &reply)? {
                     return Ok(());
                 }
-                let MailboxState { wire, confirmations } = worker.get_mailbox(id);
-                let outcomes = confirmations.read_reply(reply.format, wire.unresolved.keys().copied());
-                worker.record_outcomes(records, id.client, outcomes)
+                worker.apply_confirmation(records, id, reply.format)
             })?,
             Job::OpenPolls { id, reply } => {
                 store.update(|records| worker.reader.open_polls(context, records, id, &reply))?
@@ -189,16 +197,15 @@ impl Worker {
             return Ok(None);
         }
         let mut rng = context.environment.entropy.create_rng();
-        let mut queries = Vec::from_iter(self.get_mailbox(id).wire.unresolved.keys().copied());
-        if queries.len() >= MAX_UNRESOLVED_SUBMISSIONS {
-            self.record_outcomes(records, client, vec![(queries.remove(0), Outcome::Lost)])?;
+        let unresolved_rounds = Vec::from_iter(self.get_mailbox(id).wire.unresolved.keys().copied());
+        if unresolved_rounds.len() >= CONFIRMED_SUBMISSION_COUNT {
+            self.resolve_submission(records, SubmissionId { round: unresolved_rounds[0], client }, CellResult::Failed)?;
         }
         // If the client stopped before its latest acknowledgement set, possibly no server has that submission. Its
         // outcome would then stay `Pending` until it is overdue.
-        if let Some(&round) = queries.last() {
+        if let Some(&round) = unresolved_rounds.last() {
             self.record_result(records, SubmissionId { round, client }, CellResult::Closed)?;
         }
-        queries.truncate(MAX_OUTCOME_QUERIES);
 
         records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
         let directory = context.open_directory()?;
@@ -225,7 +232,7 @@ impl Worker {
         let cell = build_cell(parameters.get_cell_layout(), &body, submitted_payload.is_some().then_some(mailbox));
         let committee = view.committees.get_committee(client, choice);
         let upload = split_submission(&view.epoch, id, &view.keys[&client], &cell, &mut rng);
-        let encode_submit = |share| encode(&Request::Submit { epoch, round, choice, share, queries: queries.clone() });
+        let encode_submit = |share| encode(&Request::Submit { epoch, round, choice, share });
         let encode_frames = |(&member, share): (&ServerId, EntryShare)| SubmitFrames {
             member,
             relayed: encode_submit(ShareSource::Relayed(share.compute_digest(epoch, id))),
@@ -248,8 +255,7 @@ impl Worker {
             submits,
             relay,
             fetch,
-            queries,
-            needs_other_committee: self.get_mailbox(id).confirmations.take_committee_change(round),
+            needs_other_committee: self.get_mailbox(id).take_committee_change(round),
         }))
     }
 
@@ -259,23 +265,32 @@ impl Worker {
         records.record_result(own_id, id, submitted_payload, result)
     }
 
-    /// Resolves the submissions of `mailbox` that have a final outcome.
-    fn record_outcomes(
+    /// Records the final `result` of `id`.
+    fn resolve_submission(&mut self, records: &mut Transaction, id: SubmissionId, result: CellResult) -> Result<()> {
+        self.record_result(records, id, result)?;
+        self.get_mailbox(id).wire.unresolved.remove(&id.round);
+        Ok(())
+    }
+
+    /// Resolves submissions by the verified reply to `fetch_id`, which more than t servers authenticate. The entry
+    /// committee is never asked, because a coalition can hold most of it.
+    fn apply_confirmation(
         &mut self,
         records: &mut Transaction,
-        mailbox: ClientId,
-        outcomes: Vec<(Round, Outcome)>,
+        fetch_id: SubmissionId,
+        format: MailboxFormat,
     ) -> Result<()> {
-        for (round, outcome) in outcomes {
-            let id = SubmissionId { round, client: mailbox };
-            let result = match outcome {
-                Outcome::Pending => continue,
-                Outcome::Delivered => CellResult::Delivered,
-                Outcome::Unknown => CellResult::Unconfirmed,
-                Outcome::Lost => CellResult::Failed,
-            };
-            self.record_result(records, id, result)?;
-            self.get_mailbox(id).wire.unresolved.remove(&round);
+        for round in Vec::from_iter(self.get_mailbox(fetch_id).wire.unresolved.keys().copied()) {
+            let id = SubmissionId { round, ..fetch_id };
+            match format.confirmation.get_outcome(format.commit_round, round) {
+                Outcome::Pending => {}
+                Outcome::Delivered => self.resolve_submission(records, id, CellResult::Delivered)?,
+                Outcome::Lost => {
+                    let mailbox = self.get_mailbox(id);
+                    mailbox.lost_round = mailbox.lost_round.max(Some(round));
+                    self.resolve_submission(records, id, CellResult::Failed)?;
+                }
+            }
         }
         Ok(())
     }

@@ -165,7 +165,7 @@ impl Transaction<'_> {
         result: CellResult,
     ) -> Result<()> {
         if submitted_payload.is_request {
-            let is_failed = matches!(result, CellResult::Unconfirmed | CellResult::Failed);
+            let is_failed = result == CellResult::Failed;
             return if is_failed { self.schedule_request(submitted_payload.peer, submission.round) } else { Ok(()) };
         }
         let transitions = self.update_peer(submitted_payload.peer, |records, peer| {
@@ -181,15 +181,7 @@ impl Transaction<'_> {
             }
             Ok(peer.conversation.record_result(&submitted_payload.fragments, submission.round, result))
         })?;
-        for transition in transitions.unwrap_or_default() {
-            let id = transition.outbox_id;
-            if result == CellResult::Unconfirmed && self.get_outbox_record(id)?.state == MessageState::Saved {
-                self.events.push(Event::Resend { id });
-            } else {
-                self.apply_transitions(own_id, vec![transition])?;
-            }
-        }
-        Ok(())
+        self.apply_transitions(own_id, transitions.unwrap_or_default())
     }
 
     /// Resends or expires messages that have no receipt, and a cell of `last_expired_round` or earlier.

@@ -5,6 +5,7 @@ mod messages;
 mod presence;
 mod reading;
 mod recovery;
+mod resends;
 mod restore;
 #[cfg(test)]
 mod tests;
@@ -36,7 +37,7 @@ pub enum Promise {
     Consistency,
     /// Every queued message is read, unless a permanent absence explains why not.
     NoLoss,
-    /// No message is read twice.
+    /// No message is read twice, and no delivered one is resent without cause.
     ExactlyOnce,
     /// The messages of a sender and recipient are read in send order.
     Order,
@@ -146,6 +147,7 @@ pub fn check_history(history: &History) -> Verdict {
     messages::check_loss(history, &conversations, &health, &presence, &mut verdict);
     messages::check_latency(&conversations, &health, &mut verdict);
     reading::check_read_latency(history, &conversations, &health, &presence, &mut verdict);
+    resends::check_resends(history, &conversations, &mut verdict);
     recovery::check_recovery(history, &health, &mut verdict);
     traffic::check_traffic(history, &presence, &health, &mut verdict);
     verdict

@@ -473,3 +473,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn resend_of_a_delivered_message_is_a_second_copy_until_half_of_retention_has_passed() {
+    for (round, is_violation) in [(3, false), (4, true), (10, true), (11, false)] {
+        let mut history = build_history(&["a"], &["a"]);
+        history.header.retention_rounds = Some(20);
+        history.entries.push(Entry::Resend { round, id: 0 });
+        assert_eq!(list_broken_promises(&history), Vec::from_iter(is_violation.then_some(Promise::ExactlyOnce)));
+    }
+}

@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::{PaddedShares, decode_holders, encode_holders, find_keys, generate_pad, list_points};
 use crate::Round;
 use crate::codec::encode;
+use crate::confirmation::Confirmation;
 use crate::epoch::Epoch;
 use crate::input::Packing;
 use crate::keys::LinkKey;
-use crate::parameters::{MAILBOX_ELEMENTS, get_dealer_quorum};
+use crate::parameters::{MAILBOX_ELEMENTS, get_dealer_quorum, get_degree};
 use crate::poll::{FetchContext, FetchSecrets};
 
 /// The elements of the MAC that follows a padded share.
@@ -32,9 +33,8 @@ pub struct MailboxFormat {
     pub first_retained_row: u64,
     /// The round that committed the sharing. A round without cells changes the sharing, but not the version.
     pub commit_round: Round,
-    /// Bit i is set if the ledger has committed this client's submission of round `commit_round - i`.
-    #[serde(with = "postcard::fixint::le")]
-    pub delivered: u32,
+    /// The outcomes of this client's submissions at that commit.
+    pub confirmation: Confirmation,
     /// The degree of the sharing.
     pub degree: usize,
     /// The secrets per row.
@@ -47,9 +47,12 @@ impl MailboxFormat {
         Some(self.get_packing()?.get_row_count() + AUTHENTICATOR_ELEMENTS)
     }
 
-    /// Returns the correct shares that a client needs. More than the degree are then honest. The format must be valid.
+    /// Returns the correct shares that a client needs. The format must be valid.
+    ///
+    /// More than the degree are then honest. A server replies only once it has the commit's rows, so as many honest
+    /// servers have those as their repair needs.
     pub fn get_quorum(&self, epoch: &Epoch) -> usize {
-        get_dealer_quorum(epoch.threshold, self.degree)
+        get_dealer_quorum(epoch.threshold, self.degree.max(get_degree(epoch.threshold, epoch.code_lanes)))
     }
 
     /// Returns the most shares of a reply, which include a quorum although t are wrong. The format must be valid.

@@ -7,15 +7,18 @@ use crate::input::Packing;
 use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS};
 use crate::poll::{FetchHeader, FetchSecrets, FetchUpload, PollTarget, split_fetch};
 
-const MAILBOX_FORMAT: MailboxFormat = MailboxFormat {
-    version: 3,
-    first_row: 0,
-    first_retained_row: 0,
-    commit_round: 9,
-    delivered: 5,
-    degree: 6,
-    lanes: 3,
-};
+fn create_mailbox_format() -> MailboxFormat {
+    let confirmation = crate::confirmation::Confirmation::new(9, 0, &[7..8, 9..10]);
+    MailboxFormat {
+        version: 3,
+        first_row: 0,
+        first_retained_row: 0,
+        commit_round: 9,
+        confirmation,
+        degree: 6,
+        lanes: 3,
+    }
+}
 
 struct Exchange {
     fixture: Fixture,
@@ -79,17 +82,18 @@ impl Exchange {
     /// Returns a mailbox and its reply, in which the first `wrong_count` servers authenticate a wrong share.
     fn relay_mailbox(&mut self, wrong_count: usize, missing_count: usize) -> (Vec<Fp>, MailboxReply) {
         let sums = generate_elements(&mut self.fixture.rng, MAILBOX_ELEMENTS);
-        let packing = Packing { segment_count: 1, segment_length: MAILBOX_ELEMENTS, lanes: MAILBOX_FORMAT.lanes };
-        let shares = self.deal_secrets(&packing.pack_elements(&sums), 0, MAILBOX_FORMAT.degree);
+        let packing =
+            Packing { segment_count: 1, segment_length: MAILBOX_ELEMENTS, lanes: create_mailbox_format().lanes };
+        let shares = self.deal_secrets(&packing.pack_elements(&sums), 0, create_mailbox_format().degree);
         let pad_share = |(index, key)| {
             let mut share = shares.row(index).to_vec();
             share[index] += Fp::new((index < wrong_count).into());
-            pad_mailbox_share(key, &self.secrets.context, MAILBOX_FORMAT, &mut share);
+            pad_mailbox_share(key, &self.secrets.context, create_mailbox_format(), &mut share);
             share
         };
         let keys = &self.fixture.keys[..self.fixture.keys.len() - missing_count];
         let shares = self.label_shares(keys.iter().enumerate().map(pad_share));
-        (sums, MailboxReply::from_shares(&self.fixture.epoch, MAILBOX_FORMAT, &shares).unwrap())
+        (sums, MailboxReply::from_shares(&self.fixture.epoch, create_mailbox_format(), &shares).unwrap())
     }
 
     fn open_mailbox(&self, reply: &MailboxReply) -> Option<Vec<Fp>> {
@@ -157,9 +161,9 @@ fn mailbox_opens_with_one_size_despite_a_fifth_of_wrong_or_missing_shares() {
 fn gateway_can_neither_add_a_codeword_to_a_mailbox_nor_change_its_version() {
     let mut exchange = Exchange::new(20, false);
     let (_, mut reply) = exchange.relay_mailbox(0, 0);
-    let format = MailboxFormat { version: 4, ..MAILBOX_FORMAT };
+    let format = MailboxFormat { version: 4, ..create_mailbox_format() };
     assert!(exchange.open_mailbox(&MailboxReply { format, ..reply.clone() }).is_none());
-    reply.values.chunks_mut(MAILBOX_FORMAT.get_share_length().unwrap()).for_each(|share| share[0] += Fp::ONE);
+    reply.values.chunks_mut(create_mailbox_format().get_share_length().unwrap()).for_each(|share| share[0] += Fp::ONE);
     assert!(exchange.open_mailbox(&reply).is_none());
 }
 
@@ -179,4 +183,11 @@ fn mutated_replies_cause_no_panic_and_no_wrong_mailbox() {
             exchange.secrets.open_polls(&exchange.fixture.epoch, &exchange.fixture.keys, &reply);
         }
     }
+}
+
+#[test]
+fn quorum_of_a_mailbox_includes_the_honest_servers_that_repair_needs() {
+    let epoch = Epoch { code_lanes: 72, ..Fixture::new(500).epoch };
+    let format = MailboxFormat { degree: 156, lanes: 57, ..create_mailbox_format() };
+    assert_eq!(format.get_quorum(&epoch) - epoch.threshold, epoch.code_lanes + epoch.threshold);
 }

@@ -3,13 +3,11 @@
 use std::convert::Infallible;
 
 use qpost_net::Connection;
+use qpost_protocol::SubmissionId;
 use qpost_protocol::admission::ClientAdmission;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::submission::ShareDigest;
-use qpost_protocol::wire::{
-    DIRECTORY_PAGE_ENTRIES, MAX_OUTCOME_QUERIES, Outcome, PublicStatus, Refusal, Request, Response, ShareSource,
-};
-use qpost_protocol::{Round, SubmissionId};
+use qpost_protocol::wire::{DIRECTORY_PAGE_ENTRIES, PublicStatus, Refusal, Request, Response, ShareSource};
 use qpost_runtime::Clock;
 use tokio::sync::{mpsc, watch};
 
@@ -32,7 +30,6 @@ const MAX_EPOCH_REQUESTS: usize = 8;
 struct ExpectedShare {
     header: SubmissionHeader,
     digest: ShareDigest,
-    queries: Vec<Round>,
 }
 
 fn get_public_status(clock: &Clock, state: &LedgerState) -> PublicStatus {
@@ -62,20 +59,12 @@ fn check_admission(inbound: &Inbound, admission: &ClientAdmission) -> Result<(),
     Ok(())
 }
 
-fn build_acknowledgement(
-    inbound: &Inbound,
-    id: SubmissionId,
-    result: Result<(), Refusal>,
-    queries: &[Round],
-) -> Response {
+fn build_acknowledgement(inbound: &Inbound, id: SubmissionId, result: Result<(), Refusal>) -> Response {
     let state = &inbound.context.get_view().state;
-    let queried = queries.iter().take(MAX_OUTCOME_QUERIES).map(|&round| SubmissionId { round, ..id });
-    let outcomes = queried.map(|id| state.find_outcome(id).unwrap_or(Outcome::Unknown)).collect();
     Response::Acknowledgement {
         round: id.round,
         result,
         status: get_public_status(&inbound.context.environment.clock, state),
-        outcomes,
     }
 }
 
@@ -120,18 +109,17 @@ async fn handle_request(
 ) -> Option<Response> {
     let (client, admitted) = (admission.get_id(), check_admission(inbound, admission));
     let result = match (request, admitted) {
-        (Request::Submit { epoch, round, choice, share, queries }, admitted) => {
+        (Request::Submit { epoch, round, choice, share }, admitted) => {
             let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
             let result = match (share, admitted.and_then(|()| check_header(&inbound.entry, header))) {
                 (_, Err(refusal)) => Err(refusal),
                 (ShareSource::Attached(share), _) => save_submission(&inbound.entry, header, share).await,
                 (ShareSource::Relayed(digest), _) => {
-                    let queries = queries.into_iter().take(MAX_OUTCOME_QUERIES).collect();
-                    expected_share.send_replace(Some(ExpectedShare { header, digest, queries }));
+                    expected_share.send_replace(Some(ExpectedShare { header, digest }));
                     return None;
                 }
             };
-            Ok(build_acknowledgement(inbound, header.id, result, if admitted.is_ok() { &queries } else { &[] }))
+            Ok(build_acknowledgement(inbound, header.id, result))
         }
         (_, Err(refusal)) => Err(refusal),
         (Request::Relay { epoch, round, choice, upload }, _) => {
@@ -173,14 +161,14 @@ async fn save_relayed_shares(
     let mut expected = None;
     loop {
         let wait_for_share = async {
-            let ExpectedShare { header, digest, queries } = expected.take()?;
-            Some((header, inbound.entry.relay.wait_for_share(header.id, digest).await, queries))
+            let ExpectedShare { header, digest } = expected.take()?;
+            Some((header, inbound.entry.relay.wait_for_share(header.id, digest).await))
         };
         tokio::select! {
             biased;
-            Some((header, share, queries)) = wait_for_share => {
+            Some((header, share)) = wait_for_share => {
                 let result = save_submission(&inbound.entry, header, share).await;
-                _ = responses.send(build_acknowledgement(inbound, header.id, result, &queries)).await;
+                _ = responses.send(build_acknowledgement(inbound, header.id, result )).await;
             }
             Ok(()) = expected_shares.changed() => expected = expected_shares.borrow_and_update().clone(),
             // The sender is dropped only when the connection ends.
@@ -193,7 +181,7 @@ async fn save_relayed_shares(
 pub fn build_disk_refusal(clock: &Clock, state: &LedgerState, request: &Request) -> Response {
     let &Request::Submit { round, .. } = request else { return Response::Refused(Refusal::DiskFailed) };
     let status = get_public_status(clock, state);
-    Response::Acknowledgement { round, result: Err(Refusal::DiskFailed), status, outcomes: Vec::new() }
+    Response::Acknowledgement { round, result: Err(Refusal::DiskFailed), status }
 }
 
 /// Serves a client whose `admission` is authentic and matches the connection's key.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::Signable;
-use qpost_protocol::parameters::{CONFIRMATION_ROUNDS, RESEND_COMMITS};
+use qpost_protocol::parameters::RESEND_COMMITS;
 use qpost_protocol::wire::MAX_SNAPSHOT_BYTES;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
@@ -88,9 +88,12 @@ impl LedgerState {
             || self.earlier_epochs.iter().any(has_round)
     }
 
-    /// Returns whether [`RESEND_COMMITS`] commits could have included a submission of `round`.
-    pub(super) fn is_round_overdue(&self, round: Round) -> bool {
-        self.recent_seal_rounds.len() == RESEND_COMMITS && self.recent_seal_rounds.iter().all(|&sealed| sealed >= round)
+    /// Returns the first round whose submissions fewer than [`RESEND_COMMITS`] commits could have included.
+    pub fn get_overdue_end_round(&self) -> Round {
+        let oldest_round = self.recent_seal_rounds.iter().min();
+        oldest_round
+            .filter(|_| self.recent_seal_rounds.len() == RESEND_COMMITS)
+            .map_or(0, |round| round.saturating_add(1))
     }
 
     /// Returns whether `release` is new, and comes from a key holder of a superseded epoch.
@@ -118,11 +121,9 @@ impl LedgerState {
 
     fn remove_obsolete_outcomes(&mut self) {
         let (mut delivered, mut rejected) = (std::mem::take(&mut self.delivered), std::mem::take(&mut self.rejected));
-        let latest_round = self.recent_seal_rounds.last().copied().unwrap_or(0);
         let is_recorded = |round| {
             round >= get_first_submission_round(&self.epoch)
-                || !self.is_round_overdue(round)
-                || (self.is_upgraded() && latest_round.saturating_sub(round) < CONFIRMATION_ROUNDS)
+                || round >= self.get_overdue_end_round()
                 || self.earlier_epochs.iter().any(|open| open.get_submission_rounds().contains(&round))
         };
         delivered.retain_rounds(is_recorded);

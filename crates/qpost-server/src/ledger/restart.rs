@@ -74,6 +74,7 @@ impl LedgerState {
         let Some((committed, layout)) = self.find_committed_bodies() else { return };
         let voided = committed.delivered.clone();
         (self.delivered, self.rejected) = (self.delivered.difference(&voided), self.rejected.union(&voided));
+        self.extension.committed_rounds.remove_submissions(&voided);
         self.extension.voided_rows.retain(|rows| rows.end > self.rows.start);
         self.extension.voided_rows.push(self.rows.end - layout.get_row_count()..self.rows.end);
     }

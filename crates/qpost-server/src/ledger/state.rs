@@ -14,7 +14,6 @@ use qpost_protocol::keys::{NetworkId, Signed};
 use qpost_protocol::parameters::{
     COLUMN_COUNT, Parameters, get_dealer_quorum, get_product_quorum, get_round_quorum, get_threshold,
 };
-use qpost_protocol::wire::Outcome;
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
@@ -226,18 +225,6 @@ impl LedgerState {
     pub fn get_last_sealed_round(&self) -> Option<Round> {
         let committed_round = self.committed.as_ref().map(|committed| committed.round);
         self.sealed.as_ref().map(|sealed| sealed.seal.round).or(committed_round)
-    }
-
-    /// Returns the outcome of a submission, or `None` if it is overdue and the ledger has no record of it.
-    pub fn find_outcome(&self, id: SubmissionId) -> Option<Outcome> {
-        if self.delivered.contains(id) {
-            Some(Outcome::Delivered)
-        } else if self.rejected.contains(id) {
-            Some(Outcome::Lost)
-        } else {
-            let is_sealed = self.sealed.as_ref().is_some_and(|sealed| sealed.seal.accepted.contains(id));
-            (is_sealed || !self.is_round_overdue(id.round)).then_some(Outcome::Pending)
-        }
     }
 
     /// Returns whether a submission of `epoch` can still become final. An overdue one can.

@@ -103,6 +103,9 @@ impl LedgerState {
         seal_attempt_count: u32,
     ) {
         self.delivered = self.delivered.union(&delivered);
+        if self.is_upgraded() {
+            self.extension.committed_rounds.insert_submissions(&delivered);
+        }
         self.rows.end = self.rows.end.saturating_add(commit.added_row_count);
         self.expire_rows();
         self.close_epochs();

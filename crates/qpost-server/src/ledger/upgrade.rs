@@ -21,6 +21,7 @@ use qpost_protocol::keys::{Signed, VerifyingKey};
 use qpost_protocol::revocation::RevokedTargets;
 use serde::{Deserialize, Serialize};
 
+use super::confirmations::CommittedRounds;
 use super::reencoding::Reencoding;
 use super::state::LedgerState;
 
@@ -38,6 +39,7 @@ pub struct Extension {
     pub body_layout: Option<BodyLayout>,
     /// The oldest row that is within retention in the round after that commit. Mailbox replies state it.
     pub first_retained_row: u64,
+    pub committed_rounds: CommittedRounds,
     /// The highest serial number of a preparation that a commit has used.
     pub preparation_serial: u64,
     /// The latest round whose commit followed two failed attempts.
@@ -97,6 +99,7 @@ impl LedgerState {
         if self.get_parameters().founding_column_count != COLUMN_COUNT {
             self.convert_dropbox();
         }
+        self.extension.committed_rounds.insert_submissions(&self.delivered);
         self.extension.is_upgraded = true;
     }
 }

@@ -79,7 +79,7 @@ fn server_without_a_current_certificate_refuses_submissions() {
             let (credentials, hello) = (parse_credentials(&encode(&identity)), encode(&Hello::Client(ClientId(1))));
             let connection = connect(&environment, &credentials, &endpoint, &hello, &Traffic::new()).await.unwrap();
             let ((mut sender, mut receiver), share) = (connection.split(), ShareSource::Relayed([0; 16]));
-            let request = Request::Submit { epoch: 0, round: 1000, choice: 0, share, queries: Vec::new() };
+            let request = Request::Submit { epoch: 0, round: 1000, choice: 0, share };
             sender.send_frame(&encode(&request)).await.unwrap();
             match decode(&receiver.receive_frame(MAX_RESPONSE_BYTES).await.unwrap()).unwrap() {
                 Response::Acknowledgement { result, .. } => result,

@@ -134,6 +134,7 @@ pub struct Server {
 pub struct ClientLog {
     pub handle: Option<Client>,
     pub saved_count: usize,
+    pub delivered_count: usize,
     pub resend_count: usize,
     pub read_texts: Vec<String>,
 }
@@ -272,6 +273,7 @@ impl Cluster {
             let (environment, log, observer_log) = (wrap_environment(environment), log.clone(), log.clone());
             let record_event = move |event| match event {
                 Event::Saved { .. } => observer_log.lock().saved_count += 1,
+                Event::Delivered { .. } => observer_log.lock().delivered_count += 1,
                 Event::Resend { .. } => observer_log.lock().resend_count += 1,
                 Event::Read { text, .. } => observer_log.lock().read_texts.push(text),
                 _ => {}

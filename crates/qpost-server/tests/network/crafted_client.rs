@@ -183,11 +183,8 @@ impl Crafter<'_> {
         let mut add_request = |server, request| requests.entry(server).or_default().push(request);
         for (id, upload) in submissions {
             for (&member, share) in committee.iter().zip(upload.encode_shares(epoch, id, &committee)) {
-                let (share, queries) = (ShareSource::Attached(share), Vec::new());
-                add_request(
-                    member,
-                    Request::Submit { epoch: epoch.number, round: id.round, choice: 0, share, queries },
-                );
+                let share = ShareSource::Attached(share);
+                add_request(member, Request::Submit { epoch: epoch.number, round: id.round, choice: 0, share });
             }
         }
         let key_sets = match self.malformation {

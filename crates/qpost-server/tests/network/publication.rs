@@ -38,6 +38,17 @@ fn saved_cell_survives_a_fifth_that_withholds_it_and_further_departures() {
 }
 
 #[test]
+fn sender_that_returns_after_its_epoch_has_closed_gets_a_confirmation_and_resends_nothing() {
+    let mut cluster = Cluster::start_network(5, 10, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
+    save_message_and_leave(&mut cluster);
+    cluster.run_rounds(40);
+    cluster.start_client(0);
+    cluster.run_rounds(4);
+    let log = cluster.clients[0].1.lock();
+    assert_eq!((log.delivered_count, log.resend_count), (1, 0));
+}
+
+#[test]
 fn round_commits_although_a_fifth_announces_nothing_and_a_tenth_is_down() {
     let mut cluster = Cluster::start_network(4, 20, ParameterChanges::default());
     withhold_steps(&cluster, 0..4, &["ledger"]);

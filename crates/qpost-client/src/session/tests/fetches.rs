@@ -1,6 +1,7 @@
 //! The mock servers' replies to a fetch. Every server's share of a value is the value itself.
 
 use qpost_field::Fp;
+use qpost_protocol::confirmation::Confirmation;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::index::{STAMP_INDEX, TAG_INDEX, get_page_length};
 use qpost_protocol::keys::LinkKey;
@@ -56,10 +57,17 @@ impl<'a> OpenedFetch<'a> {
         values.iter_mut().for_each(|value| *value += Fp::new((self.fault == Some(Fault::CorruptReplies)).into()));
     }
 
-    pub fn build_mailbox_reply(&self, sums: &[Fp], version: u64, delivered: u32) -> MailboxReply {
+    pub fn build_mailbox_reply(&self, sums: &[Fp], version: u64, confirmation: Confirmation) -> MailboxReply {
         let (commit_round, degree) = (self.context.id.round, self.epoch.threshold);
-        let format =
-            MailboxFormat { version, first_row: 0, first_retained_row: 0, commit_round, delivered, degree, lanes: 1 };
+        let format = MailboxFormat {
+            version,
+            first_row: 0,
+            first_retained_row: 0,
+            commit_round,
+            confirmation,
+            degree,
+            lanes: 1,
+        };
         let shares = self.pad_shares(sums, |key, share| pad_mailbox_share(key, &self.context, format, share));
         let mut reply = MailboxReply::from_shares(self.epoch, format, &shares).unwrap();
         self.corrupt_values(&mut reply.values);

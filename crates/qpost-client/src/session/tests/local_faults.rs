@@ -186,7 +186,7 @@ fn a_slow_link_downloads_a_large_directory_once() {
 }
 
 #[test]
-fn a_sender_that_returns_too_late_for_a_confirmation_resends_and_is_read_once() {
+fn a_sender_that_returns_after_a_long_absence_resends_nothing() {
     let mut network = Network::new(2);
     network.queue_message(0, 1, "text");
     network.run_rounds(0.9);
@@ -195,9 +195,9 @@ fn a_sender_that_returns_too_late_for_a_confirmation_resends_and_is_read_once() 
     network.simulation.restart_host(network.clients[0].host);
     for _ in 0..80 {
         network.run_rounds(0.1);
-        assert!(!network.list_states(0)[0].is_unsent(), "the message stays saved while its copy is sent");
+        assert!(!network.list_states(0)[0].is_unsent());
     }
-    assert_eq!(network.servers.lock().list_cell_rounds(0, 1).len(), 2);
+    assert_eq!(network.servers.lock().list_cell_rounds(0, 1).len(), 1);
     assert_eq!(
         (network.list_texts(1), network.list_states(0)),
         (vec!["text".to_owned()], vec![MessageState::Delivered])

@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_protocol::chain::{ChainError, ChainVerifier};
+use qpost_protocol::confirmation::Outcome;
 use qpost_protocol::parameters::{MAX_TEXT_BYTES, Parameters};
-use qpost_protocol::wire::{Outcome, PublicStatus, Refusal};
+use qpost_protocol::wire::{PublicStatus, Refusal};
 use qpost_protocol::{ClientId, Round};
 use qpost_simulation::{HostId, Options, Simulation};
 

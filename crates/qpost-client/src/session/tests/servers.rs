@@ -10,6 +10,7 @@ use qpost_net::{Credentials, InboundConnection, Mesh, Traffic};
 use qpost_protocol::admission::{ClientAdmission, Endpoint, Order};
 use qpost_protocol::chain::{ChainElement, ChainPosition, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation, Outcome};
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::index::{STAMP_INDEX, encode_stamp};
 use qpost_protocol::keys::{ExchangeSecret, IdentitySeed, LinkKey, Secret, Signed};
@@ -19,7 +20,7 @@ use qpost_protocol::poll::{FetchUpload, list_gateways};
 use qpost_protocol::position::Position;
 use qpost_protocol::revocation::{RevocationPermit, Target};
 use qpost_protocol::submission::{EntryShare, SubmissionUpload, reconstruct_pieces};
-use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, Outcome, PublicStatus, Refusal, Request, Response, ShareSource};
+use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, PublicStatus, Refusal, Request, Response, ShareSource};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
 use qpost_simulation::find_mutation;
@@ -220,9 +221,7 @@ impl Servers {
     fn handle_frame(&mut self, server: ServerId, client: ClientId, frame: &[u8], unix_millis: u64, outlet: &Outlet) {
         let request = decode(frame).unwrap();
         let description = match &request {
-            Request::Submit { epoch, round, choice, queries, .. } => {
-                Some(format!("submit {epoch} {round} {choice} {queries:?}"))
-            }
+            Request::Submit { epoch, round, choice, .. } => Some(format!("submit {epoch} {round} {choice}")),
             Request::Relay { epoch, round, choice, .. } => Some(format!("relay {epoch} {round} {choice}")),
             Request::Fetch { epoch, round, upload } => Some(format!("fetch {epoch} {round} {:?}", upload.get_header())),
             _ => None,
@@ -264,7 +263,7 @@ impl Servers {
                 }
                 return;
             }
-            Request::Submit { epoch, round, share, queries, .. } => {
+            Request::Submit { epoch, round, share, .. } => {
                 let id = SubmissionId { round, client };
                 let share = match share {
                     ShareSource::Attached(share) => share,
@@ -287,14 +286,7 @@ impl Servers {
                         status,
                     ),
                 };
-                let get_outcome =
-                    |round| *self.outcomes.get(&SubmissionId { round, client }).unwrap_or(&Outcome::Unknown);
-                Response::Acknowledgement {
-                    round,
-                    result,
-                    status,
-                    outcomes: queries.into_iter().map(get_outcome).collect(),
-                }
+                Response::Acknowledgement { round, result, status }
             }
             Request::Fetch { epoch, round, upload } => {
                 assert!(list_gateways(&self.epochs[epoch as usize], SubmissionId { round, client }).contains(&server));
@@ -414,8 +406,11 @@ impl Servers {
         let sums = compute_power_sums(self.mailboxes.get(&id.client).map_or(&[], Vec::as_slice));
         let delivered = (self.outcomes.iter())
             .filter(|&(other, &outcome)| other.client == id.client && outcome == Outcome::Delivered)
-            .filter_map(|(other, _)| 1u32.checked_shl(round.checked_sub(other.round)? as u32));
-        let reply = fetch.build_mailbox_reply(&sums, self.rows.len() as u64, delivered.sum());
+            .map(|(other, _)| other.round..other.round + 1)
+            .collect::<Vec<_>>();
+        let latest = &delivered[delivered.len().saturating_sub(CONFIRMED_SUBMISSION_COUNT)..];
+        let reply =
+            fetch.build_mailbox_reply(&sums, self.rows.len() as u64, Confirmation::new(round, round + 1, latest));
         let mut responses = vec![Response::Mailbox { round, reply }];
         if fault != Some(Fault::DropPollReplies) {
             responses.push(Response::Polls { round, reply: fetch.build_poll_reply(&self.rows) });

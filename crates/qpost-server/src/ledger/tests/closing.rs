@@ -1,7 +1,5 @@
 //! When superseded epochs close, among 50 servers with committees of 15.
 
-use qpost_protocol::wire::Outcome;
-
 use super::*;
 use crate::ledger::EpochRelease;
 use crate::ledger::closing::{MIN_ABSENCE_SEALS, MIN_EARLIER_EPOCHS};
@@ -125,10 +123,10 @@ fn sender_of_a_stuck_submission_is_told_to_resend_although_it_stays_pending() {
     let (mut state, absent) = create_superseded_state(9);
     let present = get_all_servers().difference(&absent);
     while state.get_last_sealed_round() < Some(STUCK_ID.round + qpost_protocol::parameters::RESEND_COMMITS as u64 - 1) {
-        assert_eq!(state.find_outcome(STUCK_ID), Some(Outcome::Pending));
+        assert_eq!(state.get_outcome(STUCK_ID), Outcome::Pending);
         state.run_rounds(1, &present);
     }
-    assert_eq!(state.find_outcome(STUCK_ID), None);
+    assert_eq!(state.get_outcome(STUCK_ID), Outcome::Lost);
     assert!(state.is_submission_pending(0, STUCK_ID));
 }
 

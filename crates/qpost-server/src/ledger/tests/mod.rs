@@ -2,6 +2,7 @@
 
 mod chain;
 mod closing;
+mod confirmations;
 mod grants;
 mod properties;
 mod reencoding;
@@ -20,6 +21,7 @@ use qpost_protocol::admission::{
 };
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::codec::{decode, encode, hash_value};
+use qpost_protocol::confirmation::Outcome;
 use qpost_protocol::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey};
 use qpost_protocol::parameters::{CellLayout, Parameters};
 use qpost_protocol::restart::Restart;
@@ -104,6 +106,12 @@ fn get_submission(round: Round) -> SubmissionId {
 }
 
 impl LedgerState {
+    /// Returns the outcome of `id` that a mailbox reply states.
+    fn get_outcome(&self, id: SubmissionId) -> Outcome {
+        let confirmation = super::Confirmations::from_state(self).build_confirmation(id.client);
+        confirmation.get_outcome(self.get_committed_round(), id.round)
+    }
+
     fn try_transaction(&mut self, transaction: Transaction) -> Result<(), InvalidBlock> {
         *self = self.apply_block(&Block { round: self.round, action: None, transactions: vec![transaction] })?;
         Ok(())

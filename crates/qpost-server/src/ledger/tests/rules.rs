@@ -1,6 +1,6 @@
 //! One test per rule.
 
-use qpost_protocol::wire::{Outcome, Refusal};
+use qpost_protocol::wire::Refusal;
 
 use super::*;
 use crate::ledger::retention::EXPIRY_DELAY_ROUNDS;
@@ -14,9 +14,9 @@ fn actions_alternate_and_are_not_replayed() {
     state.run_action(&all);
     assert_eq!(state.apply_block(&seal).err(), Some(InvalidBlock::WrongStage));
     assert_eq!(state.apply_block(&Block { round: 0, ..seal }).err(), Some(InvalidBlock::RoundDecreased));
-    assert_eq!(state.find_outcome(get_submission(0)), Some(Outcome::Pending));
+    assert_eq!(state.get_outcome(get_submission(0)), Outcome::Pending);
     state.run_action(&all);
-    assert_eq!((state.find_outcome(get_submission(0)), state.rows), (Some(Outcome::Delivered), 0..1));
+    assert_eq!((state.get_outcome(get_submission(0)), state.rows), (Outcome::Delivered, 0..1));
 }
 
 #[test]
@@ -159,11 +159,8 @@ fn restart_discards_only_what_it_names() {
     let discarding = Restart { is_sealed_round_voided: true, are_mailboxes_reset: true, first_row: 2, ..restart };
     let mut reset = state.force_restart(&discarding).unwrap();
     assert!(reset.sealed.is_none() && reset.committed.is_none() && reset.mailbox_first_row == 3);
-    assert_eq!(
-        [2, 3].map(|round| reset.find_outcome(get_submission(round))),
-        [Outcome::Delivered, Outcome::Lost].map(Some)
-    );
     reset.run_rounds(1, &create_set(4..10));
+    assert_eq!([2, 3].map(|round| reset.get_outcome(get_submission(round))), [Outcome::Delivered, Outcome::Lost]);
     assert_eq!((reset.epoch.holders.len(), reset.epoch.threshold, reset.rows), (6, 1, 2..4));
 }
 

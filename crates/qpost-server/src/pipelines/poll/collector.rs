@@ -127,9 +127,9 @@ impl RelayedRound {
         let mut shares =
             BTreeMap::from_iter(unanswered.chain(withheld.clone()).map(|&client| (client, (message.kind, None))));
         let mut unread = &message.shares[..];
-        shares.extend(message.clients.iter().map_while(|&(client, undelivered)| {
+        shares.extend(message.clients.iter().map_while(|&(client, confirmation)| {
             let share = unread.split_off(..self.fetches.get(&client)?.get_share_length(message.kind)?)?;
-            Some((client, (message.kind.with_delivered(!undelivered), Some(share))))
+            Some((client, (message.kind.with_confirmation(confirmation), Some(share))))
         }));
 
         for (client, (kind, share)) in shares {
@@ -238,7 +238,7 @@ mod tests {
             match behavior {
                 b'a' => ReplyShares { unanswered: vec![client], ..empty },
                 b'l' => ReplyShares { withheld: vec![client], ..empty },
-                _ => ReplyShares { clients: vec![(client, 0)], shares: share.into(), ..empty },
+                _ => ReplyShares { clients: vec![(client, None)], shares: share.into(), ..empty },
             }
         };
         let mut request_count = 0;

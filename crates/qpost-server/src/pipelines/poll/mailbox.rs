@@ -4,9 +4,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_field::Fp;
+use qpost_protocol::Round;
 use qpost_protocol::reply::MailboxFormat;
 use qpost_protocol::schedule::{MAILBOX_FALLBACK_TIME, MAILBOX_REPEAT_TIME};
-use qpost_protocol::{Round, SubmissionId};
 use tokio::sync::watch;
 
 use super::Polls;
@@ -25,7 +25,7 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         first_row,
         first_retained_row,
         commit_round,
-        delivered: 0,
+        confirmation: Default::default(),
         degree: layout.degree,
         lanes: layout.lanes,
     };
@@ -33,10 +33,7 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         // A mailbox that was added after the commit is empty.
         let mut share = mailboxes.shares.get_share(client).to_vec();
         share.resize(layout.get_row_count(), Fp::ZERO);
-        let is_delivered =
-            |&age: &Round| mailboxes.delivered.contains(SubmissionId { round: commit_round - age, client });
-        let delivered = (0..=commit_round).take(u32::BITS as usize).filter(is_delivered).map(|age| 1_u32 << age).sum();
-        (client, Some(delivered), Some(share))
+        (client, Some(mailboxes.confirmations.build_confirmation(client)), Some(share))
     });
     send_reply_shares(polls, opened, ReplyKind::Mailbox(format), false, shares);
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::encode;
+use qpost_protocol::confirmation::Confirmation;
 use qpost_protocol::reply::{MailboxFormat, pad_mailbox_share, pad_poll_share};
 use qpost_protocol::{ClientId, Round, ServerId};
 use serde::{Deserialize, Serialize};
@@ -22,16 +23,17 @@ pub enum ReplyKind {
 
 impl ReplyKind {
     /// Sets the only field of a mailbox's format that differs among clients.
-    pub fn with_delivered(self, delivered: u32) -> Self {
-        match self {
-            Self::Polls(_) => self,
-            Self::Mailbox(format) => Self::Mailbox(MailboxFormat { delivered, ..format }),
+    pub fn with_confirmation(self, confirmation: Option<Confirmation>) -> Self {
+        match (self, confirmation) {
+            (Self::Mailbox(format), Some(confirmation)) => Self::Mailbox(MailboxFormat { confirmation, ..format }),
+            _ => self,
         }
     }
 }
 
 /// A message of [`Topic::Reply`].
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a message is never stored")]
 pub enum ReplyMessage {
     Shares(ReplyShares),
     /// From a gateway that needs the share of this round and client, which a light server has withheld.
@@ -47,8 +49,8 @@ pub struct ReplyShares {
     pub unanswered: Vec<ClientId>,
     /// The clients whose share it sends on request.
     pub withheld: Vec<ClientId>,
-    /// Each other client, and the complement of its [`MailboxFormat::delivered`], which is usually one byte.
-    pub clients: Vec<(ClientId, u32)>,
+    /// Each other client, and its [`MailboxFormat::confirmation`] if `kind` is a mailbox.
+    pub clients: Vec<(ClientId, Option<Confirmation>)>,
     /// The concatenated shares.
     #[serde(with = "qpost_field::dense")]
     pub shares: Elements,
@@ -71,25 +73,25 @@ fn send_message(polls: &Polls, gateway: ServerId, shares: ReplyShares) {
 
 /// Pads each of `shares`, and sends one message to each of their gateways. If `is_withheld`, it only announces them.
 ///
-/// Each item has a client, its [`MailboxFormat::delivered`] if `kind` is a mailbox, and this server's share if it has one.
+/// Each item has a client, its [`MailboxFormat::confirmation`] if `kind` is a mailbox, and this server's share if it has one.
 pub fn send_reply_shares(
     polls: &Polls,
     opened: &OpenedFetches,
     kind: ReplyKind,
     is_withheld: bool,
-    shares: impl Iterator<Item = (ClientId, Option<u32>, Option<Vec<Fp>>)>,
+    shares: impl Iterator<Item = (ClientId, Option<Confirmation>, Option<Vec<Fp>>)>,
 ) {
     let create_message = || ReplyShares::new(opened.round, kind);
     let (mut messages, mut withheld) = (BTreeMap::new(), WithheldShares::new());
-    for (client, delivered, share) in shares {
+    for (client, confirmation, share) in shares {
         let Some(fetch) = opened.fetches.get(&client) else { continue };
         let mut message = messages.entry(fetch.gateway).or_insert_with(create_message);
         let Some(mut share) = share else {
             message.unanswered.push(client);
             continue;
         };
-        let (key, context, delivered) = (&fetch.link_key, &fetch.share.context, delivered.unwrap_or(u32::MAX));
-        match kind.with_delivered(delivered) {
+        let (key, context) = (&fetch.link_key, &fetch.share.context);
+        match kind.with_confirmation(confirmation) {
             ReplyKind::Polls(threshold) => pad_poll_share(key, context, threshold.into(), &mut share),
             ReplyKind::Mailbox(format) => pad_mailbox_share(key, context, format, &mut share),
         }
@@ -97,7 +99,7 @@ pub fn send_reply_shares(
             message.withheld.push(client);
             message = withheld.entry((opened.round, fetch.gateway, client)).or_insert_with(create_message);
         }
-        message.clients.push((client, !delivered));
+        message.clients.push((client, confirmation));
         message.shares.0.extend(share);
     }
     {

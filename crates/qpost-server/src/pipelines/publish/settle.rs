@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
 use qpost_mpc::MailboxShares;
-use qpost_protocol::{Digest, Round, SubmissionSet};
+use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -13,7 +13,7 @@ use super::Publisher;
 use super::reencoding::settle_codes;
 use super::rows::wait_for_rows;
 use crate::entry::release_epochs;
-use crate::ledger::LedgerState;
+use crate::ledger::{Confirmations, LedgerState};
 use crate::{ServerError, ServerEvent};
 
 /// This server's shares of all mailboxes after a commit.
@@ -24,8 +24,7 @@ pub struct CommittedMailboxes {
     /// The first row whose cells the mailboxes hold.
     pub first_row: u64,
     pub first_retained_row: u64,
-    /// The committed submissions of the recent rounds, which mailbox replies confirm.
-    pub delivered: SubmissionSet,
+    pub confirmations: Confirmations,
     pub shares: MailboxShares,
 }
 
@@ -57,7 +56,7 @@ async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Opti
         version: state.rows.end,
         first_row: state.mailbox_first_row,
         first_retained_row: state.extension.first_retained_row,
-        delivered: state.delivered.clone(),
+        confirmations: Confirmations::from_state(state),
         shares,
     }))
 }
