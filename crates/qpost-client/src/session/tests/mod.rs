@@ -195,7 +195,7 @@ fn resends_with_new_ciphertexts_after_refusals_and_losses() {
     assert_eq!(servers.list_cell_rounds(0, 1).len(), 4);
     let was_sent =
         |prefix| servers.observations[&ClientId(0)].iter().any(|request| request.description.starts_with(prefix));
-    let has_changed_twice = ["submit 0 3 0", "submit 0 4 1", "submit 0 5 2"].into_iter().all(was_sent);
+    let has_changed_twice = ["submit 0 2 0", "submit 0 3 1", "submit 0 4 1", "submit 0 5 2"].into_iter().all(was_sent);
     assert!(has_changed_twice, "only the loss and the second refusal change the committee");
 }
 
