@@ -3,23 +3,23 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use qpost_mpc::Step;
 use qpost_mpc::cost::Traffic;
+use qpost_mpc::{Step, add_slot_margin};
 use qpost_protocol::ServerId;
 use qpost_protocol::parameters::get_input_lanes;
 
 use crate::world::*;
 
-fn predict_traffic(world: &World, server_count: usize, live_count: usize) -> Traffic {
+fn predict_traffic(world: &World, server_count: usize, live_count: usize, cell_count: usize) -> Traffic {
     let (mut traffic, client_count) =
         (Traffic::new(server_count, live_count, world.threshold), world.parameters.client_capacity);
-    traffic.add_round(client_count, client_count, get_input_lanes(server_count, world.threshold), world.code);
+    traffic.add_round(cell_count, client_count, get_input_lanes(server_count, world.threshold), world.code);
     traffic
 }
 
 /// All servers run on one thread, so the elapsed time bounds their CPU time, the network's included.
 /// Asserts that the predicted bytes are within 10% of the mean.
-async fn measure_round(server_count: u16, live_count: u16, client_count: usize) {
+async fn measure_round(server_count: u16, live_count: u16, client_count: usize, cell_count: usize) {
     let mut world = World::new(server_count, client_count, 1);
     // The clients share their cells as if all servers were up.
     let input_lanes = get_input_lanes(server_count.into(), world.threshold);
@@ -27,7 +27,7 @@ async fn measure_round(server_count: u16, live_count: u16, client_count: usize) 
     // An empty round creates the mailboxes that the measured round reshares.
     world.run_round(0, 0).await;
     let initial_bytes = world.network.get_sent_bytes();
-    let messages = world.create_messages(client_count, client_count / 20);
+    let messages = world.create_messages(cell_count, cell_count / 20);
     let group = world.share_cells(&world.build_cells(&messages), &world.servers.clone(), input_lanes);
 
     let start = Instant::now();
@@ -42,11 +42,11 @@ async fn measure_round(server_count: u16, live_count: u16, client_count: usize) 
         *totals.entry(server).or_default() += bytes;
     }
     let (mean, maximum) = (step_means.values().sum::<u64>() as usize, totals.into_values().max().unwrap_or(0));
-    let mut traffic = predict_traffic(&world, server_count.into(), live_count.into());
+    let mut traffic = predict_traffic(&world, server_count.into(), live_count.into(), cell_count);
     traffic.share_bytes.remove(&Step::Rows);
     let predicted = traffic.share_bytes.values().sum::<usize>();
     println!(
-        "{live_count} of {server_count} servers, {client_count} cells, CPU per server {duration:?}\n\
+        "{live_count} of {server_count} servers, {cell_count} cells, CPU per server {duration:?}\n\
          bytes sent per server: mean {mean}, maximum {maximum}, predicted {predicted}\n{step_means:#?}",
     );
     assert!(predicted.abs_diff(mean) < mean / 10, "{traffic:#?}");
@@ -55,14 +55,14 @@ async fn measure_round(server_count: u16, live_count: u16, client_count: usize) 
 #[tokio::test(start_paused = true)]
 async fn prediction_matches_a_small_network() {
     for live_count in [30, 27, 24] {
-        measure_round(30, live_count, 60).await;
+        measure_round(30, live_count, 60, 60).await;
     }
 }
 
 #[test]
 fn cost_has_no_step_after_the_loss_of_servers_or_with_a_few_more_clients() {
     let predict_bytes = |live_count, client_count| {
-        predict_traffic(&World::new(500, client_count, 1), 500, live_count).share_bytes.values().sum::<usize>()
+        predict_traffic(&World::new(500, client_count, 1), 500, live_count, client_count).share_bytes.values().sum::<usize>()
     };
     let reference_bytes = predict_bytes(500, 5000);
     for (live_count, client_count) in [(490, 5000), (470, 5000), (400, 5000), (500, 5400)] {
@@ -74,11 +74,24 @@ fn cost_has_no_step_after_the_loss_of_servers_or_with_a_few_more_clients() {
 #[tokio::test(start_paused = true)]
 #[ignore = "takes minutes and gigabytes"]
 async fn measures_the_reference_network() {
-    measure_round(500, 500, 5000).await;
+    measure_round(500, 500, 5000, 5000).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[ignore = "takes minutes and gigabytes"]
 async fn measures_the_reference_network_in_an_outage() {
-    measure_round(500, 400, 5000).await;
+    measure_round(500, 400, 5000, 5000).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes minutes and gigabytes"]
+async fn measures_the_reference_network_with_a_fifth_online() {
+    measure_round(500, 500, 5000, add_slot_margin(1000)).await;
+}
+
+/// The cells fill as many tiles as 50,000 do at 1,000 servers.
+#[tokio::test(start_paused = true)]
+#[ignore = "only measures"]
+async fn measures_a_grid_of_several_tiles() {
+    measure_round(200, 200, 2000, 2000).await;
 }
