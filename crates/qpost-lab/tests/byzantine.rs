@@ -31,12 +31,13 @@ const SERVER_STEPS: [&str; 11] = [
     "repair",
 ];
 
-const DEALING_STEPS: [&str; 9] = [
+const DEALING_STEPS: [&str; 10] = [
     "powers",
     "permutations",
     "input",
     "first_stage",
     "second_stage",
+    "addresses",
     "mailboxes",
     "product_check",
     "poll_selectors",

@@ -80,13 +80,15 @@ define_steps! {
     Permutations = "permutations",
     /// Reshares the cells after the first permutation, the compressed constraints and the second stage's permutations.
     FirstStage = "first_stage",
-    /// Reshares the cells after the second permutation, and the previous mailboxes.
+    /// Reshares the cells after the second permutation.
     SecondStage = "second_stage",
+    /// Reshares the shuffled addresses and the previous mailboxes to the layout of the delivery.
+    Addresses = "addresses",
     /// Reshares the updated mailboxes.
     Mailboxes = "mailboxes",
-    /// Reshares the compressed factors of products, and what each dealer should have dealt.
+    /// Reshares the compressed factors and results of products, and after a failure what each dealer has dealt.
     ProductCheck = "product_check",
-    /// Opens the error of each dealer of those products.
+    /// Opens the error of those products, and after a failure that of each dealer.
     ProductErrors = "product_errors",
     /// Sends shares of the new rows of the dropbox, after the commit.
     Rows = "rows",

@@ -26,6 +26,15 @@ pub struct Traffic {
     lanes: Lanes,
 }
 
+/// One request of a layer.
+#[derive(Clone, Copy)]
+struct Transposition {
+    source: Layout,
+    lanes: usize,
+    /// The dealers for its syndromes.
+    surplus_count: usize,
+}
+
 /// Returns the rows that a shuffle for `cell_count` cells adds to the dropbox.
 pub fn predict_row_count(cell_count: usize, lanes: Lanes) -> usize {
     Grid::choose(cell_count, lanes.product).get_slot_count() / COLUMN_COUNT
@@ -51,15 +60,19 @@ impl Traffic {
         (required_count + get_spare_count(self.live_count)).min(self.live_count)
     }
 
-    fn add_dealings(&mut self, step: Step, source: Layout, lanes: usize, surplus_count: usize) {
-        let sharing_count = source.get_tile_count() * source.plane_count * source.row_count.div_ceil(lanes);
-        let pair_count = self.count_dealers(source.degree + 1 + surplus_count) * (self.live_count - self.threshold - 1);
-        self.add_shares(step, sharing_count * pair_count / self.live_count);
+    /// Adds one layer's dealings. Each server that deals one of `transpositions` deals all of them.
+    fn add_dealings(&mut self, step: Step, transpositions: &[Transposition]) {
+        let count_sharings = |Transposition { source, lanes, .. }: &Transposition| {
+            source.get_tile_count() * source.plane_count * source.row_count.div_ceil(*lanes)
+        };
+        let quorums = transpositions.iter().map(|each| each.source.degree + 1 + each.surplus_count);
+        let pair_count = self.count_dealers(quorums.max().unwrap_or(0)) * (self.live_count - self.threshold - 1);
+        self.add_shares(step, transpositions.iter().map(count_sharings).sum::<usize>() * pair_count / self.live_count);
     }
 
     /// Adds the transposition of `source` to `lanes` lanes, checked by syndromes.
     pub fn add_transposition(&mut self, step: Step, source: Layout, lanes: usize) {
-        self.add_dealings(step, source, lanes, self.threshold);
+        self.add_dealings(step, &[Transposition { source, lanes, surplus_count: self.threshold }]);
     }
 
     /// Returns the layout of a fresh sharing with at most `max_lanes` lanes.
@@ -68,41 +81,40 @@ impl Traffic {
         Layout::new(shape, lanes, get_degree(self.threshold, lanes))
     }
 
-    fn add_factor(&mut self, step: Step, shape: [usize; 3]) {
-        self.add_transposition(step, self.get_layout(shape, self.lanes.product), self.lanes.product);
+    /// Describes the transposition of a factor of `shape`, checked by syndromes.
+    fn describe_factor(&self, shape: [usize; 3], lanes: usize) -> Transposition {
+        Transposition { source: self.get_layout(shape, self.lanes.product), lanes, surplus_count: self.threshold }
     }
 
-    /// Adds a product of `shape`, whose elements are sums of `term_count` terms, and its part of the check.
-    fn add_product(&mut self, step: Step, shape: [usize; 3], term_count: usize, lanes: usize) {
-        let factor = self.get_layout([CHALLENGE_COUNT, term_count, shape[2]], self.lanes.product);
-        self.add_dealings(step, Layout::new(shape, factor.lanes, 2 * factor.degree), lanes, 0);
-        for source in [factor, factor, self.get_layout([CHALLENGE_COUNT, 1, shape[1]], lanes)] {
-            self.add_transposition(Step::ProductCheck, source, self.lanes.check);
-        }
+    /// Describes the transposition of a product of `shape`.
+    fn describe_product(&self, shape: [usize; 3], lanes: usize) -> Transposition {
+        let factor = self.get_layout(shape, self.lanes.product);
+        Transposition { source: Layout { degree: 2 * factor.degree, ..factor }, lanes, surplus_count: 0 }
     }
 
-    fn add_product_check(&mut self) {
-        let lanes = self.lanes.check;
-        let sums = self.get_layout([CHALLENGE_COUNT, 1, lanes], lanes);
-        self.add_transposition(Step::ProductCheck, Layout { degree: 2 * sums.degree, ..sums }, lanes);
+    /// Adds the test of an equation with inner products of the given length and columns, and sums of the given columns.
+    fn add_equation(&mut self, products: &[[usize; 2]], sums: &[usize]) {
+        let factors = products.iter().map(|&[length, column_count]| [2 * CHALLENGE_COUNT, length, column_count]);
+        let shapes = factors.chain(sums.iter().map(|&column_count| [1, CHALLENGE_COUNT, column_count]));
+        let terms = Vec::from_iter(shapes.map(|shape| self.describe_factor(shape, self.lanes.check)));
+        self.add_dealings(Step::ProductCheck, &terms);
         self.add_opening(Step::ProductErrors, CHALLENGE_COUNT);
-        (self.layer_count, self.opening_count) = (self.layer_count + 2, self.opening_count + 1);
     }
 
     /// The rounds of a batch share its exchanges.
     fn add_preparation(&mut self, grid: Grid) {
-        let (layer_count, opening_count) = (self.layer_count, self.opening_count);
+        let lanes = self.lanes.product;
         for (size, count) in [(grid.block_size, grid.block_count), (grid.block_count, grid.block_size)] {
             for counts in list_power_counts(size, grid).windows(2).filter(|counts| counts[1] > counts[0]) {
-                self.add_factor(Step::Powers, [counts[0], size, count]);
-                self.add_product(Step::Powers, [counts[1] - counts[0], size, count], size, self.lanes.product);
+                let product = self.describe_product([counts[1] - counts[0], size, count], lanes);
+                self.add_dealings(Step::Powers, &[self.describe_factor([counts[0], size, count], lanes), product]);
+                self.add_equation(&[[size, count]], &[size]);
             }
-            self.add_opening(Step::PowerSums, size * count.div_ceil(self.lanes.product));
-            self.add_factor(Step::Permutations, [size, size, count]);
+            self.add_opening(Step::PowerSums, size * count.div_ceil(lanes));
+            self.add_dealings(Step::Permutations, &[self.describe_factor([size, size, count], lanes)]);
         }
-        self.add_product_check();
-        (self.layer_count, self.opening_count) =
-            (layer_count + (list_power_counts(1, grid).len() + 3).div_ceil(MAX_BATCH_SIZE as usize), opening_count + 1);
+        self.layer_count += (list_power_counts(1, grid).len() + 2).div_ceil(MAX_BATCH_SIZE as usize);
+        self.opening_count += 1;
     }
 
     /// Adds the preparation, the shuffle, the delivery and the rows of `cell_count` cells with `input_lanes` lanes.
@@ -113,35 +125,46 @@ impl Traffic {
 
         let (plane_count, input_degree) =
             (grid.count_input_planes(cell_count), get_degree(self.threshold, input_lanes));
-        let inputs = Layout::new([plane_count, block_count, element_count], input_lanes, input_degree);
-        self.add_transposition(Step::Input, inputs, lanes.product);
-        self.add_factor(Step::Input, [block_size, block_count, block_size]);
+        let source = Layout::new([plane_count, block_count, element_count], input_lanes, input_degree);
+        let matrices = self.describe_factor([block_size, block_count, block_size], lanes.product);
+        self.add_dealings(Step::Input, &[Transposition { source, ..matrices }, matrices]);
 
-        self.add_product(Step::FirstStage, [element_count, block_size, block_count], plane_count, lanes.product);
-        self.add_factor(Step::FirstStage, [block_count, block_size, block_count]);
-        let terms = self.get_layout([CHALLENGE_COUNT * TERM_COUNT, plane_count, block_count], lanes.product);
-        self.add_transposition(Step::FirstStage, terms, lanes.check);
+        let stripe_count = 1;
+        let (striped_size, count_planes) = (stripe_count * block_size, |count: usize| count.div_ceil(stripe_count));
+        let cells = self.describe_product([count_planes(element_count), striped_size, block_count], lanes.product);
+        let matrices = self.describe_factor([block_count, striped_size, block_count], lanes.product);
+        let terms = self.describe_factor([CHALLENGE_COUNT * TERM_COUNT, plane_count, block_count], lanes.check);
+        self.add_dealings(Step::FirstStage, &[cells, matrices, terms]);
         self.add_opening(Step::Validation, CHALLENGE_COUNT * plane_count.div_ceil(lanes.check));
 
-        let delivery = Delivery::choose(client_capacity, grid.get_slot_count(), lanes);
-        let ((high_count, low_count), area) = (delivery.get_rectangle_counts(), delivery.get_lanes());
-        self.add_product(Step::SecondStage, [BODY_ELEMENTS, block_count, block_size], block_count, lanes.body);
-        self.add_product(
-            Step::SecondStage,
-            [(high_count + low_count) * block_count, area, block_size],
-            block_count,
-            area,
-        );
-        let previous = self.get_layout([high_count * low_count, area, MAILBOX_ELEMENTS], lanes.mailbox);
-        self.add_transposition(Step::SecondStage, previous, area);
-        let shape = [high_count * low_count, MAILBOX_ELEMENTS, area];
-        self.add_product(Step::Mailboxes, shape, grid.get_slot_count() + 1, lanes.mailbox);
-        self.add_product_check();
+        let cells = [(BODY_ELEMENTS, lanes.body), (element_count - CellLayout::HIGH_DIGIT_INDEX, lanes.product)]
+            .map(|(count, lanes)| self.describe_product([count_planes(count), block_count, striped_size], lanes));
+        self.add_dealings(Step::SecondStage, &cells);
+        self.add_delivery(grid, client_capacity);
+        let second_factors = [block_count, striped_size];
+        let products = [[plane_count, block_count], second_factors, second_factors, [block_size, block_count]];
+        self.add_equation(&products, &[striped_size, 4 * block_count, 4 * MAILBOX_ELEMENTS]);
 
         let bodies = self.get_layout([BODY_ELEMENTS, block_size, block_count], lanes.body);
         let bodies = BodyLayout::from_tensor_layout(bodies);
         let receiver_count = bodies.count_first_senders(self.live_count, self.threshold) - 1;
         self.add_shares(Step::Rows, bodies.get_message_elements(code) * receiver_count);
-        (self.layer_count, self.opening_count) = (self.layer_count + 4, self.opening_count + 2);
+        (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 3);
+    }
+
+    fn add_delivery(&mut self, Grid { block_size, block_count }: Grid, client_capacity: usize) {
+        let lanes = self.lanes;
+        let delivery = Delivery::choose(client_capacity, block_size * block_count.div_ceil(lanes.product), lanes);
+        let ((high_count, low_count), area) = (delivery.get_rectangle_counts(), delivery.get_lanes());
+        let sources = [
+            self.get_layout([(high_count + low_count) * block_size, area, block_count], lanes.product),
+            self.get_layout([high_count * low_count, area, MAILBOX_ELEMENTS], lanes.mailbox),
+        ];
+        self.add_dealings(
+            Step::Addresses,
+            &sources.map(|source| Transposition { source, lanes: area, surplus_count: 0 }),
+        );
+        let mailboxes = self.describe_product([high_count * low_count, MAILBOX_ELEMENTS, area], lanes.mailbox);
+        self.add_dealings(Step::Mailboxes, &[mailboxes]);
     }
 }

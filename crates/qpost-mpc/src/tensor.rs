@@ -158,6 +158,24 @@ impl Tensor {
         self.gather_rows(self.layout.plane_count, rows.len(), |plane, row| Some((plane, rows.start + row)))
     }
 
+    /// Returns `planes`. Those beyond the last one are zero.
+    pub fn slice_planes(&self, planes: Range<usize>) -> Self {
+        let mut slice = Self::zeros(Layout { plane_count: planes.len(), ..self.layout });
+        for tile in 0..self.layout.get_tile_count() {
+            for plane in planes.start..planes.end.min(self.layout.plane_count) {
+                slice.get_plane_mut(tile, plane - planes.start).copy_from_slice(self.get_plane(tile, plane));
+            }
+        }
+        slice
+    }
+
+    /// Divides the rows of all planes, in their order, into `plane_count` planes.
+    pub fn reshape_planes(self, plane_count: usize) -> Self {
+        let row_count = self.layout.plane_count * self.layout.row_count;
+        assert!(row_count.is_multiple_of(plane_count), "plane_count {plane_count} does not divide {row_count} rows");
+        Self { layout: Layout { plane_count, row_count: row_count / plane_count, ..self.layout }, ..self }
+    }
+
     /// Overwrites the planes from `first_plane` and the rows from `first_row` with `source`.
     pub fn write_block(&mut self, first_plane: usize, first_row: usize, source: &Self) {
         self.assert_same_packing(source);

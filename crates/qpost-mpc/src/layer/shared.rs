@@ -44,7 +44,7 @@ impl<T> Shared<T> {
     }
 
     /// Returns a property that does not depend on the shares, such as a layout.
-    pub(super) fn get_public<U>(&self, get_property: impl FnOnce(&T) -> U) -> U {
+    pub(crate) fn get_public<U>(&self, get_property: impl FnOnce(&T) -> U) -> U {
         get_property(&self.value)
     }
 

@@ -1,16 +1,19 @@
 //! The factors of a product, in a form that Freivalds' test can compress.
 
-use qpost_field::{Fp, Matrix, add_scaled, dot_product};
+use qpost_field::{Fp, Matrix, Prf, add_products, multiply_matrices};
 
+use super::weights::{combine_planes, combine_rows, multiply_pairs};
+use crate::coin::{CHALLENGE_COUNT, draw_challenges};
 use crate::{Layout, Tensor};
 
 /// The points whose powers are in memory at one time.
 const POINTS_PER_BATCH: usize = 256;
 
 /// The factor `A[g, j, h]` of a product.
+#[derive(Clone)]
 pub(crate) enum LeftFactor {
-    /// `[(g, j), h; c]`, where j has `row_count` values.
-    Dense { tensor: Tensor, row_count: usize },
+    /// `[j, h; c]`, for a single g.
+    Dense(Tensor),
     /// `[g, h; c]` where j equals h, and zero elsewhere.
     Diagonal(Tensor),
     /// `[g, h; c]` times the j-th power of the public `points[h]`, where j has `row_count` values.
@@ -18,49 +21,64 @@ pub(crate) enum LeftFactor {
 }
 
 /// The product `[(g, k), j; c]`: the sum over h of `left[g, j, h] right[k, h]` in each column c, plus `addend`.
+#[derive(Clone)]
 pub(crate) struct Factors {
-    pub left: LeftFactor,
+    left: LeftFactor,
     /// `[k, h; c]`.
-    pub right: Tensor,
-    pub addend: Option<Tensor>,
+    right: Tensor,
+    addend: Option<Tensor>,
+    /// The consecutive values of k that share one plane of the product.
+    stripe_count: usize,
 }
 
-/// One challenge. Element `[(g, k), j]` of a product has the weight `groups[g] planes[k] rows[j]`.
+/// The challenges of one product. Element `[(g, (k, s)), j]` has the product of the weights of its four indices.
 pub(super) struct Weights {
-    pub groups: Vec<Fp>,
-    pub planes: Vec<Fp>,
-    pub rows: Vec<Fp>,
+    groups: Matrix,
+    planes: Matrix,
+    stripes: Matrix,
+    rows: Matrix,
 }
 
-/// Returns the product of each of `outer` with each of `inner`.
-pub(super) fn multiply_pairs(outer: &[Fp], inner: &[Fp]) -> Vec<Fp> {
-    outer.iter().flat_map(|&left| inner.iter().map(move |&right| left * right)).collect()
-}
-
-/// Returns the sum of the planes of `tile`, each multiplied by its entry of `weights`.
-fn combine_planes(tensor: &Tensor, tile: usize, weights: &[Fp]) -> Vec<Fp> {
-    let mut sums = vec![Fp::ZERO; tensor.get_layout().row_count];
-    weights.iter().zip(0..).for_each(|(&weight, plane)| add_scaled(&mut sums, weight, tensor.get_plane(tile, plane)));
-    sums
+impl Weights {
+    /// Returns the weights of the planes and of the rows of the product.
+    pub fn get_product_weights(&self) -> [Matrix; 2] {
+        [multiply_pairs(&self.groups, &self.planes), multiply_pairs(&self.stripes, &self.rows)]
+    }
 }
 
 impl Factors {
-    /// Returns the factors of `[k, j; c]`, from `left`, `[j, h; c]`, and `right`, `[k, h; c]`.
-    pub fn from_matrices(left: Tensor, right: Tensor) -> Self {
-        Self { left: LeftFactor::Dense { row_count: left.get_layout().plane_count, tensor: left }, right, addend: None }
+    pub fn new(left: LeftFactor, right: Tensor) -> Self {
+        Self { left, right, addend: None, stripe_count: 1 }
+    }
+
+    /// Returns the empty sum plus `addend`, whose dealers are located like those of a product.
+    pub(super) fn from_addend(addend: Tensor) -> Self {
+        let layout = addend.get_layout();
+        let [left, right] = [layout.row_count, layout.plane_count]
+            .map(|plane_count| Tensor::zeros(Layout { plane_count, row_count: 0, degree: 0, ..layout }));
+        Self::new(LeftFactor::Dense(left), right).with_addend(Some(addend))
+    }
+
+    pub fn with_addend(self, addend: Option<Tensor>) -> Self {
+        Self { addend, ..self }
+    }
+
+    /// Makes the product `[(g, k / stripe_count), (k % stripe_count, j); c]`, so that its reshare fills more lanes.
+    pub fn with_stripes(self, stripe_count: usize) -> Self {
+        let plane_count = self.right.get_layout().plane_count.next_multiple_of(stripe_count);
+        Self { right: self.right.slice_planes(0..plane_count), stripe_count, ..self }
     }
 
     fn get_left_tensor(&self) -> &Tensor {
-        let (LeftFactor::Dense { tensor, .. } | LeftFactor::Diagonal(tensor) | LeftFactor::Powers { tensor, .. }) =
-            &self.left;
+        let (LeftFactor::Dense(tensor) | LeftFactor::Diagonal(tensor) | LeftFactor::Powers { tensor, .. }) = &self.left;
         tensor
     }
 
     /// Returns the number of values of g, k and j.
-    pub(super) fn get_dimensions(&self) -> [usize; 3] {
+    fn get_dimensions(&self) -> [usize; 3] {
         let (left, plane_count) = (self.get_left_tensor().get_layout(), self.right.get_layout().plane_count);
         match self.left {
-            LeftFactor::Dense { row_count, .. } => [left.plane_count / row_count, plane_count, row_count],
+            LeftFactor::Dense(_) => [1, plane_count, left.plane_count],
             LeftFactor::Diagonal(_) => [left.plane_count, plane_count, left.row_count],
             LeftFactor::Powers { row_count, .. } => [left.plane_count, plane_count, row_count],
         }
@@ -71,69 +89,87 @@ impl Factors {
             (self.get_dimensions(), self.get_left_tensor(), &self.right);
         let degree = left.get_layout().degree + right.get_layout().degree;
         let layout = Layout { plane_count: group_count * plane_count, row_count, degree, ..right.get_layout() };
-        let multiply_shares = |tile, plane: usize, inner| {
-            left.get_share(tile, plane / plane_count, inner) * right.get_share(tile, plane % plane_count, inner)
-        };
         let mut product = match &self.left {
-            LeftFactor::Dense { .. } => {
-                let get_source = |plane, row| Some((plane % plane_count, plane / plane_count * row_count + row));
-                right.multiply_columns(&left.swap_planes_and_rows()).gather_rows(
-                    layout.plane_count,
-                    row_count,
-                    get_source,
-                )
-            }
-            LeftFactor::Diagonal(_) => Tensor::from_fn(layout, multiply_shares),
-            LeftFactor::Powers { points, .. } => sum_powers(layout, points, multiply_shares),
+            LeftFactor::Dense(_) => right.multiply_columns(&left.swap_planes_and_rows()),
+            LeftFactor::Diagonal(_) => Tensor::from_fn(layout, |tile, plane, row| {
+                left.get_share(tile, plane / plane_count, row) * right.get_share(tile, plane % plane_count, row)
+            }),
+            LeftFactor::Powers { points, .. } => sum_powers(layout, points, [left, right]),
         };
         self.addend.iter().for_each(|addend| product.add_tensor(addend));
-        product
+        product.reshape_planes(layout.plane_count / self.stripe_count)
     }
 
-    /// Returns two tensors `[challenge, h; c]`, whose inner product over h is the product's weighted sum.
-    pub(super) fn compress_factors(&self, challenges: &[Weights]) -> [Tensor; 2] {
-        let (tensor, (mut left, mut right)) = (self.get_left_tensor(), (Vec::new(), Vec::new()));
-        for tile in 0..tensor.get_layout().get_tile_count() {
-            for Weights { groups, planes, rows } in challenges {
-                let scale_groups = |factors: &[Fp]| {
-                    combine_planes(tensor, tile, groups)
-                        .iter()
-                        .zip(factors)
-                        .map(|(&sum, &factor)| sum * factor)
-                        .collect()
-                };
-                let evaluate_rows = |&point: &Fp| rows.iter().rfold(Fp::ZERO, |value, &weight| value * point + weight);
-                left.extend(match &self.left {
-                    LeftFactor::Dense { .. } => combine_planes(tensor, tile, &multiply_pairs(groups, rows)),
-                    LeftFactor::Diagonal(_) => scale_groups(rows),
-                    LeftFactor::Powers { points, .. } => {
-                        scale_groups(&Vec::from_iter(points.iter().map(evaluate_rows)))
-                    }
-                });
-                right.extend(combine_planes(&self.right, tile, planes));
-                if let Some(addend) = &self.addend {
-                    left.push(dot_product(&combine_planes(addend, tile, &multiply_pairs(groups, planes)), rows));
-                    right.push(Fp::ONE);
-                }
-            }
-        }
-        let row_count = tensor.get_layout().row_count + usize::from(self.addend.is_some());
-        let layout = Layout { plane_count: challenges.len(), row_count, ..tensor.get_layout() };
-        [left, right].map(|shares| Tensor::from_shares(layout, shares).expect("the factors have one packing"))
+    pub(super) fn draw_weights(&self, stream: &mut Prf) -> Weights {
+        let [group_count, plane_count, row_count] = self.get_dimensions();
+        let counts = [group_count, plane_count / self.stripe_count, self.stripe_count, row_count];
+        let [groups, planes, stripes, rows] = counts.map(|count| draw_challenges(stream, count));
+        Weights { groups, planes, stripes, rows }
+    }
+
+    /// Returns two tensors `[challenge, h; c]` of one degree, whose inner product over h is the product's weighted sum.
+    pub(super) fn compress_factors(&self, Weights { groups, planes, stripes, rows }: &Weights) -> [Tensor; 2] {
+        let (tensor, planes) = (self.get_left_tensor(), multiply_pairs(planes, stripes));
+        let scale_groups = |factors: &Matrix| {
+            let sums = combine_planes(tensor, groups);
+            Tensor::from_fn(sums.get_layout(), |tile, index, row| {
+                sums.get_share(tile, index, row) * factors[(index, row)]
+            })
+        };
+        let left = match &self.left {
+            LeftFactor::Dense(_) => combine_planes(tensor, &multiply_pairs(groups, rows)),
+            LeftFactor::Diagonal(_) => scale_groups(rows),
+            LeftFactor::Powers { points, .. } => scale_groups(&evaluate_polynomials(rows, points)),
+        };
+        let right = combine_planes(&self.right, &planes);
+        let Some(addend) = &self.addend else { return [left, right] };
+        // The addend is one more term, whose right factor is the constant polynomial 1.
+        let addend = combine_rows(&combine_planes(addend, &multiply_pairs(groups, &planes)), rows);
+        let ones = Tensor::from_fn(addend.get_layout(), |_, _, _| Fp::ONE);
+        [(left, addend), (right, ones)].map(|(terms, last_term)| {
+            let layout = terms.get_layout();
+            let mut all_terms = Tensor::zeros(Layout { row_count: layout.row_count + 1, ..layout });
+            all_terms.write_block(0, 0, &terms);
+            all_terms.write_block(0, layout.row_count, &last_term);
+            all_terms
+        })
     }
 }
 
-/// Returns the tensor whose row j is the sum over h of `get_term(tile, plane, h)` times the j-th power of `points[h]`.
-fn sum_powers(layout: Layout, points: &[Fp], get_term: impl Fn(usize, usize, usize) -> Fp) -> Tensor {
-    let (Layout { plane_count, row_count, .. }, mut total) = (layout, Tensor::zeros(layout));
-    for (batch, points) in points.chunks(POINTS_PER_BATCH).enumerate() {
-        let terms = Matrix::from_fn(layout.get_tile_count() * plane_count, points.len(), |index, offset| {
-            get_term(index / plane_count, index % plane_count, batch * POINTS_PER_BATCH + offset)
-        });
-        let powers = (points.iter())
-            .flat_map(|&point| std::iter::successors(Some(Fp::ONE), move |&power| Some(power * point)).take(row_count));
-        let sums = terms.multiply(&Matrix::from_vec(points.len(), row_count, powers.collect()));
-        total.add_tensor(&Tensor::from_fn(layout, |tile, plane, row| sums[(tile * plane_count + plane, row)]));
+/// Returns the matrix whose row e has the e-th powers of `points`, for each e below `row_count`, which is positive.
+fn compute_powers(points: &[Fp], row_count: usize) -> Matrix {
+    let mut powers = Matrix::zeros(row_count, points.len());
+    powers.row_mut(0).fill(Fp::ONE);
+    for exponent in 1..row_count {
+        let (lower, higher) = powers.as_mut_slice()[(exponent - 1) * points.len()..].split_at_mut(points.len());
+        add_products(&mut higher[..points.len()], lower, points);
     }
-    total
+    powers
+}
+
+/// Returns the values at `points` of the polynomial of each challenge.
+pub(crate) fn evaluate_polynomials(coefficients: &Matrix, points: &[Fp]) -> Matrix {
+    let evaluate_batch = |points| coefficients.multiply(&compute_powers(points, coefficients.column_count()));
+    let batches = Vec::from_iter(points.chunks(POINTS_PER_BATCH).map(evaluate_batch));
+    Matrix::from_fn(CHALLENGE_COUNT, points.len(), |challenge, index| {
+        batches[index / POINTS_PER_BATCH][(challenge, index % POINTS_PER_BATCH)]
+    })
+}
+
+/// Returns `[(g, k), j; c]`: the sum over h of `left[g, h] right[k, h]` times the j-th power of `points[h]`.
+fn sum_powers(layout: Layout, points: &[Fp], [left, right]: [&Tensor; 2]) -> Tensor {
+    let (Layout { plane_count, row_count, .. }, right_count) = (layout, right.get_layout().plane_count);
+    let sum_count = layout.get_tile_count() * plane_count;
+    let mut sums = Matrix::zeros(row_count, sum_count);
+    for (points, start) in points.chunks(POINTS_PER_BATCH).zip((0..).step_by(POINTS_PER_BATCH)) {
+        let (mut terms, batch) = (Matrix::zeros(sum_count, points.len()), start..start + points.len());
+        for index in 0..sum_count {
+            let (tile, plane) = (index / plane_count, index % plane_count);
+            let (left, right) = (left.get_plane(tile, plane / right_count), right.get_plane(tile, plane % right_count));
+            add_products(terms.row_mut(index), &left[batch.clone()], &right[batch.clone()]);
+        }
+        let (powers, terms) = (compute_powers(points, row_count), terms.transpose());
+        multiply_matrices(powers.as_slice(), terms.as_slice(), sums.as_mut_slice(), row_count, points.len(), sum_count);
+    }
+    Tensor::from_fn(layout, |tile, plane, row| sums[(row, tile * plane_count + plane)])
 }

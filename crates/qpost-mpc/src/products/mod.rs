@@ -1,38 +1,58 @@
-//! Products whose values are checked later, so that their reshare needs no surplus dealers.
+//! Reshares whose values are checked later, so that they need no surplus dealers.
 //!
 //! A layer verifies only the degree of such a reshare. A Byzantine dealer can therefore add an error to the result, but
 //! only one that it knows. Nothing that depends on the result may be opened or stored before [`ProductChecks::verify_all`].
 
-mod check;
+mod equation;
 mod factors;
+mod location;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
+pub(crate) mod weights;
 
-use self::check::{Claim, find_wrong_dealers};
-pub(crate) use self::factors::{Factors, LeftFactor};
+use qpost_field::Prf;
+
+pub(crate) use self::equation::Equation;
+use self::equation::{request_lane_masks, test_equation};
+pub(crate) use self::factors::{Factors, LeftFactor, evaluate_polynomials};
+use self::location::{Claim, find_wrong_dealers};
+use crate::coin::draw_challenges;
 use crate::layer::{Layer, Request, Shared, run_requests};
-use crate::{Channel, Lanes, MpcError, Session, Step};
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step};
 
 /// A product to transpose, and the lanes of the result.
 pub(crate) type Product = (Shared<Factors>, usize);
 
-/// The products of an attempt whose values are not verified yet.
+/// The reshares of an attempt whose values are not verified yet.
+#[derive(Default)]
 pub(crate) struct ProductChecks {
+    /// Holds if the results of the products are right.
+    equation: Equation,
+    /// Holds if the results of the linear reshares are right.
+    precondition: Equation,
+    /// The masks of the test, from the latest layer with products.
+    lane_masks: Option<Shared>,
+    /// What each dealer has dealt, which is tested only if an equation fails.
     claims: Vec<Claim>,
     lanes: usize,
-    /// What this server adds to one share of each product before it deals.
-    #[cfg(test)]
-    injected_error: qpost_field::Fp,
+}
+
+/// Returns the equation between `products` and their `results`: Freivalds' test.
+fn build_product_equation(products: &[Product], results: &[Shared], stream: &mut Prf) -> Equation {
+    let mut equation = Equation::default();
+    for ((factors, _), result) in products.iter().zip(results) {
+        let columns = draw_challenges(stream, result.get_layout().row_count);
+        let weights = factors.get_public(|factors| factors.draw_weights(stream));
+        let [planes, rows] = weights.get_product_weights();
+        equation.subtract_sum(result, [&planes, &columns, &rows]);
+        equation.add_product(factors.as_ref().map(|factors| factors.compress_factors(&weights)), columns);
+    }
+    equation
 }
 
 impl ProductChecks {
     pub fn new(lanes: Lanes) -> Self {
-        Self {
-            claims: Vec::new(),
-            lanes: lanes.check,
-            #[cfg(test)]
-            injected_error: Default::default(),
-        }
+        Self { lanes: lanes.check, ..Self::default() }
     }
 
     /// Runs one layer, and returns the results of `products` followed by those of `requests`.
@@ -43,35 +63,36 @@ impl ProductChecks {
         &mut self,
         session: &mut Session<C>,
         step: Step,
-        products: Vec<Product>,
+        products: &[Product],
         requests: Vec<Request>,
     ) -> Result<Vec<Shared>, MpcError> {
-        let sources =
-            Vec::from_iter(products.iter().map(|(factors, _)| factors.as_ref().map(Factors::compute_product)));
-        #[cfg(test)]
-        let sources = tests::inject_error(sources, self.injected_error);
-        let source_layouts = Vec::from_iter(sources.iter().map(Shared::get_layout));
-        let deferred = (sources.into_iter().zip(&products))
-            .map(|(source, &(_, lanes))| Request::transpose(source, lanes).defer_value_check());
-        let mut requests = Vec::from_iter(deferred.chain(requests));
+        let build_equation = |results: &[Shared], stream: &mut Prf| build_product_equation(products, results, stream);
+        self.run_layer_with_equation(session, step, products, requests, build_equation).await
+    }
+
+    /// Like [`Self::run_layer`], with a cheaper equation that `build_equation` derives from the results and from
+    /// challenges. Its value is opened, so it must depend only on errors if the linear reshares are right.
+    pub async fn run_layer_with_equation<C: Channel>(
+        &mut self,
+        session: &mut Session<C>,
+        step: Step,
+        products: &[Product],
+        mut requests: Vec<Request>,
+        build_equation: impl Fn(&[Shared], &mut Prf) -> Equation,
+    ) -> Result<Vec<Shared>, MpcError> {
+        requests.push(request_lane_masks(self.lanes));
         loop {
-            let current = if session.config.is_robust { requests.clone() } else { std::mem::take(&mut requests) };
-            let Layer { mut results, dealers, dealings, coin } = run_requests(session, step, current).await?;
-            for (index, (factors, _)) in products.iter().enumerate() {
-                let (stream, layout) =
-                    (&mut coin.create_stream(&format!("product {index}")), results[index].get_layout());
-                self.claims.push(Claim::new(
-                    factors.as_ref(),
-                    dealers[index].clone(),
-                    dealings[index].as_ref(),
-                    layout,
-                    stream,
-                ));
-            }
-            if !session.config.is_robust {
+            let (Layer { mut results, dealers, dealings, coin }, source_layouts) =
+                self.deal_products(session, step, products, requests.clone()).await?;
+            self.lane_masks = results.pop();
+            self.equation.add_equation(build_equation(&results, &mut coin.create_stream("equation")));
+            if !session.config.is_robust || self.test_equations(session).await? {
                 return Ok(results);
             }
             let wrong_dealers = find_wrong_dealers(session, std::mem::take(&mut self.claims), self.lanes).await?;
+            if wrong_dealers.is_empty() {
+                return Err(MpcError::NonzeroSyndrome);
+            }
             let dealers = Vec::from_iter(dealers.iter().map(|dealers| dealers.difference(&wrong_dealers)));
             if dealers.iter().zip(&source_layouts).all(|(dealers, source)| dealers.len() > source.degree) {
                 for (index, (dealings, &source)) in dealings.into_iter().zip(&source_layouts).enumerate() {
@@ -83,9 +104,74 @@ impl ProductChecks {
         }
     }
 
-    /// Fails, and accuses the dealers, if any dealer of a product has dealt another value than its share.
-    pub async fn verify_all<C: Channel>(self, session: &mut Session<C>) -> Result<(), MpcError> {
-        let wrong_dealers = find_wrong_dealers(session, self.claims, self.lanes).await?;
-        if wrong_dealers.is_empty() { Ok(()) } else { Err(MpcError::NonzeroSyndrome) }
+    /// Transposes each of `sources` to its lanes. A layer with products must follow. Only a robust session uses syndromes.
+    pub async fn run_linear_layer<C: Channel>(
+        &mut self,
+        session: &mut Session<C>,
+        step: Step,
+        sources: Vec<(Shared, usize)>,
+    ) -> Result<Vec<Shared>, MpcError> {
+        if session.config.is_robust {
+            let requests = sources.into_iter().map(|(source, lanes)| Request::transpose(source, lanes));
+            return Ok(run_requests(session, step, requests.collect()).await?.results);
+        }
+        let products =
+            Vec::from_iter(sources.iter().map(|(source, lanes)| (source.clone().map(Factors::from_addend), *lanes)));
+        let (Layer { results, coin, .. }, _) = self.deal_products(session, step, &products, Vec::new()).await?;
+        let mut stream = coin.create_stream("equation");
+        for ((source, _), result) in sources.iter().zip(&results) {
+            let Layout { plane_count, row_count, column_count, .. } = source.get_layout();
+            let [planes, rows, columns] =
+                &[plane_count, row_count, column_count].map(|count| draw_challenges(&mut stream, count));
+            self.precondition.add_sum(source, [planes, rows, columns]);
+            self.precondition.subtract_sum(result, [planes, columns, rows]);
+        }
+        Ok(results)
+    }
+
+    /// Runs the layer, and records the claims of the dealers of `products`. Also returns the layouts of those.
+    async fn deal_products<C: Channel>(
+        &mut self,
+        session: &mut Session<C>,
+        step: Step,
+        products: &[Product],
+        requests: Vec<Request>,
+    ) -> Result<(Layer, Vec<Layout>), MpcError> {
+        let sources =
+            Vec::from_iter(products.iter().map(|(factors, _)| factors.as_ref().map(Factors::compute_product)));
+        #[cfg(test)]
+        let sources = tests::inject_error(sources, session.config.own_id, step);
+        let source_layouts = Vec::from_iter(sources.iter().map(Shared::get_layout));
+        let deferred = (sources.into_iter().zip(products))
+            .map(|(source, &(_, lanes))| Request::transpose(source, lanes).defer_value_check());
+        let requests = deferred.chain(requests).collect();
+        let layer = run_requests(session, step, requests).await?;
+        for (index, (factors, _)) in products.iter().enumerate() {
+            let (dealers, layouts) =
+                (layer.dealers[index].clone(), [source_layouts[index], layer.results[index].get_layout()]);
+            let stream = &mut layer.coin.create_stream(&format!("product {index}"));
+            self.claims.push(Claim::new(factors.clone(), dealers, layer.dealings[index].as_ref(), layouts, stream));
+        }
+        Ok((layer, source_layouts))
+    }
+
+    /// Returns whether all results so far are right. It keeps the claims only if they are not.
+    async fn test_equations<C: Channel>(&mut self, session: &mut Session<C>) -> Result<bool, MpcError> {
+        let Some(lane_masks) = self.lane_masks.take() else { return Ok(self.claims.is_empty()) };
+        let [equation, precondition] = [&mut self.equation, &mut self.precondition].map(std::mem::take);
+        let is_right = test_equation(session, &equation, &precondition, lane_masks, self.lanes).await?;
+        if is_right {
+            self.claims.clear();
+        }
+        Ok(is_right)
+    }
+
+    /// Fails if any result is wrong, and then accuses the dealers that have dealt other values than their shares.
+    pub async fn verify_all<C: Channel>(mut self, session: &mut Session<C>) -> Result<(), MpcError> {
+        if self.test_equations(session).await? {
+            return Ok(());
+        }
+        find_wrong_dealers(session, self.claims, self.lanes).await?;
+        Err(MpcError::NonzeroSyndrome)
     }
 }

@@ -1,6 +1,7 @@
 //! Dealers of wrong products, and the shortcuts that would make their check leak.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -10,10 +11,11 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::*;
+use crate::Tensor;
+use crate::coin::CHALLENGE_COUNT;
 use crate::inbox::HEADER_BYTES;
 use crate::layer::open;
 use crate::memory::{Action, MemoryNetwork, reconstruct_elements, share_tensor};
-use crate::{Layout, Tensor};
 
 const THRESHOLD: usize = 6;
 const LANES: Lanes = Lanes { product: 4, check: 2, body: 4, mailbox: 4 };
@@ -23,12 +25,41 @@ fn create_servers(ids: impl IntoIterator<Item = u16>) -> ServerSet {
     ids.into_iter().map(ServerId).collect()
 }
 
-pub(super) fn inject_error(sources: Vec<Shared>, error: Fp) -> Vec<Shared> {
+/// Makes `dealers` add 1 to one share of deferred reshare `index` of `step`, before they deal it.
+pub(crate) struct InjectedError {
+    pub dealers: ServerSet,
+    pub step: Step,
+    pub index: usize,
+}
+
+thread_local! {
+    pub(crate) static INJECTED_ERROR: RefCell<Option<InjectedError>> = const { RefCell::new(None) };
+}
+
+pub(super) fn inject_error(mut sources: Vec<Shared>, dealer: ServerId, step: Step) -> Vec<Shared> {
     let add_error = |mut source: Tensor| {
-        source.get_plane_mut(source.get_layout().get_tile_count() - 1, 0)[0] += error;
+        source.get_plane_mut(source.get_layout().get_tile_count() - 1, 0)[0] += Fp::ONE;
         source
     };
-    sources.into_iter().map(|source| source.map(add_error)).collect()
+    INJECTED_ERROR.with_borrow(|error| {
+        if let Some(error) = error.as_ref().filter(|error| error.step == step && error.dealers.contains(dealer)) {
+            sources[error.index] = sources[error.index].clone().map(add_error);
+        }
+    });
+    sources
+}
+
+/// Returns each server's shares of the latest opening of errors, as they arrive.
+fn record_openings(network: &mut MemoryNetwork) -> Arc<Mutex<BTreeMap<ServerId, Vec<Fp>>>> {
+    let shares = Arc::new(Mutex::new(BTreeMap::new()));
+    let recorded = shares.clone();
+    network.set_interceptor(move |envelope| {
+        if envelope.step == Step::ProductErrors {
+            recorded.lock().insert(envelope.sender, decode_elements(&envelope.payload[HEADER_BYTES..]).unwrap());
+        }
+        Action::Deliver
+    });
+    shares
 }
 
 fn get_secret(plane: usize, row: usize, column: usize) -> Fp {
@@ -39,11 +70,11 @@ fn create_factors(kind: usize, tensor: Tensor) -> Factors {
     let right = tensor.clone();
     let addend = (kind == 2).then(|| tensor.gather_rows(4, 3, |plane, row| Some((plane % 2, row))));
     let left = match kind {
-        0 => LeftFactor::Dense { tensor, row_count: 2 },
+        0 => LeftFactor::Dense(tensor),
         1 => LeftFactor::Diagonal(tensor),
         _ => LeftFactor::Powers { tensor, points: (2..7).map(Fp::new).collect(), row_count: 3 },
     };
-    Factors { left, right, addend }
+    Factors::new(left, right).with_addend(addend)
 }
 
 /// Computes a product of `kind` among 30 servers, and then the squares of its result. `byzantine` deal wrong values of
@@ -55,15 +86,14 @@ async fn multiply_twice(
 ) -> BTreeMap<ServerId, Result<Fp, MpcError>> {
     let (servers, layout) = (create_servers(0..30), Layout::new(SHAPE, LANES.product, THRESHOLD + LANES.product - 1));
     let shares = share_tensor(layout, &servers, &mut ChaCha20Rng::seed_from_u64(1), get_secret);
+    INJECTED_ERROR.set(Some(InjectedError { dealers: byzantine.clone(), step: Step::FirstStage, index: 0 }));
     let protocol = async |session: &mut Session<_>| {
         let own_id = session.config.own_id;
         let source = Shared::new(layout, servers.clone(), Some(shares[&own_id].clone()));
         let mut checks = ProductChecks::new(LANES);
-        checks.injected_error = Fp::new(byzantine.contains(own_id).into());
-        let products = vec![(source.map(|tensor| create_factors(kind, tensor)), 2)];
+        let products = &[(source.map(|tensor| create_factors(kind, tensor)), 2)];
         let first = checks.run_layer(session, Step::FirstStage, products, Vec::new()).await?.remove(0);
-        checks.injected_error = Fp::ZERO;
-        let products = vec![(first.clone().map(|tensor| create_factors(1, tensor)), LANES.product)];
+        let products = &[(first.clone().map(|tensor| create_factors(1, tensor)), LANES.product)];
         checks.run_layer(session, Step::SecondStage, products, Vec::new()).await?;
         checks.verify_all(session).await?;
         Ok(open(session, Step::PowerSums, [&first]).await?[0].get_value(1, 6, 1))
@@ -111,19 +141,12 @@ async fn robust_session_computes_the_product_despite_threshold_wrong_dealers() {
 #[tokio::test(start_paused = true)]
 async fn check_opens_only_the_errors_of_byzantine_dealers_in_a_fresh_sharing() {
     let (mut network, byzantine) = (MemoryNetwork::new(3), create_servers((0..30).step_by(5)));
-    let shares = Arc::new(Mutex::new(BTreeMap::new()));
-    let recorded = shares.clone();
-    network.set_interceptor(move |envelope| {
-        if envelope.step == Step::ProductErrors {
-            recorded.lock().insert(envelope.sender, decode_elements(&envelope.payload[HEADER_BYTES..]).unwrap());
-        }
-        Action::Deliver
-    });
+    let shares = record_openings(&mut network);
     multiply_twice(&mut network, 0, &byzantine).await;
     let opened = reconstruct_elements(&shares.lock(), LANES.check, THRESHOLD + LANES.check - 1).unwrap();
     let accused = network.take_evidence().remove(0).1.accused;
     assert!(!accused.is_empty() && accused.is_subset(&byzantine));
-    assert_eq!(opened.iter().filter(|&&value| value != Fp::ZERO).count(), crate::coin::CHALLENGE_COUNT * accused.len());
+    assert_eq!(opened.iter().filter(|&&value| value != Fp::ZERO).count(), CHALLENGE_COUNT * accused.len());
 }
 
 /// A server that multiplied a share of unverified degree would deal a wrong value that depends on its other shares, and
@@ -148,4 +171,43 @@ async fn receiver_of_an_inconsistent_dealing_multiplies_nothing_and_is_not_accus
     assert!(network.take_evidence().iter().all(|(_, own)| own.accused.is_subset(&byzantine)));
     let get_bytes = |id| network.get_sent_bytes().get(&(id, Step::SecondStage)).copied().unwrap_or(0);
     assert!(get_bytes(victim) <= 29 * (HEADER_BYTES as u64 + 1) && get_bytes(victim) < get_bytes(ServerId(14)));
+}
+
+/// Tests the false equation that the secrets and their squares add up to zero, under a precondition that is either empty
+/// or false. Returns the opened lanes of each challenge.
+async fn open_false_equation(seed: u64, is_precondition_false: bool) -> Vec<Vec<Fp>> {
+    let (servers, layout) = (create_servers(0..30), Layout::new(SHAPE, LANES.product, THRESHOLD + LANES.product - 1));
+    let (mut network, rng) = (MemoryNetwork::new(seed), &mut ChaCha20Rng::seed_from_u64(1));
+    let (shares, opened) = (share_tensor(layout, &servers, rng, get_secret), record_openings(&mut network));
+    let [planes, rows, columns] = &SHAPE.map(weights::create_unit_weights);
+    let protocol = async |session: &mut Session<_>| {
+        let source = Shared::new(layout, servers.clone(), Some(shares[&session.config.own_id].clone()));
+        let (mut equation, mut precondition) = (Equation::default(), Equation::default());
+        equation.add_sum(&source, [planes, rows, columns]);
+        let factors = source.as_ref().map(|tensor| [0, 1].map(|_| weights::combine_planes(tensor, planes)));
+        equation.add_product(factors, columns.clone());
+        if is_precondition_false {
+            precondition.add_sum(&source, [planes, rows, columns]);
+        }
+        let [masks] = crate::layer::run_layer(session, Step::Input, [request_lane_masks(LANES.check)]).await?;
+        test_equation(session, &equation, &precondition, masks, LANES.check).await
+    };
+    let results = network.run_attempt(&servers, ServerId(29), THRESHOLD, protocol).await;
+    assert!(results.values().all(|result| *result == Ok(false)));
+    let (opened, degree) = (opened.lock(), 2 * (THRESHOLD + LANES.check - 1));
+    reconstruct_elements(&opened, LANES.check, degree).unwrap().chunks(LANES.check).map(<[Fp]>::to_vec).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn opening_reveals_only_the_value_of_the_equation_and_nothing_if_the_precondition_fails() {
+    let sums = (0..5).flat_map(|row| (0..7).map(move |column| get_secret(0, row, column) + get_secret(1, row, column)));
+    let expected: Fp = sums.map(|sum| sum + sum * sum).sum();
+    for is_precondition_false in [false, true] {
+        let opened =
+            [open_false_equation(1, is_precondition_false).await, open_false_equation(2, is_precondition_false).await];
+        let values = BTreeSet::from_iter(opened.iter().flatten().map(|lanes| lanes.iter().sum::<Fp>()));
+        let expected_count = if is_precondition_false { 2 * CHALLENGE_COUNT } else { 1 };
+        assert_eq!((values.len(), values.contains(&expected)), (expected_count, !is_precondition_false));
+        assert_eq!(BTreeSet::from_iter(opened.concat().concat()).len(), 2 * CHALLENGE_COUNT * LANES.check);
+    }
 }

@@ -4,14 +4,17 @@
 //! `high_lanes` by `low_lanes` mailboxes. Each digit is then replicated across one side of the rectangle
 //! only, instead of across all lanes.
 
-use qpost_field::Fp;
+use qpost_field::{Fp, Prf};
 use qpost_protocol::ServerSet;
 use qpost_protocol::cell::{combine_digits, split_address};
 use qpost_protocol::parameters::{CellLayout, MAILBOX_ELEMENTS};
 
 use super::{MailboxLayout, MailboxShares};
-use crate::layer::{Request, Shared};
-use crate::products::{Factors, LeftFactor};
+use crate::coin::draw_challenges;
+use crate::layer::Shared;
+use crate::products::weights::{combine_planes, create_unit_weights, gather_weights, multiply_pairs};
+use crate::products::{Equation, Factors, LeftFactor, evaluate_polynomials};
+use crate::tensor::compute_lane_weights;
 use crate::{Lanes, Layout, Tensor, balance_lanes};
 
 /// The mailboxes of the latest commit.
@@ -24,6 +27,16 @@ pub struct PreviousMailboxes {
     pub shares: Option<MailboxShares>,
 }
 
+/// The addresses of the shuffled cells.
+pub(crate) struct Addresses {
+    /// `[digit, j; m]`: the elements of the high digit, and then those of the low one.
+    pub digits: Shared,
+    /// The elements of the high digit.
+    pub high_digit_base: usize,
+    /// The position element of each (j, m).
+    pub points: Vec<Fp>,
+}
+
 /// The arrangement of the mailboxes in rectangles, `[rectangle, e; lane]`.
 #[derive(Clone, Copy)]
 pub(crate) struct Delivery {
@@ -33,8 +46,8 @@ pub(crate) struct Delivery {
 }
 
 impl Delivery {
-    /// Returns the arrangement for which the fewest sharings are dealt.
-    pub fn choose(client_count: usize, cell_count: usize, lanes: Lanes) -> Self {
+    /// Returns the arrangement with the fewest bytes, if `sharing_count` sharings hold one element of all cells.
+    pub fn choose(client_count: usize, sharing_count: usize, lanes: Lanes) -> Self {
         let Lanes { product: max_lanes, mailbox: mailbox_lanes, .. } = lanes;
         let CellLayout { high_digit_base: high_base, low_digit_base } = CellLayout::from_capacity(client_count);
         let create_candidate = |high_limit: usize| {
@@ -44,8 +57,9 @@ impl Delivery {
         };
         let count_sharings = |candidate: &Self| {
             let (high_count, low_count) = candidate.get_rectangle_counts();
-            high_count * low_count * 2 * MAILBOX_ELEMENTS.div_ceil(mailbox_lanes)
-                + (high_count + low_count) * cell_count.div_ceil(max_lanes)
+            // The mailboxes are reshared linearly and then as a product, which has twice the dealers.
+            high_count * low_count * 3 * MAILBOX_ELEMENTS.div_ceil(mailbox_lanes)
+                + (high_count + low_count) * sharing_count
         };
         (1..=max_lanes).map(create_candidate).min_by_key(count_sharings).unwrap_or(create_candidate(1))
     }
@@ -76,8 +90,8 @@ impl Delivery {
         (rectangle, high_digit % self.high_lanes * self.low_lanes + low_digit % self.low_lanes)
     }
 
-    /// Requests the previous mailboxes as `[rectangle, e; lane]`.
-    pub fn request_previous(&self, PreviousMailboxes { layout, holders, shares }: PreviousMailboxes) -> Request {
+    /// Returns the previous mailboxes as `[rectangle, lane; e]`.
+    pub fn arrange_previous(&self, PreviousMailboxes { layout, holders, shares }: PreviousMailboxes) -> Shared {
         let (high_count, low_count) = self.get_rectangle_counts();
         let source_layout =
             Layout::new([high_count * low_count, self.get_lanes(), MAILBOX_ELEMENTS], layout.lanes, layout.degree);
@@ -87,37 +101,86 @@ impl Delivery {
                 share.copied().unwrap_or_default()
             })
         });
-        Request::transpose(Shared::new(source_layout, holders, source), self.get_lanes())
+        Shared::new(source_layout, holders, source)
     }
 
-    /// Turns the addresses of `cells`, `[w, b; j]`, into `[(side, lane), b; j]`. There is one side for each range of
-    /// `high_lanes` high digits, then one for each range of `low_lanes` low digits.
-    pub fn arrange_digits(&self, cells: &Tensor, cell_layout: CellLayout) -> LeftFactor {
-        let ((high_count, low_count), lanes) = (self.get_rectangle_counts(), self.get_lanes());
-        let high_digits = CellLayout::HIGH_DIGIT_INDEX..cell_layout.get_low_digit_index();
-        let low_digits = high_digits.end..cell_layout.get_element_count();
-        let tensor = cells.gather_rows((high_count + low_count) * lanes, cells.get_layout().row_count, |plane, row| {
-            let (side, lane) = (plane / lanes, plane % lanes);
-            let element = match side.checked_sub(high_count) {
-                None => high_digits.clone().nth(side * self.high_lanes + lane / self.low_lanes),
-                Some(side) => low_digits.clone().nth(side * self.low_lanes + lane % self.low_lanes),
+    /// Turns `addresses` into `[(side, j), lane; m]`. There is one side for each range of `high_lanes` high digits, then
+    /// one for each range of `low_lanes` low digits.
+    pub fn arrange_digits(&self, Addresses { digits, high_digit_base, .. }: &Addresses) -> Shared {
+        let (high_count, low_count) = self.get_rectangle_counts();
+        let Layout { plane_count, row_count: block_count, .. } = digits.get_layout();
+        let get_source = |plane: usize, lane: usize| {
+            let side = plane / block_count;
+            let digit = match side.checked_sub(high_count) {
+                None => (0..*high_digit_base).nth(side * self.high_lanes + lane / self.low_lanes),
+                Some(side) => (*high_digit_base..plane_count).nth(side * self.low_lanes + lane % self.low_lanes),
             };
-            Some((element?, row))
-        });
-        LeftFactor::Dense { tensor, row_count: lanes }
+            Some((digit?, plane % block_count))
+        };
+        digits
+            .as_ref()
+            .map(|digits| digits.gather_rows((high_count + low_count) * block_count, self.get_lanes(), get_source))
     }
 
     /// Returns the factors of `previous` plus the new power sums, `[rectangle, e; lane]`. `digits` is
-    /// `[(side, m), j; lane]`, and `points` has the position element of each (m, j).
-    pub fn factor_mailboxes(&self, digits: &Tensor, points: Vec<Fp>, previous: Option<Tensor>) -> Factors {
-        let ((high_count, low_count), block_count) = (self.get_rectangle_counts(), digits.get_layout().row_count);
-        let [tensor, right] = [0..high_count, high_count..high_count + low_count].map(|sides| {
-            digits.gather_rows(sides.len(), points.len(), |side, cell| {
-                let index = (sides.start + side) * points.len() + cell;
-                Some((index / block_count, index % block_count))
-            })
+    /// `[(side, j), m; lane]`, and `points` has the position element of each (j, m).
+    pub fn factor_mailboxes(&self, digits: Tensor, points: Vec<Fp>, previous: Option<Tensor>) -> Factors {
+        let (high_count, low_count) = self.get_rectangle_counts();
+        let sides = digits.reshape_planes(high_count + low_count);
+        let [tensor, right] =
+            [0..high_count, high_count..high_count + low_count].map(|range| sides.slice_planes(range));
+        Factors::new(LeftFactor::Powers { tensor, points, row_count: MAILBOX_ELEMENTS }, right).with_addend(previous)
+    }
+
+    /// Returns the equation that `mailboxes` are `previous`, both `[rectangle, lane; e]`, plus the cells of `addresses`.
+    ///
+    /// A mailbox's weight is the product of one for each digit, and those of e are the coefficients of a polynomial. A
+    /// cell thus adds the product of its two weighted digits and of the polynomial's value at its position. The slots
+    /// are in the lanes here, so that inner product is `lanes` times shorter than the one of the factors.
+    pub fn build_equation(
+        &self,
+        addresses: &Addresses,
+        (previous, mailboxes): (Option<&Shared>, &Shared),
+        own_point: Fp,
+        stream: &mut Prf,
+    ) -> Equation {
+        let (high_count, low_count) = self.get_rectangle_counts();
+        let [high_sides, high_lanes, low_sides, low_lanes, exponents] =
+            &[high_count, self.high_lanes, low_count, self.low_lanes, MAILBOX_ELEMENTS]
+                .map(|count| draw_challenges(stream, count));
+        let weights = [&multiply_pairs(high_sides, low_sides), &multiply_pairs(high_lanes, low_lanes), exponents];
+        let mut equation = Equation::default();
+        equation.subtract_sum(mailboxes, weights);
+        previous.iter().for_each(|previous| equation.add_sum(previous, weights));
+
+        let (&Addresses { ref digits, high_digit_base, ref points }, layout) =
+            (addresses, addresses.digits.get_layout());
+        let Layout { plane_count, column_count, lanes, .. } = layout;
+        let (values, lane_weights) = (evaluate_polynomials(exponents, points), compute_lane_weights(lanes, own_point));
+        let share_values = |tile: usize, challenge, block: usize| {
+            let values = &values.row(challenge)[block * column_count..][tile * lanes..column_count];
+            values.iter().zip(&lane_weights).map(|(&value, &weight)| value * weight).sum()
+        };
+        let digit_weights = [
+            gather_weights(&multiply_pairs(high_sides, high_lanes), plane_count, |plane| {
+                (0..high_digit_base).nth(plane)
+            }),
+            gather_weights(&multiply_pairs(low_sides, low_lanes), plane_count, |plane| {
+                plane.checked_sub(high_digit_base)
+            }),
+        ];
+        let factors = digits.as_ref().map(|digits| {
+            let [high, low] = digit_weights.map(|weights| combine_planes(digits, &weights));
+            [
+                high.multiply_elements(&Tensor::from_fn(
+                    Layout { degree: lanes - 1, ..low.get_layout() },
+                    share_values,
+                )),
+                low,
+            ]
         });
-        Factors { left: LeftFactor::Powers { tensor, points, row_count: MAILBOX_ELEMENTS }, right, addend: previous }
+        equation.add_product(factors, create_unit_weights(column_count));
+        equation
     }
 
     /// Orders `mailboxes`, `[rectangle, lane; e]`, by client.

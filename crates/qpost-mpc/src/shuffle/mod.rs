@@ -23,7 +23,7 @@ pub(crate) use self::validate::TERM_COUNT;
 use self::validate::{discard_slots, find_invalid_cells, request_constraints};
 use crate::error::require_argument;
 use crate::layer::{Request, Shared, run_layer, take_array};
-use crate::products::{Factors, ProductChecks};
+use crate::products::{Factors, LeftFactor, ProductChecks};
 use crate::publish::{SecondStage, run_second_stage};
 use crate::{Channel, Destination, Lanes, Layout, MpcError, RoundOutput, Session, Step, Tensor};
 
@@ -107,14 +107,15 @@ async fn run_first_stage<C: Channel>(
     mut requests: Vec<Request>,
 ) -> Result<(SecondStage, Vec<Shared>), MpcError> {
     let (mut checks, block_size) = (ProductChecks::new(lanes), first_permutations.get_layout().plane_count);
-    let factors =
-        first_permutations.zip(cells).map(|(permutations, cells)| Factors::from_matrices(permutations, cells));
+    let factors = first_permutations
+        .zip(cells)
+        .map(|(permutations, cells)| Factors::new(LeftFactor::Dense(permutations), cells).with_stripes(1));
     let request_count = requests.len();
     requests.extend(second_permutations.into_iter().map(|part| lanes.request_factor(part)));
-    let products = vec![(factors, lanes.fit_columns(block_size))];
+    let products = &[(factors, lanes.fit_columns(block_size))];
     let mut results = checks.run_layer(session, Step::FirstStage, products, requests).await?;
     let permutations = Shared::zip_all(results.split_off(1 + request_count)).map(build_block_diagonal);
-    Ok((SecondStage { cells: results.remove(0), permutations, checks }, results))
+    Ok((SecondStage { cells: results.remove(0), permutations, stripe_count: 1, checks }, results))
 }
 
 /// Returns the matrices `[m, b; j]` that have `parts` on their diagonal.

@@ -22,7 +22,7 @@ fn factor_next_powers(powers: &Tensor, count: usize) -> Factors {
     let Layout { plane_count, row_count, .. } = powers.get_layout();
     let highest = powers.gather_rows(1, row_count, |_, row| Some((plane_count - 1, row)));
     let right = powers.gather_rows(count, row_count, |plane, row| Some((plane, row)));
-    Factors { left: LeftFactor::Diagonal(highest), right, addend: None }
+    Factors::new(LeftFactor::Diagonal(highest), right)
 }
 
 fn concatenate_planes(first: &Tensor, second: &Tensor) -> Tensor {
@@ -61,7 +61,7 @@ async fn compute_powers<C: Channel>(
                 extended.push(table);
             }
         }
-        let mut higher = checks.run_layer(session, Step::Powers, products, requests).await?;
+        let mut higher = checks.run_layer(session, Step::Powers, &products, requests).await?;
         let lower = higher.split_off(extended.len());
         for (table, (lower, higher)) in extended.into_iter().zip(lower.into_iter().zip(higher)) {
             *table = lower.zip(higher).map(|(lower, higher)| concatenate_planes(&lower, &higher));

@@ -72,7 +72,7 @@ pub async fn complete_sealed_round<C: Channel>(
     };
     let requests = [cells, permutations].map(|source| lanes.request_factor(source.map(pad_blocks)));
     let [cells, permutations] = run_layer(session, Step::FirstStage, requests).await?;
-    let stage = SecondStage { cells, permutations, checks: ProductChecks::new(lanes) };
+    let stage = SecondStage { cells, permutations, stripe_count: 1, checks: ProductChecks::new(lanes) };
     let result = run_second_stage(session, lanes, stage, cell_layout, destination).await;
     session.abort_on_error(result)
 }

@@ -13,13 +13,14 @@ use rand_chacha::ChaCha20Rng;
 use crate::world::*;
 
 /// Each step that deals, and the first step that must not follow its corruption, since it reveals something.
-const DEALING_STEPS: [(Step, Option<Step>); 7] = [
+const DEALING_STEPS: [(Step, Option<Step>); 8] = [
     (Step::Powers, Some(Step::PowerSums)),
     (Step::ProductCheck, Some(Step::ProductErrors)),
     (Step::Permutations, Some(Step::Input)),
     (Step::Input, Some(Step::FirstStage)),
     (Step::FirstStage, Some(Step::Validation)),
-    (Step::SecondStage, Some(Step::Mailboxes)),
+    (Step::SecondStage, Some(Step::Addresses)),
+    (Step::Addresses, Some(Step::Mailboxes)),
     (Step::Mailboxes, None),
 ];
 

@@ -62,7 +62,10 @@ async fn prediction_matches_a_small_network() {
 #[test]
 fn cost_has_no_step_after_the_loss_of_servers_or_with_a_few_more_clients() {
     let predict_bytes = |live_count, client_count| {
-        predict_traffic(&World::new(500, client_count, 1), 500, live_count, client_count).share_bytes.values().sum::<usize>()
+        predict_traffic(&World::new(500, client_count, 1), 500, live_count, client_count)
+            .share_bytes
+            .values()
+            .sum::<usize>()
     };
     let reference_bytes = predict_bytes(500, 5000);
     for (live_count, client_count) in [(490, 5000), (470, 5000), (400, 5000), (500, 5400)] {
