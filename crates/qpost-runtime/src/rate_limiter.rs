@@ -1,24 +1,49 @@
 //! Rate limits on `tokio`'s clock.
 
+use std::pin::Pin;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use async_speed_limit::Limiter;
+use async_speed_limit::clock::Clock;
+use tokio::time::{Instant, Sleep};
 
-/// A token bucket that allows debt, stored as the time at which it is full again. The bucket with less debt is smaller.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RateLimiter {
-    refill_time: Option<Instant>,
+const MICROS_PER_SECOND: f64 = 1e6;
+
+#[derive(Clone, Debug, Default)]
+struct TokioClock;
+
+impl Clock for TokioClock {
+    type Instant = Instant;
+    type Delay = Pin<Box<Sleep>>;
+
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn sleep(&self, duration: Duration) -> Self::Delay {
+        Box::pin(tokio::time::sleep(duration))
+    }
+}
+
+/// A token bucket that allows debt. Its tokens are microseconds, so each call may use another rate or burst.
+#[derive(Debug)]
+pub struct RateLimiter(Limiter<TokioClock>);
+
+impl Default for RateLimiter {
+    fn default() -> Self {
+        Self(Limiter::builder(MICROS_PER_SECOND).refill(Duration::from_micros(1)).build())
+    }
 }
 
 impl RateLimiter {
     /// Records work that uses the whole rate for `cost`.
     pub fn charge_cost(&mut self, cost: Duration) {
-        self.refill_time = Some(Instant::now() + self.get_delay(Duration::ZERO) + cost);
+        self.0.consume_duration(cost.as_micros().try_into().unwrap_or(usize::MAX));
     }
 
     /// Returns the time until the next work may start, if work may run `burst` ahead of the rate.
     pub fn get_delay(&self, burst: Duration) -> Duration {
-        self.refill_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(Instant::now() + burst))
+        self.0.consume_duration(0).saturating_sub(burst)
     }
 }
 

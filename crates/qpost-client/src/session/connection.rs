@@ -10,7 +10,6 @@ use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::decode;
 use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Response};
 use qpost_runtime::Rng;
-use rand::RngExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -34,8 +33,7 @@ impl Backoff {
 
     /// Sleeps for between half of the current delay and all of it, and doubles the delay.
     pub async fn sleep(&mut self, max_delay: Duration) {
-        let delay = self.delays.take_delay(max_delay);
-        tokio::time::sleep(delay.mul_f64(self.rng.random_range(0.5..1.0))).await;
+        tokio::time::sleep(self.delays.take_jittered_delay(max_delay, &mut self.rng)).await;
     }
 }
 

@@ -30,13 +30,13 @@ pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<Shar
     let mut peer_limiters: BTreeMap<ServerId, RateLimiter> = BTreeMap::new();
     loop {
         let peers = context.channel.list_waiting_peers().into_iter();
-        let Some((limiter, peer)) =
-            peers.map(|peer| (peer_limiters.get(&peer).copied().unwrap_or_default(), peer)).min()
+        let get_debt = |peer| peer_limiters.get(&peer).map_or(Duration::ZERO, |own| own.get_delay(Duration::ZERO));
+        let Some((debt, peer)) = peers.map(|peer| (get_debt(peer), peer)).min()
         else {
             context.channel.wait_for_request().await;
             continue;
         };
-        let (peer_delay, total_delay) = (limiter.get_delay(round_duration), total_limiter.get_delay(round_duration));
+        let (peer_delay, total_delay) = (debt.saturating_sub(round_duration), total_limiter.get_delay(round_duration));
         if total_delay > Duration::ZERO {
             sleep(total_delay).await;
             continue;

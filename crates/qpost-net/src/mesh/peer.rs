@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::{ServerId, codec};
-use qpost_runtime::Rng;
+use qpost_runtime::{Backoff, Rng};
 use rand::RngExt;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -76,7 +76,7 @@ impl Peer {
             endpoint: endpoint.clone(),
             inbound_dials: InboundDials { receiver, abandoned_id: None },
             rng: shared.environment.entropy.create_rng(),
-            backoff: Duration::ZERO,
+            backoff: None,
             last_dial_id: 0,
             next_path: Path::Direct,
         };
@@ -110,7 +110,8 @@ struct PeerTask {
     endpoint: Endpoint,
     inbound_dials: InboundDials,
     rng: Rng,
-    backoff: Duration,
+    /// `None` before the first dial, which has no delay.
+    backoff: Option<Backoff>,
     last_dial_id: u64,
     next_path: Path,
 }
@@ -161,7 +162,7 @@ impl PeerTask {
                 self.next_path = Path::Tunnel;
             }
             if start.elapsed() >= STABLE_DURATION {
-                self.backoff = MIN_BACKOFF;
+                self.backoff = Some(Backoff::new(MIN_BACKOFF));
             } else {
                 self.next_path = Path::Direct;
             }
@@ -178,9 +179,11 @@ impl PeerTask {
         }
         let (path, mut delay) = (self.next_path, Duration::ZERO);
         if path == Path::Direct {
-            delay = self.rng.random_range(self.backoff / 2..=self.backoff);
             let max_backoff = (self.shared.get_idle_timeout() / 3).clamp(MIN_BACKOFF, MAX_BACKOFF);
-            self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, max_backoff);
+            match &mut self.backoff {
+Some(backoff) => delay = backoff.take_jittered_delay(max_backoff, &mut self.rng),
+None => self.backoff = Some(Backoff::new(MIN_BACKOFF)),
+}
         }
         self.last_dial_id = self.rng.random();
 
@@ -245,13 +248,12 @@ async fn dial_peer(
 
 /// Returns once the peer at `endpoint` answers a handshake on the direct path.
 async fn wait_for_direct_path(shared: &Shared, endpoint: &Endpoint) {
-    let mut interval = TUNNEL_DELAY;
+    let mut backoff = Backoff::new(TUNNEL_DELAY);
     loop {
-        tokio::time::sleep(interval).await;
+        tokio::time::sleep(backoff.take_delay(MAX_PROBE_INTERVAL)).await;
         let probe = || Initiator::dial_endpoint(&shared.environment, &shared.credentials, endpoint, &shared.traffic);
         if Box::pin(probe()).await.is_ok() {
             return;
         }
-        interval = (2 * interval).min(MAX_PROBE_INTERVAL);
     }
 }

@@ -11,7 +11,7 @@ use qpost_protocol::codec::{DecodeError, decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::wire::{Hello, MAX_SNAPSHOT_BYTES, Refusal, Request, Response};
-use qpost_runtime::Environment;
+use qpost_runtime::{Backoff, Environment};
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
@@ -135,7 +135,8 @@ pub async fn contact_servers<T, Contact: Future<Output = Result<T, JoinError>>>(
     mut next_endpoint: impl FnMut() -> Option<Endpoint>,
     contact: impl Fn(Endpoint) -> Contact,
 ) -> Result<T, Vec<(Endpoint, JoinError)>> {
-    let (mut pending, mut failures, mut hedge_delay) = (FuturesUnordered::new(), Vec::new(), FIRST_HEDGE_DELAY);
+    let (mut pending, mut failures, mut backoff) = (FuturesUnordered::new(), Vec::new(), Backoff::new(FIRST_HEDGE_DELAY));
+let mut hedge_delay = backoff.take_delay(MAX_HEDGE_DELAY);
     loop {
         if let Some(endpoint) = next_endpoint() {
             let result = contact(endpoint.clone());
@@ -151,7 +152,7 @@ pub async fn contact_servers<T, Contact: Future<Output = Result<T, JoinError>>>(
                 }
                 None => return Err(failures),
             },
-            () = sleep(hedge_delay) => hedge_delay = (2 * hedge_delay).min(MAX_HEDGE_DELAY),
+            () = sleep(hedge_delay) => hedge_delay = backoff.take_delay(MAX_HEDGE_DELAY),
         }
     }
 }
@@ -197,7 +198,7 @@ pub async fn download_base_view(
     presence: &Presence,
     traffic: &Traffic,
 ) -> Result<LedgerView, ServerError> {
-    let (mut delay, max_delay) = RETRY_DELAYS;
+    let mut backoff = Backoff::new(RETRY_DELAYS.0);
     loop {
         let mut remaining = bootstrap.to_vec();
         remaining.shuffle(&mut environment.entropy.create_rng());
@@ -235,7 +236,6 @@ pub async fn download_base_view(
         if let Some((endpoint, error)) = failures.last() {
             tracing::info!(address = endpoint.address, %error, "cannot get the ledger's state");
         }
-        _ = timeout(delay, presence.wait_for_introduction()).await;
-        delay = (2 * delay).min(max_delay);
+        _ = timeout(backoff.take_delay(RETRY_DELAYS.1), presence.wait_for_introduction()).await;
     }
 }
