@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::decode;
 use qpost_protocol::epoch::{Epoch, ServedClients};
@@ -174,22 +173,9 @@ pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     }
 }
 
-/// The round of each key holder's latest request for pieces, and its number of requests in that round.
-#[derive(Default)]
-pub struct PieceRequestQuota(Mutex<BTreeMap<ServerId, (Round, usize)>>);
-
-impl PieceRequestQuota {
-    fn count_request(&self, holder: ServerId, current_round: Round) -> usize {
-        let mut counts = self.0.lock();
-        let (round, count) = counts.entry(holder).or_default();
-        (*round, *count) = (current_round, if *round == current_round { count.saturating_add(1) } else { 1 });
-        *count
-    }
-}
-
 /// Sends `holder` the pieces that its [`PieceRequest`] names.
 pub fn answer_piece_request(entry: &Entry, holder: ServerId, message: &[u8]) {
-    if entry.piece_request_quota.count_request(holder, entry.context.get_round()) > MAX_PIECE_REQUESTS {
+    if !entry.piece_request_quota.use_resource(entry.context.get_round(), holder, 1, MAX_PIECE_REQUESTS) {
         return;
     }
     let (Ok((round, requested)), view) = (decode::<PieceRequest>(message), entry.context.get_view()) else { return };

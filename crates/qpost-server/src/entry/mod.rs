@@ -16,7 +16,6 @@ mod undeliverable;
 use std::sync::Arc;
 
 pub use self::early::run_early_forwarding;
-use self::forward::PieceRequestQuota;
 use self::forward::SentBatches;
 pub use self::forward::{answer_piece_request, forward_pieces};
 pub use self::reconstruct::{HeldShares, ReconstructedShares, reconstruct_forwarded_pieces};
@@ -29,6 +28,7 @@ pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, sav
 pub use self::undeliverable::report_undeliverable;
 use crate::ServerError;
 use crate::context::Context;
+use crate::transport::RoundQuota;
 use crate::inputs::BatchInbox;
 use crate::membership::{EpochKeys, Presence};
 
@@ -42,7 +42,7 @@ pub struct Entry {
     pub forwarded_pieces: BatchInbox,
     pub requested_pieces: BatchInbox,
     sent_batches: parking_lot::Mutex<SentBatches>,
-    piece_request_quota: PieceRequestQuota,
+    piece_request_quota: RoundQuota<ServerId>,
     undeliverable: UndeliverableReporters,
 }
 

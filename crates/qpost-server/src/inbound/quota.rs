@@ -1,10 +1,9 @@
 //! What one admitted initiator may use of one server per round.
 
-use std::collections::BTreeMap;
-
-use parking_lot::Mutex;
 use qpost_protocol::keys::ExchangeKey;
-use qpost_protocol::{ClientId, Round, ServerId};
+use qpost_protocol::{ClientId, ServerId};
+
+use crate::transport::RoundQuota;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Resource {
@@ -24,31 +23,4 @@ pub enum Resource {
     Monitor(ExchangeKey),
 }
 
-#[derive(Default)]
-pub struct Quotas(Mutex<(Round, BTreeMap<Resource, usize>)>);
-
-impl Quotas {
-    /// Uses `amount` of `resource`, and returns whether less than `limit` was used before in `round`.
-    pub fn use_resource(&self, round: Round, resource: Resource, amount: usize, limit: usize) -> bool {
-        let (counted_round, amounts) = &mut *self.0.lock();
-        if std::mem::replace(counted_round, round) != round {
-            amounts.clear();
-        }
-        let used_amount = amounts.entry(resource).or_default();
-        std::mem::replace(used_amount, used_amount.saturating_add(amount)) < limit
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn quota_is_per_initiator_and_renews_each_round() {
-        let quotas = Quotas::default();
-        let use_epoch = |round, client| quotas.use_resource(round, Resource::Epoch(ClientId(client)), 1, 2);
-        assert_eq!([use_epoch(5, 0), use_epoch(5, 0), use_epoch(5, 0)], [true, true, false]);
-        assert!(use_epoch(5, 1));
-        assert!(use_epoch(6, 0));
-    }
-}
+pub type Quotas = RoundQuota<Resource>;

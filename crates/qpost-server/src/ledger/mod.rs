@@ -26,7 +26,6 @@ mod transition;
 mod upgrade;
 mod view;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -48,6 +47,7 @@ pub use self::snapshot::SnapshotError;
 pub use self::state::{CommittedRound, LedgerState, SealedRound};
 pub use self::transactions::ANNOUNCEMENT_ROUNDS;
 pub use self::view::LedgerView;
+use crate::transport::RoundQuota;
 
 /// The transactions with invalid signatures that one peer may send per round before it is ignored.
 const MAX_FORGERIES_PER_ROUND: usize = 4;
@@ -57,13 +57,13 @@ pub struct Ledger {
     pub consensus: qpost_consensus::Handle,
     view: watch::Receiver<Arc<LedgerView>>,
     proposals: Arc<Mutex<Proposals>>,
-    forgery_counts: Mutex<BTreeMap<ServerId, (Round, usize)>>,
+    forgery_quota: RoundQuota<ServerId>,
 }
 
 impl Ledger {
     pub fn new(application: &LedgerApplication, consensus: qpost_consensus::Handle) -> Self {
         let (view, proposals) = (application.watch_view(), application.get_proposals());
-        Self { consensus, view, proposals, forgery_counts: Mutex::default() }
+        Self { consensus, view, proposals, forgery_quota: RoundQuota::default() }
     }
 
     pub fn get_view(&self) -> Arc<LedgerView> {
@@ -118,15 +118,13 @@ impl Ledger {
     pub fn deliver_transaction(&self, from: ServerId, message: &[u8], round: Round) {
         let Ok(transaction) = decode::<Transaction>(message) else { return };
         let state = &self.get_view().state;
-        let mut forgery_counts = self.forgery_counts.lock();
-        forgery_counts.retain(|_, (counted_round, _)| *counted_round == round);
-        let is_ignored = forgery_counts.get(&from).is_some_and(|&(_, count)| count >= MAX_FORGERIES_PER_ROUND);
+        let is_ignored = !self.forgery_quota.use_resource(round, from, 0, MAX_FORGERIES_PER_ROUND);
         let is_known = self.proposals.lock().contains_valid_transaction(&transaction, state, round);
         if is_ignored || is_known || state.check_transaction(&transaction, round).is_err() {
             return;
         }
         if state.authenticate_transaction(&transaction).is_err() {
-            forgery_counts.entry(from).or_insert((round, 0)).1 += 1;
+            self.forgery_quota.use_resource(round, from, 1, MAX_FORGERIES_PER_ROUND);
             return;
         }
         self.proposals.lock().add_transaction(transaction, state);

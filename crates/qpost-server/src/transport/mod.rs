@@ -1,7 +1,9 @@
-//! The topics of the mesh, and the size limits of their frames.
+//! The topics of the mesh, and the limits on peers' frames and requests.
 
 mod limits;
+mod quota;
 mod topic;
 
 pub use self::limits::derive_limits;
+pub use self::quota::RoundQuota;
 pub use self::topic::Topic;

@@ -13,7 +13,7 @@ use qpost_mpc::{BodyLayout, RowEncoder, decode_rows};
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::parameters::get_dealer_quorum;
-use qpost_protocol::{Round, ServerId};
+use qpost_protocol::ServerId;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Publisher;
 use crate::ledger::{CommittedRound, LedgerState};
-use crate::transport::Topic;
+use crate::transport::{RoundQuota, Topic};
 use crate::{Phase, ServerError};
 
 /// The elements that all senders together may have stored. Each member gets an equal part.
@@ -48,7 +48,7 @@ pub struct RowInbox {
     shares_added: Notify,
     /// The stage, code and sender of each unanswered request.
     requests: Mutex<BTreeSet<(u64, Code, ServerId)>>,
-    request_counts: Mutex<BTreeMap<ServerId, (Round, usize)>>,
+    request_quota: RoundQuota<ServerId>,
     /// Signals a request, or that this server has stored shares.
     pub sender_wakeup: Notify,
 }
@@ -70,15 +70,9 @@ pub fn deliver_row_message(publisher: &Publisher, sender: ServerId, message: &[u
             stored.insert((stage, code), shares);
             inbox.shares_added.notify_one();
         }
-    } else {
-        let mut counts = inbox.request_counts.lock();
-        counts.retain(|_, (counted_round, _)| *counted_round == round);
-        let (_, count) = counts.entry(sender).or_insert((round, 0));
-        if *count < MAX_REQUESTS_PER_ROUND {
-            *count += 1;
-            inbox.requests.lock().insert((stage, code, sender));
-            inbox.sender_wakeup.notify_one();
-        }
+    } else if inbox.request_quota.use_resource(round, sender, 1, MAX_REQUESTS_PER_ROUND) {
+        inbox.requests.lock().insert((stage, code, sender));
+        inbox.sender_wakeup.notify_one();
     }
 }
 
