@@ -51,6 +51,22 @@ pub struct Timeouts {
     pub step: Duration,
     /// The deadline of a whole attempt. That of a retry or a robust attempt is twice as long.
     pub attempt: Duration,
+    /// How long a server waits for the manifest of one leader.
+    pub leader: Duration,
+    /// The time after which a server leaves an exchange alone.
+    pub exchange: Duration,
+    /// How long a round waits for a running preparation if it has none.
+    pub preparation: Duration,
+    /// How long a finished attempt waits for enough servers to announce its result.
+    pub announcement: Duration,
+    /// How long consensus waits for a proposal.
+    pub proposal: Duration,
+    /// The interval at which consensus repeats its status.
+    pub heartbeat: Duration,
+    /// The silence after which a connection between servers is closed.
+    pub idle_connection: Duration,
+    /// The longest that pacing delays a message.
+    pub pacing: Duration,
 }
 
 impl Timeouts {
@@ -60,7 +76,7 @@ impl Timeouts {
             |divisor: u32, min_millis| (round_duration / divisor).max(Duration::from_millis(min_millis));
         let (tick, message, step) = (scale_timeout(400, 40), scale_timeout(30, 200), scale_timeout(4, 1000));
         let overdue = scale_timeout(20, 1000);
-        Self { tick, straggler: 4 * tick, overdue, message, pieces: 2 * message, step, attempt: 8 * step }
+        Self { tick, straggler: 4 * tick, overdue, message, pieces: 2 * message, step, attempt: 8 * step, leader: overdue + 2 * message, exchange: 2 * step + 3 * overdue, preparation: 2 * step, announcement: overdue + message, proposal: 3 * message, heartbeat: step / 3, idle_connection: 4 * step, pacing: step * 3 / 4 }
     }
 }
 

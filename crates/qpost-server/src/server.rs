@@ -60,7 +60,7 @@ fn select_pacing(upload_mbit_per_second: Option<NonZeroU32>, round_duration: Dur
     const DEFAULT_MBIT_PER_SECOND: f64 = 20.0;
     let default_speed = DEFAULT_MBIT_PER_SECOND * (60.0 / round_duration.as_secs_f64()).max(1.0);
     let mbit_per_second = upload_mbit_per_second.map_or(default_speed, |speed| speed.get().into());
-    Pacing { bytes_per_second: (0.9 * mbit_per_second * 1e6 / 8.0) as u64, max_delay: timeouts.step * 3 / 4 }
+    Pacing { bytes_per_second: (0.9 * mbit_per_second * 1e6 / 8.0) as u64, max_delay: timeouts.pacing }
 }
 
 type Tasks = JoinSet<Result<Infallible, ServerError>>;
@@ -262,7 +262,7 @@ async fn start_tasks(
     let (repair_handle, repair_inbox) = create_repair_channel();
     let round_duration = parameters.get_round_duration();
     let timeouts = Timeouts::from_round_duration(round_duration);
-    mesh.set_idle_timeout(4 * timeouts.step);
+    mesh.set_idle_timeout(timeouts.idle_connection);
     let pacing = select_pacing(process.upload_mbit_per_second, round_duration, timeouts);
     mesh.set_pacing(pacing);
 
@@ -317,9 +317,9 @@ async fn start_tasks(
         signing_key: context.identity.seed.get_signing_key(),
         topic: Topic::Consensus as u8,
         timeouts: qpost_consensus::Timeouts {
-            propose: 3 * timeouts.message,
+            propose: timeouts.proposal,
             vote: timeouts.message,
-            heartbeat: timeouts.step / 3,
+            heartbeat: timeouts.heartbeat,
         },
     };
     let engine = qpost_consensus::run_engine(

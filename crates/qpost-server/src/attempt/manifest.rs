@@ -127,7 +127,7 @@ impl Attempt<'_> {
                 let slow_servers = state.collect_links(&ready).find_slow_servers();
                 (ready, slow_servers, state.count_computing_peers() > self.state.threshold)
             };
-            let has_timed_out = tick_count * timeouts.tick >= timeouts.overdue + timeouts.pieces;
+            let has_timed_out = tick_count * timeouts.tick >= timeouts.leader;
             if let Some(id) = leader.filter(|&id| !ready.contains(id) || (has_timed_out && id != self.context.id)) {
                 failed.insert(id);
             }

@@ -21,7 +21,7 @@ pub struct AttemptSession<'a> {
 impl Attempt<'_> {
     /// Starts the computation. Only servers with equal manifests can take part in the same one.
     pub fn start_session<Inputs: Serialize>(&self, manifest: &Manifest<Inputs>) -> AttemptSession<'_> {
-        let (state, Timeouts { tick, straggler, overdue, step, .. }) = (self.state, self.context.timeouts);
+        let (state, Timeouts { tick, straggler, overdue, exchange, .. }) = (self.state, self.context.timeouts);
         let links = self.driver.inbox.state.lock().collect_links(&manifest.participants);
         self.context.mesh.set_peer_rates(links.get_rates());
         self.context.progress.lock().light_servers = manifest.light_servers.clone();
@@ -42,7 +42,7 @@ impl Attempt<'_> {
             is_robust: manifest.is_robust,
             keys: Arc::new(SessionKeys { signing_key: self.context.identity.seed.get_signing_key(), verifying_keys }),
             label: hash_value("attempt", &(state.network, self.driver.topic as u8, self.id, manifest)),
-            timeouts: qpost_mpc::Timeouts { tick, straggler, overdue, step: 2 * step + 3 * overdue },
+            timeouts: qpost_mpc::Timeouts { tick, straggler, overdue, step: exchange },
             min_bytes_per_second: links.get_min_awaited_rate(&manifest.light_servers),
         };
         let channel = AttemptChannel::new(self, manifest.participants.clone());

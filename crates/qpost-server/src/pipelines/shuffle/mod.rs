@@ -57,7 +57,7 @@ async fn run_until_commit(rounds: &Rounds, attempt: &Attempt<'_>, view: &LedgerV
         };
         announce_result(rounds, attempt, result).await?;
         let wait_for_ledger = async {
-            sleep(rounds.context.timeouts.overdue + rounds.context.timeouts.message).await;
+            sleep(rounds.context.timeouts.announcement).await;
             // With enough holders only consensus is left, and a new attempt would not help it.
             if rounds.context.ledger.has_ready_action() {
                 std::future::pending::<()>().await;
@@ -99,7 +99,7 @@ impl AttemptPipeline for Rounds {
         let state = &self.context.get_view().state;
         if id.index == 0 && state.sealed.is_none() {
             // Finishing a preparation takes less time than starting again.
-            _ = timeout(2 * self.context.timeouts.step, self.preparations.pool.wait_if_empty(state)).await;
+            _ = timeout(self.context.timeouts.preparation, self.preparations.pool.wait_if_empty(state)).await;
         }
     }
 
