@@ -76,7 +76,23 @@ impl Timeouts {
             |divisor: u32, min_millis| (round_duration / divisor).max(Duration::from_millis(min_millis));
         let (tick, message, step) = (scale_timeout(400, 40), scale_timeout(30, 200), scale_timeout(4, 1000));
         let overdue = scale_timeout(20, 1000);
-        Self { tick, straggler: 4 * tick, overdue, message, pieces: 2 * message, step, attempt: 8 * step, leader: overdue + 2 * message, exchange: 2 * step + 3 * overdue, preparation: 2 * step, announcement: overdue + message, proposal: 3 * message, heartbeat: step / 3, idle_connection: 4 * step, pacing: step * 3 / 4 }
+        Self {
+            tick,
+            straggler: 4 * tick,
+            overdue,
+            message,
+            pieces: 2 * message,
+            step,
+            attempt: 8 * step,
+            leader: overdue + 2 * message,
+            exchange: 2 * step + 3 * overdue,
+            preparation: 2 * step,
+            announcement: overdue + message,
+            proposal: 3 * message,
+            heartbeat: step / 3,
+            idle_connection: 4 * step,
+            pacing: step * 3 / 4,
+        }
     }
 }
 

@@ -7,26 +7,23 @@ mod epochs;
 mod error;
 mod identity;
 mod inbound;
+mod init;
 mod inputs;
 mod ledger;
 mod membership;
 mod migration;
 mod monitoring;
 mod observer;
-mod outage;
 mod pipelines;
-mod routing;
 mod server;
 mod storage;
 mod transport;
 
 pub use attempt::{AttemptTrace, Pipeline, StepWait};
 pub use error::ServerError;
-pub use identity::{
-    GENESIS_FILE, IDENTITY_FILE, change_address, init_server, init_slot_server, install_genesis, prefill_dropbox,
-    read_admission,
-};
+pub use identity::{GENESIS_FILE, IDENTITY_FILE, install_genesis};
 pub use inbound::INBOUND_STEPS;
+pub use init::{change_address, init_server, init_slot_server, prefill_dropbox, read_admission};
 pub use membership::REACHABILITY_ACTION;
 pub use monitoring::{ContactSummary, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};

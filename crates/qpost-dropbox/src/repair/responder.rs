@@ -31,8 +31,7 @@ pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<Shar
     loop {
         let peers = context.channel.list_waiting_peers().into_iter();
         let get_debt = |peer| peer_limiters.get(&peer).map_or(Duration::ZERO, |own| own.get_delay(Duration::ZERO));
-        let Some((debt, peer)) = peers.map(|peer| (get_debt(peer), peer)).min()
-        else {
+        let Some((debt, peer)) = peers.map(|peer| (get_debt(peer), peer)).min() else {
             context.channel.wait_for_request().await;
             continue;
         };

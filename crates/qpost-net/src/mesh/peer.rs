@@ -181,9 +181,9 @@ impl PeerTask {
         if path == Path::Direct {
             let max_backoff = (self.shared.get_idle_timeout() / 3).clamp(MIN_BACKOFF, MAX_BACKOFF);
             match &mut self.backoff {
-Some(backoff) => delay = backoff.take_jittered_delay(max_backoff, &mut self.rng),
-None => self.backoff = Some(Backoff::new(MIN_BACKOFF)),
-}
+                Some(backoff) => delay = backoff.take_jittered_delay(max_backoff, &mut self.rng),
+                None => self.backoff = Some(Backoff::new(MIN_BACKOFF)),
+            }
         }
         self.last_dial_id = self.rng.random();
 

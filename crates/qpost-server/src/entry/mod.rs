@@ -15,6 +15,8 @@ mod undeliverable;
 
 use std::sync::Arc;
 
+use qpost_protocol::ServerId;
+
 pub use self::early::run_early_forwarding;
 use self::forward::SentBatches;
 pub use self::forward::{answer_piece_request, forward_pieces};
@@ -28,9 +30,9 @@ pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, sav
 pub use self::undeliverable::report_undeliverable;
 use crate::ServerError;
 use crate::context::Context;
-use crate::transport::RoundQuota;
 use crate::inputs::BatchInbox;
 use crate::membership::{EpochKeys, Presence};
+use crate::transport::RoundQuota;
 
 /// The saved submissions, and what other servers have forwarded of theirs.
 pub struct Entry {

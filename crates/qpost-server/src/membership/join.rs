@@ -135,8 +135,9 @@ pub async fn contact_servers<T, Contact: Future<Output = Result<T, JoinError>>>(
     mut next_endpoint: impl FnMut() -> Option<Endpoint>,
     contact: impl Fn(Endpoint) -> Contact,
 ) -> Result<T, Vec<(Endpoint, JoinError)>> {
-    let (mut pending, mut failures, mut backoff) = (FuturesUnordered::new(), Vec::new(), Backoff::new(FIRST_HEDGE_DELAY));
-let mut hedge_delay = backoff.take_delay(MAX_HEDGE_DELAY);
+    let (mut pending, mut failures, mut backoff) =
+        (FuturesUnordered::new(), Vec::new(), Backoff::new(FIRST_HEDGE_DELAY));
+    let mut hedge_delay = backoff.take_delay(MAX_HEDGE_DELAY);
     loop {
         if let Some(endpoint) = next_endpoint() {
             let result = contact(endpoint.clone());

@@ -1,5 +1,7 @@
 //! Files that hold one versioned, checksummed record each, and the handling of damaged files.
 
+mod recovery;
+
 use std::io;
 
 use qpost_protocol::codec::{decode_record, encode_record};
@@ -7,6 +9,7 @@ use qpost_runtime::Disk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::recovery::{RestartBackoff, track_disk_users, wait_for_disk};
 use crate::ServerError;
 
 /// Holds the latest damaged copy of each file, for diagnosis.

@@ -1,59 +1,40 @@
-//! Starts a server's tasks, restarts them after a disk failure, and stops them on request.
+//! Builds the server's modules from its disk, and starts their tasks.
 
-use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::num::NonZeroU32;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
 use qpost_dropbox::{Dropbox, NetworkLoad, RepairConfig, create_repair_channel, run_repair};
-use qpost_net::{Mesh, Pacing, Traffic};
-use qpost_protocol::admission::Endpoint;
+use qpost_net::Pacing;
 use qpost_protocol::schedule::Timeouts;
 use qpost_runtime::Environment;
 use tokio::sync::{SetOnce, watch};
-use tokio::task::JoinSet;
 
+use super::routing::Router;
+use super::{Instance, Process, Tasks};
+use crate::ServerError;
 use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations, run_attempts, run_on_thread};
 use crate::context::Context;
 use crate::entry::{Entry, run_early_forwarding};
 use crate::epochs::{Chain, ChainStore, run_certification, run_signer};
-use crate::identity::{Identity, parse_port};
-use crate::inbound::{Inbound, InboundQueue, serve_connections, serve_connections_in_standby};
-use crate::ledger::{Ledger, LedgerApplication, LedgerView};
+use crate::inbound::{Inbound, serve_connections};
+use crate::ledger::{Ledger, LedgerApplication};
 use crate::membership::{
-    EpochKeys, Membership, Presence, check_first_start, download_base_view, leave_network, read_base_view,
-    run_chain_downloads, run_introductions, run_link_key_derivation, run_membership,
+    EpochKeys, Membership, download_base_view, read_base_view, run_chain_downloads, run_introductions,
+    run_link_key_derivation, run_membership,
 };
 use crate::migration::complete_upgrade;
 use crate::monitoring::{Monitoring, report_status, run_status_reports};
-use crate::outage::{Outage, RestartBackoff, report_outage, track_disk_users, wait_for_disk};
 use crate::pipelines::ResultStore;
 use crate::pipelines::poll::{PollPipeline, Polls, run_gateway};
 use crate::pipelines::prepare::Preparations;
 use crate::pipelines::publish::{Publisher, run_repair_updates, run_row_receiver, run_row_sender, run_settlement};
 use crate::pipelines::shuffle::Rounds;
-use crate::routing::Router;
 use crate::transport::Topic;
-use crate::{Observer, ServerError};
 
 /// The most database transactions for saved submissions per round. Acknowledgements that arrive in
 /// one interval share an fsync.
 const ENTRY_BATCHES_PER_ROUND: u32 = 100;
-
-/// The settings of one run of a server.
-pub struct ServerOptions {
-    /// Where to listen. The default is every interface, with the port of the admitted address.
-    pub listen_address: Option<String>,
-    /// Servers to catch up from, in addition to those of the invitation and the ledger.
-    pub bootstrap: Vec<Endpoint>,
-    /// The speed of the uplink, to which messages to other servers are paced. The default is 20 for rounds of 60 s,
-    /// and proportionally more for shorter ones.
-    pub upload_mbit_per_second: Option<NonZeroU32>,
-    /// Receives events and the status.
-    pub observer: Arc<dyn Observer>,
-}
 
 /// Returns the pacing for an uplink. A tenth of its speed is left for clients. See journal/pacing.md.
 fn select_pacing(upload_mbit_per_second: Option<NonZeroU32>, round_duration: Duration, timeouts: Timeouts) -> Pacing {
@@ -63,182 +44,7 @@ fn select_pacing(upload_mbit_per_second: Option<NonZeroU32>, round_duration: Dur
     Pacing { bytes_per_second: (0.9 * mbit_per_second * 1e6 / 8.0) as u64, max_delay: timeouts.pacing }
 }
 
-type Tasks = JoinSet<Result<Infallible, ServerError>>;
-
-/// The parts of a server that outlive a restart of its tasks.
-struct Process {
-    environment: Environment,
-    identity: Identity,
-    bootstrap: Vec<Endpoint>,
-    upload_mbit_per_second: Option<NonZeroU32>,
-    observer: Arc<dyn Observer>,
-    mesh: Mesh,
-    inbound_queue: Arc<InboundQueue>,
-    traffic: Traffic,
-    presence: Arc<Presence>,
-    /// Receives the mesh's messages. The mesh has peers only while the instance exists.
-    instance: Arc<RwLock<Weak<Instance>>>,
-}
-
-/// One run of the server's tasks, which a disk failure ends.
-struct Instance {
-    router: Router,
-    membership: Arc<Membership>,
-    monitoring: Arc<Monitoring>,
-}
-
-impl Instance {
-    /// Waits until the rounds of all acknowledged submissions have committed, and no attempt is running.
-    async fn wait_for_handover(&self) {
-        let Router { context, entry, rounds, polls, .. } = &self.router;
-        let last_round = entry.store.list_shares().iter().map(|(id, _)| id.round).max();
-        loop {
-            let state = &context.get_view().state;
-            let is_settled = state.sealed.is_none()
-                && state.get_last_sealed_round() >= last_round
-                && rounds.publisher.has_rows(state);
-            let is_idle = !rounds.driver.inbox.is_active() && !polls.driver.inbox.is_active();
-            // A gateway also needs this interval to relay the last replies.
-            tokio::time::sleep(context.timeouts.message).await;
-            if is_settled && is_idle {
-                return;
-            }
-        }
-    }
-}
-
-/// Runs the server in `environment`'s directory.
-///
-/// When `shutdown` completes, the server hands over its submissions and returns, within two rounds and
-/// at most 80 s. Dropping the future stops it at once, and is as safe as a crash. While the disk is
-/// full or failing, the server refuses all work and keeps retrying.
-pub async fn run_server(
-    environment: Environment,
-    options: ServerOptions,
-    shutdown: impl Future<Output = ()> + Send,
-) -> Result<(), ServerError> {
-    let (process, mut tasks) = (Process::start_listening(environment, options).await?, Tasks::new());
-    let leave = async {
-        shutdown.await;
-        if let Some(instance) = process.find_instance() {
-            leave_network(&instance.membership, instance.wait_for_handover()).await;
-        }
-    };
-    let result = tokio::select! {
-        biased;
-        () = leave => Ok(()),
-        Err(error) = process.supervise_tasks(&mut tasks) => Err(error),
-    };
-    tasks.shutdown().await;
-    result
-}
-
-impl Process {
-    async fn start_listening(environment: Environment, options: ServerOptions) -> Result<Self, ServerError> {
-        let identity = Identity::read_identity(&environment)?;
-        let bootstrap = [options.bootstrap, identity.bootstrap.clone()].concat();
-        if bootstrap.is_empty() {
-            check_first_start(&environment, &identity)?;
-        }
-        let (id, traffic) = (identity.admission.get_id(), Traffic::default());
-        let instance: Arc<RwLock<Weak<Instance>>> = Arc::default();
-        let handler_node = instance.clone();
-        let handler = Arc::new(move |from, topic, message| {
-            let instance = handler_node.read().upgrade();
-            instance.inspect(|instance| instance.router.route_message(from, topic, message));
-        });
-        let credentials = identity.get_credentials();
-        let start_mesh = async |address: &str| {
-            Mesh::start(&environment, credentials.clone(), id, address, handler.clone(), traffic.clone()).await
-        };
-        let address = &identity.admission.keys.value.endpoint.address;
-        let port = parse_port(address)?;
-        let (ipv4_address, dual_stack_address) = (format!("0.0.0.0:{port}"), format!("[::]:{port}"));
-        let (mesh, inbound_queue) = match (options.listen_address, address.parse()) {
-            (Some(listen_address), _) => start_mesh(&listen_address).await,
-            (None, Ok(SocketAddr::V4(_))) => start_mesh(&ipv4_address).await,
-            (None, literal) => match start_mesh(&dual_stack_address).await {
-                // A host name may have addresses of both families, and the machine may lack IPv6.
-                Err(_) if literal.is_err() => start_mesh(&ipv4_address).await,
-                result => result,
-            },
-        }?;
-        #[cfg(feature = "lab")]
-        mesh.set_interceptor(crate::routing::create_mesh_interceptor(options.observer.clone()));
-        let (inbound_queue, observer, presence) =
-            (Arc::new(InboundQueue::new(inbound_queue)), options.observer, Arc::default());
-        Ok(Self {
-            environment,
-            identity,
-            bootstrap,
-            upload_mbit_per_second: options.upload_mbit_per_second,
-            observer,
-            mesh,
-            inbound_queue,
-            traffic,
-            presence,
-            instance,
-        })
-    }
-
-    fn find_instance(&self) -> Option<Arc<Instance>> {
-        self.instance.read().upgrade()
-    }
-
-    /// Runs the tasks, and starts them again from the disk's content after each disk failure.
-    async fn supervise_tasks(&self, tasks: &mut Tasks) -> Result<Infallible, ServerError> {
-        let mut backoff = RestartBackoff::new();
-        loop {
-            let (environment, disk_users) = track_disk_users(&self.environment);
-            let (error, instance) = match start_tasks(self, environment, tasks).await {
-                Ok(instance) => (wait_for_failure(tasks).await, Some(instance)),
-                Err(error) => (error, None),
-            };
-            if !error.is_disk_failure() {
-                return Err(error);
-            }
-            tracing::error!(%error, "the disk failed; the server resumes once it can write again");
-            let outage =
-                instance.map(|instance| Outage::new(&instance.monitoring, instance.router.context.get_view(), &error));
-            *self.instance.write() = Weak::new();
-            tasks.shutdown().await;
-            self.mesh.set_peers(Vec::new());
-            let recover = async {
-                tokio::select! {
-                    biased;
-                    () = wait_for_disk(&self.environment, disk_users, &mut backoff) => Ok(()),
-                    () = report_outage(outage.as_ref(), &*self.observer, &self.environment.clock) => Ok(()),
-                }
-            };
-            self.run_in_standby(outage.as_ref().map(Outage::get_view), recover).await?;
-        }
-    }
-
-    /// Runs `work` while the server has no instance. See [`serve_connections_in_standby`] for `last_view`.
-    async fn run_in_standby<T>(
-        &self,
-        last_view: Option<Arc<LedgerView>>,
-        work: impl Future<Output = Result<T, ServerError>>,
-    ) -> Result<T, ServerError> {
-        let (network, clock) = (self.identity.network, &self.environment.clock);
-        tokio::select! {
-            biased;
-            result = work => result,
-            Err(error) = serve_connections_in_standby(network, clock, &self.presence, last_view, &self.inbound_queue) => Err(error),
-        }
-    }
-}
-
-async fn wait_for_failure(tasks: &mut Tasks) -> ServerError {
-    match tasks.join_next().await {
-        Some(Ok(Err(error))) => error,
-        Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop the calling task.
-        _ => std::future::pending().await,
-    }
-}
-
-async fn start_tasks(
+pub(super) async fn start_tasks(
     process: &Process,
     environment: Environment,
     tasks: &mut Tasks,
@@ -275,7 +81,7 @@ async fn start_tasks(
         mesh: mesh.clone(),
         traffic,
         ledger: Ledger::new(&application, consensus),
-        progress: Mutex::default(),
+        progress: Default::default(),
         parameters,
         environment: environment.clone(),
     });

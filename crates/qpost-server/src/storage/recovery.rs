@@ -7,15 +7,10 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use qpost_protocol::schedule::STATUS_TIME;
-use qpost_runtime::{Backoff, Clock, Disk, Environment, File};
+use qpost_runtime::{Backoff, Disk, Environment, File};
 use tokio::time::{Instant, sleep};
 
-use crate::ledger::LedgerView;
-use crate::monitoring::Monitoring;
-use crate::monitoring::build_status;
-use crate::storage::probe_disk;
-use crate::{Observer, ServerError, ServerStatus};
+use super::probe_disk;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The delays before a restart, which double while the tasks keep failing.
@@ -85,35 +80,4 @@ pub async fn wait_for_disk(environment: &Environment, users: Weak<dyn Disk>, bac
     }
     backoff.start_time = Instant::now();
     tracing::info!("the disk accepts writes again");
-}
-
-/// What a server still knows after a disk failure.
-pub struct Outage {
-    view: Arc<LedgerView>,
-    status: ServerStatus,
-}
-
-impl Outage {
-    pub fn new(monitoring: &Monitoring, view: Arc<LedgerView>, error: &ServerError) -> Self {
-        let waiting_reason = Some(format!("the disk is full or failing: {error}"));
-        let status =
-            ServerStatus { is_caught_up: false, connected_count: 1, waiting_reason, ..build_status(monitoring) };
-        Self { view, status: ServerStatus { disk_failure: Some(error.to_string()), ..status } }
-    }
-
-    pub fn get_view(&self) -> Arc<LedgerView> {
-        self.view.clone()
-    }
-}
-
-/// Reports the status of `outage` once per round. It never returns.
-pub async fn report_outage(outage: Option<&Outage>, observer: &dyn Observer, clock: &Clock) {
-    let Some(Outage { view, status }) = outage else { return std::future::pending().await };
-    let parameters = view.state.get_parameters();
-    loop {
-        let unix_millis = clock.get_unix_millis();
-        let round = parameters.get_round_at(unix_millis);
-        observer.observe_status(&ServerStatus { unix_millis, round, ..status.clone() });
-        clock.sleep_until(parameters.get_round_time(round + 1, STATUS_TIME)).await;
-    }
 }
