@@ -23,7 +23,6 @@ pub struct Progress {
     /// The members with the slowest links in the latest attempt.
     pub light_servers: ServerSet,
     pub rounds_served: u64,
-    pub last_submit_round: Option<Round>,
     pub waiting_reason: Option<String>,
     pub sent_bytes_by_step: BTreeMap<&'static str, u64>,
 }
@@ -68,7 +67,7 @@ impl Context {
         self.environment.clock.sleep_until(self.parameters.get_round_time(round, fraction)).await;
     }
 
-    /// Waits until this server has caught up with the ledger is in its membership, and has a current certificate.
+    /// Waits until this server has caught up with the ledger, is in its membership, and has a current certificate.
     /// Without one, the ledger may be a fork to which former servers have led this server.
     pub async fn wait_for_membership(&self) -> Arc<LedgerView> {
         self.ledger.wait_until_caught_up().await;

@@ -26,23 +26,18 @@ async fn forward_round(entry: &Entry, round: Round) {
 /// Forwards each round early. At the deadline, [`forward_pieces`] then repeats only the batches that have changed, or
 /// whose receiver has disconnected.
 pub async fn run_early_forwarding(entry: &Entry) -> Result<Infallible, ServerError> {
-    let forward_rounds = async {
-        loop {
-            entry.context.wait_for_membership().await;
-            forward_round(entry, entry.context.get_round()).await;
-        }
-    };
-    let track_connections = async {
-        let mut connected = entry.context.mesh.watch_connected();
-        while connected.changed().await.is_ok() {
-            let mut sent = entry.sent_batches.lock();
-            sent.receivers = sent.receivers.intersection(&connected.borrow_and_update());
-        }
-        std::future::pending().await
-    };
-    tokio::select! {
-        biased;
-        never = track_connections => never,
-        never = forward_rounds => never,
+    loop {
+        entry.context.wait_for_membership().await;
+        forward_round(entry, entry.context.get_round()).await;
     }
+}
+
+/// Forgets the batches that were sent to a server once it disconnects.
+pub async fn run_receiver_tracking(entry: &Entry) -> Result<Infallible, ServerError> {
+    let mut connected = entry.context.mesh.watch_connected();
+    while connected.changed().await.is_ok() {
+        let mut sent = entry.sent_batches.lock();
+        sent.receivers = sent.receivers.intersection(&connected.borrow_and_update());
+    }
+    std::future::pending().await
 }

@@ -15,9 +15,10 @@ mod undeliverable;
 
 use std::sync::Arc;
 
-use qpost_protocol::ServerId;
+use parking_lot::Mutex;
+use qpost_protocol::{Round, ServerId};
 
-pub use self::early::run_early_forwarding;
+pub use self::early::{run_early_forwarding, run_receiver_tracking};
 use self::forward::SentBatches;
 pub use self::forward::{answer_piece_request, forward_pieces};
 pub use self::reconstruct::{HeldShares, ReconstructedShares, reconstruct_forwarded_pieces};
@@ -43,9 +44,10 @@ pub struct Entry {
     pub relay: RelayStore,
     pub forwarded_pieces: BatchInbox,
     pub requested_pieces: BatchInbox,
-    sent_batches: parking_lot::Mutex<SentBatches>,
+    sent_batches: Mutex<SentBatches>,
     piece_request_quota: RoundQuota<ServerId>,
     undeliverable: UndeliverableReporters,
+    last_submit_round: Mutex<Option<Round>>,
 }
 
 impl Entry {
@@ -65,6 +67,7 @@ impl Entry {
             requested_pieces: Default::default(),
             piece_request_quota: Default::default(),
             undeliverable: Default::default(),
+            last_submit_round: Default::default(),
         })
     }
 }

@@ -62,7 +62,7 @@ impl RelayStore {
 }
 
 /// Keeps a client's `upload` for forwarding, and sends each member of its committee a share.
-pub fn relay_upload(entry: &Entry, header: SubmissionHeader, upload: SubmissionUpload) -> Result<(), Refusal> {
+pub async fn relay_upload(entry: &Entry, header: SubmissionHeader, upload: SubmissionUpload) -> Result<(), Refusal> {
     let (epoch, committee) = check_header(entry, header)?;
     if !upload.has_valid_length(&epoch, header.id) {
         return Err(Refusal::Malformed);
@@ -72,7 +72,9 @@ pub fn relay_upload(entry: &Entry, header: SubmissionHeader, upload: SubmissionU
     if !Arc::ptr_eq(&entry.relay.uploads.lock().entry(header.id).or_insert((epoch.number, upload.clone())).1, &upload) {
         return Err(Refusal::OverQuota);
     }
-    for (&member, share) in committee.iter().zip(upload.encode_shares(&epoch, header.id, &committee)) {
+    let encode_shares =
+        move || Vec::from_iter(committee.iter().copied().zip(upload.encode_shares(&epoch, header.id, &committee)));
+    for (member, share) in entry.context.environment.run_blocking(encode_shares).await {
         entry.context.send_payload(member, Topic::Relay, "relay", encode(&RelayedShare { header, share }));
     }
     Ok(())

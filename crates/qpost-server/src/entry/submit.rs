@@ -85,7 +85,7 @@ pub async fn save_submission(entry: &Entry, header: SubmissionHeader, share: Ent
     if !entry.store.save_share(id, Arc::new(saved)).await {
         return Err(Refusal::Unavailable);
     }
-    if entry.context.progress.lock().last_submit_round.replace(id.round) != Some(id.round) {
+    if entry.last_submit_round.lock().replace(id.round) != Some(id.round) {
         entry.context.report_phase(id.round, Phase::Submit);
     }
     Ok(())

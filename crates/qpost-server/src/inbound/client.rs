@@ -124,7 +124,7 @@ async fn handle_request(
         (_, Err(refusal)) => Err(refusal),
         (Request::Relay { epoch, round, choice, upload }, _) => {
             let header = SubmissionHeader { id: SubmissionId { round, client }, epoch, choice };
-            return relay_upload(&inbound.entry, header, upload).err().map(Response::Refused);
+            return relay_upload(&inbound.entry, header, upload).await.err().map(Response::Refused);
         }
         (Request::Fetch { epoch, round, upload }, _) => {
             let id = SubmissionId { round, client };

@@ -1,5 +1,6 @@
 //! Runs a server: listens, restarts its tasks after a disk failure, and stops them on request.
 
+mod backlog;
 mod outage;
 mod routing;
 mod tasks;

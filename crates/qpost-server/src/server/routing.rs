@@ -1,11 +1,13 @@
 //! Passes each message from the mesh to the part of the server that handles its topic.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use qpost_dropbox::RepairHandle;
 use qpost_protocol::ServerId;
 
+use super::backlog::MessageBacklog;
 use crate::context::Context;
 use crate::entry::{Entry, answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
 use crate::epochs::Chain;
@@ -22,6 +24,7 @@ pub struct Router {
     pub rounds: Arc<Rounds>,
     pub polls: Arc<Polls>,
     pub repair: RepairHandle,
+    pub backlog: Arc<MessageBacklog>,
 }
 
 impl Router {
@@ -36,7 +39,6 @@ impl Router {
             Topic::ChainSignature => self.chain.signatures.deliver_signature(from, &message),
             Topic::Relay => deliver_relayed_share(&self.entry, from, &message),
             Topic::Forward => self.entry.forwarded_pieces.deliver_batch(from, message),
-            Topic::PieceRequest => answer_piece_request(&self.entry, from, &message),
             Topic::Pieces => self.entry.requested_pieces.deliver_batch(from, message),
             Topic::Undeliverable => deliver_undeliverable_report(&self.entry, from, &message),
             Topic::Rows => deliver_row_message(&self.rounds.publisher, from, &message),
@@ -44,8 +46,20 @@ impl Router {
             Topic::Round => self.rounds.driver.deliver_message(from, &message),
             Topic::Fetch => self.polls.forwarded_fetches.deliver_batch(from, message),
             Topic::Poll => self.polls.driver.deliver_message(from, &message),
-            Topic::Reply => self.polls.deliver_reply_message(from, &message),
+            Topic::PieceRequest | Topic::Reply => {
+                self.backlog.push_message((from, topic, message), ledger.get_view().state.members.len())
+            }
             Topic::Repair => self.repair.deliver_message(from, message),
+        }
+    }
+}
+
+/// Handles the messages that [`Router::route_message`] has queued.
+pub async fn route_backlog(backlog: &MessageBacklog, entry: &Entry, polls: &Polls) -> Infallible {
+    loop {
+        match backlog.wait_for_message().await {
+            (from, Topic::PieceRequest, message) => answer_piece_request(entry, from, &message),
+            (from, _, message) => polls.deliver_reply_message(from, &message),
         }
     }
 }

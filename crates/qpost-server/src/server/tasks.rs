@@ -10,12 +10,13 @@ use qpost_protocol::schedule::Timeouts;
 use qpost_runtime::Environment;
 use tokio::sync::{SetOnce, watch};
 
-use super::routing::Router;
+use super::backlog::MessageBacklog;
+use super::routing::{Router, route_backlog};
 use super::{Instance, Process, Tasks};
 use crate::ServerError;
 use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations, run_attempts, run_on_thread};
 use crate::context::Context;
-use crate::entry::{Entry, run_early_forwarding};
+use crate::entry::{Entry, run_early_forwarding, run_receiver_tracking};
 use crate::epochs::{Chain, ChainStore, run_certification, run_signer};
 use crate::inbound::{Inbound, serve_connections};
 use crate::ledger::{Ledger, LedgerApplication};
@@ -169,9 +170,9 @@ pub(super) async fn start_tasks(
             })
         };
     }
-    macro_rules! spawn_pipeline {
-        (|$handle:ident| $task:expr) => {
-            spawn_after_upgrade!(|context, $handle| run_on_thread(&context.environment, async move { $task.await }))
+    macro_rules! spawn_on_thread {
+        (|$($handle:ident),+| $task:expr) => {
+            spawn_after_upgrade!(|context, $($handle),+| run_on_thread(&context.environment, async move { $task.await }))
         };
     }
     spawn_task!(|context, upgrade, repair_view_sender| async {
@@ -187,27 +188,35 @@ pub(super) async fn start_tasks(
     spawn_task!(|chain| run_certification(&chain));
     spawn_task!(|membership| run_chain_downloads(&membership));
     spawn_task!(|entry| entry.store.run_writer(round_duration / ENTRY_BATCHES_PER_ROUND));
-    spawn_task!(|entry| run_early_forwarding(&entry));
+    spawn_task!(|entry| run_receiver_tracking(&entry));
+    spawn_on_thread!(|entry| run_early_forwarding(&entry));
     spawn_after_upgrade!(|publisher, monitoring| run_settlement(&publisher, mailbox_sender, || report_status(
         &monitoring
     )));
-    spawn_pipeline!(|preparations| run_attempts(&preparations.driver, &*preparations));
-    spawn_pipeline!(|rounds| run_attempts(&rounds.driver, &*rounds));
+    spawn_on_thread!(|preparations| run_attempts(&preparations.driver, &*preparations));
+    spawn_on_thread!(|rounds| run_attempts(&rounds.driver, &*rounds));
     spawn_after_upgrade!(|publisher| run_row_sender(&publisher));
     spawn_after_upgrade!(|publisher| run_row_receiver(&publisher));
     spawn_after_upgrade!(|publisher, monitoring| run_repair_updates(&publisher, repair_view_sender, || report_status(
         &monitoring
     )));
     spawn_task!(|context| run_accusations(&context, &evidence));
-    spawn_pipeline!(|polls| async {
+    spawn_on_thread!(|polls| async {
         let pipeline = PollPipeline { polls: &polls, first_round, opened_fetches: fetch_sender, stored: repair_view };
         run_attempts(&polls.driver, &pipeline).await
     });
-    spawn_after_upgrade!(|polls| run_gateway(&polls, mailboxes, fetches));
+    let backlog = Arc::new(MessageBacklog::default());
+    spawn_on_thread!(|backlog, entry, polls| async {
+        tokio::select! {
+            biased;
+            result = run_gateway(&polls, mailboxes, fetches) => result,
+            never = route_backlog(&backlog, &entry, &polls) => Ok(never),
+        }
+    });
     tasks.spawn(serve_connections(inbound, inbound_queue));
     spawn_task!(|monitoring| run_status_reports(&monitoring));
 
-    let router = Router { context, chain, entry, rounds, polls, repair: repair_handle };
+    let router = Router { context, chain, entry, rounds, polls, repair: repair_handle, backlog };
     let instance = Arc::new(Instance { router, membership, monitoring });
     *process.instance.write() = Arc::downgrade(&instance);
     Ok(instance)
