@@ -12,7 +12,7 @@ use crate::frame::{FrameDecoder, FrameEncoder, Priority, limit_length};
 use crate::handshake::{Hello, Initiator, limit_duration};
 use crate::record::{RecordReader, RecordWriter, TAG_BYTES};
 use crate::recovery::{Recovery, decrypt_record};
-use crate::{Credentials, MAX_HELLO_BYTES, NetError, Topic, Traffic};
+use crate::{Credentials, MAX_HELLO_BYTES, NetError, PeerFault, Topic, Traffic};
 
 /// Connects to the server at `endpoint` and authenticates it. The server receives an [`InboundConnection`] with `hello`.
 pub async fn connect(
@@ -138,7 +138,7 @@ impl FrameReceiver {
         let Self { cipher, nonce, reader, recovery, .. } = self;
         let decrypt_next = |nonce: &mut u64, record: &[u8]| {
             let plaintext = decrypt_record(cipher, *nonce, record);
-            plaintext.inspect(|_| *nonce += 1).ok_or(NetError::PeerMisbehaved("a record that fails authentication"))
+            plaintext.inspect(|_| *nonce += 1).ok_or(PeerFault::UnauthenticRecord(*nonce).into())
         };
         let Some(recovery) = recovery else {
             return reader.read_record(u16::MAX.into(), |record| decrypt_next(nonce, record)).await;

@@ -3,6 +3,8 @@
 use std::io;
 use std::time::Duration;
 
+use qpost_protocol::codec::DecodeError;
+
 /// The reason that a connection failed. The connection is unusable afterwards.
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
@@ -35,8 +37,8 @@ pub enum NetError {
         address: String,
     },
     /// The peer, or someone on the path, sent invalid data.
-    #[error("the peer sent {0}")]
-    PeerMisbehaved(&'static str),
+    #[error(transparent)]
+    PeerMisbehaved(#[from] PeerFault),
     /// The peer announced a frame above the receiver's limit.
     #[error("the peer announced a frame of {length} bytes, above the limit of {max_bytes}")]
     FrameTooLarge {
@@ -60,4 +62,45 @@ pub enum NetError {
     /// The local Noise state failed.
     #[error("local encryption failure: {0}")]
     Encryption(#[from] snow::Error),
+}
+
+/// The invalid data of [`NetError::PeerMisbehaved`].
+#[derive(Debug, thiserror::Error)]
+pub enum PeerFault {
+    /// The record with this nonce fails authentication.
+    #[error("the peer sent record {0}, which fails authentication")]
+    UnauthenticRecord(u64),
+    /// A record has this priority, which does not exist.
+    #[error("the peer sent a record with the unknown priority {0}")]
+    UnknownPriority(usize),
+    /// A frame's header does not decode.
+    #[error("the peer sent a malformed frame header: {0}")]
+    MalformedFrameHeader(postcard::Error),
+    /// A handshake message lacks qpost's prefix.
+    #[error("the peer sent data of another protocol")]
+    OtherProtocol,
+    /// A handshake message fails authentication.
+    #[error("the peer sent a handshake message for another key or network")]
+    UnauthenticHandshake,
+    /// The hello does not decode.
+    #[error("the peer sent a malformed hello: {0}")]
+    MalformedHello(DecodeError),
+    /// The handshake has no static key.
+    #[error("the peer sent no static key")]
+    MissingStaticKey,
+    /// Tunnels are only for the mesh.
+    #[error("the peer sent a hello other than a peer's through a tunnel")]
+    TunneledInboundHello,
+    /// The initiator of a mesh connection is no peer.
+    #[error("the peer sent a mesh hello, but its key is not in the peer list")]
+    UnknownPeer,
+    /// The confirmation of a dial does not decode.
+    #[error("the peer sent a malformed confirmation: {0}")]
+    MalformedConfirmation(DecodeError),
+    /// A record's length, and the limit that it exceeds.
+    #[error("the peer sent a record of {0} bytes, above the limit of {1}, or data of another protocol")]
+    OversizedRecord(usize, usize),
+    /// A pull does not decode.
+    #[error("the peer sent a malformed pull: {0}")]
+    MalformedPull(DecodeError),
 }

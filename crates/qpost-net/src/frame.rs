@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 
-use crate::NetError;
 use crate::record::MAX_PLAINTEXT_BYTES;
+use crate::{NetError, PeerFault};
 
 /// Names the subsystem that a mesh frame belongs to.
 pub type Topic = u8;
@@ -142,17 +142,15 @@ impl FrameDecoder {
         &mut self,
         mut check_header: impl FnMut(Topic, usize) -> Result<bool, NetError>,
     ) -> Result<Option<(Topic, Bytes)>, NetError> {
-        let partial_frame = self
-            .partial_frames
-            .get_mut(self.priority_index)
-            .ok_or(NetError::PeerMisbehaved("a record with an unknown priority"))?;
+        let partial_frame =
+            self.partial_frames.get_mut(self.priority_index).ok_or(PeerFault::UnknownPriority(self.priority_index))?;
         let mut complete_frame = None;
         while complete_frame.is_none() && !self.input.is_empty() {
             let frame = match partial_frame {
                 Some(frame) => frame,
                 None => {
                     let ((length, topic), rest) = postcard::take_from_bytes::<(u32, Topic)>(&self.input)
-                        .map_err(|_| NetError::PeerMisbehaved("a malformed frame header"))?;
+                        .map_err(PeerFault::MalformedFrameHeader)?;
                     let payload = check_header(topic, length as usize)?.then(Vec::new);
                     self.input.advance(self.input.len() - rest.len());
                     partial_frame.insert(PartialFrame { topic, missing_bytes: length as usize, payload })

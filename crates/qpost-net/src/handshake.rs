@@ -17,7 +17,7 @@ use snow::resolvers::{CryptoResolver, DefaultResolver, RingResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 
 use crate::record::{RecordReader, RecordWriter, split_stream};
-use crate::{Connection, NetError, Traffic};
+use crate::{Connection, NetError, PeerFault, Traffic};
 
 /// The largest `hello` of [`connect`](crate::connect).
 pub const MAX_HELLO_BYTES: usize = 16 << 10;
@@ -113,16 +113,14 @@ async fn read_first_record(reader: &mut RecordReader) -> Result<Vec<u8>, NetErro
             PROTOCOL_VERSION => Ok(message.to_vec()),
             remote => Err(NetError::VersionMismatch { local: PROTOCOL_VERSION, remote }),
         },
-        None => Err(NetError::PeerMisbehaved("data of another protocol")),
+        None => Err(PeerFault::OtherProtocol.into()),
     };
     reader.read_record(MAX_HELLO_BYTES, parse).await
 }
 
 fn decrypt_message(state: &mut snow::HandshakeState, message: &[u8]) -> Result<Vec<u8>, NetError> {
     let mut payload = vec![0; message.len()];
-    let length = state
-        .read_message(message, &mut payload)
-        .map_err(|_| NetError::PeerMisbehaved("a handshake message for another key or network"))?;
+    let length = state.read_message(message, &mut payload).map_err(|_| PeerFault::UnauthenticHandshake)?;
     payload.truncate(length);
     Ok(payload)
 }
@@ -199,8 +197,8 @@ pub(crate) async fn accept_handshake(
 
     let payload =
         reader.read_record(MAX_HELLO_BYTES + OVERHEAD_BYTES, |record| decrypt_message(&mut state, record)).await?;
-    let hello = codec::decode(&payload).map_err(|_| NetError::PeerMisbehaved("a malformed hello"))?;
+    let hello = codec::decode(&payload).map_err(PeerFault::MalformedHello)?;
     let key = state.get_remote_static().and_then(|key| key.try_into().ok());
-    let key = ExchangeKey(key.ok_or(NetError::PeerMisbehaved("no static key"))?);
+    let key = ExchangeKey(key.ok_or(PeerFault::MissingStaticKey)?);
     Ok((key, hello, Connection::new(state.into_stateless_transport_mode()?, writer, reader)))
 }

@@ -10,7 +10,7 @@ mod recovery;
 mod traffic;
 
 pub use connection::{Connection, FrameReceiver, FrameSender, InboundConnection, connect};
-pub use error::NetError;
+pub use error::{NetError, PeerFault};
 pub use frame::{MAX_FRAME_BYTES, Priority, Topic};
 pub use handshake::{Credentials, MAX_HELLO_BYTES};
 pub use mesh::{Handler, Interceptor, Limits, MAX_LARGE_FRAMES, Mesh, Pacing, RELAY_TOPIC};

@@ -10,7 +10,7 @@ use qpost_runtime::{Reader, Stream, Writer};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::traffic::Meter;
-use crate::{NetError, Traffic};
+use crate::{NetError, PeerFault, Traffic};
 
 pub(crate) const LENGTH_BYTES: usize = 2;
 pub(crate) const TAG_BYTES: usize = 16;
@@ -84,7 +84,7 @@ impl RecordReader {
             if let Some((&prefix, content)) = self.buffer.split_first_chunk() {
                 let length = usize::from(u16::from_be_bytes(prefix));
                 if length > max_bytes {
-                    return Err(NetError::PeerMisbehaved("an oversized record, or another protocol"));
+                    return Err(PeerFault::OversizedRecord(length, max_bytes).into());
                 }
                 if content.len() >= length {
                     break LENGTH_BYTES + length;

@@ -13,7 +13,7 @@ use super::peer::{InboundDial, Path};
 use super::throttle::Throttle;
 use super::{AbortOnDrop, Shared};
 use crate::handshake::{Hello, accept_handshake, limit_duration};
-use crate::{InboundConnection, NetError};
+use crate::{InboundConnection, NetError, PeerFault};
 
 const MAX_PENDING_HANDSHAKES: usize = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -115,8 +115,7 @@ pub(super) async fn route_stream(
     // A failed send closes the connection, and the initiator retries.
     match (hello, &peer) {
         (Hello::Inbound(hello), _) => {
-            let inbound_queue =
-                inbound_queue.ok_or(NetError::PeerMisbehaved("a hello other than a peer's through a tunnel"))?;
+            let inbound_queue = inbound_queue.ok_or(PeerFault::TunneledInboundHello)?;
             drop(inbound_queue.send(InboundConnection { remote_key, hello, connection }).await);
         }
         (Hello::Peer { dial_id }, Some((_, dials))) => {
@@ -124,7 +123,7 @@ pub(super) async fn route_stream(
             drop(dials.try_send(Box::new(InboundDial { dial_id, connection, path })));
         }
         (Hello::Peer { .. }, None) => {
-            return Err(NetError::PeerMisbehaved("a mesh hello, but its key is not in the peer list"));
+            return Err(PeerFault::UnknownPeer.into());
         }
     }
     Ok(peer.map(|(id, _)| id))

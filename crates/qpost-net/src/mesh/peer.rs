@@ -25,7 +25,7 @@ use super::queue::{Established, SendQueue};
 use super::tunnel::{TUNNEL_DELAY, TUNNEL_TIMEOUT, open_tunnel};
 use super::{AbortOnDrop, Shared};
 use crate::handshake::{Hello, Initiator, limit_duration};
-use crate::{Connection, NetError};
+use crate::{Connection, NetError, PeerFault};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(20);
@@ -241,8 +241,7 @@ async fn dial_peer(
     has_sent_hello.store(true, Ordering::Relaxed);
     let mut connection = limit_duration(initiator.send_hello(&Hello::Peer { dial_id })).await?;
     let confirmation = limit_duration(connection.receiver.receive_frame(MAX_CONFIRMATION_BYTES)).await?;
-    let abandoned_id =
-        codec::decode(&confirmation).map_err(|_| NetError::PeerMisbehaved("a malformed confirmation"))?;
+    let abandoned_id = codec::decode(&confirmation).map_err(PeerFault::MalformedConfirmation)?;
     Ok((connection, abandoned_id))
 }
 

@@ -21,8 +21,8 @@ use tokio::sync::Notify;
 use self::received::ReceivedRecords;
 pub(crate) use self::sent::Route;
 use self::sent::SentRecords;
-use crate::NetError;
 use crate::record::TAG_BYTES;
+use crate::{NetError, PeerFault};
 
 /// The number of paths on which one pull is sent and answered.
 pub(crate) const PULL_PATH_COUNT: usize = 2;
@@ -123,7 +123,7 @@ impl Recovery {
             self.has_relayed_record.notify_one();
             return Ok(Vec::new());
         }
-        let pull = codec::decode(&plaintext).map_err(|_| NetError::PeerMisbehaved("a malformed pull"))?;
+        let pull = codec::decode(&plaintext).map_err(PeerFault::MalformedPull)?;
         let mut sent = self.sent.lock();
         let records = sent.answer_pull(relay, ciphertext.nonce, pull, max_bytes);
         if sent.has_detour() {

@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qpost_net::{FrameReceiver, FrameSender, NetError, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
+use qpost_protocol::chain::ChainError;
 use qpost_protocol::codec::{DecodeError, decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::Signed;
@@ -40,8 +41,14 @@ pub enum JoinError {
     Connection(#[from] NetError),
     #[error("the member did not answer in time")]
     Timeout,
-    #[error("the member's response is invalid: {0}")]
-    InvalidResponse(String),
+    #[error("the member's response is malformed: {0}")]
+    MalformedResponse(#[from] DecodeError),
+    #[error("the member's response is not of the type {expected}")]
+    UnexpectedResponse { expected: &'static str },
+    #[error("the member's chain of signer sets is invalid: {0}")]
+    InvalidChain(#[from] ChainError),
+    #[error("the member's snapshot is invalid: {0}")]
+    InvalidSnapshot(#[from] SnapshotError),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("cannot store the chain of signer sets: {0}")]
@@ -68,7 +75,7 @@ impl BootstrapPeer {
         self.0.send_frame(&encode(request)).await?;
         let frame =
             timeout(RESPONSE_TIMEOUT, self.1.receive_frame(MAX_SNAPSHOT_BYTES)).await.or(Err(JoinError::Timeout))??;
-        match decode(&frame).map_err(|error| JoinError::InvalidResponse(error.to_string()))? {
+        match decode(&frame)? {
             Response::Refused(refusal) => Err(refusal.into()),
             response => Ok(response),
         }
@@ -91,12 +98,12 @@ impl BootstrapPeer {
         loop {
             let (store, next_position) = (chain_store.clone(), chain_store.get_next_position());
             let Response::Epoch { proof, .. } = self.send_request(&Request::GetEpoch { next_position }).await? else {
-                return Err(JoinError::InvalidResponse("expected a page of elements".to_owned()));
+                return Err(JoinError::UnexpectedResponse { expected: "Epoch" });
             };
             let is_last_page = proof.epoch.is_some();
             let result = environment.run_blocking(move || store.import_page(&proof)).await;
             let result = result.map_err(|error| JoinError::Storage(Box::new(error)))?;
-            result.map_err(|error| JoinError::InvalidResponse(error.to_string()))?;
+            result?;
             if is_last_page || chain_store.get_next_position() <= next_position {
                 return Ok(());
             }
@@ -114,7 +121,7 @@ impl BootstrapPeer {
         self.fetch_elements(environment, chain_store).await?;
         let next_position = chain_store.get_next_position();
         let Response::Snapshot(snapshot) = self.send_request(&Request::GetSnapshot).await? else {
-            return Err(JoinError::InvalidResponse("expected a snapshot".to_owned()));
+            return Err(JoinError::UnexpectedResponse { expected: "Snapshot" });
         };
         let view = LedgerView::verify_snapshot(&snapshot, chain_store, known_view, bound).and_then(|view| {
             match view.state.chain.certified {
@@ -125,7 +132,7 @@ impl BootstrapPeer {
                 Some(_) => Ok(view),
             }
         });
-        view.map_err(|error| JoinError::InvalidResponse(error.to_string()))
+        Ok(view?)
     }
 }
 
