@@ -151,11 +151,6 @@ impl Committees {
             .find(|&(_, member_index)| member_index < self.member_count)
     }
 
-    /// Returns whether `server` is in any of the committees of `client`.
-    pub fn is_serving(&self, server: ServerId, client: ClientId) -> bool {
-        self.find_membership(server, client).is_some()
-    }
-
     /// Encodes those of `clients` that `server` serves.
     pub fn encode_clients(&self, server: ServerId, clients: impl IntoIterator<Item = ClientId>) -> ServedClients {
         let mut served = ServedClients::default();
@@ -227,13 +222,14 @@ mod tests {
             for server in epoch.holders.iter().step_by(holder_count / 7).map(|holder| holder.id) {
                 let mut expected: Vec<_> = (0..1003).map(ClientId).filter(|_| rng.random()).collect();
                 let served = committees.encode_clients(server, expected.clone());
-                expected.retain(|&client| committees.is_serving(server, client));
+                expected.retain(|&client| committees.find_membership(server, client).is_some());
                 let mut clients = committees.decode_clients(server, &served, 1003);
                 clients.sort();
                 assert_eq!(clients, expected);
                 for mutated in (0..20).filter_map(|_| decode(&mutate_bytes(&mut rng, encode(&served))).ok()) {
                     let (clients, mut seen) = (committees.decode_clients(server, &mutated, 901), ClientSet::default());
-                    let is_valid = |client: ClientId| client.0 < 901 && committees.is_serving(server, client);
+                    let is_valid =
+                        |client: ClientId| client.0 < 901 && committees.find_membership(server, client).is_some();
                     assert!(clients.into_iter().all(|client| is_valid(client) && seen.insert(client)));
                 }
             }
