@@ -15,8 +15,7 @@ pub struct InputComparison {
     pub group: u64,
     /// The inputs that this server holds and expects in the manifest.
     pub expected: SubmissionSet,
-    /// The expected inputs whose omission is also excused if fewer than `quorum` servers hold them.
-    pub deferrable: SubmissionSet,
+    /// An omission is also excused if fewer servers hold the input.
     pub quorum: usize,
     /// The expected inputs of which none may be omitted without an excuse.
     pub overdue: SubmissionSet,
@@ -33,13 +32,10 @@ impl InputComparison {
     /// Removes the omitted and the missing inputs that the `holdings` of all servers explain.
     pub fn apply_holdings(&mut self, holdings: &[&Holdings], threshold: usize) {
         let informative = Vec::from_iter(holdings.iter().copied().filter(|held| held.is_informative(&self.expected)));
-        let is_excused = |id: SubmissionId, lacking_count: usize| {
-            lacking_count > threshold
-                || (self.deferrable.contains(id) && informative.len() < self.quorum + lacking_count)
-        };
+        let is_excused = |lacking_count| lacking_count > threshold || informative.len() < self.quorum + lacking_count;
         let omitted = self.list_omitted();
         let lacking_counts = count_lacking(informative.iter().copied(), &omitted);
-        let excused = omitted.iter().filter(|&id| is_excused(id, lacking_counts.get(&id).copied().unwrap_or(0)));
+        let excused = omitted.iter().filter(|id| is_excused(lacking_counts.get(id).copied().unwrap_or(0)));
         self.expected = self.expected.difference(&excused.collect());
 
         // The manifest can name far more inputs than exist, so this keeps no count for each.
@@ -116,16 +112,16 @@ mod tests {
     fn byzantine_servers_and_restarted_servers_excuse_no_omission() {
         let mut holdings = create_holdings(20, |server, client| (server < 6 && client >= 40) || server == 6);
         holdings[4..6].iter_mut().for_each(|held| held.is_supplied = false);
-        assert!(is_refused(compare_with(0..40), &holdings));
+        assert!(is_refused(InputComparison { quorum: 13, ..compare_with(0..40) }, &holdings));
         holdings[4].is_supplied = true;
-        assert!(!is_refused(compare_with(0..40), &holdings));
+        assert!(!is_refused(InputComparison { quorum: 13, ..compare_with(0..40) }, &holdings));
     }
 
     #[test]
-    fn only_deferrable_inputs_are_excused_by_a_missing_quorum() {
+    fn omission_is_excused_if_fewer_than_a_quorum_hold_the_input() {
         let holdings = create_holdings(15, |server, client| server < 2 && client >= 50);
-        assert!(is_refused(compare_with(0..50), &holdings));
-        assert!(!is_refused(InputComparison { deferrable: create_set(0..100), ..compare_with(0..50) }, &holdings));
+        assert!(is_refused(InputComparison { quorum: 13, ..compare_with(0..50) }, &holdings));
+        assert!(!is_refused(compare_with(0..50), &holdings));
     }
 
     #[test]

@@ -147,8 +147,8 @@ pub fn check_manifest<'a>(
 /// Compares the fetches of `selection` with those in this server's `report`.
 pub fn compare_fetches(selection: &Selection, report: &PollReport, quorum: usize) -> InputComparison {
     let (held, selected) = (&report.holdings[&FETCH_GROUP].inputs, selection.inputs.clone());
-    let (expected, deferrable, missing) = (held.clone(), held.clone(), selected.difference(held));
-    InputComparison { expected, deferrable, quorum, selected, missing, ..InputComparison::default() }
+    let (expected, missing) = (held.clone(), selected.difference(held));
+    InputComparison { expected, quorum, selected, missing, ..InputComparison::default() }
 }
 
 #[cfg(test)]

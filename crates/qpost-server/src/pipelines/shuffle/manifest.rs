@@ -99,10 +99,9 @@ pub fn compare_submissions(
         let expected: SubmissionSet = held.iter().filter(|id| expects_older || !is_older(id)).collect();
         let selected = selection.map(|selection| selection.inputs.clone()).unwrap_or_default();
         let is_holder = selection.is_some_and(|selection| selection.holders.contains(attempt.context.id));
-        let deferrable = expected.clone();
         let overdue = expected.iter().filter(|&id| is_overdue(state, id)).collect();
         let missing = if is_holder { selected.difference(held) } else { SubmissionSet::default() };
-        Some(InputComparison { group: epoch.number, expected, deferrable, quorum, overdue, selected, missing })
+        Some(InputComparison { group: epoch.number, expected, quorum, overdue, selected, missing })
     });
     comparisons.collect()
 }
