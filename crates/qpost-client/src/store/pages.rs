@@ -31,18 +31,8 @@ const VERIFIED_PROGRESS: f64 = 0.6;
 /// Opens or creates the database in `file`. Unless `is_writable`, the writes of opening, repairing and closing stay in
 /// memory.
 pub fn open_encrypted_database(file: Arc<dyn File>, key: Secret, rng: Rng, is_writable: bool) -> Result<Database> {
-    let is_repairing = Arc::new(AtomicBool::new(false));
-    let page_count = count_pages(&*file)?;
-    let overlay = Overlay { page_count, pages: BTreeMap::new() };
-    let overlay = (!is_writable).then(|| Mutex::new(overlay));
-    let backend = EncryptedPages {
-        file,
-        key,
-        rng: Mutex::new(rng),
-        is_repairing: is_repairing.clone(),
-        first_new_page: page_count.into(),
-        overlay,
-    };
+    let backend = EncryptedPages::open(file, key, rng, is_writable)?;
+    let is_repairing = backend.is_repairing.clone();
     let record_progress = move |session: &mut RepairSession| {
         if session.progress() > 0.0 && session.progress() < VERIFIED_PROGRESS {
             tracing::warn!("the last commit of release 0.1.0 is torn or damaged, and is discarded; check the outbox");
@@ -99,6 +89,19 @@ fn split_range(offset: u64, length: usize) -> (u64, usize, usize) {
 }
 
 impl EncryptedPages {
+    fn open(file: Arc<dyn File>, key: Secret, rng: Rng, is_writable: bool) -> io::Result<Self> {
+        let page_count = count_pages(&*file)?;
+        let overlay = (!is_writable).then(|| Mutex::new(Overlay { page_count, pages: BTreeMap::new() }));
+        Ok(Self {
+            file,
+            key,
+            rng: rng.into(),
+            is_repairing: Arc::default(),
+            first_new_page: page_count.into(),
+            overlay,
+        })
+    }
+
     /// A page that was never written reads as zeros if it is new, as `redb` requires, or if `may_be_blank`.
     fn read_page(&self, index: u64, may_be_blank: bool) -> io::Result<Zeroizing<Vec<u8>>> {
         let is_new = index >= self.first_new_page.load(Ordering::Relaxed);
@@ -187,5 +190,34 @@ impl redb::StorageBackend for EncryptedPages {
             (offset, data) = (offset + length as u64, rest);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_runtime::{Disk, MemoryDisk};
+    use rand::SeedableRng;
+    use redb::StorageBackend;
+
+    use super::*;
+
+    #[test]
+    fn new_space_reads_as_zeros_also_after_a_truncation() {
+        for is_writable in [true, false] {
+            let file = MemoryDisk::new().open_file("database").unwrap();
+            let open_pages = |is_writable| {
+                EncryptedPages::open(file.clone(), Secret::from_bytes([1; 32]), Rng::seed_from_u64(1), is_writable)
+            };
+            let (stored, page_bytes) = (open_pages(true).unwrap(), PAGE_BYTES as u64);
+            stored.set_len(3 * page_bytes).unwrap();
+            stored.write(page_bytes, &[7; 2 * PAGE_BYTES]).unwrap();
+
+            let (pages, mut content) = (open_pages(is_writable).unwrap(), [1; 3 * PAGE_BYTES]);
+            pages.set_len(2 * page_bytes).unwrap();
+            pages.set_len(4 * page_bytes).unwrap();
+            pages.read(page_bytes, &mut content).unwrap();
+            assert!(content[..PAGE_BYTES] == [7; PAGE_BYTES] && content[PAGE_BYTES..] == [0; 2 * PAGE_BYTES]);
+            assert!(pages.read(4 * page_bytes, &mut [0]).is_err(), "is_writable is {is_writable}");
+        }
     }
 }
