@@ -29,8 +29,8 @@ read: the round state machine and the vote keeper.
 | A precommit prunes the polkas of earlier rounds. | The voter asks the machine for a polka, and feeds it again before a proposal that names it. |
 | `decide` panics on a failed verification of its own certificate. | That effect always succeeds, and the engine takes decisions from the pool. |
 | It reads the system clock only with a target time. | There is none. |
-| It expects the precommit timeout to run after any quorum, so that a lock's polka spreads within its round. | It is skipped only after a quorum of nil prevotes too, which rules out a polka. |
-| From round 10, a validator that locks broadcasts its polka and proposal. | Peers fetch both, from round 0. See [consensus-outages.md](consensus-outages.md). |
+| It expects the precommit timeout to run after any quorum, so that a lock's polka spreads within its round. | It is skipped only after a quorum of nil prevotes too, which rules out a polka (`precommit_timeout_is_skipped_only_after_a_quorum_of_nil_prevotes`). |
+| From round 10, a validator that locks broadcasts its polka and proposal. | Peers fetch both, from round 0 (`polka_that_only_one_validator_saw_is_fetched_within_its_round`). See [consensus-outages.md](consensus-outages.md). |
 | Thresholds are strictly above 2/3 and 1/3. | The same. |
 
 ## snow
@@ -70,6 +70,19 @@ Only the functions that qpost calls were read.
 | `icu_properties`: the group `Other` includes unassigned code points. | Characters newer than its tables count as unprintable in names. |
 | `statrs`: `sf(x)` excludes x. | The limit is the least count whose excess is improbable. |
 | `rustix`: `setpriority_process` is the bare system call. | It is called only on Linux, where it affects one thread. |
+| `backon` stops after 3 delays by default, and adds its jitter above the limit. Without `std`, its default seed is a constant. It computes in `f32`. | Each call takes at most two delays from a new iterator. The jitter starts from half of the delay, with a seed from `Entropy`. |
+| `async-speed-limit` adds its refill period to every wait, and panics on a period of zero. Its default clock is the system's. | The period is 1 µs, which cancels the bucket's capacity of 1 µs. The clock is `tokio`'s. |
+
+## The client's libraries
+
+| the library | qpost |
+|---|---|
+| `redb`: new space of a backend must read as zeros, and a read beyond its length must fail. | A page that was added since the opening and never written reads as zeros (`new_space_reads_as_zeros_also_after_a_truncation`). An older page of zeros counts as damage: no commit refers to an unwritten one. |
+| `curve25519-dalek`: `map_to_curve` gives no uniform point, and ignores the top bit. Its inverse has 16 candidates. | Ephemeral keys are drawn as scalars, and rejection sampling makes the string uniform. The substitute for an invalid key needs only an unknown logarithm. |
+| `ureq` takes a proxy from the environment, follows redirects, has no timeout, and limits `read_to_vec` to 10 MiB. | There is no proxy and no redirect, the timeout is 60 s, and bodies are read through `with_config`. |
+| `axum` limits bodies to 2 MiB. | The limit is 8 times the longest text, which covers JSON's escapes. |
+| `argon2` leaves the caller's memory blocks to the caller. | They are wiped on drop. |
+| `subtle`: `ct_eq` on slices reveals whether the lengths differ. | Tokens and authenticators have fixed lengths. |
 
 ## Dependencies
 
