@@ -41,6 +41,12 @@ fn add_scaled(bencher: Bencher) {
 }
 
 #[divan::bench]
+fn pack_and_unpack_bytes(bencher: Bencher) {
+    let elements = generate_elements(13_464);
+    bencher.counter(elements.len()).bench_local(|| qpost_field::pack_bytes(&qpost_field::unpack_bytes(&elements)));
+}
+
+#[divan::bench]
 fn transpose_matrix(bencher: Bencher) {
     let matrix = Matrix::from_vec(400, 1200, generate_elements(400 * 1200));
     bencher.counter(matrix.as_slice().len()).bench_local(|| matrix.transpose());

@@ -1,12 +1,12 @@
 //! Serializes [`Elements`] in 31 bits each, for `#[serde(with = "qpost_field::dense")]`.
 //!
-//! It saves 3% of the bytes, and is several times slower than the default of 4 bytes each.
+//! It saves 3% of the bytes of the default, which has 4 bytes each.
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serializer};
 
-use crate::encoding::ELEMENT_BITS;
-use crate::{Elements, Fp, pack_bytes, unpack_bytes};
+use crate::encoding::{ELEMENT_BITS, unpack_prefix};
+use crate::{Elements, Fp, pack_bytes};
 
 fn get_byte_count(element_count: usize) -> usize {
     (element_count * ELEMENT_BITS).div_ceil(8)
@@ -14,8 +14,7 @@ fn get_byte_count(element_count: usize) -> usize {
 
 /// Writes one byte string, whose last byte is padded with zero bits.
 pub fn serialize<S: Serializer>(elements: &Elements, serializer: S) -> Result<S::Ok, S::Error> {
-    let bytes = unpack_bytes(&[elements, &[Fp::ZERO][..]].concat());
-    serializer.serialize_bytes(&bytes[..get_byte_count(elements.len())])
+    serializer.serialize_bytes(&unpack_prefix(elements, get_byte_count(elements.len())))
 }
 
 /// Reverses [`serialize`], and refuses every other byte string.

@@ -9,6 +9,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::Fp;
 
 pub(crate) const ELEMENT_BITS: usize = 31;
+/// The fewest elements that fill whole bytes, and those bytes.
+const GROUP_ELEMENTS: usize = 8;
+const GROUP_BYTES: usize = ELEMENT_BITS;
 
 /// The reason that bytes are not encoded field elements.
 #[derive(Clone, Copy, Debug, thiserror::Error, PartialEq, Eq)]
@@ -32,43 +35,61 @@ pub fn decode_elements(bytes: &[u8]) -> Result<Vec<Fp>, FieldError> {
         return Err(FieldError::InvalidLength(bytes.len()));
     };
     let elements: Vec<Fp> = words.iter().map(|&word| Fp(u32::from_le_bytes(word))).collect();
+    if are_canonical(&elements) { Ok(elements) } else { Err(FieldError::NonCanonical) }
+}
+
+fn are_canonical(elements: &[Fp]) -> bool {
     // A fold vectorizes, unlike a search that exits early.
-    let is_canonical = elements.iter().fold(true, |is_canonical, element| is_canonical & (element.0 < Fp::MODULUS));
-    if is_canonical { Ok(elements) } else { Err(FieldError::NonCanonical) }
+    elements.iter().fold(true, |is_canonical, element| is_canonical & (element.0 < Fp::MODULUS))
 }
 
 /// Packs `bytes` into elements of 31 bits each, and pads the last with zero bits. Returns `None`
 /// if a chunk equals the modulus.
 pub fn pack_bytes(bytes: &[u8]) -> Option<Vec<Fp>> {
-    let mut elements = Vec::with_capacity((bytes.len() * 8).div_ceil(ELEMENT_BITS));
-    let (mut buffer, mut bit_count) = (0u64, 0);
-    for &byte in bytes {
-        buffer |= u64::from(byte) << bit_count;
-        bit_count += 8;
-        if bit_count >= ELEMENT_BITS {
-            elements.push(Fp(buffer as u32 & Fp::MODULUS));
-            buffer >>= ELEMENT_BITS;
-            bit_count -= ELEMENT_BITS;
-        }
-    }
-    if bit_count > 0 {
-        elements.push(Fp(buffer as u32));
-    }
-    elements.iter().all(|element| element.0 != Fp::MODULUS).then_some(elements)
+    let (groups, remainder) = bytes.as_chunks::<GROUP_BYTES>();
+    let mut elements = Vec::with_capacity((groups.len() + 1) * GROUP_ELEMENTS);
+    groups.iter().for_each(|group| elements.extend_from_slice(&pack_group(group)));
+    elements.extend_from_slice(&pack_group(&pad_group(remainder)));
+    elements.truncate((bytes.len() * 8).div_ceil(ELEMENT_BITS));
+    are_canonical(&elements).then_some(elements)
 }
 
 /// Reverses [`pack_bytes`], and returns `31 * elements.len() / 8` bytes.
 pub fn unpack_bytes(elements: &[Fp]) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(elements.len() * ELEMENT_BITS / 8);
-    let (mut buffer, mut bit_count) = (0u64, 0);
-    for element in elements {
-        buffer |= u64::from(element.0) << bit_count;
-        bit_count += ELEMENT_BITS;
-        while bit_count >= 8 {
-            bytes.push(buffer as u8);
-            buffer >>= 8;
-            bit_count -= 8;
-        }
+    unpack_prefix(elements, elements.len() * ELEMENT_BITS / 8)
+}
+
+/// Returns the first `byte_count` bytes of the bits of `elements`, whose last byte is padded with zero bits.
+pub(crate) fn unpack_prefix(elements: &[Fp], byte_count: usize) -> Vec<u8> {
+    let (groups, remainder) = elements.as_chunks::<GROUP_ELEMENTS>();
+    let mut bytes = Vec::with_capacity((groups.len() + 1) * GROUP_BYTES);
+    groups.iter().for_each(|group| bytes.extend_from_slice(&unpack_group(group)));
+    bytes.extend_from_slice(&unpack_group(&pad_group(remainder)));
+    bytes.truncate(byte_count);
+    bytes
+}
+
+fn pad_group<T: Copy + Default, const LENGTH: usize>(items: &[T]) -> [T; LENGTH] {
+    std::array::from_fn(|index| items.get(index).copied().unwrap_or_default())
+}
+
+#[inline(always)]
+fn pack_group(bytes: &[u8; GROUP_BYTES]) -> [Fp; GROUP_ELEMENTS] {
+    let mut elements = [Fp::ZERO; GROUP_ELEMENTS];
+    for (index, element) in elements.iter_mut().enumerate() {
+        let (mut word, start) = ([0; 8], (index * ELEMENT_BITS / 8).min(GROUP_BYTES - 8));
+        word.copy_from_slice(&bytes[start..start + 8]);
+        element.0 = (u64::from_le_bytes(word) >> (index * ELEMENT_BITS - 8 * start)) as u32 & Fp::MODULUS;
+    }
+    elements
+}
+
+#[inline(always)]
+fn unpack_group(elements: &[Fp; GROUP_ELEMENTS]) -> [u8; GROUP_BYTES] {
+    let mut bytes = [0; GROUP_BYTES];
+    for (index, output) in bytes.chunks_mut(4).enumerate() {
+        let next_bits = elements.get(index + 1).map_or(0, |next| next.0 << (ELEMENT_BITS - index));
+        output.copy_from_slice(&(elements[index].0 >> index | next_bits).to_le_bytes()[..output.len()]);
     }
     bytes
 }
@@ -182,6 +203,9 @@ mod tests {
             rng.fill_bytes(&mut bytes);
             let elements = pack_bytes(&bytes).unwrap();
             assert_eq!(elements.len(), (8 * length).div_ceil(31));
+            for bit in 0..8 * length {
+                assert_eq!(elements[bit / 31].0 >> (bit % 31) & 1, u32::from(bytes[bit / 8] >> (bit % 8) & 1));
+            }
             bytes.resize(31 * elements.len() / 8, 0);
             assert_eq!(unpack_bytes(&elements), bytes);
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_field::{
     Elements, Fp, Matrix, Prf, add_scaled, compute_interpolation_matrix, dot_product, get_lane_point, get_party_point,
-    locate_errors,
+    locate_errors, multiply_matrices,
 };
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
@@ -127,9 +127,8 @@ impl Challenge {
         let mut fingerprint = vec![Fp::ZERO; combined_length / group_codewords * REPETITION_COUNT * width];
         for (repetition, (row_weights, block_weights)) in self.weights.iter().enumerate() {
             let mut combined = vec![Fp::ZERO; combined_length];
-            for (&weight, row) in row_weights.iter().zip(share.chunks(combined_length)) {
-                add_scaled(&mut combined, weight, row);
-            }
+            let row_count = share.len() / combined_length;
+            multiply_matrices(&row_weights[..row_count], share, &mut combined, 1, row_count, combined_length);
             let outputs = fingerprint.chunks_mut(width).skip(repetition).step_by(REPETITION_COUNT);
             for (output, group) in outputs.zip(combined.chunks(group_codewords)) {
                 match output {

@@ -19,7 +19,7 @@ use super::codeword::{Codewords, compute_share};
 use super::fetch::{Download, fetch_shares};
 use super::limits::get_decoding_rate;
 use super::message::{Query, Response, Span};
-use super::quorum::{UnverifiedShare, find_holders, verify_shares};
+use super::quorum::{Inventory, UnverifiedShare, find_holders, verify_shares};
 use super::schedule::{get_first_recent_row, is_reencoded, list_sources};
 use super::{Context, MAX_DECODER_REQUESTS};
 use crate::Encoding;
@@ -87,8 +87,12 @@ fn charge_decoding(context: &Context, limiter: &mut RateLimiter, span: Span, cod
     let burst_rounds = if span.get_rows().start >= get_first_recent_row(&view, code) { RECENT_BURST_ROUNDS } else { 1 };
     let is_allowed = limiter.get_delay(round_duration * burst_rounds).is_zero();
     if is_allowed {
+        // The oldest row is repaired last.
+        let is_newcomer =
+            !context.dropbox.open_code(code).find_missing_rows(view.rows.start..view.rows.start + 1).is_empty();
         // The k shares of a span make as many chunks as it has rows.
-        limiter.charge_cost(round_duration.mul_f64(span.get_row_count() as f64 / get_decoding_rate(&view)));
+        limiter
+            .charge_cost(round_duration.mul_f64(span.get_row_count() as f64 / get_decoding_rate(&view, is_newcomer)));
     }
     is_allowed
 }
@@ -115,7 +119,8 @@ async fn obtain_lane_values(context: &Context, span: Span, code: Code) -> Option
 /// Downloads and verifies k shares of `span`. The requester verifies the result again; this check keeps a source that
 /// sends wrong data from discrediting the decoder.
 async fn download_codewords(context: &Context, encoding: Encoding, span: Span) -> Option<Codewords> {
-    let holders = find_holders(context, encoding, &[span]).await.holders.pop()?;
+    let Inventory { responders, mut holders } = find_holders(context, encoding, &[span]).await;
+    let holders = holders.pop()?;
     if holders.len() < context.get_quorum(encoding) {
         return None;
     }
@@ -125,9 +130,11 @@ async fn download_codewords(context: &Context, encoding: Encoding, span: Span) -
         let mut sources: Vec<_> =
             holders.intersection(&context.get_usable_servers()).difference(&used_sources).iter().collect();
         sources.shuffle(&mut *context.rng.lock());
-        // This server's own share costs no transfer.
+        // This server's own share costs no transfer. The choice of the others evens out the decoders' uneven uploads.
         let light_servers = (context.config.get_load)().light_servers;
-        sources.sort_by_key(|&server| (server != context.config.own_id, light_servers.contains(server)));
+        sources.sort_by_key(|&server| {
+            (server != context.config.own_id, light_servers.contains(server), responders[&server])
+        });
 
         // The candidates of the downloads are disjoint, so all shares come from distinct servers.
         let missing_count = encoding.get_lanes() - verified.len();

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use qpost_protocol::code::Code;
+use tokio::time::Instant;
 
 use super::RepairView;
 use super::message::{Query, Request};
 
-/// A requester downloads all retained rows in this many rounds, and in k / n more for those that it decodes itself.
-/// Long windows need all of them.
-const FULL_REPAIR_ROUNDS: f64 = 45.0;
+/// A requester downloads all retained rows and the k shares of each of its own chunks in this many rounds. At 10%
+/// churn an hour, 91% of the members then hold every row. Polls need 85.5% to do so while 20% are down.
+const FULL_REPAIR_ROUNDS: f64 = 57.0;
 const MIN_CHUNKS_PER_ROUND: f64 = 70.0;
 /// The factor by which the download rate rises for rows that too few members hold.
 pub(super) const URGENT_RATE_FACTOR: f64 = 4.0;
@@ -22,14 +23,25 @@ const DECODING_RATE_FRACTION: f64 = 1.0 / 32.0;
 const MIN_DECODING_CHUNKS_PER_ROUND: f64 = 40.0;
 /// The part of its link that a requester may use.
 const LINK_FRACTION: f64 = 0.5;
+/// The time constant of [`UploadHistory`].
+const UPLOAD_HISTORY_ROUNDS: f64 = 16.0;
 /// The cost of a small response, and of the fingerprint of one chunk, in sent chunks.
 pub(super) const SMALL_RESPONSE_COST: f64 = 1.0 / 64.0;
 
 /// Returns the chunks per round that a requester downloads.
 pub(super) fn get_download_rate(view: &RepairView) -> f64 {
     let retained_rows = view.rows.end.saturating_sub(view.rows.start);
-    let chunk_rows = view.codes.polled_lanes.min(view.codes.target_lanes);
-    (retained_rows as f64 / chunk_rows as f64 / FULL_REPAIR_ROUNDS).max(MIN_CHUNKS_PER_ROUND)
+    let chunk_count = retained_rows as f64 / get_narrowest_lanes(view);
+    (chunk_count * (1.0 + get_cache_fraction(view)) / FULL_REPAIR_ROUNDS).max(MIN_CHUNKS_PER_ROUND)
+}
+
+fn get_narrowest_lanes(view: &RepairView) -> f64 {
+    view.codes.polled_lanes.min(view.codes.target_lanes) as f64
+}
+
+/// Returns k / n, the size of a first decoder's cache relative to its store.
+fn get_cache_fraction(view: &RepairView) -> f64 {
+    get_narrowest_lanes(view) / view.members.len().max(1) as f64
 }
 
 /// Returns the most chunks per round that a requester downloads over a link of `bytes_per_second`.
@@ -38,9 +50,11 @@ pub(super) fn get_link_download_rate(bytes_per_second: u64, round_duration: Dura
     (LINK_FRACTION * bytes_per_second as f64 * round_duration.as_secs_f64() / chunk_bytes).max(1.0)
 }
 
-/// Returns the stored shares of chunks that a decoder downloads per round.
-pub(super) fn get_decoding_rate(view: &RepairView) -> f64 {
-    (DECODING_RATE_FRACTION * get_download_rate(view)).max(MIN_DECODING_CHUNKS_PER_ROUND)
+/// Returns the stored shares of chunks that a decoder downloads per round. A newcomer fills its cache during its
+/// repair, because the previous decoders of its chunks carry its upload until then.
+pub(super) fn get_decoding_rate(view: &RepairView, is_newcomer: bool) -> f64 {
+    let rate_fraction = DECODING_RATE_FRACTION + if is_newcomer { get_cache_fraction(view) } else { 0.0 };
+    (rate_fraction * get_download_rate(view)).max(MIN_DECODING_CHUNKS_PER_ROUND)
 }
 
 /// Returns the chunks per round that a server sends to all peers together.
@@ -53,6 +67,22 @@ pub(super) fn get_peer_upload_rate(view: &RepairView) -> f64 {
     (PEER_RATE_FACTOR * get_upload_rate(view) / view.members.len().max(1) as f64).max(MIN_PEER_CHUNKS_PER_ROUND)
 }
 
+/// The chunks that this server has sent, each weighted by a factor that decays with its age.
+#[derive(Default)]
+pub(super) struct UploadHistory(Option<(Instant, f64)>);
+
+impl UploadHistory {
+    /// Adds `chunk_count`, and returns the new sum.
+    pub fn record_upload(&mut self, chunk_count: f64, round_duration: Duration) -> u32 {
+        let decay_sum = |(time, sum): (Instant, f64)| {
+            sum / (1.0 + time.elapsed().div_duration_f64(round_duration) / UPLOAD_HISTORY_ROUNDS)
+        };
+        let sum = chunk_count + self.0.map_or(0.0, decay_sum);
+        self.0 = Some((Instant::now(), sum));
+        sum as u32
+    }
+}
+
 /// Returns the cost of serving the valid `request`, in sent chunks.
 pub(super) fn get_request_cost(request: &Request) -> f64 {
     let chunk_count: f64 =
@@ -61,5 +91,22 @@ pub(super) fn get_request_cost(request: &Request) -> f64 {
         Query::Inventory(_) => SMALL_RESPONSE_COST,
         Query::Fingerprints { .. } => SMALL_RESPONSE_COST * (1.0 + chunk_count),
         Query::StoredShare(_) | Query::RepairedShare(_) => chunk_count,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::ServerId;
+    use qpost_protocol::code::DropboxCodes;
+
+    use super::*;
+
+    #[test]
+    fn newcomer_to_the_reference_network_uses_its_hour_and_fills_its_cache_within_it() {
+        let view = RepairView::new(0..4_200_000, (0..500).map(ServerId).collect(), 100, DropboxCodes::from_lanes(72));
+        let (stored_chunks, cached_chunks) = (4.2e6 / 72.0, 4.2e6 / 500.0);
+        assert!((55.0..60.0).contains(&((stored_chunks + cached_chunks) / get_download_rate(&view))));
+        assert!(cached_chunks / get_decoding_rate(&view, true) < 50.0);
+        assert_eq!(get_decoding_rate(&view, false), MIN_DECODING_CHUNKS_PER_ROUND);
     }
 }

@@ -93,11 +93,11 @@ impl Query {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Response {
-    /// Whether each requested span is held.
-    Inventory(Vec<bool>),
+    /// Whether each requested span is held, and the chunks that the responder has uploaded recently.
+    Inventory(Vec<bool>, u32),
     /// Whether each requested span is held, and the concatenated fingerprints of those that are.
     Fingerprints(Vec<bool>, Elements),
-    Share(Elements),
+    Share(#[serde(with = "qpost_field::dense")] Elements),
     /// The responder cannot supply the share.
     Unavailable,
 }

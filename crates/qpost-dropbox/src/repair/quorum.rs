@@ -1,5 +1,7 @@
 //! Queries to a quorum of servers: who holds a span, and whether a share is correct.
 
+use std::collections::BTreeMap;
+
 use qpost_field::Elements;
 use qpost_protocol::{ServerId, ServerSet};
 use rand::RngExt;
@@ -14,8 +16,8 @@ use crate::Encoding;
 
 /// The result of [`find_holders`].
 pub(super) struct Inventory {
-    /// The servers that answered.
-    pub responders: ServerSet,
+    /// The servers that answered, each with the chunks that it claims to have uploaded recently.
+    pub responders: BTreeMap<ServerId, u32>,
     /// The responders that claim to hold each span.
     pub holders: Vec<ServerSet>,
 }
@@ -33,12 +35,11 @@ pub(super) struct UnverifiedShare {
 
 /// Asks random servers until a quorum claims to hold each of `spans` in `encoding`, or none is left to ask.
 pub(super) async fn find_holders(context: &Context, encoding: Encoding, spans: &[Span]) -> Inventory {
-    let mut inventory =
-        Inventory { responders: ServerSet::default(), holders: vec![ServerSet::default(); spans.len()] };
+    let mut inventory = Inventory { responders: BTreeMap::new(), holders: vec![ServerSet::default(); spans.len()] };
     let (quorum, query) = (context.get_quorum(encoding), Query::Inventory(spans.to_vec()));
     query_servers(context, encoding, &query, &ServerSet::default(), |server, response| {
-        let Response::Inventory(is_held) = response else { return false };
-        inventory.responders.insert(server);
+        let Response::Inventory(is_held, recent_upload) = response else { return false };
+        inventory.responders.insert(server, recent_upload);
         for (holders, _) in inventory.holders.iter_mut().zip(is_held).filter(|(_, is_held)| *is_held) {
             holders.insert(server);
         }
@@ -128,8 +129,8 @@ async fn query_servers(
     });
     let quorum = context.get_quorum(encoding);
     let (mut requests, mut pending) = (RequestSet::new(context, encoding), ServerSet::default());
-    // The first wave has a margin for servers that are slow or lack a row.
-    let mut wave_size = quorum + quorum / 4 + 1;
+    // The first wave has a margin for servers that are slow or lack a row. Preferred ones have just claimed the rows.
+    let mut wave_size = quorum + quorum / if preferred.is_empty() { 4 } else { 16 } + 1;
     while !servers.is_empty() {
         for server in servers.drain(..wave_size.min(servers.len())) {
             requests.send_request(0, server, query);

@@ -243,7 +243,7 @@ impl<'a> Requester<'a> {
     /// Counts `spans` against the download rate.
     fn charge_batch(&self, view: &RepairView, source: Encoding, spans: &[Span], inventory: &Inventory) {
         let (context, target) = (self.context, Encoding::Striped(self.code));
-        let peer_count = inventory.responders.iter().filter(|&server| server != context.config.own_id).count();
+        let peer_count = inventory.responders.keys().filter(|&&server| server != context.config.own_id).count();
         let usable_fraction = context.get_usable_servers().len() as f64 / view.members.len().max(1) as f64;
         let are_polls_waiting = source != target && self.code.get_lanes() == view.codes.polled_lanes;
         for (span, holders) in spans.iter().zip(&inventory.holders) {

@@ -13,7 +13,7 @@ use super::cache::{is_decoder, load_share};
 use super::channel::{QueuedRequest, RequestKey};
 use super::codeword::Challenge;
 use super::decoder::ShareRequest;
-use super::limits::{SMALL_RESPONSE_COST, get_peer_upload_rate, get_request_cost, get_upload_rate};
+use super::limits::{SMALL_RESPONSE_COST, UploadHistory, get_peer_upload_rate, get_request_cost, get_upload_rate};
 use super::message::{Query, Request, Response, Span};
 use super::{Context, RepairView};
 use crate::Encoding;
@@ -26,7 +26,7 @@ const MAX_RESPONSE_ELEMENTS: usize = MAX_REPAIR_PAYLOAD_BYTES / size_of::<u32>()
 /// decoded first to `decoder`, so that it never waits for another server.
 pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<ShareRequest>) -> Infallible {
     let round_duration = context.config.round_duration;
-    let mut total_limiter = RateLimiter::default();
+    let (mut total_limiter, mut upload_history) = (RateLimiter::default(), UploadHistory::default());
     let mut peer_limiters: BTreeMap<ServerId, RateLimiter> = BTreeMap::new();
     loop {
         let peers = context.channel.list_waiting_peers().into_iter();
@@ -54,8 +54,9 @@ pub(super) async fn serve_requests(context: &Context, decoder: mpsc::Sender<Shar
         let cost = request.as_ref().map_or(SMALL_RESPONSE_COST, get_request_cost);
         total_limiter.charge_cost(round_duration.mul_f64(cost / get_upload_rate(&view)));
         peer_limiters.entry(peer).or_default().charge_cost(round_duration.mul_f64(cost / get_peer_upload_rate(&view)));
+        let recent_upload = upload_history.record_upload(cost, round_duration);
         let response = match request {
-            Some(request) => compute_response(context, &decoder, key, request).await,
+            Some(request) => compute_response(context, &decoder, key, request, recent_upload).await,
             None => Some(Response::Unavailable),
         };
         response.inspect(|response| context.channel.send_response(key, response));
@@ -82,12 +83,13 @@ async fn compute_response(
     decoder: &mpsc::Sender<ShareRequest>,
     key: RequestKey,
     Request { encoding, query }: Request,
+    recent_upload: u32,
 ) -> Option<Response> {
     let (environment, dropbox) = (&context.environment, context.dropbox.clone());
     let share = match (query, encoding) {
         (Query::Inventory(spans), _) => {
             let has_span = |span: &Span| dropbox.has_rows(encoding, span.get_rows());
-            return Some(Response::Inventory(spans.iter().map(has_span).collect()));
+            return Some(Response::Inventory(spans.iter().map(has_span).collect(), recent_upload));
         }
         (Query::Fingerprints { seed, target, spans }, _) => {
             let compute_fingerprints = move || {

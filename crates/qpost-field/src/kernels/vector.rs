@@ -65,6 +65,17 @@ pub(crate) fn combine_windows(output: &mut [Fp], factors: &[Fp], source: &[Fp], 
         combine_chunk(chunk, factors, &source[chunk_index * WINDOW_CHUNK_LENGTH..], stride);
     }
     let first_index = chunks.len() * WINDOW_CHUNK_LENGTH;
+    if let Some(start) = (first_index + remainder.len()).checked_sub(WINDOW_CHUNK_LENGTH)
+        && remainder.len() > 1
+    {
+        // One more chunk, which overlaps the previous one, is faster than single elements.
+        let mut last_chunk = [Fp::ZERO; WINDOW_CHUNK_LENGTH];
+        combine_chunk(&mut last_chunk, factors, &source[start..], stride);
+        return remainder
+            .iter_mut()
+            .zip(&last_chunk[first_index - start..])
+            .for_each(|(element, &sum)| *element += sum);
+    }
     for (offset, element) in remainder.iter_mut().enumerate() {
         combine_chunk(std::array::from_mut(element), factors, &source[first_index + offset..], stride);
     }

@@ -49,7 +49,10 @@ fn apply_fault(fault: Fault, payload: Bytes) -> Option<Bytes> {
             let index = id as usize % share.len();
             share[index] += Fp::ONE;
         }
-        (Fault::WrongResponses, Response::Inventory(is_held)) => is_held.fill(true),
+        (Fault::WrongResponses, Response::Inventory(is_held, recent_upload)) => {
+            is_held.fill(true);
+            *recent_upload = 0;
+        }
         (Fault::WrongResponses, Response::Fingerprints(is_held, elements)) => {
             is_held.fill(true);
             *elements = vec![Fp::from_u64(id); elements.len().max(2 * COLUMN_COUNT * is_held.len())].into();

@@ -87,7 +87,11 @@ fn measure_responder_time() {
         durations.min().unwrap()
     };
     let fingerprint_time = measure_fastest(&spans, &|span| {
-        black_box(challenge.compute_fingerprint(encoding, span, &dropbox.read_share(encoding, span.get_rows()).unwrap()));
+        black_box(challenge.compute_fingerprint(
+            encoding,
+            span,
+            &dropbox.read_share(encoding, span.get_rows()).unwrap(),
+        ));
     });
     let share_time = measure_fastest(&spans[..30], &|span| {
         black_box(load_share(&*environment.disk, code, span, ServerId(1)).unwrap());

@@ -88,6 +88,25 @@ fn requests_that_miss_the_cache_get_only_the_decoding_rate() {
 }
 
 #[test]
+fn decoders_download_from_the_servers_that_have_uploaded_least() {
+    let mut cluster = Cluster::start(18, 60, 600);
+    let (encoding, busy_servers) = (Encoding::Striped(cluster.get_code()), create_set(0..20));
+    let request = Request { encoding, query: Query::StoredShare(Span::from_rows(0..6)) };
+    for (server, id) in busy_servers.iter().flat_map(|server| (0..16).map(move |id| (server, id))) {
+        cluster.get_mesh(ServerId(59)).send(server, TOPIC, encode_request(id, &request));
+    }
+    cluster.run_rounds(1);
+    let sum_busy_bytes =
+        |cluster: &Cluster| -> u64 { busy_servers.iter().map(|id| cluster.get_traffic(id).bytes_sent).sum() };
+    let bytes_before = sum_busy_bytes(&cluster);
+    cluster.add_server();
+    cluster.wait_for_repair(&create_set(60..61), 4.0);
+    // They send a third of the 100 repaired shares. As random sources, they would also send a third of 500 stored ones.
+    let chunk_count = (sum_busy_bytes(&cluster) - bytes_before) / (6 * cluster.get_row_bytes());
+    assert!(chunk_count < 60, "{chunk_count} chunks");
+}
+
+#[test]
 fn silent_servers_delay_only_the_first_repair() {
     let mut cluster = Cluster::start(14, 30, 0);
     create_set(1..7).iter().for_each(|server| cluster.set_fault(server, Fault::DroppedResponses));
