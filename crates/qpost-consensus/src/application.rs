@@ -41,6 +41,9 @@ pub trait Application: Send + 'static {
     /// Returns whether a height should start. Called often, so it must be cheap.
     fn has_work(&self) -> bool;
 
+    /// Returns whether `proposer` is not known to have the work that this server has. It then gets a shorter timeout.
+    fn lacks_work(&self, proposer: ServerId) -> bool;
+
     /// Builds the next block, of at most [`MAX_BLOCK_BYTES`]. Only a decision ends a height that has
     /// started, so the block should be valid and endorsed even if [`Self::has_work`] is false.
     fn build_block(&mut self) -> Vec<u8>;

@@ -124,13 +124,23 @@ impl<A: Application> Engine<A> {
         self.instance.pool.validators.height - 1
     }
 
-    /// Returns the connected servers, except those that have voted at neither the previous height nor this one.
+    /// Returns the connected servers, except those that have voted at neither the previous height nor this one, and a
+    /// current proposer that lacks the work.
     fn find_responsive_servers(&self) -> ServerSet {
         let validators = &self.instance.pool.validators;
         let mut voters = self.peers.get_recent_voters().intersection(&validators.ids);
         voters.insert(self.config.own_id);
         // A server that fetched the previous block has not seen who voted.
-        if validators.is_quorum(voters.len()) { voters.intersection(&self.connected) } else { self.connected.clone() }
+        let mut responsive = if validators.is_quorum(voters.len()) {
+            voters.intersection(&self.connected)
+        } else {
+            self.connected.clone()
+        };
+        let proposer = validators.select_proposer(self.instance.pool.get_round());
+        if self.application.lacks_work(proposer) {
+            responsive.remove(proposer);
+        }
+        responsive
     }
 
     fn replay_log(&mut self) -> Result<(), Error> {

@@ -82,6 +82,8 @@ pub struct World {
     pub target_height: u64,
     /// The servers that have no work of their own.
     pub idle_servers: ServerSet,
+    /// The servers of which the others know that.
+    pub known_idle_servers: ServerSet,
     /// The servers that endorse only their own blocks.
     pub objecting_servers: ServerSet,
     pub next_members: Option<ServerSet>,
@@ -126,6 +128,10 @@ impl Application for Chain {
     fn has_work(&self) -> bool {
         let world = self.world.lock();
         self.state.height < world.target_height && !world.idle_servers.contains(self.own_id)
+    }
+
+    fn lacks_work(&self, proposer: ServerId) -> bool {
+        self.world.lock().known_idle_servers.contains(proposer)
     }
 
     /// Never builds the same block twice, so that a forgotten proposal is an equivocation.

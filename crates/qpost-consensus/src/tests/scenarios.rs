@@ -46,6 +46,27 @@ fn work_of_the_proposer_or_of_more_than_a_third_starts_a_height() {
 }
 
 #[test]
+fn silent_proposer_costs_a_short_timeout_if_it_is_known_to_lack_the_work() {
+    let [full_duration, short_duration] = [false, true].map(|is_known| {
+        let mut cluster = Cluster::new(0, 7);
+        cluster.decide_blocks(2);
+        cluster.run_for(1000);
+        let (proposer, start_time) = (cluster.get_next_proposer(), cluster.simulation.get_elapsed());
+        cluster.simulation.pause_host(get_host(proposer));
+        cluster.update_world(|world| {
+            world.known_idle_servers = is_known.then_some(ServerId(proposer)).into_iter().collect();
+            world.target_height = 3;
+        });
+        while cluster.get_decided_height() < 3 {
+            cluster.run_for(10);
+        }
+        cluster.simulation.get_elapsed() - start_time
+    });
+    println!("{full_duration:?} and {short_duration:?}");
+    assert!(2 * short_duration < full_duration);
+}
+
+#[test]
 fn bare_quorum_decides_and_less_waits_without_flooding() {
     run_seeds(4, |seed| {
         let mut cluster = Cluster::new(seed, 10);

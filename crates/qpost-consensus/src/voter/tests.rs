@@ -184,3 +184,27 @@ async fn third_proposal_of_an_equivocator_draws_a_precommit_with_its_polka() {
     assert_eq!(validator.advance_voter(), []);
     assert_eq!(validator.receive_votes(&[3], (0, Prevote, Some(value_id))), [(0, Precommit, Some(value_id))]);
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "a measurement"]
+async fn measure_time_of_one_validator_per_block() {
+    for count in [500, 1000] {
+        let durations = (0..10).map(|_| {
+            let pool = Pool::new(create_validator_set(1, count));
+            let mut validator =
+                Validator { voter: Voter::new(Arc::new(create_config(0)), &pool), pool, ..Validator::new() };
+            let value_id = Some(validator.add_proposal(0, 1));
+            let sign_votes =
+                |kind| (1..count).map(move |id| (id, Vote::sign_vote(&create_config(id), 1, 0, kind, value_id)));
+            let (votes, start) =
+                (Vec::from_iter(VOTE_KINDS.into_iter().flat_map(sign_votes)), std::time::Instant::now());
+            for (id, vote) in votes {
+                validator.pool.add_vote(ServerId(id), vote).unwrap();
+                validator.advance_voter();
+            }
+            assert!(validator.pool.find_decision().is_some());
+            start.elapsed()
+        });
+        println!("{count} validators: {:?}", durations.min().unwrap());
+    }
+}

@@ -8,7 +8,7 @@ use qpost_consensus::{Application, Store, Validators, Verdict};
 use qpost_protocol::certificate::{Certificate, Header};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
-use qpost_protocol::{Digest, Round};
+use qpost_protocol::{Digest, Round, ServerId};
 use qpost_runtime::{Clock, Environment};
 use tokio::sync::watch;
 
@@ -110,7 +110,11 @@ impl Application for LedgerApplication {
             || state.is_statement_overdue(self.get_block_round(state))
             || proposals.find_ready_action(state).is_some()
             || state.exclusions.has_expired_entry(self.get_block_round(state))
-            || proposals.has_urgent_transaction(state, self.get_block_round(state))
+            || proposals.needs_block(state, self.get_block_round(state))
+    }
+
+    fn lacks_work(&self, proposer: ServerId) -> bool {
+        self.proposals.lock().lacks_ready_action(&self.get_view().state, proposer)
     }
 
     fn build_block(&mut self) -> Vec<u8> {

@@ -7,7 +7,7 @@ use qpost_protocol::codec::hash_value;
 use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::{ClientId, Digest, Round, ServerId};
 
-use super::block::{Action, Transaction};
+use super::block::{Action, MAX_BLOCK_TRANSACTIONS, Transaction};
 use super::state::LedgerState;
 
 /// The announcements of held shares that are kept per server.
@@ -97,18 +97,19 @@ impl Proposals {
         self.transactions.values()
     }
 
-    /// Returns whether a transaction needs a block of its own. A routine key change, a release or an encoding report
-    /// waits for the next commit.
-    pub fn has_urgent_transaction(&self, state: &LedgerState, round: Round) -> bool {
-        self.iter_transactions().any(|pooled| {
-            let is_routine = match &pooled.transaction {
-                Transaction::AnnounceKey(announcement) => !announcement.value.is_current_key_lost,
-                Transaction::AnnounceChainKey(announcement) => !announcement.value.is_current_key_lost,
-                Transaction::ReleaseEpoch(_) | Transaction::ReportEncoding(_) => true,
-                _ => false,
-            };
-            !is_routine && pooled.is_valid(state, round)
-        })
+    /// Returns whether the transactions need a block of their own. Routine key changes, releases and encoding reports
+    /// wait for the next commit unless they exceed one block, as they do when all members of a large network send one.
+    pub fn needs_block(&self, state: &LedgerState, round: Round) -> bool {
+        self.transactions.len() > MAX_BLOCK_TRANSACTIONS
+            || self.iter_transactions().any(|pooled| {
+                let is_routine = match &pooled.transaction {
+                    Transaction::AnnounceKey(announcement) => !announcement.value.is_current_key_lost,
+                    Transaction::AnnounceChainKey(announcement) => !announcement.value.is_current_key_lost,
+                    Transaction::ReleaseEpoch(_) | Transaction::ReportEncoding(_) => true,
+                    _ => false,
+                };
+                !is_routine && pooled.is_valid(state, round)
+            })
     }
 
     /// Records an action that this server has computed.
@@ -138,6 +139,12 @@ impl Proposals {
         (self.own_actions.iter())
             .find(|(digest, action)| action.stage == state.stage && self.has_holder_quorum(state, action, digest))
             .map(|(_, action)| action)
+    }
+
+    /// Returns whether an action is ready, and `server` has announced none of this server's actions.
+    pub fn lacks_ready_action(&self, state: &LedgerState, server: ServerId) -> bool {
+        let is_held = |digest| self.held_digests.get(&server).is_some_and(|digests| digests.contains(digest));
+        !self.own_actions.iter().any(|(digest, _)| is_held(digest)) && self.find_ready_action(state).is_some()
     }
 
     /// Removes what `state` has recorded or made impossible.

@@ -8,6 +8,7 @@ mod properties;
 mod reencoding;
 mod retention;
 mod rules;
+mod scale;
 mod snapshots;
 mod upgrade;
 
