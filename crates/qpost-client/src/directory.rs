@@ -1,7 +1,8 @@
 //! The list of admitted clients, in a file that is searched without being loaded.
 //!
 //! The file has the length of its first record (4 bytes), that record (an [`Index`]), and then one
-//! record per admission.
+//! record per admission. A large directory keeps its newest admissions in a second file of that format, so that
+//! each new client does not rewrite all others.
 
 use std::sync::Arc;
 
@@ -20,6 +21,10 @@ use crate::mailboxes::{find_claimed_owner, is_mailbox_of};
 
 /// The file that holds the list of admitted clients. It is only ever replaced.
 pub const DIRECTORY_FILE: &str = "directory.bin";
+const RECENT_FILE: &str = "directory-recent.bin";
+const FILE_NAMES: [&str; 2] = [DIRECTORY_FILE, RECENT_FILE];
+/// The most admissions in [`RECENT_FILE`], and the most of a directory that does without it.
+const MAX_RECENT_ENTRIES: usize = 256;
 const FILE_VERSION: u8 = 1;
 const PREFIX_BYTES: u64 = 4;
 
@@ -36,6 +41,8 @@ struct Entry {
     /// Relative to the end of the index.
     offset: u32,
     length: u32,
+    #[serde(skip)]
+    is_recent: bool,
 }
 
 /// A client whose admission has been verified.
@@ -62,7 +69,13 @@ fn encode_file(admissions: &[ClientAdmission], revoked: ClientSet) -> Vec<u8> {
     for admission in admissions {
         let record = encode_record(FILE_VERSION, admission);
         let (id, name_hash) = (admission.get_id(), hash_name(&admission.grant.value.name));
-        entries.push(Entry { id, name_hash, offset: records.len() as u32, length: record.len() as u32 });
+        entries.push(Entry {
+            id,
+            name_hash,
+            offset: records.len() as u32,
+            length: record.len() as u32,
+            is_recent: false,
+        });
         records.extend(record);
     }
     let index = encode_record(FILE_VERSION, &Index { entries, revoked });
@@ -74,8 +87,8 @@ fn hash_name(name: &str) -> [u8; 4] {
     [first, second, third, fourth]
 }
 
-fn read_record<T: DeserializeOwned>(file: &dyn File, offset: u64, length: u32) -> Result<T> {
-    let to_error = |cause| ClientError::Damaged { name: DIRECTORY_FILE, cause };
+fn read_record<T: DeserializeOwned>(name: &'static str, file: &dyn File, offset: u64, length: u32) -> Result<T> {
+    let to_error = |cause| ClientError::Damaged { name, cause };
     if offset + u64::from(length) > file.get_length()? {
         return Err(to_error(DecodeError::ChecksumMismatch));
     }
@@ -84,29 +97,56 @@ fn read_record<T: DeserializeOwned>(file: &dyn File, offset: u64, length: u32) -
     decode_record(FILE_VERSION, &record).map_err(to_error)
 }
 
-/// One version of the directory file.
+/// One version of the directory's files.
 pub(crate) struct Directory {
-    file: Arc<dyn File>,
+    /// Each with the offset of its first admission.
+    files: Vec<(Arc<dyn File>, u64)>,
     network: NetworkId,
     index: Index,
-    records_offset: u64,
 }
 
 impl Directory {
-    /// Reads the index. An absent file is an empty directory.
+    /// Reads the indexes. An absent file is empty.
     pub fn open(environment: &Environment, network: NetworkId) -> Result<Self> {
-        let file = environment.disk.open_file(DIRECTORY_FILE)?;
+        let mut directory = Self { files: Vec::new(), network, index: Index::default() };
+        directory.index = directory.open_next_file(environment)?;
+        if directory.get_length() > MAX_RECENT_ENTRIES {
+            let (ids, recent) = (directory.list_ids(), directory.open_next_file(environment)?.entries);
+            // The file keeps the entries that were merged until it is next replaced.
+            let recent = recent.into_iter().filter(|entry| !ids.contains(entry.id));
+            directory.index.entries.extend(recent.map(|entry| Entry { is_recent: true, ..entry }));
+        }
+        Ok(directory)
+    }
+
+    fn open_next_file(&mut self, environment: &Environment) -> Result<Index> {
+        let name = FILE_NAMES[self.files.len()];
+        let file = environment.disk.open_file(name)?;
         if file.get_length()? < PREFIX_BYTES {
-            return Ok(Self { file, network, index: Index::default(), records_offset: 0 });
+            return Ok(Index::default());
         }
         let mut prefix = [0; PREFIX_BYTES as usize];
         file.read_at(0, &mut prefix)?;
         let index_length = u32::from_le_bytes(prefix);
-        let index = read_record(&*file, PREFIX_BYTES, index_length)?;
-        Ok(Self { file, network, index, records_offset: PREFIX_BYTES + u64::from(index_length) })
+        self.files.push((file.clone(), PREFIX_BYTES + u64::from(index_length)));
+        read_record(name, &*file, PREFIX_BYTES, index_length)
     }
 
-    /// Replaces the file atomically.
+    /// Atomically stores the directory with the new `admissions` at its end.
+    pub fn append_admissions(self, environment: &Environment, admissions: Vec<ClientAdmission>) -> Result<()> {
+        let recent = self.index.entries.iter().filter(|entry| entry.is_recent);
+        let recent = recent.map(|entry| self.read_admission(entry)).collect::<Result<Vec<_>>>()?;
+        if self.get_length() <= MAX_RECENT_ENTRIES || recent.len() + admissions.len() > MAX_RECENT_ENTRIES {
+            return Self::replace(environment, &[self.read_admissions()?, admissions].concat(), self.index.revoked);
+        }
+        Ok(environment.disk.replace_file(RECENT_FILE, &encode_directory(&[recent, admissions].concat()))?)
+    }
+
+    pub fn list_ids(&self) -> ClientSet {
+        self.index.entries.iter().map(|entry| entry.id).collect()
+    }
+
+    /// Replaces [`DIRECTORY_FILE`] atomically.
     pub fn replace(environment: &Environment, admissions: &[ClientAdmission], revoked: ClientSet) -> Result<()> {
         Ok(environment.disk.replace_file(DIRECTORY_FILE, &encode_file(admissions, revoked))?)
     }
@@ -169,7 +209,9 @@ impl Directory {
     }
 
     fn read_admission(&self, entry: &Entry) -> Result<ClientAdmission> {
-        read_record(&*self.file, self.records_offset + u64::from(entry.offset), entry.length)
+        let file_index = usize::from(entry.is_recent);
+        let (file, records_offset) = &self.files[file_index];
+        read_record(FILE_NAMES[file_index], &**file, records_offset + u64::from(entry.offset), entry.length)
     }
 
     /// Returns the authentic matches, without further mailboxes.
@@ -199,6 +241,23 @@ mod tests {
 
     use super::*;
     use crate::testing::{create_clients, create_proptest_config, get_network};
+
+    #[test]
+    fn large_directory_is_rewritten_once_for_many_new_clients() {
+        let (environments, admissions) = create_clients(2 * MAX_RECENT_ENTRIES + 50);
+        let open_directory = || Directory::open(&environments[0], get_network()).unwrap();
+        let read_file = || environments[0].disk.read_file(DIRECTORY_FILE).unwrap();
+        let (mut length, mut rewritten_lengths) = (0, Vec::new());
+        for count in [200, 57, 1, 255, 1, 48] {
+            let previous_content = read_file();
+            open_directory().append_admissions(&environments[0], admissions[length..][..count].to_vec()).unwrap();
+            length += count;
+            rewritten_lengths.extend((read_file() != previous_content).then_some(length));
+            assert_eq!(open_directory().read_admissions().unwrap(), admissions[..length]);
+            assert!(open_directory().find_by_name(&format!("client{}", length - 1)).unwrap().is_some());
+        }
+        assert_eq!(rewritten_lengths, [200, 257, 514]);
+    }
 
     #[test]
     fn finds_only_authentic_admissions() {

@@ -33,6 +33,12 @@ const LEDGER_BYTES_PER_PEER: f64 = 240.0;
 const LAYER_BYTES_PER_PEER: f64 = 80.0;
 /// The fraction of the servers that is replaced in an hour.
 const HOURLY_CHURN: f64 = 0.1;
+
+/// Returns the fraction of its stored bytes that the mean server uploads per hour: the shares of the newcomers that stay
+/// long enough to get them, and k shares for each chunk whose decoder changes. See journal/steady-repair.md.
+fn get_hourly_repair_fraction(code: qpost_protocol::code::Code, servers: f64) -> f64 {
+    HOURLY_CHURN * (0.945 + 1.5 * code.get_lanes() as f64 / servers)
+}
 /// The fraction of an ordinary client's fetches that are sweeps.
 const SWEEP_FRACTION: f64 = 1.0 / 97.0;
 /// The rows of a sweep, except for the one in [`FULL_SWEEP_PERIOD`] that covers all.
@@ -161,7 +167,7 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
         ("mailbox return", clients * count_bytes(mailbox_elements)),
         ("clients", clients / servers * (reply_bytes + mailbox_bytes)),
         ("ledger", servers * LEDGER_BYTES_PER_PEER),
-        ("repair", server_storage_bytes as f64 * HOURLY_CHURN * round_seconds / 3600.0),
+        ("repair", server_storage_bytes as f64 * get_hourly_repair_fraction(code, servers) * round_seconds / 3600.0),
         ("framing", layer_count as f64 * servers * LAYER_BYTES_PER_PEER + message_count * MESSAGE_OVERHEAD_BYTES),
     ];
     server_steps.extend(traffic.share_bytes.iter().map(|(step, &bytes)| (step.get_name(), bytes as f64)));

@@ -30,6 +30,8 @@ const MAX_REFUSED_DELAY: Duration = Duration::from_secs(1);
 const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(15);
 /// The longest delay between downloads that cannot be stored.
 const MAX_STORAGE_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// A download of the directory is stored after this many admissions (1.1 MB), so that short sessions complete it.
+const MAX_UNSTORED_ADMISSIONS: usize = 4096;
 
 /// The content of [`EPOCH_FILE`].
 #[derive(Serialize, Deserialize)]
@@ -261,35 +263,51 @@ impl Synchronizer<'_> {
         if is_complete(self.directory_counts) {
             return Ok(true);
         }
-        let mut admissions = context.run_blocking(move |_| directory.read_admissions()).await?;
+        let mut known_ids = directory.list_ids();
         // If a server once sent admissions out of order, the missing ones precede `old_length`.
-        if self.download_admissions(view, &mut admissions, old_length, target_length).await {
-            self.download_admissions(view, &mut admissions, 0, target_length).await;
+        if self.download_admissions(view, &mut known_ids, old_length, target_length).await? {
+            self.download_admissions(view, &mut known_ids, 0, target_length).await?;
         }
+        if old_revoked_count >= target_revoked_count {
+            return Ok(true);
+        }
+        let admissions = context.run_blocking(|context| context.open_directory()?.read_admissions()).await?;
         let has_all_revocations =
             download_revocations(self.session, view, &admissions, &mut revoked, target_revoked_count).await;
-        if (admissions.len(), revoked.len()) != (old_length, old_revoked_count) {
+        if revoked.len() != old_revoked_count {
             context.run_blocking(move |context| Directory::replace(&context.environment, &admissions, revoked)).await?;
         }
         Ok(has_all_revocations)
     }
 
-    /// Appends the unknown admissions from `start_index` on. Returns whether the servers' list ended
-    /// while `admissions` is still shorter than `target_length`.
+    /// Stores the unknown admissions from `start_index` on. Returns whether the servers' list ended
+    /// while `known_ids` is still shorter than `target_length`.
     async fn download_admissions(
         &self,
         view: &View,
-        admissions: &mut Vec<ClientAdmission>,
+        known_ids: &mut ClientSet,
         mut start_index: usize,
         target_length: usize,
-    ) -> bool {
-        let mut known_ids: ClientSet = admissions.iter().map(ClientAdmission::get_id).collect();
-        while start_index < target_length && admissions.len() < target_length {
-            let Some(page) = self.download_page(view, start_index).await else { return false };
+    ) -> Result<bool> {
+        let mut admissions = Vec::new();
+        while start_index < target_length && known_ids.len() < target_length {
+            let Some(page) = self.download_page(view, start_index).await else { break };
             start_index += page.len();
             admissions.extend(page.into_iter().filter(|admission| known_ids.insert(admission.get_id())));
+            if admissions.len() >= MAX_UNSTORED_ADMISSIONS {
+                self.store_admissions(std::mem::take(&mut admissions)).await?;
+            }
         }
-        admissions.len() < target_length
+        if !admissions.is_empty() {
+            self.store_admissions(admissions).await?;
+        }
+        Ok(start_index >= target_length && known_ids.len() < target_length)
+    }
+
+    async fn store_admissions(&self, admissions: Vec<ClientAdmission>) -> Result<()> {
+        let append_admissions =
+            |context: &Context| context.open_directory()?.append_admissions(&context.environment, admissions);
+        self.session.context.run_blocking(append_admissions).await
     }
 
     /// Returns a non-empty page of authentic admissions. They are verified now as well as at first

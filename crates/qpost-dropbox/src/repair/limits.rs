@@ -9,7 +9,7 @@ use super::RepairView;
 use super::message::{Query, Request};
 
 /// A requester downloads all retained rows and the k shares of each of its own chunks in this many rounds. At 10%
-/// churn an hour, 91% of the members then hold every row. Polls need 85.5% to do so while 20% are down.
+/// churn an hour, 90% of the members then hold every row. Polls need 85.5% to do so while 20% are down.
 const FULL_REPAIR_ROUNDS: f64 = 57.0;
 const MIN_CHUNKS_PER_ROUND: f64 = 70.0;
 /// The factor by which the download rate rises for rows that too few members hold.
