@@ -6,7 +6,7 @@ use std::ops::Range;
 use qpost_field::{Fp, Matrix, add_assign, add_scaled, multiply_matrices};
 use qpost_protocol::code::Code;
 use qpost_protocol::index::{get_entry_codewords, get_page_length, get_page_rows};
-use qpost_protocol::window::{Window, get_entry_pair};
+use qpost_protocol::window::{Window, count_low_indices, get_entry_pair};
 
 use super::plan::{PlannedFetch, PollPlan};
 use super::selectors::SelectorShares;
@@ -137,7 +137,7 @@ impl BatchScan<'_> {
             &mut weights[(rows.start - block_rows.start) as usize..(rows.end - block_rows.start) as usize];
         let [mut low_index, mut high_index] = get_entry_pair(rows.start - self.window.start);
         while !weights.is_empty() {
-            let (run, remainder) = weights.split_at_mut((high_index - low_index).min(weights.len()));
+            let (run, remainder) = weights.split_at_mut((count_low_indices(high_index) - low_index).min(weights.len()));
             add_scaled(run, self.selector[high_index], &self.selector[low_index..][..run.len()]);
             (weights, low_index, high_index) = (remainder, 0, high_index + 1);
         }

@@ -22,7 +22,7 @@ use crate::keys::LinkKey;
 use crate::parameters::FETCH_CELLS;
 use crate::reply::PadSyndromes;
 pub use crate::window::Window;
-use crate::window::{DIGIT_LENGTH, get_entry_pair};
+use crate::window::{get_entry_pair, write_digits};
 
 /// 31 bits. A holder verifies one part per client, candidate gateway and attempt. A right guess gives that holder a
 /// wrong share, which any client can do to its own fetch, and whose effect does not depend on the polled row.
@@ -106,13 +106,10 @@ impl PollSecret {
             PollTarget::Cell(_) => row - window.start,
             PollTarget::IndexPage(_) => window.get_page_entry(scheme.code, row),
         };
-        for (term, (index, factor)) in get_entry_pair(entry).into_iter().zip(self.factors).enumerate() {
-            if scheme.is_long(window) {
-                let [low_index, high_index] = get_entry_pair(index as u64).map(|index| term * DIGIT_LENGTH + index);
-                (elements[low_index], elements[high_index]) = (factor, Fp::ONE);
-            } else {
-                elements[index] = factor;
-            }
+        if scheme.is_long(window) {
+            write_digits(entry, self.factors, elements);
+        } else {
+            get_entry_pair(entry).into_iter().zip(self.factors).for_each(|(index, factor)| elements[index] = factor);
         }
     }
 }

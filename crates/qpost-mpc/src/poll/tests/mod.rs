@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use qpost_field::{Fp, get_party_point};
 use qpost_protocol::poll::{FetchHeader, FetchScheme};
-use qpost_protocol::window::MAX_WINDOW_ROWS;
+use qpost_protocol::window::{MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, get_entry_pair};
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 
 use self::scenario::{RowFault, STORED_ROWS, Scenario};
@@ -177,6 +177,20 @@ async fn server_does_not_reply_for_a_window_with_a_missing_or_damaged_row() {
     scenario.answer_fetches().await;
     scenario.assert_all_read();
     assert_eq!([1, 2].map(|server| scenario.list_answered_fetches(server)), [&[0, 3, 4][..], &[3]]);
+}
+
+#[test]
+fn scan_weights_each_row_by_its_pair_throughout_the_longest_window() {
+    let (mut plan, mut selectors, source) = create_constant_scan(1, MAX_WINDOW_ROWS);
+    let selector = Vec::from_iter((0..MAX_SELECTOR_LENGTH as u32).map(|index| Fp::new(index).pow(7)));
+    selectors.fetches[0][0] = selector.clone();
+    for start in (0..MAX_WINDOW_ROWS - 187).step_by(187 * 11) {
+        // The last element of the reply has no entry of an index page.
+        plan.rows = start..start + 186;
+        let expected: Fp =
+            plan.rows.clone().map(get_entry_pair).map(|[low, high]| selector[low] * selector[high]).sum();
+        assert_eq!(scan_windows(&plan, &selectors, |_| true, &source)[0].as_ref().unwrap()[186], Fp::new(3) * expected);
+    }
 }
 
 #[test]
