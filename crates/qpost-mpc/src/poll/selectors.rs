@@ -53,6 +53,8 @@ impl FetchInputs<'_> {
 pub struct SelectorShares {
     /// For each fetch of the plan, the selector of each batch. It is empty if this server must not reply.
     pub(super) fetches: Vec<Vec<Vec<Fp>>>,
+    /// The servers that hold the fetches, and have received the first layer. Most of them will reply.
+    pub holders: ServerSet,
 }
 
 /// Selector shares that must not be used before [`endorse_selectors`].
@@ -72,7 +74,8 @@ pub async fn share_selectors<C: Channel>(
     for (fetch, share) in plan.fetches.iter().zip(&mut inputs.shares) {
         share.take_if(|share| PlannedFetch::from_context(&share.context) != *fetch);
     }
-    let mut selectors = SelectorShares { fetches: vec![Vec::new(); plan.fetches.len()] };
+    let mut selectors =
+        SelectorShares { fetches: vec![Vec::new(); plan.fetches.len()], holders: inputs.holders.clone() };
     if plan.fetches.is_empty() {
         return Ok(UnendorsedSelectors(selectors));
     }
@@ -81,6 +84,7 @@ pub async fn share_selectors<C: Channel>(
     let client_inputs = layout.groups.iter().map(|group| inputs.collect_group(plan, group)).collect();
     let (checked, corrections) =
         reshare_selectors(session, &layout, client_inputs, plan.code.get_fetch_lanes()).await?;
+    selectors.holders = selectors.holders.intersection(checked.inputs[0].get_holders());
     layout.store_results(checked.inputs, checked.products, &mut selectors.fetches);
 
     let invalid = (layout.groups.iter().zip(&corrections))

@@ -85,8 +85,8 @@ pub struct FetchShare {
 pub struct FetchSecrets {
     #[zeroize(skip)]
     pub(crate) context: FetchContext,
-    /// The key of the random combination in which wrong shares of a mailbox are located.
-    pub(crate) challenge_key: [u8; 32],
+    /// The seed of the checksums of the replies.
+    pub(crate) challenge_seed: [u8; 32],
     pub(crate) polls: [Option<PollSecret>; FETCH_CELLS],
 }
 
@@ -143,8 +143,9 @@ pub fn split_fetch(
     for (poll, elements) in polls.iter().zip(elements.chunks_mut(poll_length)) {
         poll.iter().for_each(|poll| poll.write_selector(&context.scheme, header.window, elements));
     }
-    let upload = FetchUpload::new(epoch, &context, keys, &elements, rng.random());
-    (upload, FetchSecrets { context, challenge_key: rng.random(), polls })
+    let challenge_seed = rng.random();
+    let upload = FetchUpload::new(epoch, &context, keys, &elements, challenge_seed);
+    (upload, FetchSecrets { context, challenge_seed, polls })
 }
 
 impl FetchSecrets {

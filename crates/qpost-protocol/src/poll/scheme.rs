@@ -144,6 +144,11 @@ impl FetchScheme {
         Self { threshold, ..*self }.get_batch_quorum(self.get_batch_columns(is_narrow))
     }
 
+    /// Returns the shares beyond the reply quorum that a gateway gets unrequested.
+    pub fn get_spare_share_count(&self) -> usize {
+        (3 * self.holder_count / 100).max(2)
+    }
+
     /// Returns the length of a server's share of a reply: one element for each batch and codeword of a group.
     pub fn get_reply_share_length(&self, is_narrow: bool) -> usize {
         FETCH_CELLS / self.get_batch_columns(is_narrow) * self.code.get_group_codewords()

@@ -1,14 +1,15 @@
 //! A mailbox: padded and authenticated by the servers, passed on by the gateway, and decoded by the client.
 //!
 //! The gateway gets no syndromes of these pads. They would have to serve every version of the mailbox, and the
-//! difference of two versions shows whether mail has arrived.
+//! difference of two versions shows whether mail has arrived. So it passes on enough shares to include `degree + 1` correct
+//! ones, and only the checksums of the further shares, which locate the wrong ones.
 
 use qpost_field::{
-    Elements, Fp, Matrix, Prf, add_assign, add_scaled, compute_interpolation_matrix, dot_product, get_lane_points,
-    locate_errors,
+    Elements, Fp, Matrix, add_scaled, compute_interpolation_matrix, dot_product, get_lane_points, locate_errors,
 };
 use serde::{Deserialize, Serialize};
 
+use super::syndromes::{ChecksumKind, ChecksumSeed};
 use super::{PaddedShares, decode_holders, encode_holders, find_keys, generate_pad, list_points};
 use crate::Round;
 use crate::codec::encode;
@@ -17,7 +18,7 @@ use crate::epoch::Epoch;
 use crate::input::Packing;
 use crate::keys::LinkKey;
 use crate::parameters::{MAILBOX_ELEMENTS, get_dealer_quorum, get_degree};
-use crate::poll::{FetchContext, FetchSecrets};
+use crate::poll::{FetchContext, FetchSecrets, FetchUpload};
 
 /// The elements of the MAC that follows a padded share.
 const AUTHENTICATOR_ELEMENTS: usize = 2;
@@ -60,6 +61,11 @@ impl MailboxFormat {
         (self.get_quorum(epoch) + epoch.threshold).min(epoch.holders.len())
     }
 
+    /// Returns whether the entry with `index` in a reply has its server's padded share, and not only its checksum.
+    fn is_full_entry(&self, epoch: &Epoch, index: usize) -> bool {
+        index < get_dealer_quorum(epoch.threshold, self.degree)
+    }
+
     fn get_packing(&self) -> Option<Packing> {
         let is_valid = self.degree <= u16::MAX.into() && (1..=self.degree + 1).contains(&self.lanes);
         is_valid.then_some(Packing { segment_count: 1, segment_length: MAILBOX_ELEMENTS, lanes: self.lanes })
@@ -77,35 +83,89 @@ pub struct MailboxReply {
     pub format: MailboxFormat,
     /// One bit for each key holder, which is set if its share is included.
     pub holder_bits: Vec<u8>,
-    /// The padded shares with their authenticators, and then zeros.
+    /// The entry of each of those holders, and then zeros.
     #[serde(with = "qpost_field::dense")]
     pub values: Elements,
 }
 
 impl MailboxReply {
-    /// Concatenates the `shares` of key holders that have the right length. Returns `None` if `format` is invalid.
-    pub fn from_shares(epoch: &Epoch, format: MailboxFormat, shares: &PaddedShares) -> Option<Self> {
-        let share_length = format.get_share_length()?;
+    /// Concatenates the entries of those `shares` of key holders that have the right length. Returns `None` if `format` is invalid.
+    pub fn from_shares(
+        epoch: &Epoch,
+        upload: &FetchUpload,
+        format: MailboxFormat,
+        shares: &PaddedShares,
+    ) -> Option<Self> {
+        let (row_count, zeros) = (format.get_packing()?.get_row_count(), vec![Fp::ZERO; format.get_share_length()?]);
+        let coefficients = upload.pad_syndromes.get_seed(ChecksumKind::Mailbox).generate_coefficients(row_count);
         let shares = (shares.iter())
-            .filter(|&(&server, share)| share.len() == share_length && epoch.find_holder_index(server).is_some())
+            .filter(|&(&server, share)| share.len() == zeros.len() && epoch.find_holder_index(server).is_some())
             .take(format.get_max_share_count(epoch));
-        let mut values = Vec::from_iter(shares.clone().flat_map(|(_, share)| share).copied());
-        values.resize(format.get_max_share_count(epoch) * share_length, Fp::ZERO);
+        let values = (0..format.get_max_share_count(epoch))
+            .zip(shares.clone().map(|(_, share)| share).chain(std::iter::repeat(&zeros)))
+            .flat_map(|(index, share)| create_entry(share, format.is_full_entry(epoch, index), &coefficients));
         let holder_bits = encode_holders(epoch, &shares.map(|(&server, _)| server).collect());
-        Some(Self { format, holder_bits, values: values.into() })
+        Some(Self { format, holder_bits, values: Vec::from_iter(values).into() })
     }
 }
 
-/// Adds this server's pad to its `share` of a mailbox, and appends the authenticator.
-pub fn pad_mailbox_share(key: &LinkKey, context: &FetchContext, format: MailboxFormat, share: &mut Vec<Fp>) {
-    let label = format.encode_pad_label(context);
-    let pad = generate_pad(key, &label, share.len());
-    add_assign(share, &pad);
-    share.extend(compute_authenticator(key, &label, share));
+/// Returns the part of a reply that stands for a padded `share` with its authenticator.
+///
+/// A forged entry must guess two elements. A full one has one element of the authenticator, and the other guess is the
+/// secret factor of its share. A checksum can be altered without that factor, so it has the whole authenticator.
+fn create_entry(share: &[Fp], is_full: bool, coefficients: &[Fp]) -> Vec<Fp> {
+    let (padded_share, authenticator) = share.split_at(coefficients.len());
+    if is_full {
+        [padded_share, &authenticator[..1]].concat()
+    } else {
+        [&[dot_product(coefficients, padded_share)], authenticator].concat()
+    }
 }
 
-fn compute_authenticator(key: &LinkKey, label: &[u8], padded_share: &[Fp]) -> Vec<Fp> {
-    generate_pad(key, &encode(&("mailbox authenticator", label, padded_share)), AUTHENTICATOR_ELEMENTS)
+/// The secrets with which one server hides and authenticates its share of one mailbox.
+struct MailboxPad<'a> {
+    key: &'a LinkKey,
+    label: &'a [u8],
+    /// It is nonzero.
+    factor: Fp,
+    pad: Vec<Fp>,
+}
+
+impl<'a> MailboxPad<'a> {
+    fn new(key: &'a LinkKey, label: &'a [u8], row_count: usize) -> Self {
+        let mut pad = generate_pad(key, label, row_count + 1);
+        Self { key, label, factor: pad.remove(row_count).max(Fp::ONE), pad }
+    }
+
+    /// Returns `factor * share + pad`, followed by its authenticator.
+    fn seal_share(&self, share: &[Fp]) -> Vec<Fp> {
+        let mut padded_share = self.pad.clone();
+        add_scaled(&mut padded_share, self.factor, share);
+        let message = encode(&("mailbox authenticator", self.label, &padded_share));
+        padded_share.extend(generate_pad(self.key, &message, AUTHENTICATOR_ELEMENTS));
+        padded_share
+    }
+
+    /// Returns the share in a full `entry`, or else its checksum alone.
+    fn open_entry(&self, entry: &[Fp], is_full: bool, coefficients: &[Fp]) -> Vec<Fp> {
+        let pad = if is_full { &self.pad[..] } else { &[dot_product(coefficients, &self.pad)] };
+        let inverse = self.factor.inverse().unwrap_or_default();
+        entry.iter().zip(pad).map(|(&padded, &pad)| (padded - pad) * inverse).collect()
+    }
+}
+
+/// Multiplies this server's `share` of a mailbox by a secret factor, adds its pad, and appends the authenticator.
+pub fn pad_mailbox_share(key: &LinkKey, context: &FetchContext, format: MailboxFormat, share: &mut Vec<Fp>) {
+    *share = MailboxPad::new(key, &format.encode_pad_label(context), share.len()).seal_share(share);
+}
+
+/// One server's entry in a reply, as the client sees it.
+struct Entry<'a> {
+    point: Fp,
+    pad: MailboxPad<'a>,
+    values: &'a [Fp],
+    checksum: Fp,
+    share: Option<Vec<Fp>>,
 }
 
 impl FetchSecrets {
@@ -115,29 +175,30 @@ impl FetchSecrets {
         let (format, servers) = (reply.format, decode_holders(epoch, &reply.holder_bits)?);
         let (packing, label) = (format.get_packing()?, format.encode_pad_label(&self.context));
         let (row_count, keys) = (packing.get_row_count(), find_keys(epoch, keys, &servers)?);
-        let mut shares = Vec::with_capacity(keys.len());
-        for ((server, key), share) in
-            servers.iter().zip(keys).zip(reply.values.chunks_exact(format.get_share_length()?))
-        {
-            let (padded_share, authenticator) = share.split_at(row_count);
-            if authenticator == compute_authenticator(key, &label, padded_share) {
-                let mut share = padded_share.to_vec();
-                add_scaled(&mut share, -Fp::ONE, &generate_pad(key, &label, row_count));
-                shares.push((server, share));
-            }
+        let coefficients =
+            &ChecksumSeed::new(&self.challenge_seed, ChecksumKind::Mailbox).generate_coefficients(row_count);
+        let (mut entries, mut unread) = (Vec::new(), &reply.values[..]);
+        for (index, (point, key)) in list_points(servers.iter()).into_iter().zip(keys).enumerate() {
+            let (is_full, pad) = (format.is_full_entry(epoch, index), MailboxPad::new(key, &label, row_count));
+            let values = unread.split_off(..1 + if is_full { row_count } else { AUTHENTICATOR_ELEMENTS })?;
+            let opened = pad.open_entry(values, is_full, coefficients);
+            let checksum = if is_full { dot_product(coefficients, &opened) } else { opened[0] };
+            entries.push(Entry { point, pad, values, checksum, share: is_full.then_some(opened) });
         }
 
-        let challenges = Prf::new(&self.challenge_key, &label).take_elements(row_count);
-        let combinations = Vec::from_iter(shares.iter().map(|(_, share)| dot_product(&challenges, share)));
-        let points = list_points(shares.iter().map(|&(server, _)| server));
-        for index in locate_errors(&points, &combinations, format.degree)?.into_iter().rev() {
-            shares.remove(index);
+        let (points, checksums): (Vec<_>, Vec<_>) = entries.iter().map(|entry| (entry.point, entry.checksum)).unzip();
+        for index in locate_errors(&points, &checksums, format.degree)?.into_iter().rev() {
+            entries.remove(index);
         }
-        if shares.len() < format.get_quorum(epoch) {
-            return None;
-        }
-        let (servers, shares): (Vec<_>, Vec<_>) = shares.into_iter().take(format.degree + 1).unzip();
-        let weights = compute_interpolation_matrix(&list_points(servers), &get_lane_points(format.lanes));
-        Some(packing.unpack_elements(&weights.multiply(&Matrix::from_vec(shares.len(), row_count, shares.concat()))))
+        let full_entries = entries.iter().filter_map(|entry| Some((entry.point, entry.share.as_deref()?)));
+        let (basis_points, basis): (Vec<_>, Vec<_>) = full_entries.take(format.degree + 1).unzip();
+        let basis = (basis.len() > format.degree).then(|| Matrix::from_vec(basis.len(), row_count, basis.concat()))?;
+        let interpolate = |points: &[Fp]| compute_interpolation_matrix(&basis_points, points).multiply(&basis);
+        let shares = interpolate(&Vec::from_iter(entries.iter().map(|entry| entry.point)));
+        let is_authentic = |(entry, share): &(&Entry<'_>, &[Fp])| {
+            create_entry(&entry.pad.seal_share(share), entry.share.is_some(), coefficients) == entry.values
+        };
+        (entries.iter().zip(shares.iter_rows()).filter(is_authentic).count() >= format.get_quorum(epoch))
+            .then(|| packing.unpack_elements(&interpolate(&get_lane_points(format.lanes))))
     }
 }

@@ -16,6 +16,7 @@ use qpost_field::{Fp, Prf, get_party_point};
 pub use self::mailbox::{MailboxFormat, MailboxReply, pad_mailbox_share};
 pub use self::polls::{PollOutcome, PollReply, Polled, pad_poll_share};
 pub(crate) use self::syndromes::PadSyndromes;
+pub use self::syndromes::{ChecksumSeed, Checksums};
 use crate::epoch::{Epoch, KeyHolder};
 use crate::keys::LinkKey;
 use crate::{ServerId, ServerSet};

@@ -3,6 +3,7 @@
 use qpost_field::{Elements, Fp, Matrix, add_assign, add_scaled, compute_interpolation_matrix, get_lane_point};
 use serde::{Deserialize, Serialize};
 
+use super::syndromes::{ChecksumKind, ChecksumSeed, Checksums};
 use super::{PaddedShares, decode_holders, encode_holders, find_keys, generate_pad, list_points};
 use crate::ServerSet;
 use crate::code::Code;
@@ -141,25 +142,58 @@ impl PollReply {
     /// Under another `threshold` than the epoch's, the reply has another degree and other pads. The upload has no
     /// syndromes of those, so all shares count as correct.
     pub fn from_shares(epoch: &Epoch, upload: &FetchUpload, threshold: usize, shares: &PaddedShares) -> Self {
-        let (scheme, header) = (FetchScheme::from_epoch(epoch), upload.get_header());
+        Self::decode_shares(epoch, upload, threshold, ChecksumKind::Secret, shares, Checksums::new())
+    }
+
+    /// Like [`Self::from_shares`], with the `checksums` of further servers in place of their shares. All `shares` must have
+    /// arrived before any server learned the [seed](FetchUpload::get_checksum_seed).
+    pub fn from_checksums(
+        epoch: &Epoch,
+        upload: &FetchUpload,
+        threshold: usize,
+        shares: &PaddedShares,
+        checksums: &Checksums,
+    ) -> Self {
+        Self::decode_shares(epoch, upload, threshold, ChecksumKind::Revealed, shares, checksums.clone())
+    }
+
+    fn decode_shares(
+        epoch: &Epoch,
+        upload: &FetchUpload,
+        threshold: usize,
+        kind: ChecksumKind,
+        shares: &PaddedShares,
+        mut checksums: Checksums,
+    ) -> Self {
+        let (scheme, header, syndromes) = (FetchScheme::from_epoch(epoch), upload.get_header(), &upload.pad_syndromes);
         let quorum = scheme.get_threshold_quorum(threshold, header.is_narrow);
+        let share_checksums =
+            syndromes.compute_checksums(kind, scheme.get_reply_share_length(header.is_narrow), shares);
+        checksums.extend(&share_checksums);
         let correct = if threshold == epoch.threshold {
-            upload.pad_syndromes.find_correct_servers(epoch, header.is_narrow, shares).unwrap_or_default()
+            syndromes.find_correct_servers(epoch, header.is_narrow, kind, &checksums).unwrap_or_default()
         } else {
-            let share_length = scheme.get_reply_share_length(header.is_narrow);
-            shares.iter().filter(|(_, share)| share.len() == share_length).map(|(&server, _)| server).collect()
+            checksums.keys().copied().collect()
         };
-        if correct.len() < quorum {
+        let servers: ServerSet =
+            correct.iter().copied().filter(|server| share_checksums.contains_key(server)).take(quorum).collect();
+        if servers.len() < quorum {
             return Self::from_outcome(epoch, PollOutcome::Undecodable);
         }
-        let servers: ServerSet = correct.iter().copied().take(quorum).collect();
         let selected = Vec::from_iter(servers.iter().map(|server| &shares[&server][..]));
         Self {
-            outcome: PollOutcome::Decoded { wrong_count: shares.len() - correct.len() },
+            outcome: PollOutcome::Decoded { wrong_count: checksums.len() - correct.len() },
             threshold: threshold as u16,
             holder_bits: encode_holders(epoch, &servers),
             values: interpolate_cells(&scheme, &header, &servers, &selected).into(),
         }
+    }
+}
+
+impl FetchUpload {
+    /// Returns the seed with which the gateway requests checksums of the polled cells.
+    pub fn get_checksum_seed(&self) -> ChecksumSeed {
+        self.pad_syndromes.get_seed(ChecksumKind::Revealed)
     }
 }
 

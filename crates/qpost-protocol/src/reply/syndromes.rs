@@ -1,8 +1,11 @@
-//! The syndromes of the pads, with which a gateway locates wrong shares of a reply that it cannot read.
+//! Checksums of padded shares, and the syndromes with which a gateway locates wrong shares of a reply that it cannot read.
 //!
-//! A random combination of each padded share, minus these syndromes, is a codeword plus the servers' errors. So the
-//! gateway learns the errors and nothing else, provided that all honest shares lie on one polynomial. The coefficients
-//! come from a seed that only the gateway gets, so no other server can choose errors that cancel.
+//! A *checksum* is a random linear combination of a padded share. The checksums minus the syndromes of the pads'
+//! checksums are a codeword plus the servers' errors. So the gateway learns the errors and nothing else, provided that all
+//! honest shares lie on one polynomial. A server that knows the coefficients can choose errors that cancel, so a checksum
+//! tests only the shares that were sent before its seed was revealed.
+
+use std::collections::BTreeMap;
 
 use qpost_field::{Elements, Fp, Prf, compute_interpolation_matrix, dot_product, locate_errors};
 use serde::{Deserialize, Serialize};
@@ -10,18 +13,56 @@ use serde::{Deserialize, Serialize};
 use super::polls::encode_pad_label;
 use super::{PaddedShares, generate_pad, list_points};
 use crate::ServerId;
+use crate::codec::hash_value;
 use crate::epoch::Epoch;
 use crate::keys::LinkKey;
 use crate::poll::{FetchContext, FetchScheme};
 
+/// The checksums of the padded shares of one reply.
+pub type Checksums = BTreeMap<ServerId, Fp>;
+
+/// The independent checksums of a fetch.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) enum ChecksumKind {
+    /// That of the polled cells whose seed only the gateway and the client know.
+    Secret,
+    /// That of the polled cells which the gateway requests from the servers that have withheld their share.
+    Revealed,
+    /// That of the mailbox, whose seed only the gateway and the client know.
+    Mailbox,
+}
+
+/// The seed of the coefficients of a checksum.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChecksumSeed([u8; 16]);
+
+impl ChecksumSeed {
+    pub(crate) fn new(challenge_seed: &[u8; 32], kind: ChecksumKind) -> Self {
+        let digest = hash_value("checksum seed", &(challenge_seed, kind));
+        Self(std::array::from_fn(|index| digest[index]))
+    }
+
+    /// Returns the coefficients for shares of `length` elements.
+    pub fn generate_coefficients(self, length: usize) -> Vec<Fp> {
+        Prf::new(blake3::hash(&self.0).as_bytes(), b"checksum").take_elements(length)
+    }
+
+    /// Returns the checksum of a padded `share`.
+    pub fn compute_checksum(self, share: &[Fp]) -> Fp {
+        dot_product(&self.generate_coefficients(share.len()), share)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PadSyndromes {
     challenge_seed: [u8; 32],
-    /// For each key holder after the first reply quorum, its combined pad minus the interpolation of theirs. Zeros
-    /// follow, up to the number that a narrow fetch has.
+    /// For the secret checksum and then the revealed one: for each key holder after the first reply quorum, its pad's
+    /// checksum minus the interpolation of theirs. Zeros follow in each half, up to the number that a narrow fetch has.
     #[serde(with = "qpost_field::dense")]
     pub(super) values: Elements,
 }
+
+const POLL_CHECKSUM_KINDS: [ChecksumKind; 2] = [ChecksumKind::Secret, ChecksumKind::Revealed];
 
 /// A further syndrome would be a linear function of the reply, from which the gateway could confirm a guess of the row.
 fn count_syndromes(scheme: &FetchScheme, is_narrow: bool) -> usize {
@@ -32,39 +73,56 @@ impl PadSyndromes {
     pub fn new(epoch: &Epoch, context: &FetchContext, keys: &[LinkKey], challenge_seed: [u8; 32]) -> Self {
         let (scheme, is_narrow, label) =
             (&context.scheme, context.header.is_narrow, encode_pad_label(context, epoch.threshold));
-        let mut syndromes = Self { challenge_seed, values: vec![Fp::ZERO; count_syndromes(scheme, true)].into() };
-        let challenges = syndromes.generate_challenges(scheme, is_narrow);
-        let combine_pad = |key| dot_product(&challenges, &generate_pad(key, &label, challenges.len()));
-        let (pads, points) =
-            (Vec::from_iter(keys.iter().map(combine_pad)), list_points(epoch.holders.iter().map(|holder| holder.id)));
-        let quorum = keys.len() - count_syndromes(scheme, is_narrow);
-        let codeword =
-            compute_interpolation_matrix(&points[..quorum], &points[quorum..]).multiply_vector(&pads[..quorum]);
-        for (value, (&pad, interpolated)) in syndromes.values.iter_mut().zip(pads[quorum..].iter().zip(codeword)) {
-            *value = pad - interpolated;
-        }
-        syndromes
+        let (share_length, quorum) =
+            (scheme.get_reply_share_length(is_narrow), keys.len() - count_syndromes(scheme, is_narrow));
+        let pads = Vec::from_iter(keys.iter().map(|key| generate_pad(key, &label, share_length)));
+        let points = list_points(epoch.holders.iter().map(|holder| holder.id));
+        let interpolation = compute_interpolation_matrix(&points[..quorum], &points[quorum..]);
+        let compute_syndromes = |kind| {
+            let coefficients = ChecksumSeed::new(&challenge_seed, kind).generate_coefficients(share_length);
+            let checksums = Vec::from_iter(pads.iter().map(|pad| dot_product(&coefficients, pad)));
+            let codeword = interpolation.multiply_vector(&checksums[..quorum]);
+            let mut values = Vec::from_iter(
+                checksums[quorum..].iter().zip(codeword).map(|(&checksum, interpolated)| checksum - interpolated),
+            );
+            values.resize(count_syndromes(scheme, true), Fp::ZERO);
+            values
+        };
+        Self { challenge_seed, values: POLL_CHECKSUM_KINDS.map(compute_syndromes).concat().into() }
     }
 
     pub fn is_well_formed(&self, scheme: &FetchScheme) -> bool {
-        self.values.len() == count_syndromes(scheme, true)
+        self.values.len() == POLL_CHECKSUM_KINDS.len() * count_syndromes(scheme, true)
     }
 
-    fn generate_challenges(&self, scheme: &FetchScheme, is_narrow: bool) -> Vec<Fp> {
-        Prf::new(&self.challenge_seed, b"reply challenges").take_elements(scheme.get_reply_share_length(is_narrow))
+    pub fn get_seed(&self, kind: ChecksumKind) -> ChecksumSeed {
+        ChecksumSeed::new(&self.challenge_seed, kind)
     }
 
-    /// Returns the servers whose `shares` lie on the nearest codeword, which are at least a reply quorum. Returns `None`
-    /// if no codeword is within half of the surplus shares.
-    pub fn find_correct_servers(&self, epoch: &Epoch, is_narrow: bool, shares: &PaddedShares) -> Option<Vec<ServerId>> {
+    /// Returns the checksums of those `shares` that have `share_length` elements.
+    pub fn compute_checksums(&self, kind: ChecksumKind, share_length: usize, shares: &PaddedShares) -> Checksums {
+        let coefficients = self.get_seed(kind).generate_coefficients(share_length);
+        let shares = shares.iter().filter(|(_, share)| share.len() == share_length);
+        shares.map(|(&server, share)| (server, dot_product(&coefficients, share))).collect()
+    }
+
+    /// Returns the servers whose `checksums` of the polled cells lie on the nearest codeword, which are at least a reply
+    /// quorum. Returns `None` if no codeword is within half of the surplus checksums.
+    pub fn find_correct_servers(
+        &self,
+        epoch: &Epoch,
+        is_narrow: bool,
+        kind: ChecksumKind,
+        checksums: &Checksums,
+    ) -> Option<Vec<ServerId>> {
         let scheme = FetchScheme::from_epoch(epoch);
-        let (challenges, quorum) = (self.generate_challenges(&scheme, is_narrow), scheme.get_reply_quorum(is_narrow));
-        let combine_share = |(&server, share): (&ServerId, &Vec<Fp>)| {
-            let holder_index = epoch.find_holder_index(server).filter(|_| share.len() == challenges.len())?;
-            let syndrome = holder_index.checked_sub(quorum).map_or(Some(&Fp::ZERO), |index| self.values.get(index))?;
-            Some((server, dot_product(&challenges, share) - *syndrome))
+        let (syndromes, quorum) =
+            (self.values.get(kind as usize * count_syndromes(&scheme, true)..)?, scheme.get_reply_quorum(is_narrow));
+        let subtract_syndrome = |(&server, &checksum): (&ServerId, &Fp)| {
+            let syndrome_index = epoch.find_holder_index(server)?.checked_sub(quorum);
+            Some((server, checksum - *syndrome_index.map_or(Some(&Fp::ZERO), |index| syndromes.get(index))?))
         };
-        let (mut servers, values): (Vec<_>, Vec<_>) = shares.iter().filter_map(combine_share).unzip();
+        let (mut servers, values): (Vec<_>, Vec<_>) = checksums.iter().filter_map(subtract_syndrome).unzip();
         let points = (servers.len() >= quorum).then(|| list_points(servers.iter().copied()))?;
         for index in locate_errors(&points, &values, quorum - 1)?.into_iter().rev() {
             servers.remove(index);

@@ -93,7 +93,7 @@ impl Exchange {
         };
         let keys = &self.fixture.keys[..self.fixture.keys.len() - missing_count];
         let shares = self.label_shares(keys.iter().enumerate().map(pad_share));
-        (sums, MailboxReply::from_shares(&self.fixture.epoch, create_mailbox_format(), &shares).unwrap())
+        (sums, MailboxReply::from_shares(&self.fixture.epoch, &self.upload, create_mailbox_format(), &shares).unwrap())
     }
 
     fn open_mailbox(&self, reply: &MailboxReply) -> Option<Vec<Fp>> {
@@ -137,10 +137,40 @@ fn errors_that_decode_to_another_codeword_cause_a_narrow_fetch_which_corrects_th
 }
 
 #[test]
+fn checksums_expose_shares_that_were_moved_to_another_codeword() {
+    let mut exchange = Exchange::new(500, false);
+    let (mut shares, points, seed) =
+        (exchange.share_bodies(), exchange.fixture.list_points(), exchange.upload.get_checksum_seed());
+    let Exchange { fixture: Fixture { epoch, keys, .. }, upload, secrets, bodies } = &exchange;
+    let withheld = shares.split_off(&epoch.holders[357].id);
+    let mut checksums = Checksums::from_iter(withheld.iter().map(|(&id, share)| (id, seed.compute_checksum(share))));
+
+    let mut moved_shares = shares.clone();
+    for (share, &point) in moved_shares.values_mut().zip(&points[..16]) {
+        share[0] += points[16..357].iter().map(|&root| point - root).product();
+    }
+    assert_eq!(
+        PollReply::from_shares(epoch, upload, 100, &moved_shares).outcome,
+        PollOutcome::Decoded { wrong_count: 0 }
+    );
+    assert_eq!(
+        PollReply::from_checksums(epoch, upload, 100, &moved_shares, &checksums).outcome,
+        PollOutcome::Undecodable
+    );
+
+    shares.values_mut().take(15).for_each(|share| share[3] += Fp::ONE);
+    checksums.values_mut().take(64).for_each(|checksum| *checksum += Fp::ONE);
+    let reply = PollReply::from_checksums(epoch, upload, 100, &shares, &checksums);
+    assert_eq!(reply.outcome, PollOutcome::Decoded { wrong_count: 79 });
+    assert!(secrets.open_polls(epoch, keys, &reply) == Some(bodies.clone().map(|body| Some(Polled::Cell(body)))));
+}
+
+#[test]
 fn client_sends_exactly_as_many_syndromes_as_the_code_has() {
     for (is_narrow, expected_count) in [(false, 158), (true, 206)] {
         let values = &Exchange::new(500, is_narrow).upload.pad_syndromes.values;
-        assert_eq!(values.iter().filter(|&&value| value != Fp::ZERO).count(), expected_count);
+        let counts = values.chunks(206).map(|values| values.iter().filter(|&&value| value != Fp::ZERO).count());
+        assert_eq!(Vec::from_iter(counts), [expected_count; 2]);
     }
 }
 
@@ -154,6 +184,29 @@ fn mailbox_opens_with_one_size_despite_a_fifth_of_wrong_or_missing_shares() {
         let (sums, reply) = exchange.relay_mailbox(wrong_count, missing_count);
         assert_eq!(encode(&reply).len(), size);
         assert!(exchange.open_mailbox(&reply) == is_open.then_some(sums), "{wrong_count} and {missing_count}");
+    }
+}
+
+/// The first t servers move to a polynomial that keeps `degree` honest shares. With the gateway's help they keep all checksums.
+#[test]
+fn mailbox_is_never_wrong_although_errors_cancel_in_the_checksums() {
+    let mut exchange = Exchange::new(20, false);
+    let format = exchange.relay_mailbox(0, 0).1.format;
+    let (Fixture { epoch, keys, .. }, points) = (&exchange.fixture, exchange.fixture.list_points());
+    let coefficients =
+        exchange.upload.pad_syndromes.get_seed(syndromes::ChecksumKind::Mailbox).generate_coefficients(2);
+    for (error, is_open) in [([Fp::ONE; 2], true), ([coefficients[1], -coefficients[0]], false)] {
+        let create_share = |(index, key): (usize, _)| {
+            let mut share = vec![Fp::ZERO; MAILBOX_ELEMENTS.div_ceil(format.lanes)];
+            let scale: Fp = points[4..][..format.degree].iter().map(|&root| points[index] - root).product();
+            qpost_field::add_scaled(&mut share[..2], scale * Fp::new((index < 4).into()), &error);
+            pad_mailbox_share(key, &exchange.secrets.context, format, &mut share);
+            share
+        };
+        let shares = exchange.label_shares(keys.iter().enumerate().map(create_share));
+        let reply = MailboxReply::from_shares(epoch, &exchange.upload, format, &shares).unwrap();
+        assert_eq!(reply.values.len(), 11 * (171 + 1) + 4 * 3);
+        assert!(exchange.open_mailbox(&reply) == is_open.then(|| vec![Fp::ZERO; MAILBOX_ELEMENTS]));
     }
 }
 

@@ -69,7 +69,7 @@ impl<'a> OpenedFetch<'a> {
             lanes: 1,
         };
         let shares = self.pad_shares(sums, |key, share| pad_mailbox_share(key, &self.context, format, share));
-        let mut reply = MailboxReply::from_shares(self.epoch, format, &shares).unwrap();
+        let mut reply = MailboxReply::from_shares(self.epoch, &self.upload, format, &shares).unwrap();
         self.corrupt_values(&mut reply.values);
         reply
     }

@@ -292,7 +292,10 @@ fn create_constant_scan(fetch_count: usize, row_count: u64) -> (PollPlan, Select
         PlannedFetch { id, scheme, header: FetchHeader { window: (0..row_count).into(), ..FetchHeader::default() } };
     let plan =
         PollPlan { code: scheme.code, rows: 0..row_count, voided_rows: Vec::new(), fetches: vec![fetch; fetch_count] };
-    let selectors = SelectorShares { fetches: vec![vec![vec![Fp::new(5); fetch.get_selector_length()]]; fetch_count] };
+    let selectors = SelectorShares {
+        fetches: vec![vec![vec![Fp::new(5); fetch.get_selector_length()]]; fetch_count],
+        holders: ServerSet::default(),
+    };
     (plan, selectors, ConstantRows(scheme.code.get_row_elements()))
 }
 

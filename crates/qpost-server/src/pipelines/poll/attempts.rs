@@ -21,6 +21,7 @@ use super::manifest::{
     select_poll_inputs,
 };
 use super::scans::{Scan, answer_short_windows};
+use super::senders::SenderRank;
 use crate::attempt::{Attempt, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline, wait_for_due_attempt};
 use crate::inputs::{ManifestFault, Selection};
 use crate::ledger::{LedgerState, LedgerView};
@@ -112,8 +113,8 @@ async fn prepare_scan(
     let Ok(selectors) = endorsed.inspect_err(|error| polls.context.report_abort(round, Phase::Poll, error)) else {
         return Ok(None);
     };
-    let (threshold, is_light) = (attempt.state.threshold, manifest.light_servers.contains(polls.context.id));
-    Ok(Some(Scan { opened: opened.clone(), plan, selectors, threshold, is_light }))
+    let rank = SenderRank::new(polls.context.id, selectors.holders.clone(), &manifest.light_servers);
+    Ok(Some(Scan { opened: opened.clone(), plan, selectors, threshold: attempt.state.threshold, rank }))
 }
 
 /// Answers each round's polls at most once, since a second reply would reuse the pads.

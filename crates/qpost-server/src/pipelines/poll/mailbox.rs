@@ -35,7 +35,7 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         share.resize(layout.get_row_count(), Fp::ZERO);
         (client, Some(mailboxes.confirmations.build_confirmation(client)), Some(share))
     });
-    send_reply_shares(polls, opened, ReplyKind::Mailbox(format), false, shares);
+    send_reply_shares(polls, opened, ReplyKind::Mailbox(format), None, shares);
 }
 
 /// Does all work on fetches that must not wait for a poll attempt.

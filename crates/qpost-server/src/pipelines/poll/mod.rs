@@ -7,9 +7,11 @@ mod fetches;
 mod headers;
 mod mailbox;
 mod manifest;
+mod pending_reply;
 mod replies;
 mod row_reader;
 mod scans;
+mod senders;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -25,9 +27,10 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout_at;
 
 pub use self::attempts::PollPipeline;
-use self::collector::{RelayedFetch, RelayedRound};
+use self::collector::RelayedRound;
 pub use self::mailbox::run_gateway;
-use self::replies::{ReplyMessage, WithheldShares, send_withheld_share};
+use self::pending_reply::RelayedFetch;
+use self::replies::{ReplyMessage, WithheldShares, answer_requests};
 use self::scans::Scan;
 use crate::attempt::AttemptDriver;
 use crate::context::Context;
@@ -102,7 +105,7 @@ impl Polls {
         }
         relayed
             .fetches
-            .insert(id.client, RelayedFetch { round: id.round, epoch: Arc::clone(accepting_epoch), upload, responses });
+            .insert(id.client, Arc::new(RelayedFetch { id, epoch: Arc::clone(accepting_epoch), upload, responses }));
         Ok(())
     }
 
@@ -110,7 +113,7 @@ impl Polls {
     pub fn deliver_reply_message(&self, from: ServerId, message: &[u8]) {
         let message = match decode(message) {
             Ok(ReplyMessage::Shares(shares)) => shares,
-            Ok(ReplyMessage::Request(round, client)) => return send_withheld_share(self, from, round, client),
+            Ok(ReplyMessage::Requests(round, requests)) => return answer_requests(self, from, round, requests),
             Err(_) => return,
         };
         let excluded = self.context.get_view().state.exclusions.get_excluded();
@@ -124,16 +127,19 @@ impl Polls {
     /// Sends each reply that has waited long enough for further shares, and the requests for withheld ones.
     async fn run_reply_timeouts(&self) -> Infallible {
         loop {
-            let next_deadline = self
-                .rounds
-                .lock()
-                .values_mut()
-                .filter_map(|relayed| relayed.send_due_replies(self.context.timeouts.message))
-                .min();
-            let requests =
-                Vec::from_iter(self.rounds.lock().values_mut().flat_map(|relayed| relayed.requests.drain(..)));
-            for (server, request) in requests {
-                self.context.send_payload(server, Topic::Reply, "share request", encode(&request));
+            let (next_deadline, requests) = {
+                let mut rounds = self.rounds.lock();
+                let next_deadline = rounds.values_mut().filter_map(RelayedRound::handle_deadlines).min();
+                (
+                    next_deadline,
+                    Vec::from_iter(rounds.iter_mut().map(|(&round, relayed)| (round, relayed.take_requests()))),
+                )
+            };
+            for (round, requests) in requests {
+                for (server, requests) in requests {
+                    let payload = encode(&ReplyMessage::Requests(round, requests));
+                    self.context.send_payload(server, Topic::Reply, "share request", payload);
+                }
             }
             match next_deadline {
                 Some(deadline) => _ = timeout_at(deadline, self.shares_added.notified()).await,

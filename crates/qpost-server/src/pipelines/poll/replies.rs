@@ -1,17 +1,22 @@
 //! Key holders send padded shares of replies to the gateways.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::encode;
 use qpost_protocol::confirmation::Confirmation;
-use qpost_protocol::reply::{MailboxFormat, pad_mailbox_share, pad_poll_share};
+use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, pad_mailbox_share, pad_poll_share};
 use qpost_protocol::{ClientId, Round, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::OpenedFetches;
+use super::senders::SenderRank;
 use super::{Polls, REPLY_ROUNDS};
 use crate::transport::Topic;
+
+/// The elements for one gateway up to which sending them costs less than the two further messages of a checksum.
+const MAX_UNCONDITIONAL_ELEMENTS: usize = 600;
 
 /// What a reply holds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,9 +41,12 @@ impl ReplyKind {
 #[allow(clippy::large_enum_variant, reason = "a message is never stored")]
 pub enum ReplyMessage {
     Shares(ReplyShares),
-    /// From a gateway that needs the share of this round and client, which a light server has withheld.
-    Request(Round, ClientId),
+    /// From a gateway, for shares of that round which the receiver has withheld.
+    Requests(Round, Vec<ShareRequest>),
 }
+
+/// A client, and a seed if the gateway needs only the checksum of the share.
+pub type ShareRequest = (ClientId, Option<ChecksumSeed>);
 
 /// One server's padded shares of the replies to some clients of one gateway.
 #[derive(Serialize, Deserialize)]
@@ -49,6 +57,10 @@ pub struct ReplyShares {
     pub unanswered: Vec<ClientId>,
     /// The clients whose share it sends on request.
     pub withheld: Vec<ClientId>,
+    /// Whether the gateway should request those shares from other servers first.
+    pub is_light: bool,
+    /// Whether `shares` has one checksum for each client instead.
+    pub has_checksums: bool,
     /// Each other client, and its [`MailboxFormat::confirmation`] if `kind` is a mailbox.
     pub clients: Vec<(ClientId, Option<Confirmation>)>,
     /// The concatenated shares.
@@ -59,33 +71,55 @@ pub struct ReplyShares {
 impl ReplyShares {
     pub fn new(round: Round, kind: ReplyKind) -> Self {
         let (unanswered, withheld, clients) = Default::default();
-        Self { round, kind, unanswered, withheld, clients, shares: Vec::new().into() }
+        Self {
+            round,
+            kind,
+            unanswered,
+            withheld,
+            is_light: false,
+            has_checksums: false,
+            clients,
+            shares: Vec::new().into(),
+        }
     }
 }
 
-/// The messages that a light server sends on request, by round, gateway and client.
-pub type WithheldShares = BTreeMap<(Round, ServerId, ClientId), ReplyShares>;
+/// A padded share that a server sends on request.
+pub struct WithheldShare {
+    kind: ReplyKind,
+    share: Vec<Fp>,
+    is_checksum_sent: bool,
+}
+
+/// By round, gateway and client.
+pub type WithheldShares = BTreeMap<(Round, ServerId, ClientId), WithheldShare>;
 
 fn send_message(polls: &Polls, gateway: ServerId, shares: ReplyShares) {
     let step = if matches!(shares.kind, ReplyKind::Polls(_)) { "poll return" } else { "mailbox return" };
     polls.context.send_payload(gateway, Topic::Reply, step, encode(&ReplyMessage::Shares(shares)));
 }
 
-/// Pads each of `shares`, and sends one message to each of their gateways. If `is_withheld`, it only announces them.
+/// Pads each of `shares`, and sends one message to each of their gateways. With a `rank`, it only announces those
+/// that enough other servers send.
 ///
 /// Each item has a client, its [`MailboxFormat::confirmation`] if `kind` is a mailbox, and this server's share if it has one.
 pub fn send_reply_shares(
     polls: &Polls,
     opened: &OpenedFetches,
     kind: ReplyKind,
-    is_withheld: bool,
+    rank: Option<&SenderRank>,
     shares: impl Iterator<Item = (ClientId, Option<Confirmation>, Option<Vec<Fp>>)>,
 ) {
-    let create_message = || ReplyShares::new(opened.round, kind);
+    let is_light = rank.is_some_and(|rank| rank.is_light);
+    let create_message = || ReplyShares { is_light, ..ReplyShares::new(opened.round, kind) };
+    let shares = Vec::from_iter(shares.filter_map(|item| Some((opened.fetches.get(&item.0)?, item))));
+    let mut element_counts = BTreeMap::<_, usize>::new();
+    for (fetch, (.., share)) in &shares {
+        *element_counts.entry(fetch.gateway).or_default() += share.as_ref().map_or(0, Vec::len);
+    }
     let (mut messages, mut withheld) = (BTreeMap::new(), WithheldShares::new());
-    for (client, confirmation, share) in shares {
-        let Some(fetch) = opened.fetches.get(&client) else { continue };
-        let mut message = messages.entry(fetch.gateway).or_insert_with(create_message);
+    for (fetch, (client, confirmation, share)) in shares {
+        let message = messages.entry(fetch.gateway).or_insert_with(create_message);
         let Some(mut share) = share else {
             message.unanswered.push(client);
             continue;
@@ -95,9 +129,15 @@ pub fn send_reply_shares(
             ReplyKind::Polls(threshold) => pad_poll_share(key, context, threshold.into(), &mut share),
             ReplyKind::Mailbox(format) => pad_mailbox_share(key, context, format, &mut share),
         }
-        if is_withheld {
+        // A narrow fetch follows wrong shares, so its gateway would request all.
+        let can_withhold =
+            is_light || (element_counts[&fetch.gateway] > MAX_UNCONDITIONAL_ELEMENTS && !context.header.is_narrow);
+        let sender_count = context.scheme.get_reply_quorum(false) + context.scheme.get_spare_share_count();
+        if can_withhold && rank.is_some_and(|rank| !rank.is_sender(fetch.gateway, sender_count)) {
             message.withheld.push(client);
-            message = withheld.entry((opened.round, fetch.gateway, client)).or_insert_with(create_message);
+            withheld
+                .insert((opened.round, fetch.gateway, client), WithheldShare { kind, share, is_checksum_sent: false });
+            continue;
         }
         message.clients.push((client, confirmation));
         message.shares.0.extend(share);
@@ -110,8 +150,23 @@ pub fn send_reply_shares(
     messages.into_iter().for_each(|(gateway, message)| send_message(polls, gateway, message));
 }
 
-/// Answers the request of `gateway` at most once.
-pub fn send_withheld_share(polls: &Polls, gateway: ServerId, round: Round, client: ClientId) {
-    let message = polls.withheld_shares.lock().remove(&(round, gateway, client));
-    message.into_iter().for_each(|message| send_message(polls, gateway, message));
+/// Sends `gateway` the checksum of each withheld share, and the share itself, at most once.
+pub fn answer_requests(polls: &Polls, gateway: ServerId, round: Round, requests: Vec<ShareRequest>) {
+    let (mut messages, mut stored) = (BTreeMap::new(), polls.withheld_shares.lock());
+    for (client, seed) in requests {
+        let Entry::Occupied(mut withheld) = stored.entry((round, gateway, client)) else { continue };
+        let (kind, has_checksums) = (withheld.get().kind, seed.is_some());
+        let values = match seed {
+            Some(_) if std::mem::replace(&mut withheld.get_mut().is_checksum_sent, true) => continue,
+            Some(seed) => vec![seed.compute_checksum(&withheld.get().share)],
+            None => withheld.remove().share,
+        };
+        let message = messages
+            .entry(has_checksums)
+            .or_insert_with(|| ReplyShares { has_checksums, ..ReplyShares::new(round, kind) });
+        message.clients.push((client, None));
+        message.shares.0.extend(values);
+    }
+    drop(stored);
+    messages.into_values().for_each(|message| send_message(polls, gateway, message));
 }

@@ -13,6 +13,7 @@ use qpost_protocol::schedule::LONG_SCAN_END_TIME;
 use super::fetches::OpenedFetches;
 use super::replies::{ReplyKind, send_reply_shares};
 use super::row_reader::open_row_reader;
+use super::senders::SenderRank;
 use super::{Polls, REPLY_ROUNDS};
 
 /// The ratio of the longest windows of consecutive tiers.
@@ -24,8 +25,7 @@ pub struct Scan {
     pub plan: PollPlan,
     pub selectors: SelectorShares,
     pub threshold: usize,
-    /// Whether this server sends a share only if the gateway requests it.
-    pub is_light: bool,
+    pub rank: SenderRank,
 }
 
 /// Returns 0 for a short window, and at most 4.
@@ -50,7 +50,7 @@ async fn answer_tier(polls: &Polls, scan: &Arc<Scan>, tier: u32) {
     let shares = replies
         .map(|(fetch, share)| (fetch.id.client, None, share))
         .chain(deferred.map(|&client| (client, None, None)));
-    send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.threshold as u16), scan.is_light, shares);
+    send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.threshold as u16), Some(&scan.rank), shares);
     let millis_after_deadline = polls.context.get_millis_after_deadline(scan.opened.round);
     tracing::debug!(round = scan.opened.round, tier, millis_after_deadline, "polls answered");
 }

@@ -1,0 +1,271 @@
+//! A gateway's decisions on one reply: which withheld shares or checksums it requests, and when it sends the reply.
+//!
+//! A quorum of shares determines a reply, and t further ones only confirm it. For that their checksums suffice, which the
+//! gateway requests once it has the shares that it will interpolate.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qpost_field::Fp;
+use qpost_protocol::codec::hash_value;
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::poll::{FetchScheme, FetchUpload};
+use qpost_protocol::reply::{ChecksumSeed, Checksums, MailboxReply, PaddedShares, PollOutcome, PollReply};
+use qpost_protocol::wire::Response;
+use qpost_protocol::{ServerId, ServerSet, SubmissionId};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::replies::ReplyKind;
+
+/// The straggler timeouts for which a reply waits for requested values, or while more than t key holders are missing.
+const QUORUM_TIMEOUT_COUNT: u32 = 3;
+
+/// A fetch that a client has given to this gateway.
+pub struct RelayedFetch {
+    pub id: SubmissionId,
+    pub epoch: Arc<Epoch>,
+    pub upload: FetchUpload,
+    /// The connection on which the fetch arrived.
+    pub responses: mpsc::Sender<Response>,
+}
+
+impl RelayedFetch {
+    pub fn get_share_length(&self, kind: ReplyKind) -> Option<usize> {
+        match kind {
+            ReplyKind::Polls(_) => {
+                Some(FetchScheme::from_epoch(&self.epoch).get_reply_share_length(self.upload.get_header().is_narrow))
+            }
+            ReplyKind::Mailbox(format) => format.get_share_length(),
+        }
+    }
+
+    fn get_quorum(&self, kind: ReplyKind) -> usize {
+        match kind {
+            ReplyKind::Polls(threshold) => FetchScheme::from_epoch(&self.epoch)
+                .get_threshold_quorum(threshold.into(), self.upload.get_header().is_narrow),
+            ReplyKind::Mailbox(format) => format.get_quorum(&self.epoch),
+        }
+    }
+}
+
+/// What a key holder has sent for one reply.
+#[derive(Clone, Copy)]
+pub enum Contribution<'a> {
+    Unanswered,
+    Withheld { is_light: bool },
+    Share(&'a [Fp]),
+    Checksum(Fp),
+}
+
+/// What the gateway has requested last. A reply passes through some of these, in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Requested {
+    Nothing,
+    /// As many shares as it lacks for [`PendingReply::min_share_count`].
+    MissingShares,
+    Checksums,
+    /// All withheld shares, because too few of the others were correct.
+    AllShares,
+}
+
+/// The shares of one reply.
+pub struct PendingReply {
+    fetch: Arc<RelayedFetch>,
+    kind: ReplyKind,
+    quorum: usize,
+    /// The shares that the gateway prefers to have before it requests checksums, so that a few may be wrong.
+    min_share_count: usize,
+    straggler_timeout: Duration,
+    shares: PaddedShares,
+    checksums: Checksums,
+    /// The shares that arrived after the request for checksums. Their senders may know the seed, so they count as checksums.
+    late_shares: PaddedShares,
+    /// The key holders that have sent anything.
+    senders: ServerSet,
+    /// The key holders that were live at the first contribution.
+    live_holders: ServerSet,
+    /// Those that owe a first message or the answer to a request, and have not timed out.
+    awaited: ServerSet,
+    /// The senders whose withheld share has not been requested, and whether each is light.
+    withholders: BTreeMap<ServerId, bool>,
+    requested: Requested,
+    /// The number of shares and checksums at which the reply may be complete.
+    sufficient_count: usize,
+    pub deadline: Option<Instant>,
+    /// The requests that the gateway has yet to send: for a checksum if there is a seed, and otherwise for the share.
+    pub requests: Vec<(ServerId, Option<ChecksumSeed>)>,
+}
+
+impl PendingReply {
+    pub fn new(
+        fetch: Arc<RelayedFetch>,
+        kind: ReplyKind,
+        live_servers: &ServerSet,
+        straggler_timeout: Duration,
+    ) -> Self {
+        let (epoch, quorum) = (&fetch.epoch, fetch.get_quorum(kind));
+        let live_holders =
+            ServerSet::from_iter(epoch.holders.iter().map(|holder| holder.id)).intersection(live_servers);
+        Self {
+            kind,
+            quorum,
+            min_share_count: quorum + FetchScheme::from_epoch(epoch).get_spare_share_count() / 3,
+            straggler_timeout,
+            shares: PaddedShares::new(),
+            checksums: Checksums::new(),
+            late_shares: PaddedShares::new(),
+            senders: ServerSet::default(),
+            awaited: live_holders.clone(),
+            live_holders,
+            withholders: BTreeMap::new(),
+            requested: Requested::Nothing,
+            sufficient_count: quorum + epoch.threshold,
+            deadline: None,
+            requests: Vec::new(),
+            fetch,
+        }
+    }
+
+    /// Adds the `contribution` of the key holder `sender`. Returns whether the reply is finished.
+    pub fn add_contribution(&mut self, sender: ServerId, contribution: Contribution<'_>) -> bool {
+        let (is_new_sender, has_revealed_seed) = (self.senders.insert(sender), self.requested == Requested::Checksums);
+        let get_seed = || self.fetch.upload.get_checksum_seed();
+        match contribution {
+            _ if self.shares.contains_key(&sender) || self.checksums.contains_key(&sender) => return false,
+            Contribution::Share(share) if has_revealed_seed => {
+                self.checksums.insert(sender, get_seed().compute_checksum(share));
+                self.late_shares.insert(sender, share.to_vec());
+                self.withholders.remove(&sender);
+            }
+            Contribution::Share(share) => {
+                self.shares.insert(sender, share.to_vec());
+                self.withholders.remove(&sender);
+            }
+            Contribution::Checksum(checksum) if has_revealed_seed => _ = self.checksums.insert(sender, checksum),
+            Contribution::Withheld { is_light } if is_new_sender => {
+                self.withholders.insert(sender, is_light);
+                if self.requested >= Requested::Checksums {
+                    self.requests.push((sender, has_revealed_seed.then(get_seed)));
+                    self.awaited.insert(sender);
+                    return false;
+                }
+            }
+            _ if is_new_sender => {}
+            _ => return false,
+        }
+        self.awaited.remove(sender);
+        // t servers alone must not finish a reply of a kind that they have invented.
+        self.senders.len() > self.fetch.epoch.threshold && self.update_deadline() && self.try_reply(false)
+    }
+
+    /// Returns whether the reply has a deadline. Servers without the rows answer long before a scan ends, so only shares start it.
+    fn update_deadline(&mut self) -> bool {
+        let (epoch, available_count) = (&self.fetch.epoch, self.shares.len() + self.withholders.len());
+        let is_unanswerable = available_count + self.awaited.len() < self.quorum;
+        // Waiting helps only while the awaited servers can still supply the missing shares.
+        let missing_count = self.min_share_count.saturating_sub(self.shares.len());
+        let can_request = self.requested < Requested::Checksums
+            && !self.withholders.is_empty()
+            && available_count >= self.sufficient_count
+            && (missing_count == 0 || missing_count > self.awaited.len());
+        if self.awaited.is_empty() || is_unanswerable || can_request {
+            self.limit_deadline(0);
+        } else if available_count >= self.quorum && self.requested == Requested::Nothing {
+            let is_nearly_complete = self.senders.len() + epoch.threshold >= epoch.holders.len();
+            self.limit_deadline(if is_nearly_complete { 1 } else { QUORUM_TIMEOUT_COUNT });
+        }
+        self.deadline.is_some()
+    }
+
+    fn limit_deadline(&mut self, timeout_count: u32) {
+        let deadline = Instant::now() + self.straggler_timeout * timeout_count;
+        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
+    /// Sends the reply if `is_final`, or if t servers cannot have altered it. Returns whether the reply is finished.
+    fn try_reply(&mut self, is_final: bool) -> bool {
+        let (RelayedFetch { id: SubmissionId { round, .. }, epoch, upload, responses }, shares) =
+            (&*self.fetch, &self.shares);
+        let count = shares.len() + self.checksums.len();
+        if !is_final && count < self.sufficient_count {
+            return false;
+        }
+        let response = match self.kind {
+            ReplyKind::Mailbox(_) if count < self.quorum => None,
+            ReplyKind::Mailbox(format) => MailboxReply::from_shares(epoch, upload, format, shares)
+                .map(|reply| Response::Mailbox { round: *round, reply }),
+            ReplyKind::Polls(_) if count < self.quorum => {
+                Some(Response::Polls { round: *round, reply: PollReply::from_outcome(epoch, PollOutcome::Deferred) })
+            }
+            ReplyKind::Polls(threshold) => {
+                let reply = match self.requested {
+                    Requested::Checksums => {
+                        PollReply::from_checksums(epoch, upload, threshold.into(), shares, &self.checksums)
+                    }
+                    _ => PollReply::from_shares(epoch, upload, threshold.into(), shares),
+                };
+                // A codeword on which a quorum and t further servers agree is that of the honest servers.
+                let min_wrong_count = match reply.outcome {
+                    PollOutcome::Decoded { wrong_count } => wrong_count,
+                    _ if self.requested == Requested::Checksums => return self.request_all_shares(),
+                    _ => (count - self.quorum) / 2 + 1,
+                };
+                self.sufficient_count = self.quorum + epoch.threshold + min_wrong_count;
+                if !is_final && count < self.sufficient_count {
+                    return false;
+                }
+                Some(Response::Polls { round: *round, reply })
+            }
+        };
+        // A client that has left, or does not read, covers the same rows in a later pass.
+        response.into_iter().for_each(|response| _ = responses.try_send(response));
+        true
+    }
+
+    /// Makes the next requests, or else sends the reply. Returns whether the reply is finished.
+    pub fn handle_deadline(&mut self) -> bool {
+        let available_count = self.shares.len() + self.withholders.len();
+        if self.requested >= Requested::Checksums || self.withholders.is_empty() || available_count < self.quorum {
+            return self.try_reply(true);
+        }
+        if available_count < self.sufficient_count {
+            // The awaited servers have timed out.
+            self.awaited = ServerSet::default();
+        }
+        if self.requested == Requested::Nothing && self.shares.len() < self.min_share_count {
+            let missing_count = self.min_share_count - self.shares.len();
+            let mut servers = Vec::from_iter(self.withholders.keys().copied());
+            servers.sort_by_cached_key(|id| (self.withholders[id], hash_value("share request", &(self.fetch.id, id))));
+            servers.truncate(missing_count + missing_count / 8 + 1);
+            servers.iter().for_each(|server| _ = self.withholders.remove(server));
+            self.request_values(Requested::MissingShares, servers);
+        } else if self.shares.len() >= self.quorum {
+            self.request_values(Requested::Checksums, self.withholders.keys().copied().collect());
+        } else {
+            return self.request_all_shares();
+        }
+        false
+    }
+
+    /// Returns whether the reply is finished.
+    fn request_all_shares(&mut self) -> bool {
+        self.shares.append(&mut self.late_shares);
+        self.checksums.clear();
+        self.sufficient_count = self.quorum + self.fetch.epoch.threshold;
+        // The announcement of a silent server may have been lost.
+        let silent_servers = self.live_holders.difference(&self.senders);
+        let servers = std::mem::take(&mut self.withholders).into_keys().chain(silent_servers.iter()).collect();
+        self.request_values(Requested::AllShares, servers);
+        self.try_reply(self.awaited.is_empty())
+    }
+
+    fn request_values(&mut self, requested: Requested, servers: Vec<ServerId>) {
+        let seed = (requested == Requested::Checksums).then(|| self.fetch.upload.get_checksum_seed());
+        self.requests.extend(servers.iter().map(|&server| (server, seed)));
+        self.awaited = self.awaited.union(&servers.into_iter().collect());
+        (self.requested, self.deadline) = (requested, None);
+        self.limit_deadline(QUORUM_TIMEOUT_COUNT);
+    }
+}
