@@ -10,6 +10,7 @@ use qpost_protocol::{ClientId, SubmissionId};
 use crate::Client;
 use crate::client::Context;
 use crate::polling::Backlog;
+pub use crate::polling::{PublicInputs, Schedule};
 
 /// A way in which a weakened client lets its requests depend on its mail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@ pub mod history;
 pub mod json_lines;
 pub mod linking;
 mod node;
+pub mod poll_designs;
 pub mod process;
 pub mod record;
 pub mod report;

@@ -12,6 +12,7 @@ use qpost_lab::check::{Verdict, check_history};
 use qpost_lab::history::History;
 use qpost_lab::json_lines::{read_file, write_file};
 use qpost_lab::linking::{LinkingOptions, run_link_test};
+use qpost_lab::poll_designs::{PollOptions, measure_poll_design};
 use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::record::{ExternalFault, Record};
 use qpost_lab::report::{Axis, Report, draw_cost_plot};
@@ -117,6 +118,8 @@ enum Command {
     LinkTest(LinkingOptions),
     /// Test that different mail gives such a coalition the same view
     ViewTest(ViewOptions),
+    /// Answer one round of fetches in memory, and print the bytes of a design of the polls as JSON
+    MeasurePolls(PollOptions),
     #[command(hide = true)]
     Child { config: String },
 }
@@ -251,6 +254,7 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             if is_json { write_json(&mut io::stdout(), &report) } else { write!(io::stdout(), "{report}") }?;
             report.require_success()
         }
+        Command::MeasurePolls(options) => Ok(write_json(&mut io::stdout(), &measure_poll_design(&options)?)?),
         Command::Child { config } => run_child(&config),
     }
 }

@@ -71,13 +71,17 @@ pub struct Extent {
 /// What decides a fetch's header, besides the replies that have arrived.
 #[derive(Clone, Copy)]
 pub struct PublicInputs {
+    /// The round of the fetch.
     pub round: Round,
+    /// The mailbox that fetches.
     pub mailbox: ClientId,
+    /// The profile of its client.
     pub profile: ReadingProfile,
     /// The mailboxes of the client that owns `mailbox`.
     pub mailbox_count: usize,
     /// The mailboxes of the network.
     pub client_capacity: usize,
+    /// The most rows of a short window.
     pub max_short_rows: u64,
 }
 

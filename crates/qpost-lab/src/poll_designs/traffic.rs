@@ -1,0 +1,107 @@
+//! One round of fetches, from the real schedules of clients whose mail follows Zipf's law.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use anyhow::Result;
+use qpost_client::lab::{PublicInputs, Schedule};
+use qpost_client::{MAX_PASSES, ReadingProfile};
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
+use qpost_protocol::poll::{FetchHeader, FetchScheme, get_long_budget, select_deferred_fetches};
+use qpost_protocol::{ClientId, SubmissionId};
+use rand::RngExt;
+use rand::distr::weighted::WeightedIndex;
+use rand_chacha::ChaCha20Rng;
+
+use super::PollOptions;
+use crate::TYPICAL_REAL_FRACTION;
+
+/// 7 days of 60 s rounds.
+const RETENTION_ROUNDS: u64 = 7 * 1440;
+/// The short and the long fetches whose windows are scanned. All of them would take every server's scan of a round.
+const SCANNED_FETCH_COUNTS: [usize; 2] = [16, 1];
+
+#[derive(Clone)]
+pub(super) struct Fetch {
+    pub id: SubmissionId,
+    pub header: FetchHeader,
+    /// The row that each poll reads, or `None` for a dummy.
+    pub rows: [Option<u64>; FETCH_CELLS],
+    /// Whether the servers compute the reply. The others only add its size.
+    pub is_scanned: bool,
+}
+
+pub(super) struct Traffic {
+    pub fetches: Vec<Fetch>,
+    pub stored_rows: Range<u64>,
+    pub rows_per_round: u64,
+}
+
+#[derive(Default)]
+struct Client {
+    schedule: Schedule,
+    is_online: bool,
+    /// By column.
+    unread_rows: [BTreeSet<u64>; COLUMN_COUNT],
+}
+
+/// Returns the fetches that fit the budget in a round by which the clients have paid the debts of their first connection.
+pub(super) fn generate_fetches(options: &PollOptions, epoch: &Epoch, rng: &mut ChaCha20Rng) -> Result<Traffic> {
+    let (scheme, online_fraction) = (FetchScheme::from_epoch(epoch), options.online_fraction);
+    let online_count = f64::from(options.clients) * online_fraction;
+    let rows_per_round = (online_count / COLUMN_COUNT as f64).ceil() as u64;
+    let recipients = WeightedIndex::new((1..=options.clients).map(|rank| 1.0 / f64::from(rank)))?;
+    let redraw_probability = (1.0 / (f64::from(options.session_rounds) * (1.0 - online_fraction))).min(1.0);
+    let mut clients = Vec::from_iter((0..options.clients).map(|_| Client::default()));
+    let (mut fetches, mut stored_rows) = (Vec::new(), 0..RETENTION_ROUNDS * rows_per_round);
+    let get_inputs = |id: SubmissionId| PublicInputs {
+        round: id.round,
+        mailbox: id.client,
+        profile: ReadingProfile::Standard,
+        mailbox_count: 1,
+        client_capacity: options.clients as usize,
+        max_short_rows: scheme.get_max_short_rows(),
+    };
+    for round in RETENTION_ROUNDS..RETENTION_ROUNDS + (3.0 * MAX_PASSES as f64 / online_fraction) as u64 {
+        let previous_end = stored_rows.end;
+        stored_rows = stored_rows.start + rows_per_round..previous_end + rows_per_round;
+        for _ in 0..(online_count * TYPICAL_REAL_FRACTION).ceil() as usize {
+            let unread_rows = &mut clients[rng.sample(&recipients)].unread_rows;
+            unread_rows[rng.random_range(0..COLUMN_COUNT)].insert(rng.random_range(previous_end..stored_rows.end));
+        }
+        fetches.clear();
+        for (index, client) in (0..).zip(&mut clients) {
+            if rng.random_bool(redraw_probability) {
+                client.is_online = rng.random_bool(online_fraction);
+            }
+            if client.is_online {
+                fetches
+                    .push(client.run_round(&get_inputs(SubmissionId { round, client: ClientId(index) }), &stored_rows));
+            }
+        }
+    }
+
+    let costs = Vec::from_iter(fetches.iter().map(|fetch| (fetch.id, scheme.get_fetch_cost(&fetch.header))));
+    let deferred = select_deferred_fetches(&costs, get_long_budget(&epoch.parameters.value));
+    fetches.retain(|fetch| fetch.id.client.0 % options.fetch_stride == 0 && !deferred.contains(&fetch.id));
+    let mut remaining_counts = SCANNED_FETCH_COUNTS;
+    for fetch in fetches.iter_mut().filter(|fetch| fetch.rows.iter().any(Option::is_some)) {
+        let remaining_count = &mut remaining_counts[usize::from(scheme.is_long(fetch.header.window))];
+        (fetch.is_scanned, *remaining_count) = (*remaining_count > 0, remaining_count.saturating_sub(1));
+    }
+    Ok(Traffic { fetches, stored_rows, rows_per_round })
+}
+
+impl Client {
+    /// Polls the oldest cell of each column, and records the replies.
+    fn run_round(&mut self, inputs: &PublicInputs, stored_rows: &Range<u64>) -> Fetch {
+        let header = self.schedule.choose_header(inputs);
+        let rows = std::array::from_fn(|poll| {
+            self.unread_rows[header.get_columns().start + poll].extract_if(header.window.get_rows(), |_| true).next()
+        });
+        self.schedule.record_rows(inputs, stored_rows.clone());
+        self.schedule.record_answer(inputs);
+        Fetch { id: SubmissionId { round: inputs.round, client: inputs.mailbox }, header, rows, is_scanned: false }
+    }
+}
