@@ -129,7 +129,7 @@ impl Traffic {
         let matrices = self.describe_factor([block_size, block_count, block_size], lanes.product);
         self.add_dealings(Step::Input, &[Transposition { source, ..matrices }, matrices]);
 
-        let stripe_count = 1;
+        let stripe_count = grid.choose_stripe_count(lanes.product);
         let (striped_size, count_planes) = (stripe_count * block_size, |count: usize| count.div_ceil(stripe_count));
         let cells = self.describe_product([count_planes(element_count), striped_size, block_count], lanes.product);
         let matrices = self.describe_factor([block_count, striped_size, block_count], lanes.product);

@@ -70,11 +70,11 @@ fn create_factors(kind: usize, tensor: Tensor) -> Factors {
     let right = tensor.clone();
     let addend = (kind == 2).then(|| tensor.gather_rows(4, 3, |plane, row| Some((plane % 2, row))));
     let left = match kind {
-        0 => LeftFactor::Dense(tensor),
+        0 | 3 => LeftFactor::Dense(tensor),
         1 => LeftFactor::Diagonal(tensor),
         _ => LeftFactor::Powers { tensor, points: (2..7).map(Fp::new).collect(), row_count: 3 },
     };
-    Factors::new(left, right).with_addend(addend)
+    Factors::new(left, right).with_addend(addend).with_stripes(if kind == 3 { 3 } else { 1 })
 }
 
 /// Computes a product of `kind` among 30 servers, and then the squares of its result. `byzantine` deal wrong values of
@@ -96,7 +96,8 @@ async fn multiply_twice(
         let products = &[(first.clone().map(|tensor| create_factors(1, tensor)), LANES.product)];
         checks.run_layer(session, Step::SecondStage, products, Vec::new()).await?;
         checks.verify_all(session).await?;
-        Ok(open(session, Step::PowerSums, [&first]).await?[0].get_value(1, 6, 1))
+        let (plane, column) = if kind == 3 { (0, 3) } else { (1, 1) };
+        Ok(open(session, Step::PowerSums, [&first]).await?[0].get_value(plane, 6, column))
     };
     network.run_attempt(&servers, ServerId(29), THRESHOLD, protocol).await
 }
@@ -104,7 +105,7 @@ async fn multiply_twice(
 fn compute_expected_value(kind: usize) -> Fp {
     let multiply_planes = |plane, row| get_secret(plane, row, 6) * get_secret(1, row, 6);
     match kind {
-        0 => (0..5).map(|row| multiply_planes(1, row)).sum(),
+        0 | 3 => (0..5).map(|row| multiply_planes(1, row)).sum(),
         1 => multiply_planes(0, 1),
         _ => (0..5).map(|row| multiply_planes(0, row) * Fp::new(row as u32 + 2)).sum::<Fp>() + get_secret(1, 1, 6),
     }
@@ -114,7 +115,7 @@ fn compute_expected_value(kind: usize) -> Fp {
 async fn wrong_value_fails_the_check_and_accuses_only_its_dealers() {
     // Every run of dealers includes some of them.
     let byzantine = create_servers((0..30).step_by(5));
-    for kind in 0..3 {
+    for kind in 0..4 {
         let mut network = MemoryNetwork::new(1);
         let results = multiply_twice(&mut network, kind, &ServerSet::default()).await;
         assert!(results.values().all(|result| *result == Ok(compute_expected_value(kind))), "{results:?}");
@@ -127,7 +128,7 @@ async fn wrong_value_fails_the_check_and_accuses_only_its_dealers() {
 
 #[tokio::test(start_paused = true)]
 async fn robust_session_computes_the_product_despite_threshold_wrong_dealers() {
-    for kind in 0..3 {
+    for kind in 0..4 {
         let (mut network, byzantine) = (MemoryNetwork::new(2), create_servers(0..THRESHOLD as u16));
         network.set_configuration(|config| config.is_robust = true);
         let results = multiply_twice(&mut network, kind, &byzantine).await;

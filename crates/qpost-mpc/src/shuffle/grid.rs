@@ -1,9 +1,14 @@
 //! The grid of cells that the two shuffle stages permute.
 
 use qpost_protocol::Digest;
-use qpost_protocol::parameters::COLUMN_COUNT;
+use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
 
 use crate::coin::Coin;
+
+/// The reshares of a whole permutation matrix that cost as much as its preparation.
+const PREPARATION_RESHARES: usize = 3;
+/// The reshares of a body that cost as much as its repair during the retention period.
+const STORAGE_RESHARES: usize = 4;
 
 /// A grid of `block_size` planes by `block_count` blocks. Submissions occupy the first planes, and all other slots are
 /// zero. Every slot is published.
@@ -23,15 +28,35 @@ pub(crate) struct Slot {
 }
 
 impl Grid {
-    /// Returns the nearly square grid with the fewest tiles, and then the fewest slots. The bytes of a stage are
-    /// proportional to the tiles, and those of the dropbox to the slots. `max_lanes` must be positive.
+    /// Returns the grid with the fewest bytes among the nearly square ones. `max_lanes` must be positive.
     pub fn choose(cell_count: usize, max_lanes: usize) -> Self {
         let side = cell_count.isqrt();
-        let row_counts = (3 * side / 4).div_ceil(COLUMN_COUNT).max(1)..=(4 * side / 3).div_ceil(COLUMN_COUNT).max(1);
+        let row_counts = (2 * side / 3).div_ceil(COLUMN_COUNT).max(1)..=(3 * side / 2).div_ceil(COLUMN_COUNT).max(1);
         let grids = (row_counts.map(|row_count| row_count * COLUMN_COUNT))
             .map(|block_size| Self { block_size, block_count: cell_count.div_ceil(block_size).max(1) });
-        let count_tiles = |grid: &Self| grid.block_size.div_ceil(max_lanes) * grid.block_count.div_ceil(max_lanes);
-        grids.min_by_key(|grid| (count_tiles(grid), grid.get_slot_count())).expect("row_counts is not empty")
+        grids.min_by_key(|grid| grid.estimate_cost(max_lanes)).expect("row_counts is not empty")
+    }
+
+    /// Returns the approximate cost of a round, in the sharings that each dealer deals.
+    fn estimate_cost(&self, max_lanes: usize) -> usize {
+        let Self { block_size, block_count } = *self;
+        let stages = self.count_stage_sharings(self.choose_stripe_count(max_lanes), max_lanes);
+        let inputs_and_rows = 2 * block_size * BODY_ELEMENTS / max_lanes;
+        let preparation = PREPARATION_RESHARES * (block_size + block_count) * block_size.div_ceil(max_lanes);
+        let storage = STORAGE_RESHARES * self.get_slot_count() * BODY_ELEMENTS / (max_lanes * max_lanes);
+        block_count.div_ceil(max_lanes) * (stages + inputs_and_rows + preparation) + storage
+    }
+
+    /// Returns how many elements of each cell share the lanes between the stages. More fill the lanes better, but each
+    /// needs a copy of the second stage's permutations.
+    pub fn choose_stripe_count(&self, max_lanes: usize) -> usize {
+        (1..=max_lanes).min_by_key(|&stripe_count| self.count_stage_sharings(stripe_count, max_lanes)).unwrap_or(1)
+    }
+
+    /// Returns the sharings of both stages and of the second's permutations, for each tile of blocks.
+    fn count_stage_sharings(&self, stripe_count: usize, max_lanes: usize) -> usize {
+        (stripe_count * self.block_size).div_ceil(max_lanes)
+            * (2 * BODY_ELEMENTS.div_ceil(stripe_count) + self.block_count)
     }
 
     pub fn get_slot_count(&self) -> usize {
@@ -64,6 +89,16 @@ mod tests {
     #[test]
     fn reference_network_fits_one_tile() {
         assert_eq!(Grid::choose(5000, 75), Grid { block_size: 72, block_count: 70 });
+    }
+
+    #[test]
+    fn stripes_fill_the_lanes_of_small_and_large_grids() {
+        for (cell_count, max_lanes, expected) in
+            [(5000, 75, [72, 70, 1]), (1062, 75, [24, 45, 3]), (50_000, 150, [336, 149, 3])]
+        {
+            let grid = Grid::choose(cell_count, max_lanes);
+            assert_eq!([grid.block_size, grid.block_count, grid.choose_stripe_count(max_lanes)], expected);
+        }
     }
 
     #[test]

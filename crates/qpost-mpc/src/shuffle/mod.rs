@@ -106,16 +106,20 @@ async fn run_first_stage<C: Channel>(
     (first_permutations, second_permutations): (Shared, Vec<Shared>),
     mut requests: Vec<Request>,
 ) -> Result<(SecondStage, Vec<Shared>), MpcError> {
-    let (mut checks, block_size) = (ProductChecks::new(lanes), first_permutations.get_layout().plane_count);
-    let factors = first_permutations
-        .zip(cells)
-        .map(|(permutations, cells)| Factors::new(LeftFactor::Dense(permutations), cells).with_stripes(1));
-    let request_count = requests.len();
-    requests.extend(second_permutations.into_iter().map(|part| lanes.request_factor(part)));
-    let products = &[(factors, lanes.fit_columns(block_size))];
+    let Layout { plane_count: block_size, column_count: block_count, .. } = first_permutations.get_layout();
+    let stripe_count = Grid { block_size, block_count }.choose_stripe_count(lanes.product);
+    let factors = (first_permutations.zip(cells))
+        .map(|(permutations, cells)| Factors::new(LeftFactor::Dense(permutations), cells).with_stripes(stripe_count));
+    let repeat_blocks = |part: Tensor| {
+        let plane_count = part.get_layout().plane_count;
+        part.gather_rows(plane_count, stripe_count * block_size, |plane, row| Some((plane, row % block_size)))
+    };
+    let (mut checks, request_count) = (ProductChecks::new(lanes), requests.len());
+    requests.extend(second_permutations.into_iter().map(|part| lanes.request_factor(part.map(repeat_blocks))));
+    let products = &[(factors, lanes.fit_columns(stripe_count * block_size))];
     let mut results = checks.run_layer(session, Step::FirstStage, products, requests).await?;
     let permutations = Shared::zip_all(results.split_off(1 + request_count)).map(build_block_diagonal);
-    Ok((SecondStage { cells: results.remove(0), permutations, stripe_count: 1, checks }, results))
+    Ok((SecondStage { cells: results.remove(0), permutations, stripe_count, checks }, results))
 }
 
 /// Returns the matrices `[m, b; j]` that have `parts` on their diagonal.

@@ -19,6 +19,17 @@ async fn delivers_at_each_network_size() {
     }
 }
 
+/// Blocks of 12 cells get 5, 2 and 3 stripes. The first does not divide the elements of a body.
+#[tokio::test(start_paused = true)]
+async fn delivers_cells_that_are_striped_over_the_lanes() {
+    let mut world = World::new(30, 30, 9);
+    world.threshold = 3;
+    for lanes in [5, 8, 9] {
+        world.lanes = Lanes { product: lanes, check: 3, body: 4, mailbox: lanes };
+        world.run_round(30, 20).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn publishes_each_count_in_each_code() {
     let mut world = World::new(15, 9, 2);
