@@ -72,11 +72,11 @@ define_steps! {
     Validation = "validation",
     /// Reshares the first stage's permutations without the entries of invalid cells.
     Discard = "discard",
-    /// Deals the permutation keys, and reshares their powers.
+    /// Deals the permutation keys, and reshares a basis of their powers.
     Powers = "powers",
     /// Opens the power sums of the permutation keys.
     PowerSums = "power_sums",
-    /// Reshares the powers into the layout of the permutation matrices.
+    /// Reshares all powers into the layout of the permutation matrices, and their sums.
     Permutations = "permutations",
     /// Reshares the cells after the first permutation, the compressed constraints and the second stage's permutations.
     FirstStage = "first_stage",

@@ -9,8 +9,8 @@ use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, MAILBO
 use crate::coin::CHALLENGE_COUNT;
 use crate::layer::{ELEMENT_BYTES, get_spare_count};
 use crate::publish::Delivery;
-use crate::shuffle::{Grid, TERM_COUNT, list_power_counts};
-use crate::{BodyLayout, Lanes, Layout, MAX_BATCH_SIZE, Step, balance_lanes};
+use crate::shuffle::{Basis, Grid, TERM_COUNT};
+use crate::{BodyLayout, Lanes, Layout, Step, balance_lanes};
 
 /// The mean of what a server sends in the joint computations of a round, without message headers.
 #[derive(Clone, Debug)]
@@ -101,27 +101,41 @@ impl Traffic {
         self.add_opening(Step::ProductErrors, CHALLENGE_COUNT);
     }
 
-    /// The rounds of a batch share its exchanges.
-    fn add_preparation(&mut self, grid: Grid) {
-        let lanes = self.lanes.product;
-        for (size, count) in [(grid.block_size, grid.block_count), (grid.block_count, grid.block_size)] {
-            for counts in list_power_counts(size, grid).windows(2).filter(|counts| counts[1] > counts[0]) {
-                let product = self.describe_product([counts[1] - counts[0], size, count], lanes);
-                self.add_dealings(Step::Powers, &[self.describe_factor([counts[0], size, count], lanes), product]);
-                self.add_equation(&[[size, count]], &[size]);
+    /// Adds one round's part of a batch of `batch_size` preparations for `cell_count` cells.
+    pub fn add_preparation(&mut self, cell_count: usize, batch_size: usize) {
+        let (lanes, Grid { block_size, block_count }) =
+            (self.lanes.product, Grid::choose(cell_count, self.lanes.product));
+        let mut batch = Self { share_bytes: BTreeMap::new(), ..*self };
+        let (mut layer_count, mut sum_count, mut sum_lanes) = (0, 0, 1);
+        for (size, count) in [(block_size, batch_size * block_count), (block_count, batch_size * block_size)] {
+            let basis = Basis::choose(size);
+            let plane_counts = Vec::from_iter(basis.iter_plane_counts());
+            // Each layer transposes, and the last one leaves the blocks in the lanes.
+            for (&plane_count, [rows, columns]) in
+                plane_counts.iter().rev().zip([[count, size], [size, count]].into_iter().cycle())
+            {
+                batch.add_dealings(Step::Powers, &[self.describe_product([plane_count, rows, columns], lanes)]);
             }
-            self.add_opening(Step::PowerSums, size * count.div_ceil(lanes));
-            self.add_dealings(Step::Permutations, &[self.describe_factor([size, size, count], lanes)]);
+            let power_count = basis.get_power_count();
+            let products = [[power_count, size, count], [1, power_count, count]];
+            batch.add_dealings(Step::Permutations, &products.map(|shape| self.describe_product(shape, lanes)));
+            batch.add_equation(&[[count, size]], &[count, 4 * size]);
+            layer_count = layer_count.max(plane_counts.len() + 3);
+            sum_count += count * power_count.div_ceil(lanes);
+            sum_lanes = sum_lanes.max(balance_lanes(power_count, lanes));
         }
-        self.layer_count += (list_power_counts(1, grid).len() + 2).div_ceil(MAX_BATCH_SIZE as usize);
+        batch.add_opening(Step::PowerSums, sum_count.div_ceil(self.threshold + sum_lanes) * (sum_lanes + 1));
+        for (step, bytes) in batch.share_bytes {
+            *self.share_bytes.entry(step).or_default() += bytes / batch_size;
+        }
+        self.layer_count += (layer_count + 1) / batch_size;
         self.opening_count += 1;
     }
 
-    /// Adds the preparation, the shuffle, the delivery and the rows of `cell_count` cells with `input_lanes` lanes.
+    /// Adds the shuffle, the delivery and the rows of `cell_count` cells with `input_lanes` lanes.
     pub fn add_round(&mut self, cell_count: usize, client_capacity: usize, input_lanes: usize, code: Code) {
         let (lanes, element_count) = (self.lanes, CellLayout::from_capacity(client_capacity).get_element_count());
         let grid @ Grid { block_size, block_count } = Grid::choose(cell_count, lanes.product);
-        self.add_preparation(grid);
 
         let (plane_count, input_degree) =
             (grid.count_input_planes(cell_count), get_degree(self.threshold, input_lanes));

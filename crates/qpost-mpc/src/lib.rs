@@ -31,7 +31,7 @@ pub use publish::{
 pub use session::{Evidence, Session, SessionConfig};
 pub use shuffle::{
     InputGroup, MAX_BATCH_SIZE, Preparation, PreparationId, PreparedShuffle, Rejections, ShuffledLayout,
-    ShuffledShares, add_slot_margin, complete_sealed_round, prepare_shuffles, shuffle_cells,
+    ShuffledShares, add_slot_margin, choose_batch_size, complete_sealed_round, prepare_shuffles, shuffle_cells,
 };
 pub use tensor::{Layout, OpenedTensor, Tensor, balance_lanes};
 pub use wait::{Timeouts, WaitRecord};

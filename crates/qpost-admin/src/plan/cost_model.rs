@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use qpost_mpc::cost::{Traffic, predict_row_count};
 use qpost_mpc::poll::get_expansion_lanes;
-use qpost_mpc::{Lanes, Layout, Step, add_slot_margin, balance_lanes};
+use qpost_mpc::{Lanes, Layout, Step, add_slot_margin, balance_lanes, choose_batch_size};
 use qpost_protocol::parameters::{
     BODY_ELEMENTS, CommitteeSizes, FETCH_CELLS, MAILBOX_ELEMENTS, Parameters, get_dealer_quorum, get_degree,
     get_input_lanes,
@@ -131,6 +131,7 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
     let fetches =
         fetches.map(|(rows, count)| (Window { start: 0, end: rows.min(retained_rounds * rows_per_round) }, count));
     let mut traffic = Traffic::new(server_count, server_count, threshold);
+    traffic.add_preparation(cell_count, choose_batch_size(cell_count) as usize);
     traffic.add_round(cell_count, capacity, input_lanes, code);
     fetches.iter().for_each(|&(window, count)| add_fetches(&mut traffic, scheme, window, count));
     let layer_count = traffic.layer_count + if scheme.is_long(fetches[1].0) { 3 } else { 2 };

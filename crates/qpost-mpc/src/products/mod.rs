@@ -71,7 +71,8 @@ impl ProductChecks {
     }
 
     /// Like [`Self::run_layer`], with a cheaper equation that `build_equation` derives from the results and from
-    /// challenges. Its value is opened, so it must depend only on errors if the linear reshares are right.
+    /// challenges. Its value is opened if the linear reshares are right. It must then depend only on errors, or on
+    /// secrets that a failure discards. Whether it is zero must depend only on errors.
     pub async fn run_layer_with_equation<C: Channel>(
         &mut self,
         session: &mut Session<C>,

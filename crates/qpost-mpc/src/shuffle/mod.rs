@@ -2,7 +2,9 @@
 
 mod grid;
 mod input;
+mod opening;
 mod permutation;
+mod powers;
 mod prepare;
 mod released;
 mod validate;
@@ -13,10 +15,10 @@ pub(crate) use self::grid::Grid;
 pub use self::input::InputGroup;
 use self::input::{Inputs, reshare_inputs, select_input_planes};
 use self::permutation::generate_permutations;
-pub(crate) use self::permutation::list_power_counts;
+pub(crate) use self::powers::Basis;
 use self::prepare::combine_preparations;
 pub use self::prepare::{
-    MAX_BATCH_SIZE, Preparation, PreparationId, PreparedShuffle, add_slot_margin, prepare_shuffles,
+    MAX_BATCH_SIZE, Preparation, PreparationId, PreparedShuffle, add_slot_margin, choose_batch_size, prepare_shuffles,
 };
 pub use self::released::{ShuffledLayout, ShuffledShares, complete_sealed_round};
 pub(crate) use self::validate::TERM_COUNT;

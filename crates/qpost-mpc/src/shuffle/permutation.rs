@@ -7,73 +7,14 @@
 use qpost_field::{Fp, find_roots_from_power_sums, invert_vandermonde};
 
 use super::grid::Grid;
-use crate::layer::{Request, Shared, open, run_layer};
-use crate::products::{Factors, LeftFactor, ProductChecks};
-use crate::{Channel, Lanes, Layout, MpcError, OpenedTensor, Session, Step, Tensor};
-
-/// Returns the number of powers before the first layer and after each one. It at most doubles.
-pub(crate) fn list_power_counts(block_size: usize, grid: Grid) -> Vec<usize> {
-    let layer_count = grid.block_size.max(grid.block_count).next_power_of_two().ilog2();
-    (0..=layer_count).rev().map(|shift| block_size.div_ceil(1 << shift)).collect()
-}
-
-/// Returns the factors of the next `count` powers. Plane e - 1 of `powers` holds the e-th.
-fn factor_next_powers(powers: &Tensor, count: usize) -> Factors {
-    let Layout { plane_count, row_count, .. } = powers.get_layout();
-    let highest = powers.gather_rows(1, row_count, |_, row| Some((plane_count - 1, row)));
-    let right = powers.gather_rows(count, row_count, |plane, row| Some((plane, row)));
-    Factors::new(LeftFactor::Diagonal(highest), right)
-}
-
-fn concatenate_planes(first: &Tensor, second: &Tensor) -> Tensor {
-    let layout = first.get_layout();
-    let mut planes =
-        Tensor::zeros(Layout { plane_count: layout.plane_count + second.get_layout().plane_count, ..layout });
-    planes.write_block(0, 0, first);
-    planes.write_block(layout.plane_count, 0, second);
-    planes
-}
-
-/// Returns the verified powers of each stage's keys, `[e - 1, i; b]`. Each layer that extends a table transposes it.
-async fn compute_powers<C: Channel>(
-    session: &mut Session<C>,
-    grid: Grid,
-    lanes: Lanes,
-    grid_count: usize,
-) -> Result<[Shared; 2], MpcError> {
-    let stages = [(grid.block_size, grid_count * grid.block_count), (grid.block_count, grid_count * grid.block_size)];
-    let request_keys = |(block_size, block_count): (usize, usize)| {
-        let is_transposed = !block_size.next_power_of_two().ilog2().is_multiple_of(2);
-        let shape = if is_transposed { [1, block_count, block_size] } else { [1, block_size, block_count] };
-        Request::randomize(shape, lanes.fit_columns(shape[2]))
-    };
-    let mut tables = run_layer(session, Step::Powers, stages.map(request_keys)).await?;
-    let mut checks = ProductChecks::new(lanes);
-    let [first_counts, second_counts] = stages.map(|(block_size, _)| list_power_counts(block_size, grid));
-    for counts in first_counts.into_iter().zip(second_counts).skip(1) {
-        let (mut products, mut requests, mut extended) = (Vec::new(), Vec::new(), Vec::new());
-        for (table, count) in tables.iter_mut().zip(<[usize; 2]>::from(counts)) {
-            let Layout { plane_count, row_count, .. } = table.get_layout();
-            if count > plane_count {
-                let factors = table.as_ref().map(|powers| factor_next_powers(powers, count - plane_count));
-                products.push((factors, lanes.fit_columns(row_count)));
-                requests.push(Request::transpose(table.clone(), lanes.fit_columns(row_count)));
-                extended.push(table);
-            }
-        }
-        let mut higher = checks.run_layer(session, Step::Powers, &products, requests).await?;
-        let lower = higher.split_off(extended.len());
-        for (table, (lower, higher)) in extended.into_iter().zip(lower.into_iter().zip(higher)) {
-            *table = lower.zip(higher).map(|(lower, higher)| concatenate_planes(&lower, &higher));
-        }
-    }
-    checks.verify_all(session).await?;
-    Ok(tables)
-}
+use super::opening::open_rows;
+use super::powers::compute_powers;
+use crate::layer::Shared;
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor};
 
 /// Returns the permutation matrices `[j, b; i]`, from `powers`, `[e - 1, b; i]`, and the sorted `keys` of each block.
 fn compute_matrices(powers: &Tensor, keys: &[Vec<Fp>]) -> Tensor {
-    let layout = powers.get_layout();
+    let layout = Layout { plane_count: powers.get_layout().column_count, ..powers.get_layout() };
     let mut permutations = Tensor::zeros(layout);
     // The inverses of all blocks together would take 100 MB at 50,000 cells.
     for (block, inverse) in keys.iter().map(|keys| invert_vandermonde(keys)).enumerate() {
@@ -89,13 +30,10 @@ fn compute_matrices(powers: &Tensor, keys: &[Vec<Fp>]) -> Tensor {
     permutations
 }
 
-/// Returns the permutations that sort the keys whose `powers` have the `power_sums`, `[e - 1, 1; b]`.
-fn sort_keys(powers: Shared, power_sums: &OpenedTensor) -> Result<Shared, MpcError> {
-    let Layout { plane_count: block_size, row_count: block_count, .. } = powers.get_layout();
-    let find_keys = |block| {
-        find_roots_from_power_sums(&Vec::from_iter((0..block_size).map(|plane| power_sums.get_value(plane, 0, block))))
-    };
-    let keys: Option<Vec<_>> = (0..block_count).map(find_keys).collect();
+/// Returns the permutations that sort the keys whose `powers` have the `power_sums` of each block.
+fn sort_keys(powers: Shared, power_sums: &[Vec<Fp>]) -> Result<Shared, MpcError> {
+    let block_size = powers.get_layout().column_count;
+    let keys: Option<Vec<_>> = power_sums.iter().map(|sums| find_roots_from_power_sums(&sums[..block_size])).collect();
     let keys = keys.ok_or(MpcError::DegenerateRandomness(Step::PowerSums))?;
     Ok(powers.map(|powers| compute_matrices(&powers, &keys)))
 }
@@ -108,12 +46,10 @@ pub(super) async fn generate_permutations<C: Channel>(
     lanes: Lanes,
     grid_count: usize,
 ) -> Result<[Shared; 2], MpcError> {
-    let tables = compute_powers(session, grid, lanes, grid_count).await?;
-    let sums = tables.each_ref().map(|powers| powers.as_ref().map(Tensor::sum_rows));
-    let [first_sums, second_sums] = open(session, Step::PowerSums, sums.each_ref()).await?;
-    let requests = tables.map(|powers| lanes.request_factor(powers));
-    let [first_powers, second_powers] = run_layer(session, Step::Permutations, requests).await?;
-    let permutations = [sort_keys(first_powers, &first_sums)?, sort_keys(second_powers, &second_sums)?];
+    let stages = [(grid.block_size, grid_count * grid.block_count), (grid.block_count, grid_count * grid.block_size)];
+    let [first, second] = compute_powers(session, stages, lanes).await?;
+    let [first_sums, second_sums] = open_rows(session, Step::PowerSums, [&first.sums, &second.sums]).await?;
+    let permutations = [sort_keys(first.table, &first_sums)?, sort_keys(second.table, &second_sums)?];
     #[cfg(feature = "lab")]
     let permutations = permutations.map(|stage| crate::lab::weaken_permutations(session, stage));
     Ok(permutations)
@@ -126,6 +62,7 @@ mod tests {
     use qpost_protocol::{ServerId, ServerSet};
 
     use super::*;
+    use crate::layer::open;
     use crate::memory::MemoryNetwork;
 
     #[tokio::test(start_paused = true)]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use qpost_protocol::parameters::get_degree;
+use qpost_protocol::parameters::{COLUMN_COUNT, get_degree};
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,9 @@ use crate::layer::Shared;
 use crate::{Channel, Lanes, Layout, MpcError, Session, Tensor, balance_lanes};
 
 /// The most preparations that one attempt computes.
-pub const MAX_BATCH_SIZE: u64 = 4;
+pub const MAX_BATCH_SIZE: u64 = 8;
+/// The cells of a batch beyond which it is smaller, so that it fits between a commit and the next deadline.
+const MAX_BATCH_CELLS: usize = 150_000;
 
 /// The public description of a [`Preparation`], which all its holders have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,6 +41,11 @@ impl PreparationId {
     /// Returns the most cells that it shuffles. It must be valid.
     pub fn get_slot_count(&self) -> usize {
         self.get_grid().get_slot_count()
+    }
+
+    /// Returns whether publishing its empty slots costs more than a new preparation for `submission_count` submissions.
+    pub fn is_oversized(&self, submission_count: usize) -> bool {
+        self.cell_count > add_slot_margin(submission_count) * 5 / 4 + COLUMN_COUNT
     }
 
     /// Returns the highest degree of its sharings. It must be valid.
@@ -97,6 +104,11 @@ impl PreparedShuffle {
 /// so the margin is only twice the standard deviation of a count of independent clients.
 pub fn add_slot_margin(submission_count: usize) -> usize {
     submission_count + 2 * submission_count.isqrt()
+}
+
+/// Returns the number of preparations for `cell_count` cells in a full batch, whose rounds share its exchanges.
+pub fn choose_batch_size(cell_count: usize) -> u64 {
+    ((MAX_BATCH_CELLS / cell_count.max(1)) as u64).clamp(2, MAX_BATCH_SIZE)
 }
 
 /// Concatenates the blocks of one or more `preparations`. Returns their grid, the first stage's permutations

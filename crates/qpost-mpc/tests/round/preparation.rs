@@ -91,3 +91,9 @@ async fn shuffle_refuses_a_preparation_that_it_does_not_need() {
     });
     assert!(results.await.values().all(|result| matches!(result, Err(MpcError::InvalidArgument(_)))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn preparation_is_oversized_only_after_many_clients_have_left() {
+    let id = get_successes(World::new(10, 80, 1).run_preparation(80).await)[&get_server(0)][0].get_id();
+    assert_eq!([80, 50, 40, 0].map(|submission_count| id.is_oversized(submission_count)), [false, false, true, true]);
+}

@@ -13,6 +13,7 @@ use crate::world::*;
 fn predict_traffic(world: &World, server_count: usize, live_count: usize, cell_count: usize) -> Traffic {
     let (mut traffic, client_count) =
         (Traffic::new(server_count, live_count, world.threshold), world.parameters.client_capacity);
+    traffic.add_preparation(cell_count, 1);
     traffic.add_round(cell_count, client_count, get_input_lanes(server_count, world.threshold), world.code);
     traffic
 }

@@ -41,7 +41,7 @@ fn count_step(steps: &[String], name: &str) -> usize {
 }
 
 #[test]
-fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_serves_four_rounds() {
+fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_serves_eight_rounds() {
     let (mut cluster, mut all_steps) = (Cluster::start_network(1, 10, ParameterChanges::default()), Vec::new());
     let uncritical_steps = ["powers", "power_sums", "permutations", "poll_selectors", "poll_endorsement"];
     cluster.simulation.run_for(ROUND * 9 / 10).unwrap();
@@ -57,7 +57,7 @@ fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_
     for step in uncritical_steps {
         assert!(count_step(&all_steps, step) > 0, "step {step}");
     }
-    assert_eq!(count_step(&all_steps, "power_sums"), 2, "batch count");
+    assert_eq!(count_step(&all_steps, "power_sums"), 2, "the two exchanges of one batch");
 }
 
 #[test]

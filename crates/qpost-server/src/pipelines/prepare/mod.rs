@@ -5,7 +5,7 @@ mod pool;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qpost_mpc::{MAX_BATCH_SIZE, Preparation, PreparationId, add_slot_margin, prepare_shuffles};
+use qpost_mpc::{MAX_BATCH_SIZE, Preparation, PreparationId, add_slot_margin, choose_batch_size, prepare_shuffles};
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::schedule::{LATEST_PREPARATION_ENTRY_TIME, LATEST_PREPARATION_START_TIME, PREPARATION_START_TIME};
 use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
@@ -48,12 +48,13 @@ fn is_valid(state: &LedgerState, id: &PreparationId) -> bool {
     id.is_valid(state.get_parameters().client_capacity, state.threshold)
 }
 
-/// Returns the number of this server's unused preparations that have half of a new one's margin.
+/// Returns the number of this server's unused preparations that have half of a new one's margin, and are not oversized.
 fn count_suitable_preparations(preparations: &Preparations, state: &LedgerState) -> u64 {
     let (last_count, client_count) = count_clients(state);
     let slot_count = last_count.midpoint(add_slot_margin(last_count)).min(client_count);
     let ids = preparations.pool.list_unused(state).into_iter().map(|preparation| preparation.get_id());
-    ids.filter(|id| is_valid(state, id) && id.get_slot_count() >= slot_count).count() as u64
+    ids.filter(|id| is_valid(state, id) && id.get_slot_count() >= slot_count && !id.is_oversized(last_count)).count()
+        as u64
 }
 
 /// Computes a full batch if most servers need one, and a single preparation otherwise.
@@ -64,9 +65,10 @@ async fn compute_batch(preparations: &Preparations, attempt: &Attempt<'_>) -> Re
     let manifest = attempt.agree_on_manifest(&is_low, |_| true, is_batch_needed).await?;
     let ((mut session, lanes), (last_count, client_count)) =
         (start_session(attempt, &manifest), count_clients(attempt.state));
-    let first_serial = attempt.id.round * MAX_BATCH_SIZE + 1;
-    let serials = first_serial..first_serial + if manifest.inputs { MAX_BATCH_SIZE } else { 1 };
-    Ok(prepare_shuffles(&mut session, lanes, add_slot_margin(last_count).min(client_count), serials).await?)
+    let (first_serial, cell_count) =
+        (attempt.id.round * MAX_BATCH_SIZE + 1, add_slot_margin(last_count).min(client_count));
+    let serials = first_serial..first_serial + if manifest.inputs { choose_batch_size(cell_count) } else { 1 };
+    Ok(prepare_shuffles(&mut session, lanes, cell_count, serials).await?)
 }
 
 /// Computes a batch whenever more than t servers have too few preparations, whatever the ledger's stage is.
@@ -114,8 +116,8 @@ impl AttemptPipeline for Preparations {
     }
 }
 
-/// Returns the oldest preparation with room for `submission_count` cells, or else several together, or
-/// else none, each with its holders. `pools` has what each server has reported.
+/// Returns the oldest preparation with room for `submission_count` cells, oversized ones last, or else several
+/// together, or else none, each with its holders. `pools` has what each server has reported.
 pub fn select_preparations<'a>(
     attempt: &Attempt<'_>,
     pools: impl Iterator<Item = (ServerId, &'a Vec<PreparationId>)>,
@@ -130,7 +132,8 @@ pub fn select_preparations<'a>(
     candidates.retain(|id, holders| {
         is_valid(state, id) && holders.len() >= get_dealer_quorum(state.threshold, id.get_degree()) + spare_count
     });
-    if let Some((&id, holders)) = candidates.iter().find(|(id, _)| id.get_slot_count() >= submission_count) {
+    let sufficient = candidates.iter().filter(|(id, _)| id.get_slot_count() >= submission_count);
+    if let Some((&id, holders)) = sufficient.min_by_key(|(id, _)| id.is_oversized(submission_count)) {
         return vec![(id, holders.clone())];
     }
     let (newest, mut selected) = (candidates.keys().next_back().copied(), Vec::new());

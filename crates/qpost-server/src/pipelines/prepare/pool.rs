@@ -6,7 +6,7 @@ use tokio::sync::watch;
 use crate::ledger::LedgerState;
 
 /// The most preparations that a server keeps.
-pub const MAX_POOL_SIZE: usize = 8;
+pub const MAX_POOL_SIZE: usize = 12;
 
 #[derive(Default)]
 struct PoolState {
