@@ -161,7 +161,7 @@ impl Traffic {
 
         let bodies = self.get_layout([BODY_ELEMENTS, block_size, block_count], lanes.body);
         let bodies = BodyLayout::from_tensor_layout(bodies);
-        let receiver_count = bodies.count_first_senders(self.live_count, self.threshold) - 1;
+        let receiver_count = bodies.count_first_senders(self.live_count, self.threshold) - self.threshold;
         self.add_shares(Step::Rows, bodies.get_message_elements(code) * receiver_count);
         (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 3);
     }

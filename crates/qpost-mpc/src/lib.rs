@@ -26,7 +26,7 @@ pub use lanes::{Lanes, get_commit_quorum};
 pub use layer::broadcast_digits;
 pub use publish::{
     BodyLayout, Destination, MailboxLayout, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares, RowEncoder,
-    decode_rows,
+    RowPart, decode_rows,
 };
 pub use session::{Evidence, Session, SessionConfig};
 pub use shuffle::{

@@ -19,7 +19,7 @@ use self::deliver::Addresses;
 pub(crate) use self::deliver::Delivery;
 pub use self::deliver::PreviousMailboxes;
 pub use self::mailbox::{MailboxLayout, MailboxShares};
-pub use self::rows::{BodyLayout, RowEncoder, decode_rows};
+pub use self::rows::{BodyLayout, RowEncoder, RowPart, decode_rows};
 use crate::error::require_argument;
 use crate::layer::{Shared, take_array};
 use crate::products::{Factors, LeftFactor, ProductChecks};

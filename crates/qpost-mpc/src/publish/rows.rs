@@ -2,19 +2,21 @@
 //!
 //! The code is linear, so each holder encodes its shares as if they were the bodies, and sends each server the result at
 //! that server's point. The messages to one server are shares of its code symbols, which it decodes from any quorum.
+//! Only `degree + 1` of a quorum need to send their shares. The others confirm them with a checksum.
 
 use std::collections::BTreeMap;
 
 use qpost_field::{
-    Elements, Fp, Matrix, compute_interpolation_matrix, dot_product, get_lane_points, get_party_point, locate_errors,
+    Elements, Fp, Matrix, Prf, compute_interpolation_matrix, dot_product, get_lane_points, get_party_point,
+    locate_errors,
 };
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, get_dealer_quorum};
-use rand::CryptoRng;
+use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
-use crate::coin::CHALLENGE_COUNT;
+use crate::coin::{CHALLENGE_COUNT, draw_challenges};
 use crate::{Layout, Tensor};
 
 /// The public layout of a round's shuffled bodies, `[w, j; m]`, which the ledger records with the commit.
@@ -49,15 +51,42 @@ impl BodyLayout {
         (self.block_count / COLUMN_COUNT).saturating_mul(self.block_size) as u64
     }
 
-    /// Returns how many of `participant_count` servers send each server its shares unasked: a quorum and 5% spares.
+    /// Returns how many of `participant_count` servers send each server a [`RowPart`] unasked: a quorum and 5% spares.
+    /// `threshold` of them send only a checksum.
     pub fn count_first_senders(&self, participant_count: usize, threshold: usize) -> usize {
         (get_dealer_quorum(threshold, self.degree) + participant_count.div_ceil(20)).min(participant_count)
     }
 
-    /// Returns the length of the result of [`RowEncoder::encode_shares`].
+    /// Returns the length of [`RowPart::Shares`].
     pub fn get_message_elements(&self, code: Code) -> usize {
         self.get_tensor_layout().get_tile_count() * (self.block_count / COLUMN_COUNT) * code.get_row_elements()
     }
+}
+
+/// What one holder sends to one receiver.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum RowPart {
+    /// The holder's shares of the receiver's code symbols. A quorum of parts reveals those symbols.
+    Shares(#[serde(with = "qpost_field::dense")] Elements),
+    /// Random combinations of those shares.
+    Checksum {
+        /// Seeds the weights. No other holder knows it, so none can adapt its errors to them.
+        seed: [u8; 16],
+        /// One combination for each challenge.
+        sums: [Fp; CHALLENGE_COUNT],
+    },
+}
+
+impl RowPart {
+    /// Returns the shares, unless this is a checksum.
+    pub fn get_shares(&self) -> Option<&[Fp]> {
+        if let Self::Shares(shares) = self { Some(shares) } else { None }
+    }
+}
+
+fn compute_checksum(seed: &[u8], shares: &[Fp]) -> [Fp; CHALLENGE_COUNT] {
+    let weights = draw_challenges(&mut Prf::new(blake3::hash(seed).as_bytes(), b"row checksum"), shares.len());
+    std::array::from_fn(|challenge| dot_product(weights.row(challenge), shares))
 }
 
 /// A holder's shares of the new rows, with one matrix row per lane of the code.
@@ -70,26 +99,47 @@ impl RowEncoder {
         Some(Self(code, code.stripe_cells(bodies.get_shares())))
     }
 
-    /// Returns this holder's shares of the code symbols of `receiver`. A quorum of them reveals those symbols.
-    pub fn encode_shares(&self, receiver: ServerId) -> Vec<Fp> {
+    fn compute_shares(&self, receiver: ServerId) -> Vec<Fp> {
         let weights = self.0.compute_share_weights(get_party_point(receiver.0));
         Matrix::from_vec(1, weights.len(), weights).multiply(&self.1).into_vec()
     }
+
+    /// Returns this holder's shares of the code symbols of `receiver`.
+    pub fn encode_shares(&self, receiver: ServerId) -> RowPart {
+        RowPart::Shares(self.compute_shares(receiver).into())
+    }
+
+    /// Returns a checksum of those shares.
+    pub fn encode_checksum(&self, receiver: ServerId, rng: &mut impl CryptoRng) -> RowPart {
+        let seed: [u8; _] = rng.random();
+        RowPart::Checksum { sums: compute_checksum(&seed, &self.compute_shares(receiver)), seed }
+    }
 }
 
-/// Returns this server's share of each new row, or `None` unless `degree + 1 + threshold` of the `received` results of
-/// [`RowEncoder::encode_shares`] are consistent. `rng` must be unknown to their senders.
+/// Returns this server's share of each new row, or `None` unless `degree + 1 + threshold` of the `received` parts are
+/// consistent, and their shares decode. `rng` must be unknown to their senders.
 pub fn decode_rows(
     layout: BodyLayout,
     code: Code,
-    received: &BTreeMap<ServerId, Vec<Fp>>,
+    received: &BTreeMap<ServerId, RowPart>,
     threshold: usize,
     rng: &mut impl CryptoRng,
 ) -> Option<Vec<Vec<Fp>>> {
     let (length, quorum) = (layout.get_message_elements(code), get_dealer_quorum(threshold, layout.degree));
-    let well_formed = received.iter().filter(|(_, shares)| shares.len() == length);
-    let (mut points, mut shares): (Vec<Fp>, Vec<&[Fp]>) =
-        well_formed.map(|(sender, shares)| (get_party_point(sender.0), &shares[..])).unzip();
+    let (mut points, mut shares, mut checksum_points, mut checksums) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for (sender, part) in received {
+        match part {
+            RowPart::Shares(elements) if elements.len() == length => {
+                points.push(get_party_point(sender.0));
+                shares.push(&elements[..]);
+            }
+            RowPart::Shares(_) => {}
+            RowPart::Checksum { seed, sums } => {
+                checksum_points.push(get_party_point(sender.0));
+                checksums.push((seed, sums));
+            }
+        }
+    }
     for _ in 0..CHALLENGE_COUNT {
         let weights = Vec::from_iter((0..length).map(|_| Fp::random(rng)));
         let codeword = Vec::from_iter(shares.iter().map(|shares| dot_product(shares, &weights)));
@@ -97,13 +147,20 @@ pub fn decode_rows(
             points.swap_remove(index);
             shares.swap_remove(index);
         }
-        if points.len() < quorum {
+        if points.len() <= layout.degree {
             return None;
         }
     }
     let basis = Matrix::from_vec(layout.degree + 1, length, shares[..=layout.degree].concat());
-    let symbols =
-        compute_interpolation_matrix(&points[..=layout.degree], &get_lane_points(layout.lanes)).multiply(&basis);
+    let interpolate_shares =
+        |targets: &[Fp]| compute_interpolation_matrix(&points[..=layout.degree], targets).multiply(&basis);
+    let expected_shares = interpolate_shares(&checksum_points);
+    let matching = (checksums.into_iter().zip(expected_shares.iter_rows()))
+        .filter(|&((seed, sums), shares)| compute_checksum(seed, shares) == *sums);
+    if points.len() + matching.count() < quorum {
+        return None;
+    }
+    let symbols = interpolate_shares(&get_lane_points(layout.lanes));
     let tile_length = length / layout.get_tensor_layout().get_tile_count();
     let get_symbols =
         |position| &symbols.row(position % layout.lanes)[position / layout.lanes * tile_length..][..tile_length];

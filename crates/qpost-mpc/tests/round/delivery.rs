@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use qpost_field::{Elements, Fp};
 use qpost_mpc::memory::share_tensor;
-use qpost_mpc::{Lanes, Layout, MpcError, RowEncoder, complete_sealed_round, decode_rows};
+use qpost_mpc::{BodyLayout, Lanes, Layout, MpcError, RowEncoder, RowPart, complete_sealed_round, decode_rows};
+use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode};
 
@@ -39,19 +40,55 @@ async fn publishes_each_count_in_each_code() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn rows_decode_despite_threshold_wrong_senders_and_never_from_fewer_than_a_quorum() {
-    let mut world = World::new(20, 9, 2);
+/// Returns the layout of a round of 20 servers, and each server's encoder.
+async fn create_row_encoders(world: &mut World) -> (BodyLayout, BTreeMap<ServerId, RowEncoder>) {
     let messages = world.create_messages(30, 9);
     let group = world.share_messages(&messages);
     let shuffled = unwrap_results(world.run_shuffle(&[group]).await);
-    let (layout, code) = (shuffled[&get_server(0)].0.body_layout, world.code);
-    let encode_shares = |(id, (own, _)): (_, Shuffled)| {
-        (id, RowEncoder::new(layout, own.shares.unwrap().bodies, code).unwrap().encode_shares(get_server(7)))
+    let layout = shuffled[&get_server(0)].0.body_layout;
+    let create_encoder = |(id, (own, _)): (_, Shuffled)| {
+        (
+            id,
+            RowEncoder::new(layout, own.shares.expect("all are holders").bodies, world.code)
+                .expect("the bodies have the layout"),
+        )
     };
-    let mut received: BTreeMap<_, _> = shuffled.into_iter().map(encode_shares).collect();
+    (layout, shuffled.into_iter().map(create_encoder).collect())
+}
+
+fn corrupt_part(part: &mut RowPart, index: usize) {
+    match part {
+        RowPart::Shares(shares) => shares.0[100 * index] += Fp::ONE,
+        RowPart::Checksum { sums, .. } => sums[index] += Fp::ONE,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn checksums_complete_a_quorum_only_if_they_match_the_shares() {
+    let mut world = World::new(20, 9, 2);
+    let ((layout, encoders), code, receiver) = (create_row_encoders(&mut world).await, world.code, get_server(7));
+    let all_shares = encoders.iter().map(|(&id, encoder)| (id, encoder.encode_shares(receiver))).collect();
+    let expected = decode_rows(layout, code, &all_shares, 4, &mut world.rng).unwrap();
+    let mut received = BTreeMap::from_iter(all_shares.into_iter().take(layout.degree + 1));
+    received
+        .extend(encoders.iter().rev().take(4).map(|(&id, own)| (id, own.encode_checksum(receiver, &mut world.rng))));
+    assert!(decode_rows(layout, code, &received, 4, &mut world.rng) == Some(expected));
+    for sender in received.keys() {
+        let mut altered = received.clone();
+        corrupt_part(altered.get_mut(sender).unwrap(), 3);
+        assert!(decode_rows(layout, code, &altered, 4, &mut world.rng).is_none(), "server {sender} is wrong");
+        altered.remove(sender);
+        assert!(decode_rows(layout, code, &altered, 4, &mut world.rng).is_none(), "server {sender} is missing");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_decode_despite_threshold_wrong_senders_and_never_from_fewer_than_a_quorum() {
+    let mut world = World::new(20, 9, 2);
+    let ((layout, encoders), code) = (create_row_encoders(&mut world).await, world.code);
+    let mut received = BTreeMap::from_iter(encoders.iter().map(|(&id, own)| (id, own.encode_shares(get_server(7)))));
     let expected = decode_rows(layout, code, &received, 4, &mut world.rng).unwrap();
-    received.values_mut().take(4).zip(0..).for_each(|(shares, index)| shares[100 * index] += Fp::ONE);
+    received.values_mut().take(4).zip(0..).for_each(|(part, index)| corrupt_part(part, index));
     while !received.is_empty() {
         let has_quorum = received.len() > layout.degree + 2 * 4;
         assert!(decode_rows(layout, code, &received, 4, &mut world.rng) == has_quorum.then(|| expected.clone()));

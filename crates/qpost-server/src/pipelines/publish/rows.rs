@@ -1,19 +1,19 @@
 //! After a commit, the holders of the shuffled bodies send each server shares of its new rows.
 //!
-//! A quorum and a few spares send them unasked, and a server that cannot decode requests more. Holders keep the bodies
-//! until the next commit, which only servers with these rows announce.
+//! A quorum and a few spares send them or their checksum unasked, and a server that cannot decode requests more. Holders
+//! keep the bodies until the next commit, which only servers with these rows announce.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qpost_field::{Elements, Fp};
-use qpost_mpc::{BodyLayout, RowEncoder, decode_rows};
-use qpost_protocol::ServerId;
+use qpost_field::Elements;
+use qpost_mpc::{BodyLayout, RowEncoder, RowPart, decode_rows};
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::{ServerId, ServerSet};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -35,11 +35,11 @@ struct RowMessage {
     stage: u64,
     code: Code,
     /// The sender's shares of the receiver's rows, or `None` in a request.
-    shares: Option<Elements>,
+    shares: Option<RowPart>,
 }
 
 /// One sender's shares, by stage and code.
-type SenderShares = BTreeMap<(u64, Code), Elements>;
+type SenderShares = BTreeMap<(u64, Code), RowPart>;
 
 /// The messages of the latest commit, and those of the next one that arrive before its block.
 #[derive(Default)]
@@ -65,7 +65,8 @@ pub fn deliver_row_message(publisher: &Publisher, sender: ServerId, message: &[u
         let mut all_shares = inbox.shares.lock();
         let stored = all_shares.entry(sender).or_default();
         stored.retain(|&(stored_stage, _), _| stored_stage >= stage);
-        let element_count = stored.values().map(|stored| stored.len()).sum::<usize>() + shares.len();
+        let element_count =
+            stored.values().chain([&shares]).filter_map(RowPart::get_shares).map(<[_]>::len).sum::<usize>();
         if element_count <= INBOX_BUDGET_ELEMENTS / view.state.members.len() {
             stored.insert((stage, code), shares);
             inbox.shares_added.notify_one();
@@ -78,38 +79,45 @@ pub fn deliver_row_message(publisher: &Publisher, sender: ServerId, message: &[u
 
 impl RowInbox {
     /// Moves the shares of `stage` in `code` to `received`, and drops those of earlier stages.
-    fn take_shares(&self, stage: u64, code: Code, received: &mut BTreeMap<ServerId, Vec<Fp>>) {
+    fn take_shares(&self, stage: u64, code: Code, received: &mut BTreeMap<ServerId, RowPart>) {
         self.shares.lock().retain(|&sender, stored| {
-            received.extend(stored.remove(&(stage, code)).map(|shares| (sender, shares.0)));
+            received.extend(stored.remove(&(stage, code)).map(|shares| (sender, shares)));
             stored.retain(|&(stored_stage, _), _| stored_stage >= stage);
             !stored.is_empty()
         });
     }
 }
 
-/// Returns the members to which `sender` sends its shares unasked. Each has another run of the senders.
-fn list_first_receivers(state: &LedgerState, sender: ServerId) -> Vec<ServerId> {
+/// Returns the members to which `sender` sends unasked, each with whether a checksum suffices. Each member has another run
+/// of the senders.
+fn list_first_receivers(state: &LedgerState, sender: ServerId) -> Vec<(ServerId, bool)> {
     let Some((_, layout)) = state.find_committed_bodies() else { return Vec::new() };
     let Some(sender_index) = state.extension.row_senders.iter().position(|id| id == sender) else { return Vec::new() };
     let (count, member_count) = (state.extension.row_senders.len(), state.members.len());
     let sender_count = layout.count_first_senders(count, state.threshold);
-    let is_assigned = |index: usize| (sender_index + count - index * count / member_count) % count < sender_count;
-    state.members.keys().zip(0..).filter(|&(_, index)| is_assigned(index)).map(|(&id, _)| id).collect()
+    let ranks = (0..).map(|index| (sender_index + count - index * count / member_count) % count);
+    let receivers = state.members.keys().zip(ranks).filter(|&(_, rank)| rank < sender_count);
+    receivers.map(|(&id, rank)| (id, rank + state.threshold >= sender_count)).collect()
 }
 
-/// Sends each of `receivers` this server's shares of its rows in the given code.
+/// Sends each of `receivers` this server's shares of its rows in the given code, or their checksum if its flag is set.
 async fn send_shares(
     publisher: &Publisher,
     (stage, layout): (u64, BodyLayout),
     bodies: &Arc<Elements>,
-    receivers: BTreeSet<(Code, ServerId)>,
+    receivers: BTreeMap<(Code, ServerId), bool>,
 ) {
-    let bodies = bodies.clone();
+    let (bodies, mut rng) = (bodies.clone(), publisher.context.environment.entropy.create_rng());
     let encode_messages = move || {
         let mut encoders = BTreeMap::new();
-        Vec::from_iter(receivers.into_iter().filter_map(|(code, receiver)| {
+        Vec::from_iter(receivers.into_iter().filter_map(|((code, receiver), is_checksum)| {
             let encoder = encoders.entry(code).or_insert_with(|| RowEncoder::new(layout, (*bodies).clone(), code));
-            let shares = Some(encoder.as_ref()?.encode_shares(receiver).into());
+            let encoder = encoder.as_ref()?;
+            let shares = Some(if is_checksum {
+                encoder.encode_checksum(receiver, &mut rng)
+            } else {
+                encoder.encode_shares(receiver)
+            });
             Some((receiver, encode(&RowMessage { stage, code, shares })))
         }))
     };
@@ -128,15 +136,20 @@ pub async fn run_row_sender(publisher: &Publisher) -> Result<Infallible, ServerE
         let requests = Vec::from_iter(inbox.requests.lock().extract_if(.., |&(stage, ..)| stage < state.stage));
         if let Some((&CommittedRound { stage, round, .. }, layout)) = state.find_committed_bodies() {
             let requests = requests.into_iter().filter(|request| request.0 == stage && codes.contains(&request.1));
-            let mut receivers = BTreeSet::from_iter(requests.map(|(_, code, receiver)| (code, receiver)));
+            let mut receivers = BTreeMap::new();
             if held.as_ref().is_none_or(|&(held_stage, _)| held_stage != stage) {
                 held = publisher.results.load_round_shares(state).await.map(|shares| (stage, Arc::new(shares.bodies)));
                 if held.is_some() && stage >= initial_stage {
                     context.report_phase(round, Phase::Publish);
                     let members = list_first_receivers(state, context.id);
-                    receivers.extend(codes.iter().flat_map(|&code| members.iter().map(move |&member| (code, member))));
+                    receivers.extend(
+                        codes
+                            .iter()
+                            .flat_map(|&code| members.iter().map(move |&(id, is_checksum)| ((code, id), is_checksum))),
+                    );
                 }
             }
+            receivers.extend(requests.map(|(_, code, receiver)| ((code, receiver), false)));
             if let Some((_, bodies)) = held.as_ref().filter(|_| !receivers.is_empty()) {
                 send_shares(publisher, (stage, layout), bodies, receivers).await;
             }
@@ -157,14 +170,19 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
     };
     let (context, threshold, store) = (&publisher.context, state.threshold, publisher.dropbox.open_code(code));
     let (first_row, quorum) = (state.rows.end - layout.get_row_count(), get_dealer_quorum(threshold, layout.degree));
-    let (mut received, mut required_count) = (Arc::new(BTreeMap::new()), quorum);
+    let (mut received, mut required_count) = (Arc::new(BTreeMap::new()), 0);
     let mut request_time = Instant::now() + context.timeouts.message;
     while !store.has_rows(first_row.max(state.rows.start)..state.rows.end) {
         publisher.row_inbox.take_shares(stage, code, Arc::make_mut(&mut received));
         let mut rng = context.environment.entropy.create_rng();
-        if received.len() >= required_count {
+        let share_senders =
+            ServerSet::from_iter(received.iter().filter_map(|(&id, part)| part.get_shares().and(Some(id))));
+        if received.len() + share_senders.len() >= required_count
+            && received.len() >= quorum
+            && share_senders.len() > layout.degree
+        {
             // Each failure costs a decoding, so the next one waits for several further shares or for the timeout.
-            required_count = received.len() + threshold.div_ceil(4);
+            required_count = received.len() + share_senders.len() + threshold.div_ceil(4);
             let (received, store) = (received.clone(), store.clone());
             let store_rows = move || {
                 let rows = decode_rows(layout, code, &received, threshold, &mut rng);
@@ -174,10 +192,11 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
         } else if timeout_at(request_time, publisher.row_inbox.shares_added.notified()).await.is_err()
             || Instant::now() >= request_time
         {
-            (request_time, required_count) = (Instant::now() + context.timeouts.message, quorum);
+            (request_time, required_count) = (Instant::now() + context.timeouts.message, 0);
             let candidates = participants.intersection(&context.mesh.get_connected());
-            let request_count = (2 * quorum.saturating_sub(received.len())).max(threshold);
-            for holder in candidates.iter().filter(|id| !received.contains_key(id)).sample(&mut rng, request_count) {
+            // With `threshold` shares beyond the quorum, as many wrong ones are corrected.
+            let request_count = quorum.saturating_sub(share_senders.len()) + threshold;
+            for holder in candidates.difference(&share_senders).iter().sample(&mut rng, request_count) {
                 context.send_payload(
                     holder,
                     Topic::Rows,
