@@ -45,7 +45,7 @@ fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_
     let (mut cluster, mut all_steps) = (Cluster::start_network(1, 10, ParameterChanges::default()), Vec::new());
     let uncritical_steps = ["powers", "power_sums", "permutations", "poll_selectors", "poll_endorsement"];
     cluster.simulation.run_for(ROUND * 9 / 10).unwrap();
-    for _ in 0..8 {
+    for _ in 0..16 {
         let [critical_steps, other_steps] = record_round(&mut cluster);
         assert!(count_step(&critical_steps, "validation") > 0, "{critical_steps:?}");
         for step in uncritical_steps {
@@ -57,7 +57,7 @@ fn permutations_and_polls_are_outside_the_time_before_the_commit_and_each_batch_
     for step in uncritical_steps {
         assert!(count_step(&all_steps, step) > 0, "step {step}");
     }
-    assert_eq!(count_step(&all_steps, "power_sums"), 2, "the two exchanges of one batch");
+    assert_eq!(count_step(&all_steps, "power_sums"), 4, "two batches with two exchanges each");
 }
 
 #[test]
