@@ -24,12 +24,12 @@ pub struct SubmissionHeader {
     pub choice: u8,
 }
 
-/// Returns the epoch `number` if clients may use it in `round`.
+/// Returns the epoch `number` if clients may use it in `round`. A further epoch does not shorten the overlap, since
+/// the fetches that gateways have accepted are opened only in the next round.
 pub fn find_accepting_epoch(state: &LedgerState, number: u64, round: Round) -> Result<&Arc<Epoch>, Refusal> {
-    let current = &state.epoch;
-    let is_overlapping =
-        current.number.checked_sub(1) == Some(number) && round <= current.first_round + EPOCH_OVERLAP_ROUNDS;
-    state.find_open_epoch(number).filter(|_| number == current.number || is_overlapping).ok_or(Refusal::WrongEpoch)
+    let overlapping = state.earlier_epochs.iter().filter(|open| round <= open.end_round + EPOCH_OVERLAP_ROUNDS);
+    let mut epochs = overlapping.map(|open| &open.epoch).chain([&state.epoch]);
+    epochs.rfind(|epoch| epoch.number == number).ok_or(Refusal::WrongEpoch)
 }
 
 /// Returns the epoch and the committee of `header`, if this server is a member and accepts its round.

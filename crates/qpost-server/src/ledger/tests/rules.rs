@@ -192,3 +192,17 @@ fn pollable_row_stays_stored_for_the_expiry_delay() {
     // A stalled ledger deletes many rows with its next block.
     assert_eq!(state.find_first_pollable_row(state.round + 10), state.find_first_pollable_row(state.round) + 10);
 }
+
+#[test]
+fn next_epoch_does_not_shorten_the_overlap_of_the_previous_one() {
+    let mut state = super::create_genesis_state(10);
+    for round in [6, 8] {
+        state.round = round;
+        state.members.values_mut().take(1).for_each(|member| member.is_current_key_lost = true);
+        state.renew_epoch();
+    }
+    let list_epochs = |round| {
+        Vec::from_iter((0..4).filter(|&number| crate::entry::find_accepting_epoch(&state, number, round).is_ok()))
+    };
+    assert_eq!([7, 8, 9, 11].map(list_epochs), [&[0, 1, 2][..], &[0, 1, 2], &[1, 2], &[2]]);
+}
