@@ -129,9 +129,13 @@ fn majority_of_bad_clients_and_a_fifth_of_the_dealers_harm_no_other_client() {
 /// With 8 of 10 key holders, nothing shows whether the clients or the dealers are at fault.
 #[test]
 fn undecodable_inputs_abort_nothing_while_a_fifth_of_the_servers_are_down() {
-    for (honest_count, bad_count) in [(4, 3), (2, 5)] {
+    // The first decodes if crashed servers had two of its wrong shares, or two of its right ones. The second never does.
+    let malformations = [Malformation::WrongShares(4), Malformation::FirstWrongShares(3)];
+    for (malformation, honest_count, bad_count) in
+        malformations.into_iter().flat_map(|malformation| [(malformation, 4, 3), (malformation, 2, 5)])
+    {
         let (mut cluster, current) = start_cluster(10, honest_count, bad_count);
-        *current.lock() = Malformation::WrongShares(4);
+        *current.lock() = malformation;
         cluster.run_rounds(2);
         cluster.simulation.run_for(ROUND * 9 / 10).unwrap();
         cluster.crash_servers(8..10);
@@ -143,6 +147,9 @@ fn undecodable_inputs_abort_nothing_while_a_fifth_of_the_servers_are_down() {
         let delivered_count =
             log.delivered.iter().filter(|id| id.round == round && (id.client.0 as usize) < honest_count).count();
         assert_eq!(delivered_count, honest_count);
+        if let Malformation::FirstWrongShares(_) = malformation {
+            assert_eq!(log.delivered.iter().filter(|id| id.round == round).count(), honest_count);
+        }
     }
 }
 

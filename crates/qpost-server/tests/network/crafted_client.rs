@@ -31,6 +31,8 @@ pub enum Malformation {
     None,
     /// The shares of the cell and of the selectors have valid MACs, but lie on another polynomial.
     WrongShares(usize),
+    /// The same, but they are those of the first holders for every client and round.
+    FirstWrongShares(usize),
     WrongMacs(usize),
     AddressNotOneHot,
     KeepNotABit,
@@ -76,6 +78,7 @@ impl Crafter<'_> {
     /// Iterates over the indices of the holders, from one that depends on the client and the round.
     fn iter_holders(&self) -> impl Iterator<Item = usize> + use<> {
         let (count, start) = (self.keys.len(), 3 * self.id.client.0 as usize + self.id.round as usize);
+        let start = if matches!(self.malformation, Malformation::FirstWrongShares(_)) { 0 } else { start };
         (0..count).map(move |offset| (start + offset) % count)
     }
 
@@ -112,7 +115,9 @@ impl Crafter<'_> {
         let (keys, cells) = (self.select_keys(), [self.create_cell(), self.create_cell()]);
         // Both uploads have the same nonce.
         let [own, other] = cells.map(|cell| split_submission(self.epoch, self.id, &keys, &cell, &mut self.rng.clone()));
-        let Malformation::WrongShares(count) = self.malformation else { return own };
+        let (Malformation::WrongShares(count) | Malformation::FirstWrongShares(count)) = self.malformation else {
+            return own;
+        };
         let (nonce, mut envelopes): (Nonce, Envelopes) = decode(&encode(&own)).unwrap();
         let get_envelope =
             |upload: &SubmissionUpload, index| upload.get_part(self.epoch, self.id, index).split_off(nonce.len());
@@ -138,7 +143,9 @@ impl Crafter<'_> {
             fields.2.1.0 = self.draw_elements(fields.2.1.0.len()).into();
             return decode(&encode(&fields)).unwrap();
         }
-        let Malformation::WrongShares(count) = self.malformation else { return own };
+        let (Malformation::WrongShares(count) | Malformation::FirstWrongShares(count)) = self.malformation else {
+            return own;
+        };
         let get_envelope = |upload: &FetchUpload, index| {
             decode::<(Nonce, FetchHeader, Envelopes)>(&encode(&upload.get_part(self.epoch, self.id, index)))
                 .unwrap()
