@@ -72,9 +72,14 @@ mod tests {
     use std::time::Duration;
 
     use qpost_admin::plan::{Usage, compute_plan};
-    use qpost_mpc::Step;
     use qpost_mpc::cost::Traffic;
-    use qpost_protocol::parameters::{get_round_quorum, get_threshold};
+    use qpost_mpc::{Lanes, Step};
+    use qpost_protocol::codec::encode;
+    use qpost_protocol::parameters::{MAILBOX_ELEMENTS, get_round_quorum, get_threshold};
+    use qpost_protocol::poll::{FetchScheme, list_gateways};
+    use qpost_protocol::reply::{PollOutcome, PollReply};
+    use qpost_protocol::wire::MAX_RESPONSE_BYTES;
+    use qpost_protocol::{ClientId, SubmissionId};
 
     use super::*;
 
@@ -131,6 +136,38 @@ mod tests {
                 let max_bytes = limits.frame_bytes[&(Topic::Poll as u8)];
                 assert!(frame_bytes <= max_bytes, "{step:?} with {server_count} servers: {frame_bytes} > {max_bytes}");
             }
+        }
+    }
+
+    #[test]
+    fn replies_fit_if_all_fetches_are_narrow_and_the_fewest_servers_are_gateways() {
+        // A client's identifier and its confirmations.
+        const CLIENT_BYTES: usize = 64;
+        for (server_count, client_count) in SIZES {
+            let parameters = Parameters::derive_defaults(server_count, client_count, Duration::from_secs(60), 0);
+            let epoch = crate::ledger::tests::create_genesis_state(server_count as u16).epoch;
+            let (threshold, code) = (epoch.threshold, epoch.get_code());
+            let live_count = get_round_quorum(server_count, threshold);
+            let mut fetch_counts = vec![0; live_count];
+            for client in (0..client_count as u32).map(ClientId) {
+                let gateways = list_gateways(&epoch, SubmissionId { round: 1, client }).into_iter();
+                let gateway = gateways.map(|id| usize::from(id.0)).find(|&index| index < live_count);
+                gateway.inspect(|&index| fetch_counts[index] += 1);
+            }
+            let lanes = Lanes::choose(server_count, live_count, threshold).mailbox;
+            let mailbox_bytes = (MAILBOX_ELEMENTS.div_ceil(lanes) + 2) * ELEMENT_BYTES;
+            let poll_bytes = FetchScheme::from_epoch(&epoch).get_reply_share_length(true) * ELEMENT_BYTES;
+            let frame_bytes = fetch_counts.iter().max().unwrap() * (poll_bytes.max(mailbox_bytes) + CLIENT_BYTES);
+            let limits = derive_limits(&parameters, server_count, threshold, code);
+            let max_bytes = limits.frame_bytes[&(Topic::Reply as u8)];
+            assert!(
+                frame_bytes <= max_bytes,
+                "{server_count} servers, {client_count} clients: {frame_bytes} > {max_bytes}"
+            );
+
+            let poll_reply_bytes = encode(&PollReply::from_outcome(&epoch, PollOutcome::Deferred)).len();
+            let response_bytes = poll_reply_bytes.max(server_count * (mailbox_bytes + 1)) + CLIENT_BYTES;
+            assert!(response_bytes <= MAX_RESPONSE_BYTES, "{server_count} servers: response_bytes is {response_bytes}");
         }
     }
 
