@@ -133,6 +133,16 @@ impl fmt::Display for Verdict {
     }
 }
 
+/// Returns whether `history` has `message_count` messages, and [`Promise::NoLoss`] holds. A run asks this in every round of
+/// its drain, so it omits the deadlines, whose cost is quadratic in a recipient's backlog.
+pub(crate) fn is_drained(history: &History, message_count: u64) -> bool {
+    let (health, presence) = (Health::from_history(history), Presence::from_events(history.iter_events()));
+    let mut verdict = Verdict::default();
+    let conversations = match_messages(history, &mut verdict);
+    messages::check_loss(history, &conversations, &health, &presence, &mut verdict);
+    verdict.messages_queued as u64 == message_count && !verdict.violations.contains_key(&Promise::NoLoss)
+}
+
 /// Checks every promise. It uses nothing but the history.
 pub fn check_history(history: &History) -> Verdict {
     let health = Health::from_history(history);

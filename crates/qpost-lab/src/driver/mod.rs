@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 pub(crate) use self::cluster::{BOOTSTRAP_SERVER_COUNT, Cluster};
 use self::committee::CommitteeKills;
 pub(crate) use self::resume::RecordStorage;
-use crate::check::{Promise, check_history};
+use crate::check::is_drained;
 use crate::record::{Observation, Record, RecordWriter, Shard, Timeline};
 use crate::workload::{Action, DiskState, Event, Workload};
 
@@ -217,16 +217,14 @@ impl<F: Cluster> Driver<'_, F> {
         for drain_rounds in 0..=max_drain_rounds {
             self.run_until((rounds + drain_rounds + 1) as f64 + DRAIN_CHECK_OFFSET)?;
             self.finish_round(rounds + drain_rounds + 1);
-            if drain_rounds >= min_drain_rounds && self.options.shard == Shard::WHOLE && self.is_drained() {
+            if drain_rounds >= min_drain_rounds
+                && self.options.shard == Shard::WHOLE
+                && is_drained(&self.record.assemble_history(), self.next_message_id)
+            {
                 break;
             }
         }
         Ok(())
-    }
-
-    fn is_drained(&self) -> bool {
-        let verdict = check_history(&self.record.assemble_history());
-        verdict.messages_queued as u64 == self.next_message_id && !verdict.violations.contains_key(&Promise::NoLoss)
     }
 
     /// A send that no client queued is a failure, which the history would otherwise not show. A kill
