@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::parameters::{CELL_TEXT_BYTES, FETCH_CELLS};
+use qpost_protocol::parameters::CELL_TEXT_BYTES;
 
 use crate::check::{Conversations, Message, Presence};
 
@@ -11,8 +11,12 @@ fn count_cells(message: &Message) -> usize {
 }
 
 /// Returns the rounds from queued to read of each one-cell message whose clients were online throughout, whose sender
-/// had no earlier message left to save, and whose recipient had at most one round's polls of cells to read.
-pub(super) fn list_latencies_without_backlog(conversations: &Conversations, presence: &Presence) -> Vec<u64> {
+/// had no earlier message left to save, and whose recipient had at most `max_waiting_cells` to read, including this one.
+pub(super) fn list_latencies_without_backlog(
+    conversations: &Conversations,
+    presence: &Presence,
+    max_waiting_cells: usize,
+) -> Vec<u64> {
     let (mut sent, mut received) = (BTreeMap::<_, Vec<&Message>>::new(), BTreeMap::<_, Vec<&Message>>::new());
     for (&(from, to), messages) in conversations {
         sent.entry(from).or_default().extend(messages);
@@ -28,7 +32,7 @@ pub(super) fn list_latencies_without_backlog(conversations: &Conversations, pres
         };
         let waiting_cell_count: usize = received[&to].iter().filter(is_waiting).map(|other| count_cells(other)).sum();
         let has_backlog =
-            count_cells(message) > 1 || sent[&from].iter().any(is_ahead) || waiting_cell_count > FETCH_CELLS;
+            count_cells(message) > 1 || sent[&from].iter().any(is_ahead) || waiting_cell_count > max_waiting_cells;
         (!has_backlog && (message.queued..=read).all(is_online)).then(|| read - message.queued)
     };
     let pairs = conversations.iter().flat_map(|(&pair, messages)| messages.iter().map(move |message| (pair, message)));
@@ -47,7 +51,7 @@ mod tests {
             vec![r#"{"type":"header","servers":10,"clients":30,"send_cells":1,"fetch_cells":6}"#.to_owned()];
         lines.push(r#"{"type":"client_offline","round":1,"client":7}"#.to_owned());
         let burst = (10..17).map(|from| (from, 9, 10, 8));
-        let messages = [(0, 1, 10, 2), (0, 2, 10, 3), (3, 4, 5000, 4), (6, 7, 10, 5), (20, 21, 10, 6)];
+        let messages = [(0, 1, 10, 2), (0, 2, 10, 3), (3, 4, 5000, 4), (6, 7, 10, 5), (20, 21, 10, 6), (22, 21, 10, 7)];
         for (id, (from, to, bytes, read)) in messages.into_iter().chain(burst).enumerate() {
             let pair = format!(r#""from":{from},"to":{to},"sha256":"{id}""#);
             lines.push(format!(r#"{{"type":"queued","round":0,"id":{id},"bytes":{bytes},{pair}}}"#));
@@ -57,9 +61,9 @@ mod tests {
         }
         let history = History::parse_bytes(lines.join("\n").as_bytes()).unwrap();
         let conversations = match_messages(&history, &mut Verdict::default());
-        assert_eq!(
-            list_latencies_without_backlog(&conversations, &Presence::from_events(history.iter_events())),
-            [2, 6]
-        );
+        let presence = Presence::from_events(history.iter_events());
+        let list_latencies =
+            |max_waiting_cells| list_latencies_without_backlog(&conversations, &presence, max_waiting_cells);
+        assert_eq!([6, 1].map(list_latencies), [&[2, 6, 7][..], &[2]]);
     }
 }

@@ -7,6 +7,7 @@ mod trend;
 
 use std::collections::BTreeMap;
 
+use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_server::AttemptTrace;
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +113,8 @@ pub struct Report {
     pub queued_to_read_rounds_without_backlog: Percentiles,
     /// The number of those messages.
     pub messages_without_backlog: usize,
+    /// The latency of those of them whose recipient had no other message to read.
+    pub queued_to_read_rounds_single_cell: Percentiles,
     /// Payload bytes sent per server and round.
     pub bytes_per_step: BTreeMap<String, StepBytes>,
     /// The number of servers' reports of an aborted attempt, by phase and cause.
@@ -169,8 +172,9 @@ impl Report {
         let conversations = match_messages(history, &mut Verdict::default());
         let messages = conversations.values().flatten();
         let presence = Presence::from_events(history.iter_events());
-        let latencies_without_backlog = backlog::list_latencies_without_backlog(&conversations, &presence);
         let costs = sum_server_costs(record, |_| true);
+        let [latencies_without_backlog, single_cell_latencies] = [FETCH_CELLS, 1]
+            .map(|max_cells| backlog::list_latencies_without_backlog(&conversations, &presence, max_cells));
         let verdict = check_history(history);
         Self {
             name: record.header.name.clone(),
@@ -200,6 +204,9 @@ impl Report {
             ),
             queued_to_read_rounds: Percentiles::from_samples(
                 messages.filter_map(|message| Some((message.read? - message.queued) as f64)),
+            ),
+            queued_to_read_rounds_single_cell: Percentiles::from_samples(
+                single_cell_latencies.into_iter().map(|round_count| round_count as f64),
             ),
             messages_without_backlog: latencies_without_backlog.len(),
             queued_to_read_rounds_without_backlog: Percentiles::from_samples(
