@@ -180,7 +180,7 @@ pub struct ReadingForecast {
     pub retention_seconds: u64,
     /// An estimate of the time at which the oldest waiting cell expires, if one waits.
     pub expiry_unix_millis: Option<u64>,
-    /// The waiting cells that the standard profile reads only in its rare sweeps.
+    /// The waiting cells that the standard profile reads only through samples and sweeps.
     pub old_cell_count: u64,
 }
 

@@ -64,7 +64,7 @@ impl Fixture {
 }
 
 pub const SHORT_HEADER: FetchHeader =
-    FetchHeader { window: Window { start: 1000, end: 6000 }, is_upper_half: true, is_narrow: false };
+    FetchHeader { window: Window { start: 1000, end: 6000, has_sample: false }, is_upper_half: true, is_narrow: false };
 
 pub const TARGETS: [Option<PollTarget>; FETCH_CELLS] = [
     Some(PollTarget::Cell(1000)),

@@ -1,8 +1,8 @@
 //! The ranges of dropbox rows that fetches cover, and the selectors that name one row of them.
 //!
-//! The *entries* of a window are its rows, and then its [index pages](crate::index). Entry `b (b - 1) / 2 + a` is named
-//! by the pair a < b. A *selector* x is nonzero at a and b only, so the sum of `x[a] x[b] entry[a, b]` over all pairs is a
-//! multiple of that entry.
+//! The *entries* of a window are its rows, its [index pages](crate::index), and the rows of its [`Sample`]. Entry
+//! `b (b - 1) / 2 + a` is named by the pair a < b. A *selector* x is nonzero at a and b only, so the sum of
+//! `x[a] x[b] entry[a, b]` over all pairs is a multiple of that entry.
 //!
 //! The digits of a long window each name only [`DIGIT_VALUES`] indices: the first the lowest, and the second the
 //! [`COMMON_INDICES`] and the highest. From entry 1,079,715 on, the enumeration skips the pairs that they cannot name.
@@ -12,6 +12,7 @@ use std::ops::Range;
 use qpost_field::Fp;
 use serde::{Deserialize, Serialize};
 
+use crate::Round;
 use crate::code::Code;
 use crate::index::get_page_length;
 
@@ -26,6 +27,46 @@ pub const COMMON_INDICES: usize = 1470;
 pub const MAX_SELECTOR_LENGTH: usize = 2 * DIGIT_VALUES - COMMON_INDICES;
 /// The most rows of a window: 7 days of 5,000 clients. With their index pages they fit [`MAX_SELECTOR_LENGTH`].
 pub const MAX_WINDOW_ROWS: u64 = 4_500_000;
+/// The most rows of a [`Sample`]. While two rounds publish no more, as with 5,000 clients, samples cover every row.
+pub const SAMPLE_ROWS: u64 = 860;
+/// The distance between the rows of a [`Sample`]. It is prime, so that daily sessions see every residue.
+pub const SAMPLE_STRIDE: u64 = 1009;
+/// The stride divided by the golden ratio, so that any run of passes covers a proportional part of a round's rows.
+const RESIDUE_STEP: u64 = 623;
+
+/// Evenly spaced rows before a window, whose residue changes after every two rounds and is the same for all clients.
+///
+/// A fetch reads one cell per column, so consecutive rows must be scanned as often as their fullest column has cells.
+/// Samples separate the cells of a burst, and read nearly all with one scan of each row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sample {
+    /// Each row divided by [`SAMPLE_STRIDE`].
+    pub indices: Range<u64>,
+    residue: u64,
+}
+
+impl Sample {
+    /// Returns the row that has `index`.
+    pub fn get_row(&self, index: u64) -> u64 {
+        index * SAMPLE_STRIDE + self.residue
+    }
+
+    /// Returns whether `row` is in the sample.
+    pub fn has_row(&self, row: u64) -> bool {
+        row % SAMPLE_STRIDE == self.residue && self.indices.contains(&(row / SAMPLE_STRIDE))
+    }
+
+    /// Returns the indices of the sample's rows that are in `rows`.
+    pub fn intersect_rows(&self, rows: &Range<u64>) -> Range<u64> {
+        let [start, end] = [rows.start, rows.end].map(|row| count_earlier_rows(row, self.residue));
+        Window::from(self.indices.clone()).intersect_rows(&(start..end))
+    }
+}
+
+/// Returns the number of rows below `end_row` that have `residue`.
+fn count_earlier_rows(end_row: u64, residue: u64) -> u64 {
+    end_row.saturating_sub(residue).div_ceil(SAMPLE_STRIDE)
+}
 
 /// The rows that a fetch covers. Those that the dropbox does not store read as zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,11 +75,13 @@ pub struct Window {
     pub start: u64,
     /// The row after the last.
     pub end: u64,
+    /// Whether the fetch also covers a [`Sample`].
+    pub has_sample: bool,
 }
 
 impl From<Range<u64>> for Window {
     fn from(rows: Range<u64>) -> Self {
-        Self { start: rows.start, end: rows.end }
+        Self { start: rows.start, end: rows.end, has_sample: false }
     }
 }
 
@@ -69,9 +112,39 @@ impl Window {
         self.get_row_count() + row / get_page_length(code) - self.start / get_page_length(code)
     }
 
+    /// Returns the number of rows, with the most that its sample has.
+    pub fn count_covered_rows(self) -> u64 {
+        self.get_row_count().saturating_add(self.get_sample_length())
+    }
+
+    fn get_sample_length(self) -> u64 {
+        u64::from(self.has_sample) * SAMPLE_ROWS
+    }
+
+    /// Returns the sample of a fetch in `round`. It is empty unless `has_sample` is set.
+    pub fn get_sample(self, round: Round) -> Sample {
+        let residue = round / 2 % SAMPLE_STRIDE * RESIDUE_STEP % SAMPLE_STRIDE;
+        let end = count_earlier_rows(self.start, residue);
+        Sample { indices: end.saturating_sub(self.get_sample_length())..end, residue }
+    }
+
+    /// Returns the entry of the sample's first row, which follows the last index page.
+    pub fn get_first_sample_entry(self, code: Code) -> u64 {
+        self.get_page_entry(code, self.end.saturating_sub(1).max(self.start)) + 1
+    }
+
+    /// Returns the entry of `row` in a fetch of `round`, if that covers it.
+    pub fn find_row_entry(self, code: Code, round: Round, row: u64) -> Option<u64> {
+        let sample = self.get_sample(round);
+        if sample.has_row(row) {
+            return Some(self.get_first_sample_entry(code) + row / SAMPLE_STRIDE - sample.indices.start);
+        }
+        self.get_rows().contains(&row).then(|| row - self.start)
+    }
+
     /// Returns the number of elements of a selector.
     pub fn get_selector_length(self, code: Code) -> usize {
-        get_entry_pair(self.get_page_entry(code, self.end.saturating_sub(1).max(self.start)))[1] + 1
+        get_entry_pair(self.get_first_sample_entry(code) + self.get_sample_length() - 1)[1] + 1
     }
 }
 
@@ -146,9 +219,35 @@ mod tests {
     }
 
     #[test]
+    fn samples_of_a_moving_window_cover_each_row_in_two_rounds() {
+        let (rows, mut counts) = (1_000_000..1_003_000, [0; 3000]);
+        for round in 0..5000 {
+            let start = round * SAMPLE_ROWS / 2;
+            let sample = Window { start, end: start + 9, has_sample: true }.get_sample(round);
+            sample.intersect_rows(&rows).for_each(|index| counts[(sample.get_row(index) - rows.start) as usize] += 1);
+        }
+        assert_eq!(counts, [2; 3000]);
+    }
+
+    #[test]
+    fn rows_pages_and_the_sample_have_distinct_entries_within_the_selector() {
+        let (code, window) = (Code::from_lanes(72), Window { start: 900_000, end: 900_300, has_sample: true });
+        let rows = (0..window.end + 2 * SAMPLE_STRIDE).filter_map(|row| window.find_row_entry(code, 77, row));
+        let pages =
+            std::collections::BTreeSet::from_iter(window.get_rows().map(|row| window.get_page_entry(code, row)));
+        let mut entries = Vec::from_iter(rows.chain(pages));
+        entries.sort_unstable();
+        assert_eq!(entries, Vec::from_iter(0..300 + 3 + SAMPLE_ROWS));
+        assert_eq!(get_entry_pair(302 + SAMPLE_ROWS)[1] + 1, window.get_selector_length(code));
+    }
+
+    #[test]
     fn reversed_and_oversized_windows_are_invalid() {
         assert!(Window::from(5..5).is_valid() && Window::from(5..5 + MAX_WINDOW_ROWS).is_valid());
-        assert!(!Window { start: 5, end: 4 }.is_valid() && !Window::from(5..6 + MAX_WINDOW_ROWS).is_valid());
+        assert!(
+            !Window { start: 5, end: 4, has_sample: false }.is_valid()
+                && !Window::from(5..6 + MAX_WINDOW_ROWS).is_valid()
+        );
         assert!(!Window::from(u64::MAX..u64::MAX).is_valid());
     }
 }

@@ -43,7 +43,7 @@ fn get_hourly_repair_fraction(code: qpost_protocol::code::Code, servers: f64) ->
 const SWEEP_FRACTION: f64 = 1.0 / 97.0;
 /// The rows of a sweep, except for the one in [`FULL_SWEEP_PERIOD`] that covers all.
 const SWEEP_ROWS: u64 = 200_000;
-const FULL_SWEEP_PERIOD: usize = 17;
+const FULL_SWEEP_PERIOD: usize = 11;
 const SECONDS_PER_MONTH: f64 = 30.0 * 24.0 * 3600.0;
 
 /// Bytes by protocol step.
@@ -128,8 +128,7 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
         (SWEEP_ROWS, sweep_count - sweep_count / FULL_SWEEP_PERIOD),
         (MAX_WINDOW_ROWS, presence.long_count + sweep_count / FULL_SWEEP_PERIOD),
     ];
-    let fetches =
-        fetches.map(|(rows, count)| (Window { start: 0, end: rows.min(retained_rounds * rows_per_round) }, count));
+    let fetches = fetches.map(|(rows, count)| (Window::from(0..rows.min(retained_rounds * rows_per_round)), count));
     let mut traffic = Traffic::new(server_count, server_count, threshold);
     traffic.add_preparation(cell_count, choose_batch_size(cell_count) as usize);
     traffic.add_round(cell_count, capacity, input_lanes, code);

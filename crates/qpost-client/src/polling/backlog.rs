@@ -11,7 +11,7 @@ use qpost_protocol::codec::hash_value;
 use qpost_protocol::index::{IndexEntry, get_page_rows};
 use qpost_protocol::mailbox::{MailboxDelta, decode_mailbox};
 use qpost_protocol::parameters::{FETCH_CELLS, MAILBOX_ELEMENTS};
-use qpost_protocol::poll::{FetchHeader, PollTarget};
+use qpost_protocol::poll::{FetchHeader, PollTarget, Window};
 use qpost_protocol::position::Position;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ use crate::MailboxHealth;
 pub(super) const MAX_PENDING_CELLS: usize = 1 << 16;
 /// The same for the gaps of one mailbox.
 const MAX_GAPS: usize = 16;
+/// The failures after which a cell of a small backlog still precedes the later cells of its column.
+const IMMEDIATE_RETRIES: u32 = 2;
 
 /// A poll that is not a dummy.
 #[derive(Clone, PartialEq, Eq)]
@@ -165,29 +167,55 @@ impl Backlog {
         Some((round - age).saturating_add(retention_rounds))
     }
 
-    /// Returns the polls of a fetch with `header`, by column. `None` is a dummy. `unanswered` has the polls of other
+    /// Returns the polls of a fetch in `round`, by column. `None` is a dummy. `unanswered` has the polls of other
     /// fetches whose reply may still arrive, which are repeated only in place of a dummy.
-    pub fn choose_polls(&self, header: FetchHeader, code: Code, unanswered: &[&Poll]) -> [Option<Poll>; FETCH_CELLS] {
-        let (rows, first_column) = (header.window.get_rows(), header.get_columns().start);
-        std::array::from_fn(|index| self.choose_poll(first_column + index, rows.clone(), code, unanswered))
+    pub fn choose_polls(
+        &self,
+        round: Round,
+        header: FetchHeader,
+        code: Code,
+        unanswered: &[&Poll],
+    ) -> [Option<Poll>; FETCH_CELLS] {
+        let first_column = header.get_columns().start;
+        std::array::from_fn(|index| self.choose_poll(first_column + index, round, header.window, code, unanswered))
+    }
+
+    /// Returns the failures that count against `cell`. In a small backlog, the first ones are probably a gateway's, and
+    /// the later cells of its sender wait for it.
+    fn count_failures(&self, cell: &PendingCell) -> u32 {
+        let is_retried_first = self.cells.len() <= FETCH_CELLS && cell.body_hash.is_some();
+        cell.failure_count.saturating_sub(if is_retried_first { IMMEDIATE_RETRIES } else { 0 })
     }
 
     /// The least tried goes first, so that junk cannot block a column. Among equals, cells precede pages, and older
-    /// rows newer ones.
-    fn choose_poll(&self, column: usize, window: Range<u64>, code: Code, unanswered: &[&Poll]) -> Option<Poll> {
-        let cells = self.iter_cells(window.clone()).filter(|(position, _)| position.column == column);
-        let cells = cells.map(|(&position, cell)| (cell.failure_count, Poll::Cell(position)));
+    /// rows newer ones. Samples have no pages, so if they can read the matches of a search later, those follow its pages.
+    fn choose_poll(
+        &self,
+        column: usize,
+        round: Round,
+        window: Window,
+        code: Code,
+        unanswered: &[&Poll],
+    ) -> Option<Poll> {
+        let (sample, has_sample, window) = (window.get_sample(round), window.has_sample, window.get_rows());
+        let is_covered = |row| row >= window.start || sample.has_row(row);
+        let cells = self.iter_cells(sample.get_row(sample.indices.start).min(window.start)..window.end);
+        let cells = cells.filter(|(position, _)| position.column == column && is_covered(position.row));
+        let cells = cells.map(|(&position, cell)| {
+            let follows_pages = has_sample && self.gaps.iter().any(|gap| gap.has_candidate(position));
+            (self.count_failures(cell), follows_pages, Poll::Cell(position))
+        });
         let open_rows = self.gaps.iter().flat_map(|gap| gap.iter_open_rows(column, window.clone()));
         let pages = open_rows.flat_map(|(poll_count, rows)| {
             let get_next_page = move |page: &Range<u64>| (page.end < rows.end).then(|| get_page_rows(code, page.end));
             let pages = std::iter::successors(Some(get_page_rows(code, rows.start)), get_next_page);
             let clipped_pages = pages.map(|page| page.start.max(window.start)..page.end.min(window.end));
-            clipped_pages.map(move |rows| (poll_count, Poll::Page { column, rows }))
+            clipped_pages.map(move |rows| (poll_count, false, Poll::Page { column, rows }))
         });
-        let mut best: Option<((usize, u32), Poll)> = None;
-        for (poll_count, poll) in cells.chain(pages) {
-            let rank = (unanswered.iter().filter(|&&other| *other == poll).count(), poll_count);
-            if rank == (0, 0) {
+        let mut best: Option<((usize, u32, bool), Poll)> = None;
+        for (poll_count, follows_pages, poll) in cells.chain(pages) {
+            let rank = (unanswered.iter().filter(|&&other| *other == poll).count(), poll_count, follows_pages);
+            if rank == (0, 0, false) {
                 return Some(poll);
             }
             best = best.filter(|(best_rank, _)| *best_rank <= rank).or(Some((rank, poll)));

@@ -54,6 +54,11 @@ impl Gap {
         segments.map(|(_, segment)| segment.start_row.max(first_row)).min()
     }
 
+    /// Returns whether the search has found the cell at `position`.
+    pub fn has_candidate(&self, position: Position) -> bool {
+        self.candidates.contains(&position)
+    }
+
     /// Returns the cells that the search has not found. Without power sums it is 1.
     pub fn count_unknown_cells(&self) -> u64 {
         let cell_count = self.sums.as_ref().and_then(|sums| sums.first()).map_or(0, |count| u64::from(count.value()));

@@ -9,7 +9,7 @@ use std::ops::Range;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::{COLUMN_COUNT, MAX_PENDING_SUBMISSIONS};
 use qpost_protocol::poll::FetchHeader;
-use qpost_protocol::window::{MAX_WINDOW_ROWS, Window};
+use qpost_protocol::window::{MAX_WINDOW_ROWS, SAMPLE_ROWS, Window};
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
@@ -23,19 +23,24 @@ pub const SWEEP_PERIOD_PASSES: u64 = 97;
 pub const MIN_WINDOW_ROWS: u64 = 4096;
 
 /// The rows of a sweep. With 5,000 clients online, each pass over every row costs a server 0.8 billion multiplications
-/// per round, and sweeps add 2.4 such passes. With 400 online they add 30.
+/// per round, and sweeps add 2.4 such passes. With 400 online they add 30. A larger dropbox is also sampled.
 const SWEEP_ROWS: u64 = 200_000;
-/// The sweeps of one pass in this many cover all rows, so no cell is out of reach. Those passes are the same for all
-/// clients, so servers rarely read their whole disk. It is coprime to the other periods.
-const FULL_SWEEP_PERIOD_PASSES: u64 = 17;
+/// The sweeps of one pass in this many cover all rows, and read what samples have missed. Those passes are the same for
+/// all clients, so servers rarely read their whole disk. It is coprime to the other periods.
+const FULL_SWEEP_PERIOD_PASSES: u64 = 11;
 /// The last of the ordinary passes, which are dropped if they would need a long window.
 const OPTIONAL_PASSES: u64 = 8;
 /// An absence is owed one further pass for this many of its rounds.
 const ABSENT_ROUNDS_PER_PASS: u64 = 16;
 /// The mailboxes that sweep in the same rounds, so that servers read the rows once for them.
 const SWEEP_GROUP_SIZE: u64 = 52;
-/// The unanswered long fetches from which each further one is followed by a short pass, which reads new mail.
-const MAX_UNANSWERED_LONG_FETCHES: u8 = 3;
+/// The unanswered long or sampled fetches from which each further one starts a [`Backoff`].
+const MAX_UNANSWERED_FETCHES: u8 = 3;
+/// The fetches of a backoff: one pass, which reads new mail.
+const BACKOFF_FETCHES: u8 = 2;
+/// The same for a standard mailbox whose absence has had [`ORDINARY_PASSES`]. Few clients have mail left by then, so the
+/// budget of long fetches should go to first passes.
+const LATE_BACKOFF_FETCHES: u8 = 64;
 /// The excess of gateways that ask for narrow fetches over those that do not, from which fetches are narrow.
 const NARROW_VOTES: u8 = 3;
 /// The rounds after a fetch in which its reply counts.
@@ -95,6 +100,27 @@ struct Debt {
     optional_count: u64,
 }
 
+/// Suspends a kind of fetch that servers do not answer, because their budget is used up or they lack old rows.
+#[derive(Default)]
+struct Backoff {
+    unanswered_count: u8,
+    /// The next fetches that must not be of that kind.
+    remaining_count: u8,
+}
+
+impl Backoff {
+    /// Returns whether the next fetch may be of that kind. If so, it counts as unanswered, and may suspend `fetch_count`.
+    fn try_fetch(&mut self, fetch_count: u8) -> bool {
+        if self.remaining_count > 0 {
+            self.remaining_count -= 1;
+            return false;
+        }
+        self.unanswered_count = self.unanswered_count.saturating_add(1);
+        self.remaining_count = if self.unanswered_count >= MAX_UNANSWERED_FETCHES { fetch_count } else { 0 };
+        true
+    }
+}
+
 /// The windows of one mailbox's fetches.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Schedule {
@@ -108,17 +134,19 @@ pub struct Schedule {
     /// The round of the latest fetch of this process, and whether it read the upper half.
     #[serde(skip)]
     latest_fetch: Option<(Round, bool)>,
-    /// The rows that were due in each fetch that waits for its reply, and whether it read the upper half.
+    /// The rows that were due in each fetch that waits for its reply, and its header.
     #[serde(skip)]
-    unanswered: BTreeMap<Round, (Range<u64>, bool)>,
+    unanswered: BTreeMap<Round, (Range<u64>, FetchHeader)>,
     /// Whether the latest reply arrived after the next fetch was built.
     #[serde(skip)]
     are_replies_late: bool,
     #[serde(skip)]
-    unanswered_long_count: u8,
-    /// The next fetches that must be short.
+    long_backoff: Backoff,
     #[serde(skip)]
-    short_fetch_count: u8,
+    sample_backoff: Backoff,
+    /// The long fetches that were answered since the latest absence.
+    #[serde(skip)]
+    answered_long_count: u64,
     narrow_vote_count: u8,
 }
 
@@ -126,26 +154,48 @@ impl Schedule {
     /// Returns the header of the fetch of `inputs.round`.
     pub fn choose_header(&mut self, inputs: &PublicInputs) -> FetchHeader {
         let is_upper_half = self.choose_half(inputs.round);
-        let short_start = self.version.saturating_sub(inputs.max_short_rows);
-        self.debts.retain(|debt| {
-            let spare_count = if debt.start_row < short_start { debt.optional_count } else { 0 };
-            debt.fetch_counts.iter().any(|&count| count > spare_count)
-        });
+        let is_sampled = self.version.saturating_sub(self.first_row) > SWEEP_ROWS;
+        let short_start = self.version.saturating_sub(inputs.max_short_rows - u64::from(is_sampled) * SAMPLE_ROWS);
+        self.limit_debts(short_start);
+        let mut start = self.find_start_row(inputs, is_upper_half).max(self.first_row).min(self.version);
+        if start >= short_start {
+            self.long_backoff = Backoff::default();
+        } else if !self.long_backoff.try_fetch(self.get_backoff_length(inputs)) {
+            start = short_start;
+        }
+        let has_sample = is_sampled
+            && start > self.first_row
+            && (start < short_start || self.sample_backoff.try_fetch(BACKOFF_FETCHES));
+        let window = Window { has_sample, ..limit_window(start, self.version, inputs.round) };
+        let header = FetchHeader { window, is_upper_half, is_narrow: self.narrow_vote_count >= NARROW_VOTES };
+        self.unanswered.retain(|round, _| round.abs_diff(inputs.round) <= REPLY_ROUNDS);
+        self.unanswered.insert(inputs.round, (start..self.version, header));
+        self.latest_fetch = Some((inputs.round, is_upper_half));
+        header
+    }
+
+    /// Removes the debts without fetches, and the rows before `short_start` from those that have only optional fetches left.
+    fn limit_debts(&mut self, short_start: u64) {
+        let mut end_row = self.version;
+        for debt in self.debts.iter_mut().rev() {
+            let next_start_row = std::mem::replace(&mut end_row, debt.start_row);
+            if debt.start_row < short_start && debt.fetch_counts.iter().all(|&count| count <= debt.optional_count) {
+                debt.start_row = short_start;
+                debt.fetch_counts = if next_start_row > short_start { debt.fetch_counts } else { [0; 2] };
+            }
+        }
+        self.debts.retain(|debt| debt.fetch_counts != [0; 2]);
         // A window that covers the earlier of two equal debts covers both.
         self.debts.dedup_by_key(|debt| (debt.fetch_counts, debt.optional_count));
-        let mut start = self.find_start_row(inputs, is_upper_half).max(self.first_row).min(self.version);
-        if self.short_fetch_count > 0 {
-            self.short_fetch_count -= 1;
-            start = start.max(short_start);
-        } else if start < short_start {
-            self.unanswered_long_count = self.unanswered_long_count.saturating_add(1);
-            self.short_fetch_count = if self.unanswered_long_count >= MAX_UNANSWERED_LONG_FETCHES { 2 } else { 0 };
+    }
+
+    fn get_backoff_length(&self, inputs: &PublicInputs) -> u8 {
+        let is_standard = inputs.profile == ReadingProfile::Standard && inputs.mailbox_count == 1;
+        if is_standard && self.answered_long_count >= 2 * ORDINARY_PASSES {
+            LATE_BACKOFF_FETCHES
+        } else {
+            BACKOFF_FETCHES
         }
-        self.unanswered.retain(|round, _| round.abs_diff(inputs.round) <= REPLY_ROUNDS);
-        self.unanswered.insert(inputs.round, (start..self.version, is_upper_half));
-        self.latest_fetch = Some((inputs.round, is_upper_half));
-        let window = limit_window(start, self.version, inputs.round);
-        FetchHeader { window, is_upper_half, is_narrow: self.narrow_vote_count >= NARROW_VOTES }
     }
 
     /// Answered fetches alternate between the halves, so a lost one delays every cell by one round.
@@ -171,7 +221,7 @@ impl Schedule {
         debts.fold(self.version.saturating_sub(min_row_count), |start, debt| start.min(debt.start_row))
     }
 
-    /// Returns the row below which only sweeps and the long profile read.
+    /// Returns the row below which only samples, sweeps and the long profile read.
     pub fn get_oldest_owed_row(&self) -> u64 {
         self.debts.iter().fold(self.version.saturating_sub(MIN_WINDOW_ROWS), |start, debt| start.min(debt.start_row))
     }
@@ -203,6 +253,7 @@ impl Schedule {
         } else if version - self.version > min_absence_rows {
             let pass_count = (ORDINARY_PASSES + absent_rounds / ABSENT_ROUNDS_PER_PASS).min(MAX_PASSES);
             (debt.fetch_counts, debt.optional_count) = ([pass_count; 2], 0);
+            (self.long_backoff, self.answered_long_count) = Default::default();
             self.debts.iter_mut().for_each(|interrupted| interrupted.optional_count = 0);
         }
         self.debts.push(debt);
@@ -212,10 +263,15 @@ impl Schedule {
 
     /// Records that the fetch of `inputs.round` got a reply of the right size, whatever it holds.
     pub fn record_answer(&mut self, inputs: &PublicInputs) {
-        let Some((rows, is_upper_half)) = self.unanswered.remove(&inputs.round) else { return };
+        let Some((rows, FetchHeader { window, is_upper_half, .. })) = self.unanswered.remove(&inputs.round) else {
+            return;
+        };
         self.are_replies_late = self.latest_fetch.is_some_and(|(latest_round, _)| latest_round != inputs.round);
-        if rows.end - rows.start > inputs.max_short_rows {
-            (self.unanswered_long_count, self.short_fetch_count) = (0, 0);
+        if window.count_covered_rows().max(rows.end - rows.start) > inputs.max_short_rows {
+            (self.long_backoff, self.answered_long_count) = (Backoff::default(), self.answered_long_count + 1);
+        }
+        if window.has_sample {
+            self.sample_backoff = Backoff::default();
         }
         for debt in &mut self.debts {
             if rows.contains(&debt.start_row) {
@@ -239,5 +295,5 @@ fn limit_window(start: u64, end: u64, round: Round) -> Window {
     let part_count = (end - start).div_ceil(MAX_WINDOW_ROWS);
     let part_index = Some(round / 2 % part_count.max(4)).filter(|&index| index < part_count).unwrap_or(0);
     let part_start = start.max(end.saturating_sub((part_index + 1) * MAX_WINDOW_ROWS));
-    Window { start: part_start, end: end.min(part_start + MAX_WINDOW_ROWS) }
+    Window::from(part_start..end.min(part_start + MAX_WINDOW_ROWS))
 }

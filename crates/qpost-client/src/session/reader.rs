@@ -118,7 +118,7 @@ impl Reader {
         let others =
             self.fetches.iter().filter(|(other, _)| other.client != mailbox && other.round.abs_diff(round) <= 1);
         let unanswered = Vec::from_iter(others.flat_map(|(_, fetch)| fetch.polls.iter().flatten()));
-        let polls = self.backlog.choose_polls(header, view.epoch.get_code(), &unanswered);
+        let polls = self.backlog.choose_polls(round, header, view.epoch.get_code(), &unanswered);
         let targets = polls.each_ref().map(|poll| poll.as_ref().map(Poll::to_target));
         let mut rng = context.environment.entropy.create_rng();
         let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys[&id.client], header, &targets, &mut rng);

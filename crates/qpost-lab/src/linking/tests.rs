@@ -100,7 +100,7 @@ fn marker_dates_the_next_fetch_and_own_cells_weaken_its_evidence() {
     );
     for (round, start) in [(6, 31), (7, 45)] {
         view.fetches[round][1] =
-            Some(FetchHeader { window: Window { start, end: 60 }, is_upper_half: false, is_narrow: false });
+            Some(FetchHeader { window: Window::from(start..60), is_upper_half: false, is_narrow: false });
     }
     let published::ArrivalEvidence { markers, exclusion } = published::ArrivalEvidence::from_view(&view);
     assert_eq!(

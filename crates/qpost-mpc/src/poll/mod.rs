@@ -15,6 +15,7 @@ mod expansion;
 mod layers;
 mod merging;
 mod plan;
+mod rows;
 mod scan;
 mod selectors;
 mod spreads;
@@ -23,5 +24,6 @@ mod tests;
 
 pub use expansion::get_expansion_lanes;
 pub use plan::{PlannedFetch, PollPlan};
-pub use scan::{RowSource, scan_windows};
+pub use rows::RowSource;
+pub use scan::scan_windows;
 pub use selectors::{FetchInputs, SelectorShares, UnendorsedSelectors, endorse_selectors, share_selectors};

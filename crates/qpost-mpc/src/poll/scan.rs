@@ -9,6 +9,7 @@ use qpost_protocol::index::{get_entry_codewords, get_page_length, get_page_rows}
 use qpost_protocol::window::{Window, count_low_indices, get_entry_pair};
 
 use super::plan::{PlannedFetch, PollPlan};
+use super::rows::{PlannedRows, RowSource, SampledRows};
 use super::selectors::SelectorShares;
 
 /// The most stored elements that are in memory at once.
@@ -16,22 +17,22 @@ const BLOCK_ELEMENTS: usize = 1 << 20;
 /// The most batches in one matrix product.
 const PRODUCT_BATCHES: usize = 240;
 
-/// One server's verified code shares of the dropbox.
-pub trait RowSource {
-    /// Returns whether all of `rows` are stored.
-    fn has_rows(&self, rows: Range<u64>) -> bool;
-
-    /// Returns the concatenated shares of `rows`, or `None` if one is missing or damaged.
-    fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>>;
+/// The consecutive rows of a window, or its sample, in which indices take the role of rows.
+#[derive(Clone)]
+struct Part {
+    window: Window,
+    /// The rows of `window` that are in the plan.
+    rows: Range<u64>,
+    /// The entry of `window.start`.
+    first_entry: u64,
+    has_pages: bool,
 }
 
 /// The scan of one batch of a fetch.
 struct BatchScan<'a> {
     fetch_index: usize,
     group: usize,
-    window: Window,
-    /// The rows of `window` that are in the plan.
-    rows: Range<u64>,
+    part: Part,
     selector: &'a [Fp],
     reply: &'a mut [Fp],
 }
@@ -46,56 +47,71 @@ pub fn scan_windows(
     is_included: impl Fn(&PlannedFetch) -> bool,
     source: &impl RowSource,
 ) -> Vec<Option<Vec<Fp>>> {
-    let mut replies = vec![None; plan.fetches.len()];
-    let mut pending = Vec::new();
-    for (fetch_index, (fetch, reply)) in plan.fetches.iter().zip(&mut replies).enumerate() {
-        let (window, rows) = (fetch.header.window, fetch.header.window.intersect_rows(&plan.rows));
-        let selectors = &selectors.fetches[fetch_index];
-        if selectors.is_empty() || !is_included(fetch) || !source.has_rows(rows.clone()) {
-            continue;
-        }
-        let reply = reply.insert(vec![Fp::ZERO; fetch.scheme.get_reply_share_length(fetch.header.is_narrow)]);
-        let batches = fetch.scheme.list_batches(&fetch.header).into_iter().zip(selectors);
-        for ((batch, selector), reply) in batches.zip(reply.chunks_mut(plan.code.get_group_codewords())) {
-            pending.push(BatchScan { fetch_index, group: batch.group, window, rows: rows.clone(), selector, reply });
-        }
-    }
-    for fetch_index in scan_batches(plan, pending, source) {
-        replies[fetch_index] = None;
-    }
+    let create_reply = |(fetch, selectors): (&PlannedFetch, &Vec<_>)| {
+        (!selectors.is_empty() && is_included(fetch))
+            .then(|| vec![Fp::ZERO; fetch.scheme.get_reply_share_length(fetch.header.is_narrow)])
+    };
+    let mut replies = Vec::from_iter(plan.fetches.iter().zip(&selectors.fetches).map(create_reply));
+    let Some(round) = plan.fetches.first().map(|fetch| fetch.id.round) else { return replies };
+    let source = &PlannedRows { plan, source };
+    let sampled_rows = SampledRows { sample: Window::default().get_sample(round), source };
+    scan_parts(plan, selectors, &mut replies, &sampled_rows, |window| {
+        let (sample, first_entry) = (window.get_sample(round), window.get_first_sample_entry(plan.code));
+        Part { rows: sample.intersect_rows(&plan.rows), window: sample.indices.into(), first_entry, has_pages: false }
+    });
+    scan_parts(plan, selectors, &mut replies, source, |window| Part {
+        window,
+        rows: window.intersect_rows(&plan.rows),
+        first_entry: 0,
+        has_pages: true,
+    });
     replies
 }
 
+/// Adds the terms of one part of each window to its share in `replies`, or removes the share if a row is unreadable.
+fn scan_parts(
+    plan: &PollPlan,
+    selectors: &SelectorShares,
+    replies: &mut [Option<Vec<Fp>>],
+    source: &impl RowSource,
+    get_part: impl Fn(Window) -> Part,
+) {
+    let mut pending = Vec::new();
+    for (fetch_index, (fetch, reply)) in plan.fetches.iter().zip(&mut *replies).enumerate() {
+        let part = get_part(fetch.header.window);
+        reply.take_if(|_| !source.has_rows(part.rows.clone()));
+        let Some(reply) = reply else { continue };
+        let batches = fetch.scheme.list_batches(&fetch.header).into_iter().zip(&selectors.fetches[fetch_index]);
+        for ((batch, selector), reply) in batches.zip(reply.chunks_mut(plan.code.get_group_codewords())) {
+            pending.push(BatchScan { fetch_index, group: batch.group, part: part.clone(), selector, reply });
+        }
+    }
+    for fetch_index in scan_batches(plan.code, pending, source) {
+        replies[fetch_index] = None;
+    }
+}
+
 /// Sweeps over the rows in blocks, none of which spans two index pages. Returns the fetches whose rows were unreadable.
-fn scan_batches(plan: &PollPlan, mut pending: Vec<BatchScan<'_>>, source: &impl RowSource) -> Vec<usize> {
-    let code = plan.code;
-    pending.retain(|scan| !scan.rows.is_empty());
-    pending.sort_by_key(|scan| Reverse(scan.rows.start));
+fn scan_batches(code: Code, mut pending: Vec<BatchScan<'_>>, source: &impl RowSource) -> Vec<usize> {
+    pending.retain(|scan| !scan.part.rows.is_empty());
+    pending.sort_by_key(|scan| Reverse(scan.part.rows.start));
     let (mut active, mut failed_fetches, mut start) = (Vec::<BatchScan<'_>>::new(), Vec::new(), 0);
-    while let Some(first_row) = active.first().map(|_| start).or(pending.last().map(|scan| scan.rows.start)) {
+    while let Some(first_row) = active.first().map(|_| start).or(pending.last().map(|scan| scan.part.rows.start)) {
         let limit =
             get_page_rows(code, first_row).end.min(first_row + (BLOCK_ELEMENTS / code.get_row_elements()) as u64);
         // The block has no row outside the windows, since the server may lack that row.
-        let mut end = active.iter().map(|scan| scan.rows.end).fold(first_row, u64::max);
-        while let Some(scan) = pending.pop_if(|scan| scan.rows.start <= end && scan.rows.start < limit) {
-            end = end.max(scan.rows.end);
+        let mut end = active.iter().map(|scan| scan.part.rows.end).fold(first_row, u64::max);
+        while let Some(scan) = pending.pop_if(|scan| scan.part.rows.start <= end && scan.part.rows.start < limit) {
+            end = end.max(scan.part.rows.end);
             active.push(scan);
         }
         let rows = first_row..end.min(limit);
-        let expected_length = (rows.end - rows.start) as usize * code.get_row_elements();
-        match source.read_rows(rows.clone()).filter(|elements| elements.len() == expected_length) {
-            Some(mut elements) => {
-                for row in plan.voided_rows.iter().flat_map(|voided| Window::from(rows.clone()).intersect_rows(voided))
-                {
-                    elements[(row - first_row) as usize * code.get_row_elements()..][..code.get_row_elements()]
-                        .fill(Fp::ZERO);
-                }
-                scan_block(code, &rows, &elements, &mut active);
-            }
+        match source.read_rows(rows.clone()) {
+            Some(elements) => scan_block(code, &rows, &elements, &mut active),
             None => failed_fetches.extend(active.drain(..).map(|scan| scan.fetch_index)),
         }
         start = rows.end;
-        active.retain(|scan| scan.rows.end > start);
+        active.retain(|scan| scan.part.rows.end > start);
     }
     failed_fetches
 }
@@ -123,7 +139,9 @@ fn scan_block(code: Code, rows: &Range<u64>, elements: &[Fp], scans: &mut [Batch
             );
             for (scan, product) in scans.iter_mut().zip(products.iter_rows()) {
                 add_assign(scan.reply, product);
-                scan.add_page_entries(code, rows, &page_entries);
+                if scan.part.has_pages {
+                    scan.add_page_entries(code, rows, &page_entries);
+                }
             }
         }
     }
@@ -132,10 +150,11 @@ fn scan_block(code: Code, rows: &Range<u64>, elements: &[Fp], scans: &mut [Batch
 impl BatchScan<'_> {
     /// Writes `x[a] x[b]` for each of `block_rows` that is in the window to the zeros in `weights`.
     fn write_weights(&self, block_rows: &Range<u64>, weights: &mut [Fp]) {
-        let rows = self.window.intersect_rows(block_rows);
+        let rows = self.part.window.intersect_rows(block_rows);
         let mut weights =
             &mut weights[(rows.start - block_rows.start) as usize..(rows.end - block_rows.start) as usize];
-        let [mut low_index, mut high_index] = get_entry_pair(rows.start - self.window.start);
+        let [mut low_index, mut high_index] =
+            get_entry_pair(self.part.first_entry + rows.start - self.part.window.start);
         while !weights.is_empty() {
             let (run, remainder) = weights.split_at_mut((count_low_indices(high_index) - low_index).min(weights.len()));
             add_scaled(run, self.selector[high_index], &self.selector[low_index..][..run.len()]);
@@ -144,8 +163,8 @@ impl BatchScan<'_> {
     }
 
     fn add_page_entries(&mut self, code: Code, block_rows: &Range<u64>, page_entries: &[Fp]) {
-        let (rows, entry_codewords) = (self.window.intersect_rows(block_rows), get_entry_codewords(code));
-        let [low_index, high_index] = get_entry_pair(self.window.get_page_entry(code, rows.start));
+        let (rows, entry_codewords) = (self.part.window.intersect_rows(block_rows), get_entry_codewords(code));
+        let [low_index, high_index] = get_entry_pair(self.part.window.get_page_entry(code, rows.start));
         let weight = self.selector[low_index] * self.selector[high_index];
         let get_offset = |row_count: u64| row_count as usize * entry_codewords;
         let entries = &page_entries[get_offset(rows.start - block_rows.start)..get_offset(rows.end - block_rows.start)];

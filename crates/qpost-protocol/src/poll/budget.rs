@@ -23,7 +23,7 @@ impl FetchScheme {
         if !self.is_long(header.window) {
             return 0;
         }
-        let scan_cost = header.window.get_row_count() * self.code.get_group_codewords() as u64;
+        let scan_cost = header.window.count_covered_rows() * self.code.get_group_codewords() as u64;
         let selector_cost = header.window.get_selector_length(self.code) as u64 * SELECTOR_ELEMENT_COST;
         self.list_batches(header).len() as u64 * (scan_cost + selector_cost)
     }

@@ -99,13 +99,15 @@ pub(crate) struct PollSecret {
 
 impl PollSecret {
     /// Writes the selector, or its digits, to the zeros in `elements`.
-    fn write_selector(&self, scheme: &FetchScheme, window: Window, elements: &mut [Fp]) {
-        let (PollTarget::Cell(row) | PollTarget::IndexPage(row)) = self.target;
-        assert!(window.get_rows().contains(&row), "the row of a target must be in header.window");
+    fn write_selector(&self, context: &FetchContext, elements: &mut [Fp]) {
+        let (scheme, window) = (context.scheme, context.header.window);
         let entry = match self.target {
-            PollTarget::Cell(_) => row - window.start,
-            PollTarget::IndexPage(_) => window.get_page_entry(scheme.code, row),
+            PollTarget::Cell(row) => window.find_row_entry(scheme.code, context.id.round, row),
+            PollTarget::IndexPage(row) => {
+                window.get_rows().contains(&row).then(|| window.get_page_entry(scheme.code, row))
+            }
         };
+        let entry = entry.expect("the row of a target must be in header.window");
         if scheme.is_long(window) {
             write_digits(entry, self.factors, elements);
         } else {
@@ -141,7 +143,7 @@ pub fn split_fetch(
     let poll_length = packing.segment_count * packing.segment_length / FETCH_CELLS;
     let mut elements = Zeroizing::new(vec![Fp::ZERO; FETCH_CELLS * poll_length]);
     for (poll, elements) in polls.iter().zip(elements.chunks_mut(poll_length)) {
-        poll.iter().for_each(|poll| poll.write_selector(&context.scheme, header.window, elements));
+        poll.iter().for_each(|poll| poll.write_selector(&context, elements));
     }
     let challenge_seed = rng.random();
     let upload = FetchUpload::new(epoch, &context, keys, &elements, challenge_seed);
@@ -223,12 +225,13 @@ mod fixed_width_header {
 
     pub fn serialize<S: Serializer>(header: &FetchHeader, serializer: S) -> Result<S::Ok, S::Error> {
         let FetchHeader { window, is_upper_half, is_narrow } = header;
-        (window.start.to_le_bytes(), window.end.to_le_bytes(), is_upper_half, is_narrow).serialize(serializer)
+        (window.start.to_le_bytes(), window.end.to_le_bytes(), window.has_sample, is_upper_half, is_narrow)
+            .serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<FetchHeader, D::Error> {
-        let (start, end, is_upper_half, is_narrow) = Deserialize::deserialize(deserializer)?;
-        let window = Window { start: u64::from_le_bytes(start), end: u64::from_le_bytes(end) };
+        let (start, end, has_sample, is_upper_half, is_narrow) = Deserialize::deserialize(deserializer)?;
+        let window = Window { start: u64::from_le_bytes(start), end: u64::from_le_bytes(end), has_sample };
         Ok(FetchHeader { window, is_upper_half, is_narrow })
     }
 }

@@ -98,7 +98,7 @@ impl FetchScheme {
 
     /// Returns whether a client shares digits instead of selectors for `window`.
     pub fn is_long(&self, window: Window) -> bool {
-        window.get_row_count() > self.get_max_short_rows()
+        window.count_covered_rows() > self.get_max_short_rows()
     }
 
     /// Returns the index of the first lane point of a client's sharing. The short selectors of even and odd clients have
@@ -185,7 +185,7 @@ mod tests {
             for start in 0..get_page_length(scheme.code) {
                 let short_window = Window::from(start..start + scheme.get_max_short_rows());
                 assert!(scheme.get_input_rows(short_window) <= scheme.get_max_input_rows(), "{holder_count}");
-                let long_window = Window::from(start..start + MAX_WINDOW_ROWS);
+                let long_window = Window { start, end: start + MAX_WINDOW_ROWS, has_sample: true };
                 assert!(long_window.get_selector_length(scheme.code) <= MAX_SELECTOR_LENGTH, "{holder_count}");
             }
         }

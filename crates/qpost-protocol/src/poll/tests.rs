@@ -5,7 +5,8 @@ use crate::codec::{decode, encode};
 use crate::fixtures::{Fixture, ID, SHORT_HEADER, TARGETS, mutate_bytes};
 use crate::window::{MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, multiply_digits};
 
-const LONG_HEADER: FetchHeader = FetchHeader { window: Window { start: 9, end: 9 + MAX_WINDOW_ROWS }, ..SHORT_HEADER };
+const LONG_HEADER: FetchHeader =
+    FetchHeader { window: Window { start: 9, end: 9 + MAX_WINDOW_ROWS, has_sample: true }, ..SHORT_HEADER };
 
 fn expand_digits(digits: &[Fp]) -> Vec<Fp> {
     (0..MAX_SELECTOR_LENGTH).map(|index| multiply_digits(digits, index)).collect()

@@ -56,7 +56,7 @@ pub enum Malformation {
 struct Envelopes(#[serde(with = "qpost_field::dense")] Elements);
 
 /// The nonce, the header, the pad syndromes and the envelopes of a fetch.
-type FetchFields = (Nonce, [u8; 18], ([u8; 32], Envelopes), Envelopes);
+type FetchFields = (Nonce, [u8; 19], ([u8; 32], Envelopes), Envelopes);
 
 struct Crafter<'a> {
     epoch: &'a Epoch,

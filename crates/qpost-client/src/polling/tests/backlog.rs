@@ -1,12 +1,14 @@
 use qpost_field::Fp;
 use qpost_protocol::ClientId;
+use qpost_protocol::code::Code;
 use qpost_protocol::mailbox::compute_power_sums;
 use qpost_protocol::parameters::MAILBOX_ELEMENTS;
+use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::position::Position;
 
 use super::model::*;
 use crate::MailboxHealth;
-use crate::polling::{Backlog, MailboxReading, ReadingProfile};
+use crate::polling::{Backlog, MailboxReading, Poll, ReadingProfile};
 
 const POSITION: Position = Position { row: 3, column: 5 };
 
@@ -123,4 +125,25 @@ fn cells_from_before_a_reset_of_the_mailboxes_are_found() {
         model.drain_backlog(0);
         assert!(model.unread.is_empty());
     }
+}
+
+#[test]
+fn altered_cell_of_a_small_backlog_precedes_later_cells_for_two_retries() {
+    let (mut backlog, later) = (create_backlog(), Position { row: 4, ..POSITION });
+    backlog.add_cells([later]);
+    let header = FetchHeader { window: (0..100).into(), ..FetchHeader::default() };
+    for (element, expected) in [(1, POSITION), (2, POSITION), (3, later)] {
+        backlog.record_failure(POSITION, Some(&[Fp::new(element)]));
+        assert!(backlog.choose_polls(0, header, Code::from_lanes(1), &[])[5] == Some(Poll::Cell(expected)));
+    }
+}
+
+#[test]
+fn overflow_long_before_the_ordinary_window_is_read() {
+    let mut model = Model::start_online(1, 10, 8);
+    model.publish_rounds(20, 600, 0);
+    model.publish_rounds(DAY_ROUNDS, 0, 0);
+    model.drain_backlog(0);
+    assert!(model.unread.is_empty());
+    assert_eq!(model.backlog.get_health(), MailboxHealth::Ok);
 }

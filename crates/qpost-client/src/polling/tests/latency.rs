@@ -118,16 +118,57 @@ fn burst_that_outlasts_the_sweeps_is_read_after_a_switch_to_the_long_profile() {
     assert!(model.drain_backlog(0) <= 80 && model.unread.is_empty());
 }
 
+/// Returns the rounds until a standard mailbox has read `cell_count` cells that arrive over `arrival_rounds`, and how many
+/// expire.
+fn read_burst(cell_count: usize, arrival_rounds: usize, loss_probability: f64, seed: u64) -> (u64, usize) {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
+    model.loss_probability = loss_probability;
+    (0..arrival_rounds).for_each(|index| _ = model.run_round((cell_count + index) / arrival_rounds));
+    let round_count = arrival_rounds as u64 + model.drain_backlog(0);
+    assert_eq!(model.backlog.count_expired_cells(), model.unread.len() as u64);
+    (round_count, model.unread.len())
+}
+
 #[test]
-fn standard_profile_reaches_cells_of_any_age_and_reports_the_rest_of_a_burst_as_expired() {
-    for seed in 0..5 {
-        let mut model = Model::start_online(1, ROWS_PER_ROUND, seed);
-        model.run_round(400);
-        model.run_rounds(500);
-        let old_cell_count = model.unread.len();
-        model.drain_backlog(0);
-        println!("{} of 400 cells expire", model.unread.len());
-        assert!(model.unread.len() + 18 <= old_cell_count, "seed is {seed}");
-        assert_eq!(model.backlog.count_expired_cells(), model.unread.len() as u64);
+fn standard_profile_reads_every_cell_of_a_burst_that_fits_its_mailbox() {
+    for (cell_count, arrival_rounds) in [(400, 1), (511, 1), (511, 5), (511, 20)] {
+        for seed in 0..5 {
+            let (_, expired_count) = read_burst(cell_count, arrival_rounds, CHURN_LOSS_PROBABILITY, seed);
+            assert_eq!(expired_count, 0, "{cell_count} cells in {arrival_rounds} rounds, and seed is {seed}");
+        }
+    }
+}
+
+#[test]
+fn standard_profile_reads_every_cell_of_a_round_that_overflows_its_mailbox() {
+    assert_eq!([600, 2000].map(|cell_count| read_burst(cell_count, 1, 0.0, 1).1), [0, 0]);
+}
+
+#[test]
+fn cells_that_the_standard_profile_cannot_read_are_reported_as_expired() {
+    assert!(read_burst(511, 1, 0.6, 1).1 > 0);
+}
+
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn measure_bursts_with_the_standard_profile() {
+    for (cell_count, arrival_rounds, loss_probability, trial_count) in [
+        (100, 1, 0.01, 200),
+        (400, 1, 0.01, 200),
+        (511, 1, 0.01, 500),
+        (511, 5, 0.01, 500),
+        (511, 5, 0.001, 500),
+        (511, 20, 0.01, 200),
+        (511, 1, 0.2, 20),
+        (5000, 25, 0.001, 3),
+    ] {
+        let trials = (0..trial_count).map(|seed| read_burst(cell_count, arrival_rounds, loss_probability, seed));
+        let (mut rounds, mut expired_counts): (Vec<_>, Vec<_>) = trials.unzip();
+        rounds.sort_unstable();
+        expired_counts.retain(|&count| count > 0);
+        let (median, max) = (rounds[rounds.len() / 2], rounds[rounds.len() - 1]);
+        println!(
+            "| {cell_count} in {arrival_rounds}, loss {loss_probability} | {median} | {max} | {expired_counts:?} |"
+        );
     }
 }

@@ -27,8 +27,9 @@ pub const WARM_UP_ROUNDS: u64 = 140;
 
 static MAX_SHORT_ROWS: LazyLock<u64> = LazyLock::new(|| create_scheme().get_max_short_rows());
 /// The long fetches of the other clients in a sample of rounds. Every 4 rounds, one returns after 3 days.
-static OTHER_FETCHES: LazyLock<Vec<Vec<LongFetch>>> =
-    LazyLock::new(|| simulate_network(400, |mailbox| Some(4 * u64::from(mailbox.checked_sub(4900)?))).split_off(200));
+static OTHER_FETCHES: LazyLock<Vec<Vec<LongFetch>>> = LazyLock::new(|| {
+    simulate_network(400, |mailbox| Some(4 * u64::from(mailbox.checked_sub(4900)?)), |_, _| {}).split_off(200)
+});
 
 fn is_deferred(inputs: &PublicInputs, header: &FetchHeader) -> bool {
     let (id, cost) =
@@ -146,7 +147,7 @@ impl Model {
             self.backlog.add_mailbox(inputs.mailbox);
             let header = schedule.choose_header(&inputs);
             let unanswered = Vec::from_iter(fetches.iter().flat_map(|fetch| &fetch.2));
-            let polls = self.backlog.choose_polls(header, create_scheme().code, &unanswered);
+            let polls = self.backlog.choose_polls(inputs.round, header, create_scheme().code, &unanswered);
             fetches.push((inputs, header, polls.into_iter().flatten().collect()));
         }
         self.publish_rounds(1, mail_count, 0);
@@ -163,7 +164,7 @@ impl Model {
             }
             schedule.record_answer(inputs);
             let is_altered = self.fault_rng.random_bool(self.alteration_probability);
-            polls.iter().for_each(|poll| self.answer_poll(*header, poll.clone(), is_altered));
+            polls.iter().for_each(|poll| self.answer_poll(inputs.round, *header, poll.clone(), is_altered));
             if let Some(position) = self.unread.range(Position { row: extent.first_row, column: 0 }..).next() {
                 assert!(self.backlog.find_lowest_pending_row().is_some_and(|row| row <= position.row));
             }
@@ -171,10 +172,12 @@ impl Model {
         fetches.into_iter().map(|(_, header, _)| header).collect()
     }
 
-    fn answer_poll(&mut self, header: FetchHeader, poll: Poll, is_altered: bool) {
+    fn answer_poll(&mut self, round: Round, header: FetchHeader, poll: Poll, is_altered: bool) {
         let content = if is_altered { Fp::random_nonzero(&mut self.mail_rng) } else { Fp::ONE };
+        let sample = matches!(poll, Poll::Cell(_)).then(|| header.window.get_sample(round));
         let assert_covered = |row, column| {
-            assert!(header.window.get_rows().contains(&row) && header.get_columns().contains(&column));
+            let is_sampled = sample.as_ref().is_some_and(|sample| sample.has_row(row));
+            assert!((is_sampled || header.window.get_rows().contains(&row)) && header.get_columns().contains(&column));
         };
         match poll {
             Poll::Cell(position) => {

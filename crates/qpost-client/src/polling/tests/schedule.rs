@@ -4,7 +4,7 @@ use super::model::*;
 use crate::polling::{PublicInputs, ReadingProfile, SWEEP_PERIOD_PASSES, Schedule};
 
 fn is_long(header: &FetchHeader) -> bool {
-    header.window.end - header.window.start > create_inputs(0, 0).max_short_rows
+    header.window.count_covered_rows() > create_inputs(0, 0).max_short_rows
 }
 
 #[test]
@@ -88,4 +88,18 @@ fn absence_with_more_rows_than_one_window_holds_is_read_in_parts() {
     let mut model = Model::start_online(1, 4 * ROWS_PER_ROUND, 3);
     model.publish_rounds(RETENTION_ROUNDS - 200, 30, 0);
     assert!(model.drain_backlog(0) <= 128 && model.unread.is_empty());
+}
+
+#[test]
+fn pass_without_a_sample_follows_each_further_unanswered_sample() {
+    let mut schedule = Schedule::default();
+    schedule.record_rows(&create_inputs(1, 0), 0..1_000_000);
+    let headers = Vec::from_iter((2..52).map(|round| {
+        let header = schedule.choose_header(&create_inputs(round, 0));
+        if round < 40 || !header.window.has_sample {
+            schedule.record_answer(&create_inputs(round, 0));
+        }
+        header
+    }));
+    assert_eq!(Vec::from_iter((0..12).filter(|&index| headers[38 + index].window.has_sample)), [0, 1, 2, 5, 8, 11]);
 }

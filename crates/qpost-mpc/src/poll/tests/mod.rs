@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qpost_field::{Fp, get_party_point};
-use qpost_protocol::poll::{FetchHeader, FetchScheme};
-use qpost_protocol::window::{MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, get_entry_pair};
+use qpost_protocol::poll::{FetchHeader, FetchScheme, PollTarget};
+use qpost_protocol::window::{
+    MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, SAMPLE_ROWS, SAMPLE_STRIDE, Window, get_entry_pair,
+};
 use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 
 use self::scenario::{RowFault, STORED_ROWS, Scenario};
@@ -106,6 +108,25 @@ fn expansion_keeps_several_lanes_after_the_loss_of_a_fifth() {
         sizes.map(|(members, participants)| super::get_expansion_lanes(members, participants, 100)),
         [37, 30, 7]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn sampled_row_is_read_through_short_and_long_windows_from_the_servers_that_hold_it() {
+    let (mut scenario, row) = (Scenario::new(20), STORED_ROWS.start + 5);
+    let first_window = Window { start: row + 1, end: row + 1, has_sample: true };
+    let round = (0..2 * SAMPLE_STRIDE).find(|&round| first_window.get_sample(round).has_row(row)).unwrap();
+    let last_start = row + SAMPLE_ROWS * SAMPLE_STRIDE;
+    for (start, row_count) in [(row + 1, 10), (row + 5000, 50_000), (last_start, 300), (last_start + 1, 300)] {
+        let window = Window { start, end: start + row_count, has_sample: true };
+        let mut targets = [(start <= last_start).then_some(PollTarget::Cell(row)); 6];
+        targets[1] = STORED_ROWS.contains(&start).then_some(PollTarget::IndexPage(start));
+        targets[2] = STORED_ROWS.contains(&start).then_some(PollTarget::Cell(start));
+        scenario.add_polls(round, FetchHeader { window, ..FetchHeader::default() }, targets);
+    }
+    scenario.row_faults = [(ServerId(3), RowFault::Missing(row)), (ServerId(4), RowFault::Damaged(row))].into();
+    scenario.answer_fetches().await;
+    scenario.assert_all_read();
+    assert_eq!([3, 4].map(|server| scenario.list_answered_fetches(server)), [[3], [3]]);
 }
 
 fn create_short_scenario(server_count: usize) -> Scenario {

@@ -137,7 +137,11 @@ impl Scenario {
         let cells = [rows.start, rows.end - 1, self.rng.random_range(rows.clone())].map(PollTarget::Cell);
         let pages = [rows.start, rows.end - 1].map(PollTarget::IndexPage);
         let targets = [Some(cells[0]), Some(pages[0]), None, Some(cells[1]), Some(pages[1]), Some(cells[2])];
-        let (epoch, id) = (&self.epoch, SubmissionId { round: 1, client: ClientId(self.fetches.len() as u32) });
+        self.add_polls(1, header, targets);
+    }
+
+    pub fn add_polls(&mut self, round: u64, header: FetchHeader, targets: [Option<PollTarget>; FETCH_CELLS]) {
+        let (epoch, id) = (&self.epoch, SubmissionId { round, client: ClientId(self.fetches.len() as u32) });
         let (upload, secrets) = split_fetch(epoch, id, &self.keys, header, &targets, &mut self.rng);
         let open_part = |(index, key)| upload.get_part(epoch, id, index).open_part(epoch, id, index, key);
         let shares = self.keys.iter().enumerate().map(open_part).collect();

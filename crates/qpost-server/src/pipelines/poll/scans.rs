@@ -30,7 +30,7 @@ pub struct Scan {
 
 /// Returns 0 for a short window, and at most 4.
 fn get_tier(fetch: &PlannedFetch) -> u32 {
-    let ratio = fetch.header.window.get_row_count().saturating_sub(1) / fetch.scheme.get_max_short_rows();
+    let ratio = fetch.header.window.count_covered_rows().saturating_sub(1) / fetch.scheme.get_max_short_rows();
     ratio.checked_ilog(TIER_RATIO).map_or(0, |exponent| exponent + 1)
 }
 
