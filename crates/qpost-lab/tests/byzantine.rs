@@ -293,12 +293,23 @@ fn gateways_and_committee_members_that_lie_to_clients_only_delay_mail() {
         let Outcome { verdict, history, trace, .. } =
             Scenario { client_count: 12, ..Scenario::new(10, 1, &INBOUND_STEPS, mode) }.simulate();
         assert!(verdict.violations.is_empty(), "{mode:?}: {:#?}", verdict.violations);
-        // Server 9 deviates. It may cost a client only the fetches whose gateway it is.
+        // Server 9 deviates. It may cost a client only the fetches whose only gateway it is.
         assert_timely_reads(&history, &trace, |fetch| FetchFault {
-            affects_mailbox: fetch.gateway == 9,
-            affects_polls: fetch.gateway == 9,
+            affects_mailbox: fetch.has_only_gateways(9..10),
+            affects_polls: fetch.has_only_gateways(9..10),
         });
     }
+}
+
+#[test]
+fn gateway_that_forwards_nothing_costs_only_the_fetches_without_a_second_gateway() {
+    let scenario = Scenario { client_count: 12, ..Scenario::new(10, 1, &["poll forward"], CorruptionMode::Omit) };
+    let Outcome { history, trace, .. } = scenario.simulate();
+    assert!(trace.fetches.iter().any(|fetch| fetch.gateways.len() == 2 && fetch.gateways.contains(&9)));
+    assert_timely_reads(&history, &trace, |fetch| FetchFault {
+        affects_mailbox: fetch.has_only_gateways(9..10),
+        affects_polls: fetch.has_only_gateways(9..10),
+    });
 }
 
 #[test]
@@ -375,4 +386,18 @@ fn measure_latency_with_byzantine_servers() {
         let violations = verdict.violations.keys();
         println!("{scenario:?}: latency {max_latency:?}, {participant_count} participants, {retried_round_count} retried, {violations:?}");
     });
+}
+
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn measure_latency_with_byzantine_gateways() {
+    for (step, byzantine_count) in [("poll forward", 2), ("poll forward", 4), ("poll reply", 2), ("poll reply", 4)] {
+        let scenario = Scenario::new(20, byzantine_count, &[step], CorruptionMode::LastElement);
+        let simulate_seed = |seed| Scenario { seed, ..scenario.clone() }.simulate().max_latency;
+        let mut seed_counts = BTreeMap::<_, usize>::new();
+        for max_latency in (0..40).into_par_iter().map(simulate_seed).collect::<Vec<_>>() {
+            *seed_counts.entry(max_latency).or_default() += 1;
+        }
+        println!("{step}, {byzantine_count} of 20 servers: seeds by max_latency are {seed_counts:?}");
+    }
 }

@@ -61,7 +61,8 @@ fn simulate_with_mailboxes(
 }
 
 /// Client 0 is away until `return_round`. Meanwhile each sender writes to it and leaves, and all servers restart.
-fn simulate_absence(sender_count: usize, messages_per_sender: u64, return_round: u64) {
+/// The dummies of `idle_count` further clients add rows until the return.
+fn simulate_absence(sender_count: usize, messages_per_sender: u64, return_round: u64, idle_count: usize) {
     let mut events = vec![json!({"type": "client_offline", "round": 0, "client": 0})];
     for sender in 1..=sender_count {
         let send = json!({"type": "send", "round": 1, "from": sender, "to": 0, "bytes": 4000});
@@ -71,7 +72,10 @@ fn simulate_absence(sender_count: usize, messages_per_sender: u64, return_round:
     let restart_round = messages_per_sender + 6;
     events.extend((0..10).map(|server| json!({"type": "server_restart", "round": restart_round, "server": server})));
     events.push(json!({"type": "client_online", "round": return_round, "client": 0}));
-    let rounds = simulate_events(10, sender_count + 1, events);
+    let client_count = 1 + sender_count + idle_count;
+    let stop_client = |client| json!({"type": "client_offline", "round": return_round, "client": client});
+    events.extend((1 + sender_count..client_count).map(stop_client));
+    let rounds = simulate_events(10, client_count, events);
     let [first, last] = [rounds[0], rounds[rounds.len() - 1]].map(|(_, read_round)| read_round - return_round);
     println!("{} messages are read {first} to {last} rounds after the return", rounds.len());
 }
@@ -110,13 +114,20 @@ fn more_cells_per_round_than_the_ratchet_skips_are_read_in_order() {
 
 #[test]
 fn overflowed_mailbox_is_read_in_order_after_every_server_restarts() {
-    simulate_absence(40, 13, 22);
+    simulate_absence(40, 13, 22, 0);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn five_thousand_messages_are_read_in_order_after_every_server_restarts() {
-    simulate_absence(200, 25, 35);
+    simulate_absence(200, 25, 35, 0);
+}
+
+/// Over 4,096 rows follow the mail, so only the window of the absence covers it.
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn mailbox_that_overflowed_before_the_ordinary_window_is_read_in_order() {
+    simulate_absence(30, 20, 860, 49);
 }
 
 const REPLY_STEPS: [&str; 2] = ["poll return", "mailbox return"];
@@ -174,7 +185,8 @@ fn all_mail_is_read_although_more_servers_alter_their_replies_than_a_wide_fetch_
     for seed in 0..2 {
         let (history, trace) = simulate_byzantine_servers(30, "second_half", seed);
         // Servers 0 to 5 do not corrupt their own share as gateways, so they decode a wide fetch.
-        let is_undecodable = |fetch: &TracedFetch| fetch.round >= 3 && !fetch.header.is_narrow && fetch.gateway >= 6;
+        let is_undecodable =
+            |fetch: &TracedFetch| fetch.round >= 3 && !fetch.header.is_narrow && fetch.has_only_gateways(6..30);
         let mut vote_counts = [0_u64; 3];
         for fetch in &trace.fetches {
             // An excess of three undecodable replies makes every later fetch narrow.
@@ -205,6 +217,25 @@ fn all_mail_is_read_with_a_fifth_of_the_servers_down() {
     for server_count in [10, 15, 30] {
         assert!(measure_latency(server_count, &json!({"type": "server_kill"})) <= FAULTLESS_LATENCY + 1);
     }
+}
+
+/// The outage and each half of the return start an epoch.
+#[test]
+fn fifth_of_the_servers_that_return_in_two_groups_delay_no_read() {
+    let create_events = |server: u64| {
+        [("server_kill", 2), ("server_restart", 6 + server / 2)]
+            .map(|(kind, round)| json!({"type": kind, "round": round, "offset": 0.05, "server": server}))
+    };
+    let events = (0..4).flat_map(create_events).chain((4..12).flat_map(create_ring_sends));
+    let workload = build_workload(20, 3, 1, events.collect());
+    let (record, trace) =
+        simulate_traced_workload(&workload, &SimulationOptions::default(), 0).expect("the simulation runs");
+    let history = record.assemble_history();
+    assert_all_read(&history);
+    assert_timely_reads(&history, &trace, |fetch| {
+        let is_lost = fetch.round == 1 && fetch.has_only_gateways(0..4);
+        FetchFault { affects_mailbox: is_lost, affects_polls: is_lost }
+    });
 }
 
 #[test]

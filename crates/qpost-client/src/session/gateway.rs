@@ -1,10 +1,11 @@
-//! The connection over which one fetch is sent and answered. Every round has other gateways.
+//! The connections over which one fetch is sent and answered. Every round has other gateways.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qpost_net::Connection;
+use qpost_net::{Connection, FrameReceiver};
 use qpost_protocol::codec::decode;
 use qpost_protocol::poll::list_gateways;
 use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Response};
@@ -26,7 +27,9 @@ const MAX_REPLIES: usize = 3;
 /// Dropping it closes the connection.
 pub struct GatewayConnection {
     epoch: u64,
-    frame_sender: Option<oneshot::Sender<Vec<u8>>>,
+    /// It takes the fetch, and whether a second gateway gets it too.
+    frame_sender: Option<oneshot::Sender<(Vec<u8>, bool)>>,
+    has_response: Arc<AtomicBool>,
     task: JoinHandle<Option<()>>,
 }
 
@@ -34,8 +37,14 @@ impl GatewayConnection {
     pub fn start(session: Arc<Session>, view: Arc<View>, id: SubmissionId, jobs: mpsc::UnboundedSender<Job>) -> Self {
         let (frame_sender, frame) = oneshot::channel();
         let epoch = view.epoch.number;
-        let task = tokio::spawn(async move { exchange_fetch(&session, &view, id, frame, &jobs).await });
-        Self { epoch, frame_sender: Some(frame_sender), task }
+        let exchange = Exchange { session, view, id, jobs, has_response: Arc::default() };
+        let has_response = exchange.has_response.clone();
+        Self { epoch, frame_sender: Some(frame_sender), has_response, task: tokio::spawn(exchange.send_fetch(frame)) }
+    }
+
+    /// Returns whether the fetch was queued, and no gateway has sent any response.
+    pub fn is_lost(&self) -> bool {
+        self.frame_sender.is_none() && !self.has_response.load(Ordering::Relaxed)
     }
 
     /// Returns whether a fetch of `view` can still be sent.
@@ -43,9 +52,10 @@ impl GatewayConnection {
         self.epoch == view.epoch.number && self.frame_sender.as_ref().is_some_and(|sender| !sender.is_closed())
     }
 
-    /// Queues the fetch, and returns false if every candidate has failed. It is sent to one gateway at most.
-    pub fn send_fetch(&mut self, frame: Vec<u8>) -> bool {
-        self.frame_sender.take().is_some_and(|sender| sender.send(frame).is_ok())
+    /// Queues the fetch, and returns false if every candidate has failed. If `is_duplicated`, the next candidate gets
+    /// the same frame, and key holders answer through both.
+    pub fn send_fetch(&mut self, frame: Vec<u8>, is_duplicated: bool) -> bool {
+        self.frame_sender.take().is_some_and(|sender| sender.send((frame, is_duplicated)).is_ok())
     }
 }
 
@@ -74,45 +84,65 @@ async fn connect_candidate(session: &Session, view: &View, candidates: &mut Vec<
     }
 }
 
-async fn exchange_fetch(
-    session: &Session,
-    view: &View,
+struct Exchange {
+    session: Arc<Session>,
+    view: Arc<View>,
     id: SubmissionId,
-    mut frame: oneshot::Receiver<Vec<u8>>,
-    jobs: &mpsc::UnboundedSender<Job>,
-) -> Option<()> {
-    let mut candidates = list_gateways(&view.epoch, id);
-    let (mut sender, mut receiver, frame) = loop {
-        let (sender, mut receiver) = connect_candidate(session, view, &mut candidates).await?.split();
-        tokio::select! {
-            biased;
-            // A gateway sends nothing before the fetch, so this is the end of the connection.
-            _ = receiver.receive_frame(MAX_RESPONSE_BYTES) => {}
-            frame = &mut frame => break (sender, receiver, frame.ok()?),
-        }
-    };
-    sender.send_frame(&frame).await.ok()?;
-    let mut has_polls = false;
-    for _ in 0..MAX_REPLIES {
-        let Ok(Ok(response)) = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map(|frame| decode(&frame)) else {
-            break;
+    jobs: mpsc::UnboundedSender<Job>,
+    has_response: Arc<AtomicBool>,
+}
+
+impl Exchange {
+    async fn send_fetch(self, mut frame: oneshot::Receiver<(Vec<u8>, bool)>) -> Option<()> {
+        let (session, view) = (&self.session, &self.view);
+        let mut candidates = list_gateways(&view.epoch, self.id);
+        let (mut sender, receiver, (frame, is_duplicated)) = loop {
+            let (sender, mut receiver) = connect_candidate(session, view, &mut candidates).await?.split();
+            tokio::select! {
+                biased;
+                // A gateway sends nothing before the fetch, so this is the end of the connection.
+                _ = receiver.receive_frame(MAX_RESPONSE_BYTES) => {}
+                frame = &mut frame => break (sender, receiver, frame.ok()?),
+            }
         };
-        match response {
-            Response::Polls { round, reply } if round == id.round && !has_polls => {
-                has_polls = true;
-                session.health.lock().record_reply();
-                jobs.send(Job::OpenPolls { id, reply }).ok()?;
-            }
-            Response::Mailbox { round, reply } if round == id.round => {
-                jobs.send(Job::OpenMailbox { id, reply }).ok()?;
-            }
-            Response::Refused(Refusal::OverQuota) => {
-                session.health.lock().record_conflict(id.round, ConflictSource::Gateway)
-            }
-            Response::Refused(refusal) => tracing::debug!(%refusal, "fetch refused"),
-            _ => {}
-        }
+        let use_first_gateway = async {
+            sender.send_frame(&frame).await.ok()?;
+            self.receive_replies(receiver).await
+        };
+        let use_second_gateway = async {
+            is_duplicated.then_some(())?;
+            let (mut sender, receiver) = connect_candidate(session, view, &mut candidates).await?.split();
+            sender.send_frame(&frame).await.ok()?;
+            self.receive_replies(receiver).await
+        };
+        futures::future::join(use_first_gateway, use_second_gateway).await.0
     }
-    // The round loop closes the connection at a public time. Closing it now would show how busy the replies keep the device.
-    std::future::pending().await
+
+    async fn receive_replies(&self, mut receiver: FrameReceiver) -> Option<()> {
+        let &Self { ref session, id, ref jobs, .. } = self;
+        let mut has_polls = false;
+        for _ in 0..MAX_REPLIES {
+            let Ok(Ok(response)) = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map(|frame| decode(&frame)) else {
+                break;
+            };
+            self.has_response.store(true, Ordering::Relaxed);
+            match response {
+                Response::Polls { round, reply } if round == id.round && !has_polls => {
+                    has_polls = true;
+                    session.health.lock().record_reply();
+                    jobs.send(Job::OpenPolls { id, reply }).ok()?;
+                }
+                Response::Mailbox { round, reply } if round == id.round => {
+                    jobs.send(Job::OpenMailbox { id, reply }).ok()?;
+                }
+                Response::Refused(Refusal::OverQuota) => {
+                    session.health.lock().record_conflict(id.round, ConflictSource::Gateway)
+                }
+                Response::Refused(refusal) => tracing::debug!(%refusal, "fetch refused"),
+                _ => {}
+            }
+        }
+        // The round loop closes the connection at a public time. Closing it now would show how busy the replies keep the device.
+        std::future::pending().await
+    }
 }

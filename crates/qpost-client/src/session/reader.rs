@@ -42,8 +42,11 @@ struct Fetch {
     inputs: PublicInputs,
     secrets: FetchSecrets,
     is_narrow: bool,
-    /// By column. They are removed when their reply arrives.
+    /// By column.
     polls: [Option<Poll>; FETCH_CELLS],
+    has_reply: bool,
+    /// Whether a reply had cells. Two gateways can alter theirs in the same way, so a second one confirms nothing.
+    is_answered: bool,
 }
 
 pub struct Reader {
@@ -115,15 +118,20 @@ impl Reader {
         self.expire_cells(records, &view, round)?;
         self.fetches.retain(|other, _| other.round.abs_diff(round) <= REPLY_ROUNDS);
         // A mailbox polls a column again only once its previous poll of it is answered or lost.
-        let others =
-            self.fetches.iter().filter(|(other, _)| other.client != mailbox && other.round.abs_diff(round) <= 1);
+        let others = self
+            .fetches
+            .iter()
+            .filter(|(other, fetch)| !fetch.has_reply && other.client != mailbox && other.round.abs_diff(round) <= 1);
         let unanswered = Vec::from_iter(others.flat_map(|(_, fetch)| fetch.polls.iter().flatten()));
         let polls = self.backlog.choose_polls(round, header, view.epoch.get_code(), &unanswered);
         let targets = polls.each_ref().map(|poll| poll.as_ref().map(Poll::to_target));
         let mut rng = context.environment.entropy.create_rng();
         let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys[&id.client], header, &targets, &mut rng);
         let frame = encode(&Request::Fetch { epoch: view.epoch.number, round, upload });
-        self.fetches.insert(id, Fetch { view, inputs, secrets, is_narrow: header.is_narrow, polls });
+        self.fetches.insert(
+            id,
+            Fetch { view, inputs, secrets, is_narrow: header.is_narrow, polls, has_reply: false, is_answered: false },
+        );
         Ok(frame)
     }
 
@@ -200,9 +208,12 @@ impl Reader {
         id: SubmissionId,
         reply: &PollReply,
     ) -> Result<()> {
-        let Some(Fetch { view, inputs, secrets, is_narrow, polls }) = self.fetches.get_mut(&id) else { return Ok(()) };
-        let (view, polls, schedule) =
-            (view.clone(), std::mem::take(polls), self.schedules.entry(id.client).or_default());
+        let Some(Fetch { view, inputs, secrets, is_narrow, polls, has_reply, is_answered }) = self.fetches.get_mut(&id)
+        else {
+            return Ok(());
+        };
+        let (view, polls, schedule) = (view.clone(), polls.clone(), self.schedules.entry(id.client).or_default());
+        *has_reply = true;
         if reply.outcome != PollOutcome::Deferred {
             schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&view.epoch, *is_narrow));
         }
@@ -216,6 +227,7 @@ impl Reader {
             return Ok(());
         }
         schedule.record_answer(inputs);
+        let is_repeated = std::mem::replace(is_answered, true);
 
         if polls.iter().all(Option::is_none) {
             return Ok(());
@@ -224,8 +236,10 @@ impl Reader {
             match (poll, result) {
                 (None, _) => {}
                 (Some(Poll::Cell(position)), Some(Polled::Cell(body))) if self.backlog.is_pending(position) => {
-                    self.store_cell(context, records, DeferredCell { position, round: id.round, body: body.into() })?;
+                    let cell = DeferredCell { position, round: id.round, body: body.into() };
+                    self.store_cell(context, records, cell, is_repeated)?;
                 }
+                _ if is_repeated => {}
                 (Some(Poll::Cell(position)), _) => self.backlog.record_failure(position, None),
                 (Some(Poll::Page { column, rows }), result) => {
                     let entries = if let Some(Polled::IndexPage(entries)) = result { entries } else { Vec::new() };
@@ -260,10 +274,17 @@ impl Reader {
         Ok(())
     }
 
-    fn store_cell(&mut self, context: &Context, records: &mut Transaction, cell: DeferredCell) -> Result<()> {
+    fn store_cell(
+        &mut self,
+        context: &Context,
+        records: &mut Transaction,
+        cell: DeferredCell,
+        is_repeated: bool,
+    ) -> Result<()> {
         let arrival = Arrival { round: cell.round, row: cell.position.row };
         match self.receive_cell(context, records, arrival, &cell.body)? {
             CellVerdict::Accepted => self.backlog.remove_cell(cell.position),
+            CellVerdict::Invalid if is_repeated => {}
             CellVerdict::Invalid => self.backlog.record_failure(cell.position, Some(&cell.body)),
             CellVerdict::UnknownSender => {
                 records.insert(DEFERRED_CELLS, cell.get_key(), &cell)?;

@@ -33,16 +33,23 @@ pub struct TracedCell {
 }
 
 /// A fetch that a gateway received.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct TracedFetch {
     /// The round in which it was sent.
     pub round: u64,
     /// The mailbox that sent it.
     pub client: usize,
-    /// The server that received it.
-    pub gateway: usize,
+    /// The servers that received it.
+    pub gateways: Vec<usize>,
     /// Its window and columns.
     pub header: FetchHeader,
+}
+
+impl TracedFetch {
+    /// Returns whether all of its gateways are among `servers`.
+    pub fn has_only_gateways(&self, servers: std::ops::Range<usize>) -> bool {
+        self.gateways.iter().all(|gateway| servers.contains(gateway))
+    }
 }
 
 /// The cells and fetches of a run, with the workload's round numbers.
@@ -59,8 +66,8 @@ struct Observations {
     row_decoder: RowDecoder,
     /// By the first row of a commit: the tags of its cells.
     tags: BTreeMap<u64, Vec<u32>>,
-    /// The gateway and the header of each fetch.
-    fetches: BTreeMap<SubmissionId, (usize, FetchHeader)>,
+    /// The gateways and the header of each fetch.
+    fetches: BTreeMap<SubmissionId, (Vec<usize>, FetchHeader)>,
 }
 
 struct Recorder {
@@ -71,7 +78,9 @@ struct Recorder {
 impl Observer for Recorder {
     fn observe_request(&self, client: ClientId, request: &Request) {
         if let &Request::Fetch { round, ref upload, .. } = request {
-            self.observations.lock().fetches.insert(SubmissionId { round, client }, (self.server, upload.get_header()));
+            let mut observations = self.observations.lock();
+            let fetch = observations.fetches.entry(SubmissionId { round, client });
+            fetch.or_insert((Vec::new(), upload.get_header())).0.push(self.server);
         }
     }
 
@@ -106,9 +115,9 @@ pub fn simulate_traced_workload(
         let (round, to) = (record.timeline.to_workload_round(id.round)?, recipients.get(id)?.0 as usize);
         Some(TracedCell { round, from: id.client.0 as usize, to, column: index % COLUMN_COUNT })
     });
-    let fetches = observations.fetches.iter().filter_map(|(id, &(gateway, header))| {
+    let fetches = observations.fetches.iter().filter_map(|(id, &(ref gateways, header))| {
         let round = record.timeline.to_workload_round(id.round)?;
-        Some(TracedFetch { round, client: id.client.0 as usize, gateway, header })
+        Some(TracedFetch { round, client: id.client.0 as usize, gateways: gateways.clone(), header })
     });
     let trace = ReadTrace { cells: cells.collect(), fetches: fetches.collect() };
     Ok((record, trace))

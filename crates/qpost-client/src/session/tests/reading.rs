@@ -96,6 +96,25 @@ fn gateways_that_alter_replies_only_delay_mail() {
     assert_eq!((network.get_status(1).mailbox, network.list_texts(1).len()), (MailboxHealth::Ok, 1));
 }
 
+/// Both gateways of a fetch alter the cell in the same way, which must not mark it as junk.
+#[test]
+fn two_fetches_after_a_lost_one_have_two_gateways_whatever_the_mail() {
+    let [idle, reading] = [&[][..], &["text"]].map(|texts| {
+        let mut network = Network::new(2);
+        network.add_faults(&[(1, Fault::DropFetches), (2, Fault::CorruptReplies), (3, Fault::CorruptReplies)]);
+        texts.iter().for_each(|text| network.queue_message(0, 1, text));
+        network.run_rounds(7.0);
+        assert_eq!(network.list_texts(1), texts);
+        let mut observations = network.servers.lock().observations[&ClientId(1)].clone();
+        observations.sort();
+        observations
+    });
+    let count_fetches =
+        |round| idle.iter().filter(|entry| entry.description.starts_with(&format!("fetch 0 {round} "))).count();
+    assert_eq!([0, 1, 2, 3, 4, 5].map(count_fetches), [1, 1, 2, 2, 1, 1]);
+    assert_eq!(idle, reading);
+}
+
 #[test]
 fn idle_client_fills_no_mailbox_and_its_own_keys_recognize_none_of_its_dummies() {
     let mut network = Network::new(1);

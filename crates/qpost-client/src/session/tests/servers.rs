@@ -39,6 +39,8 @@ pub enum Fault {
     LoseSubmissions,
     /// The gateway sends the members no share.
     DropUploads,
+    /// The gateway sends no response to a fetch.
+    DropFetches,
     DropPollReplies,
     /// The gateway alters both replies.
     CorruptReplies,
@@ -99,7 +101,7 @@ pub struct Servers {
     /// The submission and the recipient of each published cell.
     pub kept_cells: Vec<(SubmissionId, ClientId)>,
     submissions: BTreeMap<SubmissionId, (u64, Vec<(ServerId, EntryShare)>)>,
-    fetches: BTreeMap<SubmissionId, Fetch>,
+    fetches: Vec<(SubmissionId, Fetch)>,
     uploads: BTreeMap<SubmissionId, SubmissionUpload>,
     waiting_submits: BTreeMap<SubmissionId, Vec<WaitingSubmit>>,
 }
@@ -291,10 +293,10 @@ impl Servers {
             Request::Fetch { epoch, round, upload } => {
                 assert!(list_gateways(&self.epochs[epoch as usize], SubmissionId { round, client }).contains(&server));
                 assert!(upload.is_well_formed(&self.epochs[epoch as usize], SubmissionId { round, client }));
-                self.fetches.insert(
-                    SubmissionId { round, client },
-                    Fetch { epoch, upload, gateway: server, outlet: outlet.clone() },
-                );
+                if self.faults.get(&round) != Some(&Fault::DropFetches) {
+                    let fetch = Fetch { epoch, upload, gateway: server, outlet: outlet.clone() };
+                    self.fetches.push((SubmissionId { round, client }, fetch));
+                }
                 return;
             }
             Request::GetEpoch { .. } => {
@@ -394,7 +396,7 @@ impl Servers {
         }
         bodies.iter_mut().for_each(|body| body[STAMP_INDEX] = encode_stamp(round.saturating_sub(1)..=round));
         self.rows.push(bodies);
-        for (id, fetch) in self.fetches.extract_if(.., |id, _| id.round <= round).collect::<Vec<_>>() {
+        for (id, fetch) in self.fetches.extract_if(.., |(id, _)| id.round <= round).collect::<Vec<_>>() {
             self.answer_fetch(id, fetch);
         }
     }

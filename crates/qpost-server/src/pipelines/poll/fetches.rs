@@ -16,6 +16,9 @@ use crate::inputs::encode_batch;
 use crate::ledger::LedgerState;
 use crate::transport::Topic;
 
+/// The fetches with a second gateway that are answered twice, however few the others are.
+const MIN_DUPLICATE_LIMIT: usize = 32;
+
 /// A client, the number of its epoch, and one key holder's part of its fetch.
 type ForwardedPart = (ClientId, u64, FetchPart);
 
@@ -39,9 +42,16 @@ pub struct OpenedFetches {
     /// The gateways whose batch had arrived.
     pub batch_count: usize,
     pub fetches: BTreeMap<ClientId, OpenedFetch>,
+    /// Those of `fetches` that a second gateway has forwarded. It gets the same replies.
+    duplicates: BTreeMap<ClientId, OpenedFetch>,
 }
 
 impl OpenedFetches {
+    /// Iterates over the fetch of `client`, once for each of its gateways.
+    pub fn iter_gateway_fetches(&self, client: ClientId) -> impl Iterator<Item = &OpenedFetch> {
+        self.fetches.get(&client).into_iter().chain(self.duplicates.get(&client))
+    }
+
     /// Returns the stored code that the most fetches name. They differ only in the rounds after a change of the code.
     pub fn select_code(&self, state: &LedgerState) -> Code {
         let count_fetches =
@@ -101,19 +111,19 @@ fn select_first_parts<T>(parts: Vec<(ClientId, u64, T)>) -> impl Iterator<Item =
     parts.into_iter().filter(move |&(client, ..)| clients.insert(client))
 }
 
-/// Opens the parts that were forwarded at the deadline of `round`, at most one per client.
+/// Opens the parts that were forwarded at the deadline of `round`, and keeps one fetch per client.
 pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedFetches {
     let epochs: BTreeMap<_, _> = state
         .iter_open_epochs()
         .filter(|epoch| find_accepting_epoch(state, epoch.number, round).is_ok())
         .filter_map(|epoch| Some((epoch.number, (epoch, polls.epoch_keys.find_epoch_key(epoch)?))))
         .collect();
-    let (mut fetches, batch_count) = (BTreeMap::new(), polls.forwarded_fetches.count_senders(round));
+    let (mut ranked_parts, batch_count) = (BTreeMap::new(), polls.forwarded_fetches.count_senders(round));
     for (gateway, parts) in polls.forwarded_fetches.decode_batches::<Vec<ForwardedPart>>(round) {
         for (client, number, part) in select_first_parts(parts) {
             let open_part = || {
                 let (epoch, (holder_index, epoch_key)) = epochs.get(&number)?;
-                list_gateways(epoch, SubmissionId { round, client }).contains(&gateway).then_some(())?;
+                let rank = list_gateways(epoch, SubmissionId { round, client }).iter().position(|&id| id == gateway)?;
                 let link_key = epoch_key.get_link_key(state, client)?;
                 #[cfg_attr(not(feature = "lab"), expect(unused_mut))]
                 let mut share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
@@ -121,19 +131,51 @@ pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedF
                 polls.context.observer.observe_fetch_share(SubmissionId { round, client }, &share);
                 #[cfg(feature = "lab")]
                 polls.context.observer.intercept_input_share(&mut share.shares);
-                Some((client, OpenedFetch { epoch: number, gateway, link_key, share }))
+                Some((rank, OpenedFetch { epoch: number, gateway, link_key, share }))
             };
-            if !fetches.contains_key(&client) {
-                fetches.extend(open_part());
+            let Some((rank, fetch)) = open_part() else { continue };
+            let parts: &mut Vec<(usize, OpenedFetch)> = ranked_parts.entry(client).or_default();
+            if parts
+                .first()
+                .is_none_or(|(_, first)| (first.epoch, first.share.context) == (fetch.epoch, fetch.share.context))
+            {
+                parts.push((rank, fetch));
             }
         }
     }
-    OpenedFetches { round, batch_count, fetches }
+    let [fetches, duplicates] = select_gateways(ranked_parts);
+    OpenedFetches { round, batch_count, fetches, duplicates }
+}
+
+/// Returns each client's part with the lowest rank among its gateways, and the next one. Second parts from most clients of
+/// a large network follow a late round, and are dropped, since their replies would delay the next.
+fn select_gateways<T>(ranked_parts: BTreeMap<ClientId, Vec<(usize, T)>>) -> [BTreeMap<ClientId, T>; 2] {
+    let mut selected = [BTreeMap::new(), BTreeMap::new()];
+    for (client, mut parts) in ranked_parts {
+        parts.sort_by_key(|&(rank, _)| rank);
+        selected.iter_mut().zip(parts).for_each(|(selected, (_, part))| _ = selected.insert(client, part));
+    }
+    if selected[1].len() > MIN_DUPLICATE_LIMIT.max(selected[0].len() / 2) {
+        selected[1].clear();
+    }
+    selected
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_earliest_gateways_are_answered_unless_most_clients_have_a_second() {
+        for (client_count, duplicate_count, expected_count) in [(4, 4, 4), (100, 50, 50), (100, 51, 0)] {
+            let list_parts =
+                |client| if client < duplicate_count { vec![(5, 'c'), (1, 'b'), (0, 'a')] } else { vec![(3, 'a')] };
+            let selected =
+                select_gateways((0..client_count).map(|client| (ClientId(client), list_parts(client))).collect());
+            let expected = [vec!['a'; client_count as usize], vec!['b'; expected_count]];
+            assert_eq!(selected.map(|parts| Vec::from_iter(parts.into_values())), expected);
+        }
+    }
 
     #[test]
     fn batch_has_one_guess_per_client_across_epochs() {

@@ -112,7 +112,9 @@ pub fn send_reply_shares(
 ) {
     let is_light = rank.is_some_and(|rank| rank.is_light);
     let create_message = || ReplyShares { is_light, ..ReplyShares::new(opened.round, kind) };
-    let shares = Vec::from_iter(shares.filter_map(|item| Some((opened.fetches.get(&item.0)?, item))));
+    let shares = Vec::from_iter(
+        shares.flat_map(|item| opened.iter_gateway_fetches(item.0).map(move |fetch| (fetch, item.clone()))),
+    );
     let mut element_counts = BTreeMap::<_, usize>::new();
     for (fetch, (.., share)) in &shares {
         *element_counts.entry(fetch.gateway).or_default() += share.as_ref().map_or(0, Vec::len);
