@@ -1,10 +1,12 @@
-// The browser of a test file, and the steps that tests share. If SCREENSHOT_DIRECTORY is set, each view is saved there.
+// The browser and the network of a test file, and the steps that tests share.
+// If SCREENSHOT_DIRECTORY is set, each view is saved there.
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
+import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { AxeBuilder } from "@axe-core/playwright";
-import { launchBrowser } from "./localnet.js";
+import { Localnet, launchBrowser } from "./localnet.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -12,7 +14,13 @@ const TIMEOUT_MILLIS = 90_000;
 export const DESKTOP = { width: 1040, height: 620 };
 export const PHONE = { width: 360, height: 720 };
 
-export const browser = await launchBrowser();
+export const network = await Localnet.create();
+const browser = await launchBrowser();
+after(async () => {
+  await browser.close();
+  await network.stopProcesses();
+});
+
 /** @type {string[]} */
 const pageErrors = [];
 /** @type {URL[]} */
@@ -30,6 +38,15 @@ export async function openPage(url, viewport) {
   page.on("console", (message) => /Content Security Policy/.test(message.text()) && pageErrors.push(message.text()));
   await page.goto(url);
   return page;
+}
+
+/**
+ * Opens the page of the client in `directory`, once that client runs.
+ * @param {string} directory
+ * @param {{width: number, height: number}} viewport
+ */
+export async function openClientPage(directory, viewport) {
+  return openPage(await retryUntilSuccess(() => network.runQpost(`web --dir ${directory}`)), viewport);
 }
 
 /**

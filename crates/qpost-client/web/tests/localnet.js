@@ -40,6 +40,17 @@ export class Localnet {
   }
 
   /**
+   * Starts 10 servers and the given clients, and returns the clients' daemons.
+   * @param {Record<string, string>} names Each client's name, by its directory.
+   */
+  async startWithClients(names) {
+    await this.runQpost("localnet up --dir net --servers 10 --clients 1 --round-seconds 2");
+    const daemons = [];
+    for (const [directory, name] of Object.entries(names)) daemons.push(await this.addClient(directory, name));
+    return daemons;
+  }
+
+  /**
    * Invites a client named `name`, and starts its daemon in `directory`.
    * @param {string} directory
    * @param {string} name

@@ -1,25 +1,24 @@
 // Uses the page in a real browser on a real network. The tests run in order, and share their state.
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { before, test } from "node:test";
 import {
-  browser,
   checkErrorsAndRequests,
   checkView,
   DESKTOP,
+  network,
+  openClientPage,
   openPage,
   PHONE,
   retryUntilSuccess,
   sendFromPage,
 } from "./browser.js";
-import { Localnet } from "./localnet.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
 const MARKUP = '<script>document.title="injected"</script><img src="/absent" onerror="alert(1)"> <b>&amp;</b>';
 const ARABIC = "وصلت إلى المدينة. الطريق الشمالي مفتوح!";
 
-const network = await Localnet.create();
 /** @type {Page} */
 let editor;
 /** @type {Page} */
@@ -36,16 +35,8 @@ function sendFromTerminal(directory, recipient, text) {
 }
 
 before(async () => {
-  await network.runQpost("localnet up --dir net --servers 10 --clients 1 --round-seconds 2");
-  await network.addClient("kiona", "Kiona");
-  await network.addClient("jose", "José Silva");
-  await network.addClient("layla", "ليلى حداد");
+  await network.startWithClients({ kiona: "Kiona", jose: "José Silva", layla: "ليلى حداد" });
   await retryUntilSuccess(() => network.runQpost("contacts --dir kiona --accept", "José Silva"));
-});
-
-after(async () => {
-  await browser.close();
-  await network.stopProcesses();
 });
 
 test("a link works once, and leaves no secret in the address bar", async () => {
@@ -79,7 +70,7 @@ test("a message goes from page to page by keyboard alone", async () => {
     .waitFor();
   await editor.getByText("Safe to go offline").waitFor();
 
-  reporter = await openPage(await network.runQpost("web --dir jose"), PHONE);
+  reporter = await openClientPage("jose", PHONE);
   await reporter.getByRole("button", { name: /Kiona 1 unread/ }).click();
   await reporter.locator(".received .text", { hasText: "Can you reach the north bridge today?" }).waitFor();
   await reporter.locator(".badge").waitFor({ state: "detached" });

@@ -2,24 +2,9 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { after, test } from "node:test";
-import {
-  browser,
-  checkErrorsAndRequests,
-  checkView,
-  DESKTOP,
-  openPage,
-  retryUntilSuccess,
-  sendFromPage,
-} from "./browser.js";
-import { createFixture, Localnet } from "./localnet.js";
-
-const network = await Localnet.create();
-
-after(async () => {
-  await browser.close();
-  await network.stopProcesses();
-});
+import { test } from "node:test";
+import { checkErrorsAndRequests, checkView, DESKTOP, network, openClientPage, sendFromPage } from "./browser.js";
+import { createFixture } from "./localnet.js";
 
 test("one name among 5,000 and one message among 5,000 are found", async () => {
   await createFixture("create_large_store", {
@@ -27,7 +12,7 @@ test("one name among 5,000 and one message among 5,000 are found", async () => {
     STORE_MESSAGE_COUNT: "5000",
   });
   network.startProcess("client run --dir client");
-  const page = await openPage(await retryUntilSuccess(() => network.runQpost("web --dir client")), DESKTOP);
+  const page = await openClientPage("client", DESKTOP);
   await page.getByRole("button", { name: /Łukasz 0500 10 unread/ }).waitFor();
   assert.equal(await page.title(), "(5000) qpost");
   // The fixture's messages state that they were written at time 0.

@@ -4,13 +4,11 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { access, readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
-import { after, test } from "node:test";
-import { browser, checkErrorsAndRequests, checkView, openPage, PHONE, retryUntilSuccess } from "./browser.js";
-import { createFixture, Localnet } from "./localnet.js";
+import { test } from "node:test";
+import { checkErrorsAndRequests, checkView, network, openPage, PHONE, retryUntilSuccess } from "./browser.js";
+import { createFixture } from "./localnet.js";
 
 const VIEWPORT = { width: 1200, height: 1000 };
-
-const network = await Localnet.create();
 
 /** @param {string} options */
 async function startStatusPage(options) {
@@ -18,11 +16,6 @@ async function startStatusPage(options) {
   const [output] = await once(server.stdout, "data");
   return { server, url: String(output).trim().replace("Open ", "") };
 }
-
-after(async () => {
-  await browser.close();
-  await network.stopProcesses();
-});
 
 test("failed servers and an outage stay visible, also after a restart of the page's process", async () => {
   await network.runQpost("localnet up --dir net --servers 14 --clients 1 --round-seconds 1");

@@ -4,22 +4,20 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { text as readText } from "node:stream/consumers";
-import { after, before, test } from "node:test";
+import { before, test } from "node:test";
 import {
-  browser,
   checkErrorsAndRequests,
   checkView,
   DESKTOP,
-  openPage,
+  network,
+  openClientPage,
   PHONE,
   retryUntilSuccess,
   sendFromPage,
 } from "./browser.js";
-import { Localnet } from "./localnet.js";
 
 const STORY = "The ferry left at dawn. ".repeat(2700);
 
-const network = await Localnet.create();
 /** @type {import("playwright-core").Page} */
 let page;
 /** @type {import("node:child_process").ChildProcess} */
@@ -32,19 +30,12 @@ const waitForTitle = (/** @type {RegExp} */ title) =>
 const sendFromAna = (/** @type {string} */ text) => network.runQpost("send --dir ana Kiona", text);
 
 before(async () => {
-  await network.runQpost("localnet up --dir net --servers 10 --clients 1 --round-seconds 2");
-  daemon = await network.addClient("kiona", "Kiona");
-  await network.addClient("ana", "Ana");
-  await network.addClient("lukasz", "Łukasz");
+  const [firstDaemon] = await network.startWithClients({ kiona: "Kiona", ana: "Ana", lukasz: "Łukasz" });
+  daemon = firstDaemon ?? assert.fail("no daemon started");
   for (const command of ["ana --accept Kiona", "kiona --accept Łukasz", "kiona --unblock Ana"]) {
     await retryUntilSuccess(() => network.runQpost(`contacts --dir ${command}`));
   }
-  page = await openPage(await network.runQpost("web --dir kiona"), DESKTOP);
-});
-
-after(async () => {
-  await browser.close();
-  await network.stopProcesses();
+  page = await openClientPage("kiona", DESKTOP);
 });
 
 test("a conversation opens at its first unread message, and only messages on the screen count as read", async () => {
@@ -71,7 +62,7 @@ test("a conversation opens at its first unread message, and only messages on the
 });
 
 test("a new contact gets receipts only after it is accepted", async () => {
-  const sender = await openPage(await network.runQpost("web --dir ana"), PHONE);
+  const sender = await openClientPage("ana", PHONE);
   await sender.getByRole("button", { name: /Kiona/ }).click();
   await sender.getByText("only after they accept you").waitFor();
   assert.doesNotMatch(await network.runQpost("outbox --dir ana"), /read/);
@@ -205,7 +196,7 @@ test("mail to a revoked contact is held, and the revoked user is told what to do
   await page.getByText("Held, not sent").waitFor();
   await page.getByText("1 message held").waitFor();
   await checkView(page, "held");
-  const revoked = await openPage(await network.runQpost("web --dir ana"), PHONE);
+  const revoked = await openClientPage("ana", PHONE);
   await revoked.getByText("Ask the organizer for a new invitation").waitFor();
   assert.doesNotMatch(await revoked.locator("#status").innerText(), /Stay online/);
   await checkView(revoked, "phone-revoked");
