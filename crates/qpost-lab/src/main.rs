@@ -15,7 +15,7 @@ use qpost_lab::linking::{LinkingOptions, run_link_test};
 use qpost_lab::poll_designs::{PollOptions, measure_poll_design};
 use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::record::{ExternalFault, Record};
-use qpost_lab::report::{Axis, Report, draw_cost_plot};
+use qpost_lab::report::{Axis, Growth, MIN_SOAK_ROUNDS, Report, draw_cost_plot};
 use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
 use qpost_lab::view::{ViewOptions, run_view_test};
 use qpost_lab::workload::{GeneratorOptions, Scenario, Workload, generate_scenario, generate_workload};
@@ -64,6 +64,20 @@ enum Command {
         /// The report file to write
         #[arg(long, required_unless_present = "hosts", conflicts_with = "hosts")]
         report: Option<PathBuf>,
+    },
+    /// Run real processes for many rounds under churn, and check the promises and that no resource keeps growing
+    Soak {
+        /// The number of servers
+        #[arg(long, default_value_t = 15)]
+        servers: usize,
+        /// The number of clients
+        #[arg(long, default_value_t = 30)]
+        clients: usize,
+        /// The number of rounds
+        #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u64).range(MIN_SOAK_ROUNDS..))]
+        rounds: u64,
+        #[command(flatten)]
+        options: RunOptions,
     },
     /// Combine the records of a run on several machines, and check the promises
     Merge {
@@ -160,6 +174,24 @@ fn finish_run(record: &Record, history_path: &Path, report_path: &Path, is_json:
     report.verdict.require_success()
 }
 
+fn run_workload(workload: &Workload, options: &RunOptions) -> Result<Record> {
+    run_processes(&std::env::current_exe().context("cannot locate qpost-lab")?, workload, options)
+}
+
+fn run_soak(sizes: &GeneratorOptions, options: &RunOptions, is_json: bool) -> Result<()> {
+    ensure!(options.hosts.is_empty(), "soak runs on one machine, but --hosts is given");
+    let record = run_workload(&generate_scenario(Scenario::Soak, sizes)?, options)?;
+    let [history_path, report_path] = ["history.jsonl", "report.json"].map(|name| options.directory.join(name));
+    let Report { trend, period_seconds, verdict, .. } = write_results(&record, &history_path, &report_path)?;
+    let growth = Growth::from_trend(&trend, period_seconds);
+    if is_json {
+        write_json(&mut io::stdout(), &serde_json::json!({ "growth": growth, "verdict": verdict }))?;
+    } else {
+        write!(io::stdout(), "{growth}").and_then(|()| print_verdict(&verdict))?;
+    }
+    verdict.require_success().and(growth.require_success())
+}
+
 fn run_simulations(
     seeds: Range<u64>,
     base: Option<&Workload>,
@@ -210,9 +242,7 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             Ok(workload.write_lines(&mut writer).and_then(|()| writer.flush())?)
         }
         Command::Run { workload, options, history, report } => {
-            let workload = read_file(&workload, Workload::parse_bytes)?;
-            let executable = std::env::current_exe().context("cannot locate qpost-lab")?;
-            let record = run_processes(&executable, &workload, &options)?;
+            let record = run_workload(&read_file(&workload, Workload::parse_bytes)?, &options)?;
             let record_path = options.get_record_path();
             match history.zip(report) {
                 Some((history, report)) => finish_run(&record, &history, &report, is_json),
@@ -220,6 +250,11 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
                 None => Ok(writeln!(io::stdout(), "wrote {}", record_path.display())?),
             }
         }
+        Command::Soak { servers, clients, rounds, options } => run_soak(
+            &GeneratorOptions::from_sizes(servers, clients, rounds, options.seed.unwrap_or(0)),
+            &options,
+            is_json,
+        ),
         Command::Merge { records, faults, history, report } => {
             let parts = records.iter().map(|path| read_file(path, Record::parse_bytes)).collect::<Result<_>>()?;
             let faults = faults.map(|path| read_file(&path, ExternalFault::parse_bytes)).transpose()?;

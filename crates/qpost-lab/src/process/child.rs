@@ -22,7 +22,7 @@ use tracing_subscriber::EnvFilter;
 use super::packets::PacketMeter;
 use super::partition::{Dialer, PartitionTable, PartitionedSockets};
 use super::provision::Manifest;
-use super::resources::measure_resources;
+use super::resources::{measure_resources, spawn_client_sampler};
 use crate::json_lines::write_line;
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
@@ -113,9 +113,13 @@ pub fn run_child(config: &str) -> Result<()> {
         }
         ChildConfig::Clients { root, clients, text_seed } => {
             let runtime = builder.enable_all().max_blocking_threads(CLIENT_BLOCKING_THREADS).build()?;
-            let Manifest { endpoints, prefilled_row_count, .. } = Manifest::read_manifest(&root)?;
+            let Manifest { endpoints, prefilled_row_count, genesis_timeline, .. } = Manifest::read_manifest(&root)?;
             let instrumentation = Arc::new(Instrumentation { prefilled_row_count, ..Instrumentation::default() });
             let (sink, mut nodes) = (create_sink(root.clone()), BTreeMap::new());
+            if let Some(&client) = clients.first() {
+                let directory = NetworkLayout::new(&root).get_client_directory(client);
+                spawn_client_sampler(client, directory, genesis_timeline, sink.clone());
+            }
             for client in clients {
                 let directory = NetworkLayout::new(&root).get_client_directory(client);
                 let environment = open_environment(&directory, Dialer::Client(client), endpoints.clone())?;

@@ -1,13 +1,16 @@
-//! What a server process uses of its machine.
+//! What a child process uses of its machine.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use qpost_runtime::Clock;
 
-use crate::record::Usage;
+use crate::node::Sink;
+use crate::record::{Observation, Timeline, Usage};
 
 const LEDGER_DIRECTORY: &str = "consensus";
 const BLOCK_BYTES: u64 = 512;
@@ -31,7 +34,20 @@ pub(super) fn measure_resources(usage: &mut Usage, directory: &Path) {
     usage.disk_bytes = sum_allocated_bytes(directory);
 }
 
-/// Skips the files that the server removes meanwhile.
+/// Reports the resources of this client process, and the size of the `directory` of `client`, once per round.
+pub(super) fn spawn_client_sampler(client: usize, directory: PathBuf, genesis_timeline: Timeline, sink: Sink) {
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(Duration::from_millis(genesis_timeline.round_millis));
+            let round = genesis_timeline.to_workload_time(Clock::from_system().get_unix_millis()) as u64;
+            let mut usage = Usage { server: client, round, ..Usage::default() };
+            measure_resources(&mut usage, &directory);
+            sink(Observation::ClientUsage(usage));
+        }
+    });
+}
+
+/// Skips the files that the node removes meanwhile.
 fn sum_allocated_bytes(directory: &Path) -> u64 {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     let sizes = entries.map(|entry| match entry.metadata() {

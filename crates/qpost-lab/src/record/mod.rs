@@ -123,6 +123,8 @@ pub(crate) enum Observation {
     /// The waits of the leader of one attempt.
     AttemptLed(AttemptTrace),
     Usage(Usage),
+    /// The resources of a client process. `server` is its first client, whose directory is measured.
+    ClientUsage(Usage),
     Queued {
         id: u64,
         from: usize,

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod costs;
+mod growth;
 mod plot;
 mod trend;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::costs::GroupCosts;
 use self::costs::{ServerCosts, compute_step_bytes, sum_server_costs};
+pub use self::growth::{Growth, MIN_SOAK_ROUNDS};
 pub use self::plot::{Axis, Measurement, draw_cost_plot};
 pub use self::trend::TrendInterval;
 use crate::check::{Presence, Verdict, check_history, match_messages};

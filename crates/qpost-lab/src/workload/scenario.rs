@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::resize::add_resize_events;
-use super::{Action, Corruption, DiskState, Event, GeneratorOptions, Header, Load, Partition, Workload};
+use super::{Action, Corruption, DiskState, Event, GeneratorOptions, Header, Load, Partition, Stall, Workload};
 
 pub(crate) const PHASES: [Phase; 8] = [
     Phase::Submit,
@@ -33,7 +33,7 @@ const STOP_ROUNDS: f64 = 2.2;
 const WAITING_MESSAGE_COUNT: usize = 10;
 const SOAK_ROUNDS: u64 = 900;
 const SOAK_RETENTION_ROUNDS: u64 = 100;
-/// The client whose mail the turnover and the committee kill test.
+/// The client whose mail the turnover and the committee kill test, and which has none in a soak.
 const TESTED_CLIENT: usize = 0;
 
 /// A named fault schedule.
@@ -57,7 +57,7 @@ pub enum Scenario {
     Combined,
     /// The cluster grows fourfold and shrinks back, with wiped disks, while mail from round 0 waits for an absent recipient.
     Resize,
-    /// A long run under churn, with short retention.
+    /// A long run under churn and stalls, with short retention and one client without mail.
     Soak,
 }
 
@@ -92,7 +92,15 @@ pub fn generate_scenario(scenario: Scenario, options: &GeneratorOptions) -> Resu
     let mut workload = super::generate_workload(&options)?;
     workload.header.name = name;
     match scenario {
-        Scenario::Soak => workload.header.retention_rounds = Some(SOAK_RETENTION_ROUNDS),
+        Scenario::Soak => {
+            workload.header.retention_rounds = Some(SOAK_RETENTION_ROUNDS);
+            workload.events.retain(|event| {
+                !matches!(
+                    event.action,
+                    Action::Send { from: TESTED_CLIENT, .. } | Action::Send { to: TESTED_CLIENT, .. }
+                )
+            });
+        }
         Scenario::Turnover | Scenario::Resize | Scenario::CommitteeKill => {
             workload.events.retain(|event| event.action.get_client() != Some(TESTED_CLIENT));
         }
@@ -201,7 +209,10 @@ fn list_events(scenario: Scenario, options: &GeneratorOptions) -> Result<Vec<Eve
             );
             add_event(17.0, Action::NetworkHeal);
         }
-        Scenario::Soak => {}
+        Scenario::Soak => {
+            let stall = Stall { servers: servers[..server_count / 5].to_vec(), stop_millis: 200, period_millis: 3000 };
+            add_event(-FAULT_TIME, Action::NetworkStall(stall));
+        }
     }
     Ok(events)
 }
