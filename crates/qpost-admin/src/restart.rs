@@ -309,6 +309,15 @@ mod tests {
         }
     }
 
+    #[test]
+    fn fuzz_report_of_one_server_discards_no_row() {
+        let mut survey = create_survey(300, 133);
+        qpost_simulation::fuzz_values(&[survey.holdings[&ServerId(0)].clone()], 300, |holdings| {
+            survey.holdings.insert(ServerId(0), holdings);
+            assert!(plan_restart(&survey, Some(60)).unwrap().discarded_rows.is_empty());
+        });
+    }
+
     proptest! {
         #![proptest_config(create_proptest_config())]
 

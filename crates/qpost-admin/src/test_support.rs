@@ -7,6 +7,9 @@ use qpost_protocol::ServerId;
 use qpost_runtime::{Environment, MemoryDisk};
 use qpost_server::{ByteCounts, ContactSummary, ServerStatus};
 
+#[global_allocator]
+static ALLOCATOR: qpost_simulation::TrackingAllocator = qpost_simulation::TrackingAllocator;
+
 pub fn create_proptest_config() -> Config {
     Config { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
 }

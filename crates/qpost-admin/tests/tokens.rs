@@ -5,54 +5,33 @@
 use std::time::Duration;
 
 use data_encoding::BASE64URL_NOPAD;
-use qpost_admin::{ProvisionOptions, ServerHost, Token, decode_token, encode_token, provision_network};
+use qpost_admin::monitor::{MembersFile, MonitorCredential};
+use qpost_admin::restart::{Survey, SurveyRequest};
+use qpost_admin::{
+    OperatorGrant, OrderFile, ProvisionOptions, RevocationKey, ServerHost, Token, decode_token, encode_token,
+    provision_network,
+};
 use qpost_protocol::admission::{Endpoint, Genesis, Invitation, ServerAdmission};
 use qpost_protocol::keys::{Secret, Signed};
 use qpost_protocol::{ClientId, ServerId};
-use qpost_runtime::Rng;
-use qpost_simulation::{Simulation, TrackingAllocator, mutate_bytes};
+use qpost_simulation::{Simulation, TrackingAllocator, append_checksum, fuzz_parser, remove_checksum};
 
 #[global_allocator]
 static ALLOCATOR: TrackingAllocator = TrackingAllocator;
 
-/// serde reserves at most 1 MiB for a sequence, whatever its stated length.
-const MAX_ALLOCATION_BYTES: usize = 2 << 20;
-
-fn create_token<T: Token>(content: &[u8]) -> String {
-    let record = [&[T::VERSION], content].concat();
-    let record = [&record, &blake3::hash(&record).as_bytes()[..8]].concat();
-    format!("qpost-{}:{}", T::KIND, BASE64URL_NOPAD.encode(&record))
+/// Returns the encoding of `value` without its checksum.
+fn encode_content<T: Token>(value: &T) -> Vec<u8> {
+    let content = remove_checksum(&value.encode_current());
+    assert_eq!(create_token::<T>(&content), encode_token(value));
+    content
 }
 
-/// Decodes mutations of `value` as several kinds of token.
-fn decode_mutations<T: Token>(value: &T, rng: &mut Rng) {
-    let record = value.encode_current();
-    let original = &record[1..record.len() - 8];
-    assert_eq!(create_token::<T>(original), encode_token(value));
-    ALLOCATOR.take_max_allocation_bytes();
-    let mut decoded_count = 0;
-    for _ in 0..500 {
-        let mut content = original.to_vec();
-        mutate_bytes(rng, &mut content);
-        macro_rules! decode_as {
-            ($($kind:ty),*) => {$(
-                decoded_count += usize::from(decode_token::<$kind>(&create_token::<$kind>(&content)).is_ok());
-            )*};
-        }
-        decode_as!(Endpoint, ServerAdmission, Signed<Genesis>, Invitation<ClientId>, Invitation<ServerId>);
-        decode_as!(
-            qpost_admin::OrderFile,
-            qpost_admin::monitor::MembersFile,
-            qpost_admin::OperatorGrant,
-            qpost_admin::RevocationKey
-        );
-    }
-    assert!(decoded_count > 20, "decoded_count is {decoded_count} for {}", T::KIND);
-    assert!(ALLOCATOR.take_max_allocation_bytes() <= MAX_ALLOCATION_BYTES);
+fn create_token<T: Token>(content: &[u8]) -> String {
+    format!("qpost-{}:{}", T::KIND, BASE64URL_NOPAD.encode(&append_checksum(content)))
 }
 
 #[test]
-fn mutated_tokens_cause_no_panic_or_large_allocation() {
+fn fuzz_token_content_causes_no_panic_or_large_allocation() {
     let mut simulation = Simulation::new(1);
     let mut add_host = |name: String| {
         let host = simulation.add_host(&name);
@@ -62,7 +41,7 @@ fn mutated_tokens_cause_no_panic_or_large_allocation() {
     let [organizer, client] = ["organizer", "client"].map(|name| add_host(name.to_owned()).environment);
     let options = ProvisionOptions { seed: Some(1), ..ProvisionOptions::new(Duration::from_secs(10)) };
     let genesis = provision_network(&organizer, &servers, &[client], &options).unwrap().genesis;
-    let (server, mut rng) = (&genesis.value.servers[0], simulation.create_rng());
+    let server = &genesis.value.servers[0];
     let endpoint = &server.keys.value.endpoint;
     let invitation = Invitation {
         network: server.grant.value.invitation_key,
@@ -73,15 +52,30 @@ fn mutated_tokens_cause_no_panic_or_large_allocation() {
         extra_grants: Vec::new(),
         bootstrap: vec![endpoint.clone()],
     };
-    decode_mutations(&genesis, &mut rng);
-    decode_mutations(server, &mut rng);
-    decode_mutations(endpoint, &mut rng);
-    decode_mutations(&invitation, &mut rng);
+    let seeds =
+        [encode_content(&genesis), encode_content(server), encode_content(endpoint), encode_content(&invitation)];
+    fuzz_parser(&seeds, 2000, |content| {
+        macro_rules! decode_as {
+            ($($kind:ty),*) => { $(decode_token::<$kind>(&create_token::<$kind>(content)).is_ok())|* };
+        }
+        decode_as!(Endpoint, ServerAdmission, Signed<Genesis>, Invitation<ClientId>, Invitation<ServerId>)
+            | decode_as!(OrderFile, MembersFile, OperatorGrant, RevocationKey, MonitorCredential, Survey, SurveyRequest)
+    });
+}
+
+#[test]
+fn fuzz_email_yields_no_other_invitation() {
+    let token = include_str!("released/invitation.txt");
+    let find_token = |text: &str| decode_token::<Invitation<ClientId>>(text).ok().map(|found| encode_token(&found));
+    let (expected, (start, end)) = (find_token(token).unwrap(), token.split_at(70));
+    fuzz_parser(&[format!("Dear Ana,\r\n> {start}=\r\n> {end}Regards")], 1000, |email| {
+        find_token(&String::from_utf8_lossy(email)).inspect(|found| assert_eq!(*found, expected)).is_some()
+    });
 }
 
 #[test]
 fn order_of_0_1_0_is_still_authentic() {
-    let file: qpost_admin::OrderFile = decode_token(include_str!("released/order.txt")).unwrap();
+    let file: OrderFile = decode_token(include_str!("released/order.txt")).unwrap();
     assert_eq!(file.orders[0].value, qpost_protocol::admission::Order::RevokeClient(ClientId(1)));
     assert!(file.orders[0].is_authentic(file.network));
 }

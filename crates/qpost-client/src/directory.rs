@@ -271,6 +271,24 @@ mod tests {
         assert!(directory.find_by_name("client3").unwrap().is_none());
     }
 
+    #[test]
+    fn fuzz_index_gives_a_name_no_other_key() {
+        let (environments, admissions) = create_clients(2);
+        let file = encode_directory(&admissions);
+        let (prefix, rest) = file.split_first_chunk().unwrap();
+        let (index, records) = rest.split_at(u32::from_le_bytes(*prefix) as usize);
+        qpost_simulation::fuzz_values(&[decode_record::<Index>(FILE_VERSION, index).unwrap()], 500, |index| {
+            let index = encode_record(FILE_VERSION, &index);
+            let file = [&(index.len() as u32).to_le_bytes()[..], &index, records].concat();
+            environments[0].disk.replace_file(DIRECTORY_FILE, &file).unwrap();
+            let directory = Directory::open(&environments[0], get_network()).unwrap();
+            if let Ok(Some(contact)) = directory.find_by_name("client1") {
+                assert_eq!(contact.message_key, admissions[1].keys.value.message_key);
+            }
+            assert!(directory.list_extra_mailboxes(ClientId(1)).unwrap_or_default().is_empty());
+        });
+    }
+
     proptest! {
         #![proptest_config(create_proptest_config(64))]
         #[test]

@@ -221,7 +221,7 @@ pub(crate) fn bind_receiving_mailbox(key: TagKey, owner: ClientId, mailbox: Clie
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::{any, prop_assert, proptest};
+    use proptest::prelude::{prop_assert, proptest};
     use qpost_protocol::parameters::CELL_TEXT_BYTES;
     use rand::SeedableRng;
 
@@ -334,12 +334,21 @@ mod tests {
             body[index] += Fp::new(difference);
             prop_assert!(recipient.decrypt_body(&body).is_none());
         }
+    }
 
-        #[test]
-        fn parses_content_without_panicking(kind in 0..4u8, tail in any::<Vec<u8>>()) {
-            let parsed = parse_content(&[&[ENVELOPE_VERSION, 7, kind], &tail[..]].concat());
-            prop_assert!(parsed.is_none_or(|(sender, _)| sender == ClientId(7) && kind < 3));
-        }
+    #[test]
+    fn fuzz_content_parses_only_with_its_version_and_does_not_decrypt() {
+        let seeds = [0, 1, 2].map(|kind| [&[ENVELOPE_VERSION, 7, kind][..], &[3; 200]].concat());
+        qpost_simulation::fuzz_parser(&seeds, 1000, |content| {
+            let Some((sender, frame)) = parse_content(content) else { return false };
+            let (version, expected_sender, kind): (u8, ClientId, u32) = postcard::from_bytes(content).unwrap();
+            assert!(version == ENVELOPE_VERSION && sender == expected_sender && kind < 3);
+            if let Frame::Message(message) = frame {
+                let secret = qpost_protocol::keys::Secret::from_bytes([0; 32]);
+                assert!(crate::conversation::Ratchet::default().decrypt_message(&message, &secret).is_none());
+            }
+            true
+        });
     }
 
     #[test]

@@ -116,6 +116,17 @@ mod tests {
     use super::*;
     use crate::tests::fixtures::create_proptest_config;
 
+    #[test]
+    fn fuzz_log_yields_only_written_records() {
+        let (disk, values) = (MemoryDisk::new(), [7u64, u64::MAX]);
+        let mut log = Log::open_log(&disk, "log", None).unwrap();
+        values.iter().for_each(|value| _ = log.append_record(value).unwrap());
+        qpost_simulation::fuzz_parser(&[disk.read_file("log").unwrap().unwrap()], 1000, |content| {
+            assert!(scan_records(content, 0).all(|value| values.contains(&value)));
+            parse_records::<u64>(content).unwrap().len() == values.len()
+        });
+    }
+
     proptest! {
         #![proptest_config(create_proptest_config())]
 

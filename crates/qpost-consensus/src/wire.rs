@@ -131,15 +131,55 @@ impl Proposal {
 mod tests {
     use proptest::prelude::*;
     use qpost_protocol::codec::decode;
+    use qpost_simulation::{TrackingAllocator, fuzz_values};
 
     use super::*;
     use crate::pool::Pool;
     use crate::tests::fixtures::*;
 
+    #[global_allocator]
+    static ALLOCATOR: TrackingAllocator = TrackingAllocator;
+
     #[test]
     fn vote_is_compact() {
         let vote = Vote::sign_vote(&create_config(0), 1_000_000, 0, VoteKind::Precommit, Some([1; 32]));
         assert_eq!(encode(&Message::Vote(vote)).len(), 104);
+    }
+
+    #[test]
+    fn fuzz_messages_of_one_validator_decide_nothing() {
+        let validators = create_validator_set(1, 4);
+        let (from, (proposal, value_id)) = (validators.select_proposer(0), create_proposal(&validators, 0, 0));
+        let config = create_config(from.0);
+        let vote = Vote::sign_vote(&config, 1, 0, VoteKind::Precommit, Some(value_id));
+        let quorums = vec![(vote.kind, create_certificate(vote.kind, 1, value_id, &[from.0; 3]))];
+        let difference = Difference { quorums, votes: vec![(from, vote)], proposals: vec![proposal.clone()] };
+        let messages = vec![
+            Message::Vote(vote),
+            Message::Proposal(proposal, ServerSet::default()),
+            Message::Request { height: 0, summaries: vec![RoundSummary::default()] },
+            Message::Reply { height: 0, content: Content::Difference(difference) },
+        ];
+        fuzz_values(&[messages], 500, |messages| {
+            let (mut pool, mut chain) = (Pool::new(create_validator_set(1, 4)), Chain::new(0, 4, Default::default()));
+            for message in messages {
+                match message {
+                    Message::Vote(Vote { round, kind, value_id, .. }) => {
+                        _ = pool.add_vote(from, Vote::sign_vote(&config, 1, round, kind, value_id));
+                    }
+                    Message::Proposal(Proposal { round, polka_round, block, .. }, _) => {
+                        let proposal = Proposal::sign_proposal(&config, 1, round, polka_round, block);
+                        _ = pool.add_proposal(&proposal, false, &mut chain);
+                    }
+                    Message::Request { summaries, .. } => drop(pool.compute_difference(&summaries)),
+                    Message::Reply { content: Content::Difference(difference), .. } => {
+                        _ = pool.merge_difference(&difference, &mut chain);
+                    }
+                    _ => {}
+                }
+            }
+            assert_eq!((pool.find_decision(), pool.get_round()), (None, 0));
+        });
     }
 
     proptest! {

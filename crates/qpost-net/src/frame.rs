@@ -245,16 +245,24 @@ mod tests {
             prop_assert!(received == expected);
             prop_assert_eq!(encoder.get_queued_bytes(), 0);
         }
+    }
 
-        #[test]
-        fn arbitrary_plaintexts_respect_the_limit(plaintexts in vec(vec(prop_oneof![0..3u8, any::<u8>()], 0..40), 0..8)) {
+    #[test]
+    fn fuzz_plaintexts_respect_the_limit() {
+        let mut encoder = FrameEncoder::default();
+        for (priority, length) in [(Priority::Normal, 3), (Priority::Bulk, 50), (Priority::Bulk, 51)] {
+            encoder.push_frame(priority, 1, vec![1; length].into()).unwrap();
+        }
+        let partial_frame = postcard::to_stdvec(&(0u8, 20u32, 0u8, [1u8; 10])).unwrap();
+        let seeds = [vec![encoder.pop_plaintext().unwrap()], vec![partial_frame; 6]];
+        qpost_simulation::fuzz_values(&seeds, 5000, |plaintexts| {
             let mut decoder = FrameDecoder::default();
             for plaintext in plaintexts {
                 decoder.push_plaintext(plaintext);
                 while let Ok(Some((_, payload))) = decoder.pop_frame(limit_length(50)) {
-                    prop_assert!(payload.len() <= 50);
+                    assert!(payload.len() <= 50);
                 }
             }
-        }
+        });
     }
 }

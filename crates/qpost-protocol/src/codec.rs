@@ -70,3 +70,29 @@ pub fn decode_record<T: DeserializeOwned>(version: u8, record: &[u8]) -> Result<
 pub fn hash_value<T: Serialize + ?Sized>(domain: &str, value: &T) -> Digest {
     blake3::hash(&encode(&(domain, value))).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use qpost_simulation::{TrackingAllocator, fuzz_parser};
+
+    use super::*;
+    use crate::wire::{Hello, Request, Response};
+
+    #[global_allocator]
+    static ALLOCATOR: TrackingAllocator = TrackingAllocator;
+
+    /// Returns whether `input` starts with a `T`, and asserts that the encoding of that value decodes to itself.
+    fn check_round_trip<T: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
+        let Ok(encoded) = postcard::from_bytes::<T>(input).map(|value| encode(&value)) else { return false };
+        assert_eq!(encode(&decode::<T>(&encoded).unwrap()), encoded);
+        true
+    }
+
+    #[test]
+    fn fuzz_wire_messages_round_trip() {
+        let seeds = Vec::from_iter((0..8).map(|variant| [vec![variant], vec![0; 600]].concat()));
+        fuzz_parser(&seeds, 2000, |input| {
+            check_round_trip::<Hello>(input) | check_round_trip::<Request>(input) | check_round_trip::<Response>(input)
+        });
+    }
+}

@@ -208,16 +208,18 @@ impl Committees {
 
 #[cfg(test)]
 mod tests {
-    use rand::RngExt;
+    use qpost_simulation::find_mutation;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha20Rng;
 
     use super::*;
     use crate::codec::{decode, encode};
-    use crate::fixtures::{Fixture, mutate_bytes};
+    use crate::fixtures::Fixture;
 
     #[test]
     fn served_clients_decode_to_the_encoded_clients_and_mutations_to_other_served_ones() {
         for holder_count in [7, 10, 20, 60, 500] {
-            let Fixture { epoch, mut rng, .. } = Fixture::new(holder_count);
+            let (epoch, mut rng) = (Fixture::new(holder_count).epoch, ChaCha20Rng::seed_from_u64(1));
             let committees = epoch.assign_committees();
             for server in epoch.holders.iter().step_by(holder_count / 7).map(|holder| holder.id) {
                 let mut expected: Vec<_> = (0..1003).map(ClientId).filter(|_| rng.random()).collect();
@@ -226,7 +228,9 @@ mod tests {
                 let mut clients = committees.decode_clients(server, &served, 1003);
                 clients.sort();
                 assert_eq!(clients, expected);
-                for mutated in (0..20).filter_map(|_| decode(&mutate_bytes(&mut rng, encode(&served))).ok()) {
+                for mutated in
+                    (0..20).filter_map(|_| decode(&find_mutation(&mut rng, &encode(&served), |_| true)?).ok())
+                {
                     let (clients, mut seen) = (committees.decode_clients(server, &mutated, 901), ClientSet::default());
                     let is_valid =
                         |client: ClientId| client.0 < 901 && committees.find_membership(server, client).is_some();

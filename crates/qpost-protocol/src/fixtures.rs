@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qpost_field::{Fp, Matrix, compute_interpolation_matrix, compute_parity_matrix, get_lane_points, get_party_point};
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::admission::Endpoint;
@@ -77,15 +77,4 @@ pub const TARGETS: [Option<PollTarget>; FETCH_CELLS] = [
 
 pub fn generate_elements(rng: &mut ChaCha8Rng, count: usize) -> Vec<Fp> {
     (0..count).map(|_| Fp::random(rng)).collect()
-}
-
-/// Overwrites, inserts or removes one random byte.
-pub fn mutate_bytes(rng: &mut ChaCha8Rng, mut bytes: Vec<u8>) -> Vec<u8> {
-    let index = rng.random_range(0..bytes.len());
-    match rng.random_range(0..4) {
-        0 => bytes.insert(index, rng.random()),
-        1 => drop(bytes.remove(index)),
-        _ => bytes[index] = rng.random(),
-    }
-    bytes
 }

@@ -258,8 +258,8 @@ mod tests {
     use rand::seq::SliceRandom;
 
     use super::*;
-    use crate::codec::{decode, encode};
-    use crate::fixtures::{Fixture, ID, generate_elements, mutate_bytes};
+    use crate::codec::encode;
+    use crate::fixtures::{Fixture, ID, generate_elements};
 
     type OwnedPiece = (ServerId, Vec<Fp>);
 
@@ -370,30 +370,30 @@ mod tests {
     }
 
     #[test]
-    fn mutated_upload_is_refused_or_changes_the_digests_of_the_shares() {
-        let Submission { fixture: Fixture { epoch, mut rng, .. }, upload, shares, committee, .. } = Submission::new(60);
+    fn fuzz_upload_is_refused_or_changes_the_digests_of_the_shares() {
+        let Submission { fixture: Fixture { epoch, .. }, upload, shares, committee, .. } = Submission::new(60);
         let truncated = SubmissionUpload { envelopes: upload.envelopes[..9].to_vec().into(), ..upload };
         assert!(!truncated.has_valid_length(&epoch, ID) && upload.has_valid_length(&epoch, ID));
-        let mutated = (0..300).filter_map(|_| decode(&mutate_bytes(&mut rng, encode(&upload))).ok());
-        for mutated in mutated.chain([truncated]).filter(|mutated| *mutated != upload) {
+        qpost_simulation::fuzz_values(&[upload.clone(), truncated], 600, |mutated| {
             assert!(mutated.get_part(&epoch, ID, 59).len() <= get_part_length(&epoch, ID, 59));
             let share = &mutated.encode_shares(&epoch, ID, &committee)[0];
             assert!(
-                !mutated.has_valid_length(&epoch, ID) || share.compute_digest(2, ID) != shares[0].compute_digest(2, ID)
+                mutated == upload
+                    || !mutated.has_valid_length(&epoch, ID)
+                    || share.compute_digest(2, ID) != shares[0].compute_digest(2, ID)
             );
-        }
+        });
     }
 
     #[test]
-    fn mutated_share_yields_no_piece_of_a_wrong_length() {
-        let Submission { fixture: Fixture { epoch, mut rng, .. }, shares, .. } = Submission::new(60);
+    fn fuzz_share_yields_no_piece_of_a_wrong_length() {
+        let Submission { fixture: Fixture { epoch, .. }, shares, .. } = Submission::new(60);
         let truncated = EntryShare { symbols: shares[0].symbols[..9].to_vec().into() };
         assert!(!truncated.has_valid_length(&epoch, ID));
-        let mutated = (0..300).filter_map(|_| decode(&mutate_bytes(&mut rng, encode(&shares[0]))).ok());
-        for share in mutated.chain([truncated]) {
+        qpost_simulation::fuzz_values(&[shares[0].clone(), truncated], 600, |share| {
             for index in [0, 30, 59, 60] {
                 assert!([0, get_piece_length(&epoch, ID, index)].contains(&share.get_piece(&epoch, ID, index).len()));
             }
-        }
+        });
     }
 }

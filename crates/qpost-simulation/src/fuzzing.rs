@@ -9,6 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 /// The bytes at each end of an input that get most mutations, because lengths and identifiers are there.
 const HEADER_BYTES: usize = 48;
+const CHECKSUM_BYTES: usize = 8;
 const BOUNDARY_VALUES: [u64; 9] = [0, 1, 127, 255, 0xffff, 1 << 28, 0xffff_ffff, 1 << 63, u64::MAX];
 
 fn encode_varint(mut value: u64) -> Vec<u8> {
@@ -62,12 +63,21 @@ pub fn find_mutation(rng: &mut Rng, bytes: &[u8], is_accepted: impl Fn(&[u8]) ->
     })
 }
 
-/// Returns a mutation of a stored `record` with a valid checksum, so that it reaches the decoder.
+/// Returns the stored record of `content`. Its checksum is valid, so `content` reaches the decoder.
+pub fn append_checksum(content: &[u8]) -> Vec<u8> {
+    [content, &blake3::hash(content).as_bytes()[..CHECKSUM_BYTES]].concat()
+}
+
+/// Reverses [`append_checksum`].
+pub fn remove_checksum(record: &[u8]) -> Vec<u8> {
+    record[..record.len() - CHECKSUM_BYTES].to_vec()
+}
+
+/// Returns a mutation of a stored `record` with a valid checksum.
 pub fn mutate_record(rng: &mut Rng, record: &[u8]) -> Vec<u8> {
-    const CHECKSUM_BYTES: usize = 8;
-    let mut content = record[..record.len() - CHECKSUM_BYTES].to_vec();
+    let mut content = remove_checksum(record);
     mutate_bytes(rng, &mut content);
-    [&content, &blake3::hash(&content).as_bytes()[..CHECKSUM_BYTES]].concat()
+    append_checksum(&content)
 }
 
 /// Returns a mutation of a JSON `text`: a number replaced by a boundary value, and in half of the calls [`mutate_bytes`].

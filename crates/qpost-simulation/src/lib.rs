@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod connection;
+mod fuzz_target;
 mod fuzzing;
 mod host;
 mod interface;
@@ -12,6 +13,9 @@ mod parallel;
 mod simulation;
 mod sockets;
 
-pub use fuzzing::{TrackingAllocator, find_mutation, mutate_bytes, mutate_json, mutate_record};
+pub use fuzz_target::{fuzz_parser, fuzz_values};
+pub use fuzzing::{
+    TrackingAllocator, append_checksum, find_mutation, mutate_bytes, mutate_json, mutate_record, remove_checksum,
+};
 pub use link::ProcessingTime;
 pub use simulation::{HostId, Options, Simulation, SimulationError};

@@ -176,6 +176,19 @@ mod tests {
         }
     }
 
+    #[test]
+    fn fuzz_sheet_is_written_without_control_characters() {
+        let seeds = ["name,mailboxes\nAna,2\n\"Okafor, Ben\",=1\n", "Staff\r\ndesk;Name\r\n1;\u{141}ukasz\r\n;\r\n"];
+        qpost_simulation::fuzz_parser(&seeds, 2000, |bytes| {
+            let Ok(sheet) = Sheet::parse_text("file", &String::from_utf8_lossy(bytes), "name") else { return false };
+            let Ok(rows) = list_named_rows(&sheet, &[]) else { return false };
+            rows.iter().for_each(|(name, _)| assert_eq!(normalize_name(name).as_ref(), Ok(name)));
+            let output = sheet.format_rows("invitation", rows.into_iter().map(|(_, row)| (row, "token".into())));
+            assert!(output.chars().all(|character| !character.is_control() || "\t\n".contains(character)));
+            true
+        });
+    }
+
     proptest! {
         #![proptest_config(create_proptest_config())]
 

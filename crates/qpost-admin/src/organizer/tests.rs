@@ -1,5 +1,6 @@
 use qpost_protocol::admission::ServerKeys;
 use qpost_protocol::keys::ExchangeKey;
+use qpost_simulation::{append_checksum, fuzz_parser, remove_checksum};
 
 use super::storage::{GENESIS_FILE, REGISTRY_FILE};
 use super::*;
@@ -233,25 +234,28 @@ fn mailboxes_of_one_client_are_reissued_and_revoked_together() {
 }
 
 #[test]
-fn mutated_files_cause_no_panic() {
+fn fuzz_organizer_files_cause_no_panic() {
     let mut original = create_founded_organizer();
     original.invite_clients(&split_names("ana"), LIFETIME).unwrap();
-    let (mut rng, mut opened_count) = (<qpost_runtime::Rng as rand::SeedableRng>::seed_from_u64(1), 0);
-    let names = [ORGANIZER_KEY_FILE, REGISTRY_FILE, GENESIS_FILE];
-    for mutated_name in [REGISTRY_FILE; 5].into_iter().chain(names).cycle().take(1600) {
+    let files = [ORGANIZER_KEY_FILE, REGISTRY_FILE, GENESIS_FILE]
+        .map(|name| (name, original.environment.disk.read_file(name).unwrap().unwrap()));
+    // The last byte of an input selects the file.
+    let seeds = [1, 1, 1, 1, 1, 0, 1, 2].map(|index| [remove_checksum(&files[index].1), vec![index as u8]].concat());
+    let mut opened_count = 0;
+    fuzz_parser(&seeds, 1600, |input| {
+        let Some((&index, content)) = input.split_last() else { return false };
         let environment = create_memory_environment();
-        for name in names {
-            let record = original.environment.disk.read_file(name).unwrap().unwrap();
-            let record = if name == mutated_name { qpost_simulation::mutate_record(&mut rng, &record) } else { record };
-            environment.disk.replace_file(name, &record).unwrap();
+        for (name, record) in files.iter().chain([&(files[usize::from(index) % 3].0, append_checksum(content))]) {
+            environment.disk.replace_file(name, record).unwrap();
         }
-        let Ok(mut organizer) = Organizer::open(&environment) else { continue };
+        let Ok(mut organizer) = Organizer::open(&environment) else { return false };
         opened_count += 1;
         _ = (organizer.read_genesis(), organizer.request_survey(), organizer.registry.check_operator_limits());
         _ = organizer.invite_clients(&split_names("ben"), LIFETIME);
         _ = organizer.invite_servers(&split_names("f"), LIFETIME);
         _ = organizer.set_parameters(&ParameterChanges::default());
         _ = organizer.revoke_server(ServerId(1));
-    }
+        true
+    });
     assert!((400..1400).contains(&opened_count), "opened_count is {opened_count}");
 }

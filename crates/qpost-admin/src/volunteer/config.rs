@@ -86,6 +86,12 @@ mod tests {
         assert!(parse_config("\nlisten = 1\n").unwrap_err().starts_with("line 2: unknown field `listen`"));
     }
 
+    #[test]
+    fn fuzz_configuration_causes_no_panic() {
+        let seed = "listen_address = \"[::]:1\"\nupload_mbit_per_second = 5\nlog_format = \"json\"\nbootstrap = []\n";
+        qpost_simulation::fuzz_parser(&[seed], 1000, |bytes| parse_config(&String::from_utf8_lossy(bytes)).is_ok());
+    }
+
     proptest! {
         #![proptest_config(create_proptest_config())]
 

@@ -91,6 +91,14 @@ mod tests {
     }
 
     #[test]
+    fn fuzz_status_causes_no_panic() {
+        let status = create_healthy_status();
+        qpost_simulation::fuzz_values(std::slice::from_ref(&status), 2000, |mutated| {
+            list_status_findings(&mutated, status.unix_millis, "host:1");
+        });
+    }
+
+    #[test]
     fn mutated_status_and_traffic_files_cause_no_panic() {
         let (directory, status) = (tempfile::tempdir().unwrap(), create_healthy_status());
         let (directory, mut rng) = (directory.path(), <qpost_runtime::Rng as rand::SeedableRng>::seed_from_u64(1));

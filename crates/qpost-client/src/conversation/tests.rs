@@ -212,6 +212,28 @@ fn a_restored_recipient_shows_a_gap_once_no_earlier_cell_is_pending() {
 }
 
 #[test]
+fn fuzz_payloads_of_a_peer_cause_no_panic() {
+    let mut sender = Party::default();
+    let mut payloads = Vec::from_iter((1..4).rev().map(|round| sender.send_message("text", round)));
+    payloads[0].receipts[0] = Some(Receipt { id: 1, first_sequence: 0 });
+    qpost_simulation::fuzz_values(&[payloads], 3000, |payloads| {
+        let (mut recipient, mut sequences) = (Party::default(), BTreeMap::new());
+        recipient.send_message("reply", 0);
+        for (round, mut payload) in (1..).zip(payloads.into_iter().filter(Payload::is_well_formed)) {
+            // Unlike the store, `Party` needs texts in UTF-8, and one sequence number per identifier.
+            payload.fragments.retain_mut(|Fragment { header, bytes, .. }| {
+                bytes.fill(b'x');
+                *sequences.entry(header.id).or_insert(header.sequence) == header.sequence
+            });
+            recipient.receive_payload(&payload, round, None);
+        }
+        recipient.read_messages(3 * RETENTION_ROUNDS, None);
+        assert!(!recipient.conversation.incoming.is_blocked());
+        recipient.take_payload(3 * RETENTION_ROUNDS);
+    });
+}
+
+#[test]
 fn a_gap_times_out_and_no_receipt_covers_it() {
     let (mut sender, mut recipient) = (Party::default(), Party::default());
     sender.send_message("first", 1);

@@ -141,10 +141,12 @@ pub(super) fn parse_response(body: &[u8]) -> Option<Response> {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
-    use proptest::test_runner::RngSeed;
+    use qpost_simulation::{TrackingAllocator, fuzz_parser};
 
     use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: TrackingAllocator = TrackingAllocator;
 
     #[test]
     fn accepts_the_largest_batch_and_refuses_a_larger_one_and_invalid_spans() {
@@ -164,17 +166,23 @@ mod tests {
         }
     }
 
-    proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..ProptestConfig::default() })]
-
-        #[test]
-        fn parses_arbitrary_bytes_without_panic(marker in 0..3u8, variant in 0..5u8, rest: Vec<u8>) {
-            let payload = [[marker].as_slice(), &[0; 8], &[0, 1][..2 * usize::from(marker == REQUEST_MARKER)], &[variant], &rest].concat();
-            match parse_message(&payload.into()) {
-                Some(Message::Request { request, .. }) => prop_assert!(request.query.get_spans().len() <= MAX_BATCH_SPANS),
-                Some(Message::Response { body, .. }) => drop(parse_response(&body)),
-                None => prop_assert_ne!(marker, RESPONSE_MARKER),
+    #[test]
+    fn fuzz_messages_name_only_valid_spans() {
+        let (encoding, span) = (Encoding::Striped(Code::from_lanes(4)), Span::from_rows(4..8));
+        let query = Query::Fingerprints { seed: [7; 32], target: encoding, spans: vec![span] };
+        let response = Response::Fingerprints(vec![true], vec![qpost_field::Fp::ONE; 2].into());
+        let seeds = [encode_request(9, &Request { encoding, query }), encode_response(9, &response)];
+        fuzz_parser(&seeds, 4000, |input| match parse_message(&Bytes::copy_from_slice(input)) {
+            Some(Message::Request { request: Request { encoding, query }, .. }) => {
+                let is_valid = |span: &Span| !span.get_cells().is_empty() && span.count_chunks(encoding).is_finite();
+                assert!(query.get_spans().len() <= MAX_BATCH_SPANS && query.get_spans().iter().all(is_valid));
+                true
             }
-        }
+            Some(Message::Response { body, .. }) => parse_response(&body).is_some(),
+            None => {
+                assert!(input.len() < 9 || input[0] != RESPONSE_MARKER);
+                false
+            }
+        });
     }
 }

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use super::*;
-use crate::codec::{decode, encode};
+use crate::codec::encode;
 use crate::epoch::ThresholdBound;
-use crate::fixtures::{Fixture, mutate_bytes};
+use crate::fixtures::Fixture;
 use crate::keys::{Secret, SigningKey};
 
 fn get_organizer_key() -> SigningKey {
@@ -161,13 +161,16 @@ fn restart_takes_effect_only_once_its_set_has_signed() {
 }
 
 #[test]
-fn mutated_proof_yields_no_other_epoch_or_signer_set() {
-    let (proof, mut rng) = (forge_proof(&create_proof(&[10, 11]).elements, 0..7), Fixture::new(10).rng);
+fn fuzz_proof_yields_no_other_epoch_or_signer_set() {
+    let proof = forge_proof(&create_proof(&[10, 11]).elements, 0..7);
     let expected = follow_proof(&ChainVerifier::default(), &proof).unwrap();
-    for _ in 0..600 {
-        let Ok(mutated) = decode::<EpochProof>(&mutate_bytes(&mut rng, encode(&proof))) else { continue };
-        if let Ok(verifier) = follow_proof(&ChainVerifier::default(), &mutated) {
-            assert_eq!((&verifier, &mutated.epoch), (&expected, &proof.epoch));
+    // A prefix of a proof is a valid page.
+    let after_handover = follow_proof(&ChainVerifier::default(), &create_proof(&[10, 11])).unwrap();
+    qpost_simulation::fuzz_values(std::slice::from_ref(&proof), 600, |mutated| {
+        let Ok(verifier) = follow_proof(&ChainVerifier::default(), &mutated) else { return };
+        match mutated.epoch {
+            Some(_) => assert_eq!((&verifier, &mutated.epoch), (&expected, &proof.epoch)),
+            None => assert!(verifier == expected || verifier == after_handover || verifier == ChainVerifier::default()),
         }
-    }
+    });
 }

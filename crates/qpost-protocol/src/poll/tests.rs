@@ -1,8 +1,8 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::codec::{decode, encode};
-use crate::fixtures::{Fixture, ID, SHORT_HEADER, TARGETS, mutate_bytes};
+use crate::codec::encode;
+use crate::fixtures::{Fixture, ID, SHORT_HEADER, TARGETS};
 use crate::window::{MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, multiply_digits};
 
 const LONG_HEADER: FetchHeader =
@@ -72,14 +72,12 @@ fn truncated_upload_is_refused() {
 }
 
 #[test]
-fn part_opens_only_unmodified_and_under_its_own_code() {
+fn fuzz_part_opens_only_unmodified_and_under_its_own_code() {
     let Fixture { epoch, keys, mut rng } = Fixture::new(500);
     let part = split_fetch(&epoch, ID, &keys, SHORT_HEADER, &TARGETS, &mut rng).0.get_part(&epoch, ID, 0);
     assert!(encode(&part).len() <= 44);
-    for _ in 0..2000 {
-        if let Ok(mutated) = decode::<FetchPart>(&mutate_bytes(&mut rng, encode(&part))) {
-            assert_eq!(mutated.open_part(&epoch, ID, 0, &keys[0]).is_some(), mutated == part);
-        }
-    }
+    qpost_simulation::fuzz_values(std::slice::from_ref(&part), 2000, |mutated| {
+        assert_eq!(mutated.open_part(&epoch, ID, 0, &keys[0]).is_some(), mutated == part);
+    });
     assert!(part.open_part(&Epoch { code_lanes: 60, ..epoch }, ID, 0, &keys[0]).is_none());
 }

@@ -2,7 +2,7 @@ use qpost_field::{Matrix, PackedDealer, get_lane_point};
 
 use super::*;
 use crate::codec::{decode, encode};
-use crate::fixtures::{Fixture, ID, SHORT_HEADER, generate_elements, mutate_bytes};
+use crate::fixtures::{Fixture, ID, SHORT_HEADER, generate_elements};
 use crate::input::Packing;
 use crate::parameters::{BODY_ELEMENTS, FETCH_CELLS, MAILBOX_ELEMENTS};
 use crate::poll::{FetchHeader, FetchSecrets, FetchUpload, PollTarget, split_fetch};
@@ -221,21 +221,15 @@ fn gateway_can_neither_add_a_codeword_to_a_mailbox_nor_change_its_version() {
 }
 
 #[test]
-fn mutated_replies_cause_no_panic_and_no_wrong_mailbox() {
+fn fuzz_replies_cause_no_panic_and_no_wrong_mailbox() {
     let mut exchange = Exchange::new(20, false);
     let ((sums, mailbox), shares) = (exchange.relay_mailbox(0, 0), exchange.share_bodies());
     let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, 4, &shares);
-    for _ in 0..300 {
-        // The first bytes hold the lengths, the format and the servers.
-        let mut mutate_prefix = |bytes: Vec<u8>| {
-            [mutate_bytes(&mut exchange.fixture.rng, bytes[..12].to_vec()), bytes[12..].to_vec()].concat()
-        };
-        let (mailbox, polls) = (decode(&mutate_prefix(encode(&mailbox))), decode(&mutate_prefix(encode(&polls))));
-        assert!(mailbox.ok().and_then(|reply| exchange.open_mailbox(&reply)).is_none_or(|opened| opened == sums));
-        if let Ok(reply) = polls {
-            exchange.secrets.open_polls(&exchange.fixture.epoch, &exchange.fixture.keys, &reply);
-        }
-    }
+    let seeds: [Result<MailboxReply, PollReply>; 2] = [Ok(mailbox), Err(polls)];
+    qpost_simulation::fuzz_values(&seeds, 1200, |reply| match reply {
+        Ok(reply) => assert!(exchange.open_mailbox(&reply).is_none_or(|opened| opened == sums)),
+        Err(reply) => drop(exchange.secrets.open_polls(&exchange.fixture.epoch, &exchange.fixture.keys, &reply)),
+    });
 }
 
 #[test]

@@ -19,7 +19,7 @@ use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, MAX_SNAPSHOT_BYTES, Request
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::{Disk, Environment, Rng};
 use qpost_server::{IDENTITY_FILE, Observer, ServerOptions, run_server};
-use qpost_simulation::{TrackingAllocator, find_mutation, mutate_bytes};
+use qpost_simulation::{TrackingAllocator, find_mutation, fuzz_parser, mutate_bytes};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
@@ -207,6 +207,66 @@ fn mutated_frames_of_every_topic_cause_no_panic() {
     assert!(topics.lock().len() >= 6, "topics is {:?}", topics.lock());
     cluster.crash_servers(FAULTY_SERVER..FAULTY_SERVER + 1);
     assert_unharmed(&mut cluster);
+}
+
+/// The largest frame that becomes a seed.
+const MAX_SEED_BYTES: usize = 4096;
+
+/// A topic, followed by a payload.
+type Frame = Vec<u8>;
+
+/// Starts a network whose faulty server sends the frames of the returned channel to two servers, and records the first
+/// frame that it receives of each topic and order of magnitude in `received_frames`.
+fn start_injection(
+    received_frames: &Arc<Mutex<BTreeMap<(u8, usize), Frame>>>,
+) -> (Fleet, mpsc::UnboundedSender<Frame>) {
+    let (mut fleet, (sender, frames), received_frames) =
+        (start_fleet(), mpsc::unbounded_channel::<Frame>(), received_frames.clone());
+    let handler: Handler = Arc::new(move |_, topic, payload: Bytes| {
+        if payload.len() < MAX_SEED_BYTES {
+            let key = (topic, payload.len().next_power_of_two());
+            received_frames.lock().entry(key).or_insert_with(|| [&[topic], &payload[..]].concat());
+        }
+    });
+    let mut arguments = Some((list_admissions(&fleet), handler, frames));
+    fleet.simulation.remove_programs(fleet.servers[FAULTY_SERVER].host);
+    fleet.simulation.start_program(fleet.servers[FAULTY_SERVER].host, move |environment| {
+        let (admissions, handler, mut frames) = arguments.take().unwrap();
+        async move {
+            let mesh = join_mesh(&environment, &admissions, FAULTY_SERVER, handler).await;
+            while let Some(frame) = frames.recv().await {
+                for admission in &admissions[..2] {
+                    mesh.send(admission.get_id(), frame[0], Bytes::copy_from_slice(&frame[1..]));
+                }
+            }
+            Ok::<_, Infallible>(())
+        }
+    });
+    (fleet, sender)
+}
+
+/// An input meets the state that earlier ones have left. The network restarts with the same seed after two rounds, so
+/// the rounds and heights in the corpus stay current.
+#[test]
+fn fuzz_frames_of_a_member_cause_no_panic() {
+    const INPUTS_PER_ROUND: u32 = 200;
+    let received_frames = Arc::default();
+    let (mut fleet, mut sender) = start_injection(&received_frames);
+    // A server without rows sends repair requests.
+    fleet.wipe_server(2);
+    fleet.run_rounds(4);
+    let (seeds, mut input_count) = (Vec::from_iter(received_frames.lock().values().cloned()), 0);
+    fuzz_parser(&seeds, 300, |frame| {
+        if input_count % (2 * INPUTS_PER_ROUND) == 0 {
+            (fleet, sender) = start_injection(&received_frames);
+        }
+        input_count += 1;
+        let is_sent = !frame.is_empty() && sender.send(frame.to_vec()).is_ok();
+        fleet.simulation.run_for(ROUND / INPUTS_PER_ROUND).unwrap();
+        assert!(ALLOCATOR.take_max_allocation_bytes() <= MAX_ALLOCATION_BYTES);
+        is_sent
+    });
+    assert_unharmed(&mut fleet);
 }
 
 /// Records the latest `Submit`, `Relay` and `Fetch` of client 1.

@@ -3,6 +3,7 @@
 mod chain;
 mod closing;
 mod confirmations;
+mod fuzz_targets;
 mod grants;
 mod properties;
 mod reencoding;
