@@ -125,6 +125,8 @@ pub struct RestartOptions {
     pub min_threshold: Option<usize>,
     /// Voids the sealed round and resets the mailboxes although enough servers claim to hold them.
     pub is_discarding_shares: bool,
+    /// Allows an operator to have more survivors than the threshold.
+    pub is_trusting_large_operators: bool,
 }
 
 /// What a restart keeps and discards.
@@ -268,7 +270,7 @@ mod tests {
     }
 
     fn plan_restart(survey: &Survey, min_threshold: Option<usize>) -> Result<RestartPlan, AdminError> {
-        survey.plan_restart(&ServerSet::default(), &RestartOptions { min_threshold, is_discarding_shares: false })
+        survey.plan_restart(&ServerSet::default(), &RestartOptions { min_threshold, ..Default::default() })
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The signatures of a restart.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qpost_protocol::admission::Order;
@@ -7,6 +8,7 @@ use qpost_protocol::restart::{Restart, SurveyPermit};
 use qpost_protocol::{ServerId, ServerSet};
 
 use super::Organizer;
+use super::name::compute_name_key;
 use crate::error::AdminError;
 use crate::order::{Confirmers, OrderFile};
 use crate::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest};
@@ -20,6 +22,25 @@ impl Organizer {
         let (network, expiry_unix_millis) = (self.get_network(), self.compute_expiry(PERMIT_LIFETIME));
         let permit = self.signing_key.sign_value(network, SurveyPermit { expiry_unix_millis });
         Ok(SurveyRequest { network, permit, bootstrap: self.registry.list_known_endpoints() })
+    }
+
+    /// Returns an error that names each operator with more than `threshold` of the `survivors`.
+    fn check_surviving_operators(&self, survivors: &ServerSet, threshold: usize) -> Result<(), AdminError> {
+        let mut counts = BTreeMap::new();
+        for server in survivors.iter().filter_map(|id| self.registry.servers.get(usize::from(id.0))) {
+            counts.entry(compute_name_key(&server.name)).or_insert((&server.name, 0)).1 += 1;
+        }
+        let large_operators = counts.into_values().filter(|&(name, count)| count > threshold && !name.is_empty());
+        let descriptions =
+            Vec::from_iter(large_operators.map(|(name, count)| format!("{name:?} runs {count} servers")));
+        if descriptions.is_empty() {
+            return Ok(());
+        }
+        Err(AdminError::InvalidInput(format!(
+            "with privacy threshold {threshold}, one operator alone could link senders to recipients ({}): have each stop \
+             all but {threshold} and repeat the survey, or pass --trust-large-operators",
+            descriptions.join(", ")
+        )))
     }
 
     /// Signs the restart of the network among the servers that answered `survey`.
@@ -36,6 +57,9 @@ impl Organizer {
         let revoked: ServerSet =
             servers.filter(|(server, _)| server.is_revoked()).map(|(_, id)| ServerId(id)).collect();
         let plan = survey.plan_restart(&revoked, options)?;
+        if !options.is_trusting_large_operators {
+            self.check_surviving_operators(&plan.survivors, plan.threshold)?;
+        }
         let (signers, signer_ids) = survey.build_signers(&plan)?;
         let parameters = self.update_registry(|registry| {
             let mut parameters = registry.get_parameters()?.clone();

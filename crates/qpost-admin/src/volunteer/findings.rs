@@ -1,6 +1,7 @@
 //! What a server's operator should fix, derived from the server's status.
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
+use qpost_protocol::wire::Refusal;
 use qpost_server::{ContactSummary, REACHABILITY_ACTION, ServerStatus};
 use serde::Serialize;
 
@@ -79,6 +80,9 @@ fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
     let is_isolated = !status.is_member || connected_count < quorum;
     Some(if let Some(cause) = reason.strip_suffix(REACHABILITY_ACTION).filter(|_| is_isolated) {
         create_problem(cause.trim_matches([':', ';', ' ']), REACHABILITY_ACTION)
+    } else if !status.is_member && reason.contains(&Refusal::OperatorLimit.to_string()) {
+        let action = "keep the server running, and ask the organizer to invite servers of other operators";
+        create_problem(format!("the server cannot join, because {}", Refusal::OperatorLimit), action)
     } else if !status.is_member {
         let action = "wait a few rounds; if this lasts, send this output to the organizer";
         create_problem(format!("the server is not in the membership{reason}"), action)
@@ -174,8 +178,6 @@ pub(super) fn find_disk_finding(available_bytes: u64) -> Option<Finding> {
 
 #[cfg(test)]
 mod tests {
-    use qpost_protocol::wire::Refusal;
-
     use super::*;
     use crate::test_support::create_healthy_status;
 
@@ -203,6 +205,11 @@ mod tests {
         assert_change(|status| status.is_caught_up = false, true, "catching up");
         assert_change(|status| status.is_member = false, true, "not in the membership");
         assert_change(|status| status.last_committed_round = Some(2), true, "for 8 rounds");
+        assert_change(
+            |status| (status.is_member, status.waiting_reason) = (false, Some(Refusal::OperatorLimit.to_string())),
+            true,
+            "cannot join, because the operator already runs",
+        );
         assert_change(|status| status.rounds_served = 0, true, "not yet taken part");
         assert_change(|status| status.is_key_holder = false, false, "next epoch");
         assert_change(|status| status.missing_row_count = 4, false, "lacks 4 of 9");

@@ -219,18 +219,18 @@ type Frame = Vec<u8>;
 /// frame that it receives of each topic and order of magnitude in `received_frames`.
 fn start_injection(
     received_frames: &Arc<Mutex<BTreeMap<(u8, usize), Frame>>>,
-) -> (Fleet, mpsc::UnboundedSender<Frame>) {
-    let (mut fleet, (sender, frames), received_frames) =
-        (start_fleet(), mpsc::unbounded_channel::<Frame>(), received_frames.clone());
+) -> (Cluster, mpsc::UnboundedSender<Frame>) {
+    let (mut cluster, (sender, frames), received_frames) =
+        (start_cluster(), mpsc::unbounded_channel::<Frame>(), received_frames.clone());
     let handler: Handler = Arc::new(move |_, topic, payload: Bytes| {
         if payload.len() < MAX_SEED_BYTES {
             let key = (topic, payload.len().next_power_of_two());
             received_frames.lock().entry(key).or_insert_with(|| [&[topic], &payload[..]].concat());
         }
     });
-    let mut arguments = Some((list_admissions(&fleet), handler, frames));
-    fleet.simulation.remove_programs(fleet.servers[FAULTY_SERVER].host);
-    fleet.simulation.start_program(fleet.servers[FAULTY_SERVER].host, move |environment| {
+    let mut arguments = Some((list_admissions(&cluster), handler, frames));
+    cluster.simulation.remove_programs(cluster.servers[FAULTY_SERVER].host);
+    cluster.simulation.start_program(cluster.servers[FAULTY_SERVER].host, move |environment| {
         let (admissions, handler, mut frames) = arguments.take().unwrap();
         async move {
             let mesh = join_mesh(&environment, &admissions, FAULTY_SERVER, handler).await;
@@ -242,7 +242,7 @@ fn start_injection(
             Ok::<_, Infallible>(())
         }
     });
-    (fleet, sender)
+    (cluster, sender)
 }
 
 /// An input meets the state that earlier ones have left. The network restarts with the same seed after two rounds, so
@@ -251,22 +251,22 @@ fn start_injection(
 fn fuzz_frames_of_a_member_cause_no_panic() {
     const INPUTS_PER_ROUND: u32 = 200;
     let received_frames = Arc::default();
-    let (mut fleet, mut sender) = start_injection(&received_frames);
+    let (mut cluster, mut sender) = start_injection(&received_frames);
     // A server without rows sends repair requests.
-    fleet.wipe_server(2);
-    fleet.run_rounds(4);
+    cluster.wipe_server(2);
+    cluster.run_rounds(4);
     let (seeds, mut input_count) = (Vec::from_iter(received_frames.lock().values().cloned()), 0);
     fuzz_parser(&seeds, 300, |frame| {
         if input_count % (2 * INPUTS_PER_ROUND) == 0 {
-            (fleet, sender) = start_injection(&received_frames);
+            (cluster, sender) = start_injection(&received_frames);
         }
         input_count += 1;
         let is_sent = !frame.is_empty() && sender.send(frame.to_vec()).is_ok();
-        fleet.simulation.run_for(ROUND / INPUTS_PER_ROUND).unwrap();
+        cluster.simulation.run_for(ROUND / INPUTS_PER_ROUND).unwrap();
         assert!(ALLOCATOR.take_max_allocation_bytes() <= MAX_ALLOCATION_BYTES);
         is_sent
     });
-    assert_unharmed(&mut fleet);
+    assert_unharmed(&mut cluster);
 }
 
 /// Records the latest `Submit`, `Relay` and `Fetch` of client 1.

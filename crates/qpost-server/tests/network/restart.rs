@@ -16,7 +16,7 @@ pub fn sign_restart(
     let request = cluster.network.organizer.request_survey()?;
     let run_survey = |environment| async move { survey_network(&environment, &request).await };
     let survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap()?;
-    cluster.network.organizer.restart_network(&survey, &RestartOptions { min_threshold, is_discarding_shares: false })
+    cluster.network.organizer.restart_network(&survey, &RestartOptions { min_threshold, ..Default::default() })
 }
 
 /// Returns a network with one delivered, one sealed and one later message for client 1, which is offline.

@@ -1,10 +1,10 @@
-//! Operators keep a network running without the organizer.
+//! Networks of five operators with two servers each.
 
 use std::fs;
 use std::path::Path;
 
 use crate::operations::{start_daemon, wait_for_output};
-use crate::support::{KillOnDrop, list_strings, lock_network, query_json, run_qpost, wait_until};
+use crate::support::{KillOnDrop, assert_failure, list_strings, lock_network, query_json, run_qpost, wait_until};
 
 const SLOT_COUNT: u16 = 10;
 
@@ -99,4 +99,21 @@ fn all_servers_are_replaced_twice_without_the_organizer() {
     run_qpost(root, "send --dir ana ben last");
     let inbox = query_json(root, "inbox --dir ben --wait-count 5 --timeout 60");
     assert_eq!(list_strings(&inbox, "text"), ["text10", "text15", "text20", "text25", "last"]);
+}
+
+#[test]
+fn restart_below_the_size_of_an_operator_needs_consent() {
+    let (_lock, directory) = (lock_network(), tempfile::tempdir().unwrap());
+    let root = directory.path();
+    let mut servers = found_network(root);
+    (0..5).for_each(|index| wait_for_output(root, &format!("server status --dir {index}"), "is helping"));
+    servers.truncate(5);
+    wait_for_output(root, "server status --dir 0", "5 of 10 members are connected");
+
+    run_qpost(root, "network restart request --dir organizer --output request.txt");
+    run_qpost(root, "network restart survey request.txt --output survey.txt");
+    let command = "network restart sign --dir organizer survey.txt --min-threshold 1 --output order.txt";
+    assert_failure(root, command, r#"("operator0" runs 2 servers, "operator1" runs 2 servers)"#);
+    run_qpost(root, &format!("{command} --trust-large-operators"));
+    run_qpost(root, "network submit order.txt");
 }

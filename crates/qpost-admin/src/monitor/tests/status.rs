@@ -60,8 +60,8 @@ fn damaged_history_is_named() {
 #[test]
 fn fuzz_reports_admissions_and_history_put_no_markup_on_the_page() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let fleet = runtime.block_on(Fleet::create_fleet(11));
-    let (epoch, mut admissions) = (fleet.create_epoch(0, 0..10), list_admissions(&fleet, 10, CURRENT_ROUND));
+    let cluster = runtime.block_on(Cluster::create_cluster(11));
+    let (epoch, mut admissions) = (cluster.create_epoch(0, 0..10), list_admissions(&cluster, 10, CURRENT_ROUND));
     admissions.servers.drain(..9);
     let mut history = History::default();
     history.merge_health(&mut summarize_reports(&epoch, &vec![create_report(); 10]));
@@ -69,9 +69,9 @@ fn fuzz_reports_admissions_and_history_put_no_markup_on_the_page() {
     qpost_simulation::fuzz_values(&[(create_report(), admissions, history)], 1000, |(report, admissions, history)| {
         let mut history = serde_json::from_slice(&history).unwrap_or_default();
         let answers = vec![Answer::Report { report, clock_offset_millis: 0 }; 10];
-        let survey = Survey { epoch: epoch.clone(), is_certificate_expired: false, answers };
+        let query = HealthQuery { epoch: epoch.clone(), is_certificate_expired: false, answers };
         let health =
-            NetworkHealth::from_survey(&survey, &admissions, &mut history, CURRENT_ROUND * ROUND_MILLIS, u64::MAX);
+            NetworkHealth::from_query(&query, &admissions, &mut history, CURRENT_ROUND * ROUND_MILLIS, u64::MAX);
         let page = render_page(&Ok(health), 0);
         assert!(!page.contains("<i") && page.matches("<script").count() == 1);
     });

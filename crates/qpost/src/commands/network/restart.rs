@@ -39,6 +39,9 @@ pub enum RestartCommand {
         /// Void the sealed round and reset the mailboxes although enough servers claim to hold them
         #[arg(long)]
         discard_shares: bool,
+        /// Restart although an operator has more servers than the threshold, and so can link senders to recipients
+        #[arg(long)]
+        trust_large_operators: bool,
     },
 }
 
@@ -61,10 +64,14 @@ pub fn run_restart(command: RestartCommand) -> Result<()> {
                  offline machine."
             ))
         }
-        RestartCommand::Sign { signing, survey, min_threshold, discard_shares } => {
+        RestartCommand::Sign { signing, survey, min_threshold, discard_shares, trust_large_operators } => {
             write_signed(&signing, |organizer| {
                 let survey: Survey = load_token(&survey)?;
-                let options = RestartOptions { min_threshold, is_discarding_shares: discard_shares };
+                let options = RestartOptions {
+                    min_threshold,
+                    is_discarding_shares: discard_shares,
+                    is_trusting_large_operators: trust_large_operators,
+                };
                 let (order, plan) = organizer.restart_network(&survey, &options)?;
                 Ok((encode_token(&order), describe_plan(&survey, &plan)))
             })
