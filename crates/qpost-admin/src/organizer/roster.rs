@@ -22,6 +22,16 @@ pub struct RosterImport {
     pub revoked_names: Vec<String>,
 }
 
+/// Returns whether `name` is the label of a spreadsheet's total row.
+fn is_total_label(name: &str) -> bool {
+    let name = name.to_lowercase();
+    let words =
+        Vec::from_iter(name.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()));
+    let is_total = |word: &&str| ["total", "totals", "subtotal", "sum", "summe"].contains(word);
+    let is_qualifier = |word: &&str| ["grand", "of", "all", "servers", "clients", "mailboxes"].contains(word);
+    words.iter().any(is_total) && words.iter().all(|word| is_total(word) || is_qualifier(word))
+}
+
 /// Returns each row with its name. An error names the first line whose name is invalid, repeated, or looks like another
 /// in the sheet or in `invitees`.
 fn list_named_rows<'a>(sheet: &'a Sheet, invitees: &[Invitee]) -> Result<Vec<(String, &'a Row)>, AdminError> {
@@ -29,6 +39,9 @@ fn list_named_rows<'a>(sheet: &'a Sheet, invitees: &[Invitee]) -> Result<Vec<(St
     let parse_row = |row| {
         let create_error = |cause| sheet.create_error(row, cause);
         let name = normalize_name(sheet.get_cell(row, sheet.name_index)?).map_err(create_error)?;
+        if is_total_label(&name) {
+            return Err(create_error("the row is the total of those above it; remove it".into()));
+        }
         if let Some(first_line) = lines.insert(compute_name_key(&name), row.line) {
             return Err(create_error(format!("name {name:?} repeats line {first_line}")));
         }
@@ -100,7 +113,7 @@ impl Organizer {
         let (rows, known) =
             (list_named_rows(sheet, &self.registry.servers)?, ActiveInvitees::new(&self.registry.servers));
         let (revoked_names, count_index) = (known.list_revoked_names(&rows), sheet.find_column("servers")?);
-        let (mut operators, mut new_rows, mut total_count) = (Vec::new(), Vec::new(), 0);
+        let (mut operators, mut new_rows) = (Vec::new(), Vec::new());
         for (name, row) in rows {
             let cell = sheet.get_cell(row, count_index)?;
             let slot_count = parse_count(cell).ok_or_else(|| {
@@ -109,12 +122,6 @@ impl Organizer {
                     format!("servers must be a whole number from 1 to {}, but is {cell:?}", u16::MAX),
                 )
             })?;
-            if u64::from(slot_count) == total_count
-                && ["total", "sum"].iter().any(|word| compute_name_key(&name).contains(word))
-            {
-                return Err(sheet.create_error(row, "the row is the total of those above it; remove it"));
-            }
-            total_count += u64::from(slot_count);
             let needs_slots = |servers: &[&Invitee]| {
                 !servers.is_empty() && servers.iter().filter(|server| server.is_slot).count() < slot_count.into()
             };
@@ -169,6 +176,7 @@ mod tests {
             ("name\n\"Ana\nBen\n", "line 2: the name spans several lines"),
             ("name\nAna\nname\nBen\n", "line 3: the row repeats the header"),
             ("name\nAna\n\u{410}na\n", "line 3: name \"\u{410}na\" looks like \"Ana\""),
+            ("name\nSum Yi\nTotal Media\nGrand total:\n", "line 4: the row is the total"),
             ("Ana\nBen\n", "no header row"),
         ] {
             let error = parse_names(text).unwrap_err();

@@ -212,7 +212,7 @@ fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
     let mut add_field = |label, value: &str| fields.push((label, value.to_owned()));
     add_field(
         "client",
-        &format!("{} (id {}), {} admitted clients known", status.name, status.id, status.directory_length),
+        &format!("{} (id {}), {} mailboxes in its directory", status.name, status.id, status.directory_length),
     );
     add_field("daemon", if status.network.is_some() { "running" } else { "not running" });
     add_field("proxy", status.proxy_address.as_deref().unwrap_or("none"));

@@ -100,4 +100,5 @@ fn messages_are_copied_cancelled_searched_blocked_and_held() {
     wait_until("the revoked client knows it", || {
         run_qpost(root, &format!("outbox {revoked}")).contains("new invitation")
     });
+    assert_failure(root, &format!("send {revoked} client1 text"), "this device is revoked");
 }

@@ -52,6 +52,10 @@ enum AwaitedState {
 /// Queues a message for each recipient, prints their identifiers, and waits for the requested state.
 pub fn run_send(args: SendArgs) -> Result<()> {
     let client = open_client(&args.directory);
+    ensure!(
+        !client.get_status()?.is_revoked,
+        "nothing was queued, because this device is revoked; ask the organizer for a new invitation"
+    );
     let text = read_message_text(&client, &args)?;
     if text.trim().is_empty() {
         return Err(ClientError::EmptyText.into());
