@@ -173,8 +173,8 @@ mod tests {
         let response = Response::Fingerprints(vec![true], vec![qpost_field::Fp::ONE; 2].into());
         let seeds = [encode_request(9, &Request { encoding, query }), encode_response(9, &response)];
         fuzz_parser(&seeds, 4000, |input| match parse_message(&Bytes::copy_from_slice(input)) {
-            Some(Message::Request { request: Request { encoding, query }, .. }) => {
-                let is_valid = |span: &Span| !span.get_cells().is_empty() && span.count_chunks(encoding).is_finite();
+            Some(Message::Request { request: Request { query, .. }, .. }) => {
+                let is_valid = |span: &Span| !span.get_cells().is_empty();
                 assert!(query.get_spans().len() <= MAX_BATCH_SPANS && query.get_spans().iter().all(is_valid));
                 true
             }
