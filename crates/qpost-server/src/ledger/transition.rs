@@ -6,6 +6,9 @@ use qpost_protocol::{Digest, Round, SubmissionSet};
 use super::block::{Action, ActionKind, Block, Commit, MAX_BLOCK_TRANSACTIONS, RoundResult, Seal};
 use super::state::{CommittedRound, LedgerState, SealedRound};
 
+/// A validator applies a proposed result before it checks its holders. This bound keeps sums of rounds from overflowing.
+const MAX_RESULT_ROUND: Round = 1 << 48;
+
 /// The reason that a block cannot follow a state. It is the proposer's fault.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidBlock {
@@ -15,8 +18,19 @@ pub enum InvalidBlock {
     TooManyTransactions,
     #[error("the action does not belong to the ledger's stage")]
     WrongStage,
+    #[error("the result names a round above {MAX_RESULT_ROUND}")]
+    RoundTooLarge,
     #[error("a transaction is invalid: {0}")]
     Transaction(#[from] Refusal),
+}
+
+fn find_last_round(result: &RoundResult) -> Round {
+    result
+        .accepted
+        .iter_rounds()
+        .chain(result.rejected.iter_rounds())
+        .map(|(round, _)| round)
+        .fold(result.round, Round::max)
 }
 
 impl LedgerState {
@@ -53,6 +67,9 @@ impl LedgerState {
         if let Some(action) = &block.action {
             match (&action.kind, state.sealed.take()) {
                 _ if action.stage != state.stage => return Err(InvalidBlock::WrongStage),
+                (ActionKind::Round(result), _) if find_last_round(result) > MAX_RESULT_ROUND => {
+                    return Err(InvalidBlock::RoundTooLarge);
+                }
                 (ActionKind::Seal(seal), None) => state.apply_seal(action, seal),
                 (ActionKind::Commit(commit), Some(sealed)) => {
                     state.apply_commit(action, commit, sealed.seal.round, sealed.seal.accepted, sealed.attempt_count);

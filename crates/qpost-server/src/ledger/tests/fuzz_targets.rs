@@ -5,6 +5,7 @@ use qpost_simulation::{append_checksum, fuzz_parser, fuzz_values, remove_checksu
 
 use super::snapshots::Replica;
 use super::*;
+use crate::ledger::block::RoundResult;
 use crate::ledger::exclusions::Accusation;
 
 /// Signs `transaction` as the server that it names would. Grants, orders and certificates keep their signatures.
@@ -56,8 +57,15 @@ fn fuzz_block_neither_panics_nor_changes_the_membership_otherwise() {
     state.run_rounds(2, &create_set(0..10));
     let mut block = state.create_action_block(&create_set(0..10));
     let late_block = Block { round: u64::MAX, ..block.clone() };
+    let (mut result_block, submissions) = (block.clone(), SubmissionSet::from_iter([get_submission(u64::MAX)]));
+    result_block.action.as_mut().unwrap().kind = ActionKind::Round(RoundResult {
+        round: u64::MAX,
+        accepted: submissions.clone(),
+        rejected: submissions,
+        ..postcard::from_bytes(&[0; 256]).unwrap()
+    });
     block.transactions.push(Transaction::JoinServer(Box::new(create_admission(10, "a")), create_announcement(10, 2)));
-    fuzz_values(&[block, late_block], 4000, |block| {
+    fuzz_values(&[block, late_block, result_block], 4000, |block| {
         if let Ok(next) = state.apply_block(&block) {
             assert!(next.get_member_set().is_subset(&create_set(0..11)) && next.threshold == 2);
         }
