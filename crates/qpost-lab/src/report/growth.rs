@@ -7,14 +7,14 @@ use serde::Serialize;
 
 use super::{Spread, TrendInterval};
 
-/// The dropbox levels off after the soak's retention and one segment, which must fit in the first third.
+/// At the default sizes, the dropbox peaks in round 270, and then every 170 rounds. The last two thirds each need a peak.
 pub const MIN_SOAK_ROUNDS: u64 = 600;
 /// A figure that grows linearly from 0 has the ratio 5/3.
 const MAX_RATIO: f64 = 1.2;
 /// The round time follows the machine's load, so it may also rise by this fraction of a period.
 const ROUND_TIME_TOLERANCE: f64 = 0.1;
 
-/// One figure's median over the intervals of each third of the run.
+/// One figure's value in each third of the run.
 #[derive(Debug, Serialize)]
 struct Figure {
     thirds: [f64; 3],
@@ -41,7 +41,10 @@ impl Growth {
             for (statistic, is_max) in [("median", false), ("max", true)] {
                 let thirds = [0, 1, 2].map(|index| {
                     let spreads = trend[index * trend.len() / 3..(index + 1) * trend.len() / 3].iter().map(select);
-                    Spread::from_samples(spreads.map(|spread| if is_max { spread.max } else { spread.median })).median
+                    let third =
+                        Spread::from_samples(spreads.map(|spread| if is_max { spread.max } else { spread.median }));
+                    // The dropbox expires by whole segments, so only its peaks are comparable.
+                    if name == "disk_bytes" { third.max } else { third.median }
                 });
                 figures
                     .insert(format!("{name}.{statistic}"), Figure { thirds, limit: thirds[1] * MAX_RATIO + tolerance });
@@ -83,15 +86,16 @@ impl fmt::Display for Growth {
 mod tests {
     use super::*;
 
-    /// Checks a trend whose `disk_bytes` has the maximum `get_max(index)`, and whose other figures are constant.
+    /// Checks a trend whose `rss_bytes` has the maximum `get_max(index)`, whose `disk_bytes` oscillates, and
+    /// whose other figures are constant.
     fn check_trend(get_max: fn(f64) -> f64) -> Result<(), String> {
         let spread = Spread { median: 1.0, max: 1.0 };
-        let trend = (1..=15).map(|index| TrendInterval {
+        let trend = (1..=15u8).map(|index| TrendInterval {
             first_round: 0,
-            rss_bytes: spread,
+            rss_bytes: Spread { max: get_max(index.into()), ..spread },
             descriptor_count: spread,
             ledger_bytes: spread,
-            disk_bytes: Spread { max: get_max(index.into()), ..spread },
+            disk_bytes: Spread { max: [1.0, 1.0, 3.0, 3.0][index as usize % 4], ..spread },
             client_rss_bytes: spread,
             client_descriptor_count: spread,
             client_disk_bytes: spread,
@@ -108,7 +112,7 @@ mod tests {
 
     #[test]
     fn growth_on_one_server_and_a_missing_figure_fail() {
-        assert!(check_trend(|index| 10.0 + index).unwrap_err().contains("disk_bytes.max is 23 "));
+        assert!(check_trend(|index| 10.0 + index).unwrap_err().contains("rss_bytes.max is 23 "));
         assert!(check_trend(|_| 0.0).is_err() && Growth::from_trend(&[], 4.0).require_success().is_err());
     }
 }
