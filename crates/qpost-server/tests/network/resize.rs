@@ -6,7 +6,7 @@ use qpost_admin::{ParameterChanges, format_client_name};
 use qpost_protocol::ClientId;
 use qpost_runtime::Disk;
 
-use crate::cluster::{Cluster, Server};
+use crate::cluster::{Cluster, ClusterOptions, Server};
 use crate::restart::sign_restart;
 
 /// Waits until `servers` store only the code with `code_lanes`, and hold all of it.
@@ -59,12 +59,16 @@ fn waiting_mail_survives_growth_with_a_crash_and_a_wiped_disk_and_then_shrinkage
 
 #[test]
 fn every_round_of_a_reencoding_delivers_and_answers_polls() {
-    let mut cluster = Cluster::start_network(2, 13, ParameterChanges::default());
+    let options = ClusterOptions { client_count: 3, has_jitter: true, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(2, 13, ParameterChanges::default(), options);
     cluster.add_server();
     for sent_count in 1..=14usize {
-        cluster.send_text(0, 1);
+        // A client reads each column every second round, so consecutive cells for it could delay each other.
+        cluster.send_text(0, 1 + sent_count % 2);
         cluster.run_rounds(1);
-        assert!(cluster.clients[1].1.lock().read_texts.len() + 3 >= sent_count, "message {sent_count}");
+        let due_count = sent_count.saturating_sub(3);
+        let read_count = cluster.clients[1 + due_count % 2].1.lock().read_texts.len();
+        assert!(read_count >= due_count.div_ceil(2), "message {due_count}");
     }
     wait_for_code(&mut cluster, 0..14, 2, 1);
     assert!(cluster.servers[0].log.lock().commits.iter().all(|&(_, attempt_count)| attempt_count == 1));
