@@ -5,10 +5,9 @@ use qpost_protocol::codec::DecodeError;
 use qpost_protocol::keys::{Secret, Signature, SigningKey};
 use qpost_runtime::Environment;
 
-use super::get_position_name;
 use crate::ServerError;
 use crate::ledger::LedgerState;
-use crate::storage::{read_record, write_record};
+use crate::storage::{get_position_name, read_record, write_record};
 
 const KEY_VERSION: u8 = 2;
 const SIGNATURE_VERSION: u8 = 2;

@@ -2,7 +2,6 @@
 
 mod keys;
 mod signatures;
-mod store;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,10 +15,9 @@ use tokio::time::{Instant, sleep};
 pub use self::keys::ensure_chain_key;
 use self::keys::{erase_obsolete_keys, read_chain_key, replace_key_with_signature, restore_handover_signature};
 use self::signatures::SignaturePool;
-pub use self::store::ChainStore;
 use crate::ServerError;
 use crate::context::Context;
-use crate::ledger::{LedgerState, LedgerView, Transaction};
+use crate::ledger::{ChainStore, LedgerState, LedgerView, Transaction};
 use crate::transport::Topic;
 
 /// The stored elements, and the signatures of the pending statement.
@@ -33,11 +31,6 @@ impl Chain {
     pub fn new(context: Arc<Context>, chain_store: Arc<ChainStore>) -> Self {
         Self { context, chain_store, signatures: Default::default() }
     }
-}
-
-/// Returns the name of the file in `directory` that belongs to `position`. Names sort like positions.
-fn get_position_name(directory: &str, position: ChainPosition) -> String {
-    format!("{directory}{:020}-{:020}", position.generation, position.index)
 }
 
 /// Returns the page from `next_position` toward the certified epoch of `view`.

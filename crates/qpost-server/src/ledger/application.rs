@@ -12,12 +12,12 @@ use qpost_protocol::{Digest, Round, ServerId};
 use qpost_runtime::{Clock, Environment};
 use tokio::sync::watch;
 
+use super::ChainStore;
 use super::block::{Block, MAX_BLOCK_TRANSACTIONS, Transaction};
 use super::proposals::{PooledTransaction, Proposals};
 use super::snapshot::DecidedBlock;
 use super::state::LedgerState;
 use super::view::LedgerView;
-use crate::epochs::ChainStore;
 
 /// A valid block and its effect.
 struct Evaluation {

@@ -4,6 +4,7 @@ mod admission_list;
 mod application;
 mod block;
 mod chain;
+mod chain_store;
 mod closing;
 mod confirmations;
 mod directory;
@@ -37,6 +38,7 @@ use tokio::sync::watch;
 
 pub use self::application::LedgerApplication;
 pub use self::block::{Action, ActionKind, RoundResult, Transaction};
+pub use self::chain_store::ChainStore;
 pub use self::closing::{EpochRelease, MAX_LEDGER_LAG_ROUNDS, OpenEpoch};
 pub use self::confirmations::Confirmations;
 pub use self::epochs::EPOCH_OVERLAP_ROUNDS;

@@ -12,9 +12,9 @@ use qpost_protocol::codec::{DecodeError, decode, decode_record, encode_record};
 use qpost_protocol::keys::{NetworkId, Signed};
 use serde::{Deserialize, Serialize};
 
+use super::ChainStore;
 use super::state::LedgerState;
 use super::upgrade::Extension;
-use crate::epochs::ChainStore;
 
 const SNAPSHOT_VERSION: u8 = 9;
 /// The version of 0.1.0, which has no extension.

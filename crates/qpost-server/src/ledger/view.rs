@@ -7,9 +7,9 @@ use qpost_protocol::admission::Order;
 use qpost_protocol::epoch::{Committees, Epoch, ThresholdBound};
 use qpost_protocol::keys::{NetworkId, Signed};
 
+use super::ChainStore;
 use super::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS, SnapshotError};
 use super::state::LedgerState;
-use crate::epochs::ChainStore;
 
 /// What the ledger publishes to the server's other tasks after each block.
 #[derive(Clone)]

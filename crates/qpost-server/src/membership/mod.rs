@@ -1,5 +1,6 @@
 //! Keeps this server in the membership, with a current epoch key, and connected to the other members.
 
+mod base_view;
 mod epoch_keys;
 mod join;
 mod leave;
@@ -19,9 +20,9 @@ use qpost_protocol::{Round, ServerId};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::base_view::{check_first_start, download_base_view, read_base_view};
 pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
 use self::join::{BootstrapPeer, JoinError, contact_servers};
-pub use self::join::{check_first_start, download_base_view, read_base_view};
 use self::leave::announce_departure;
 pub use self::leave::leave_network;
 pub use self::link_keys::run_link_key_derivation;
@@ -29,8 +30,7 @@ pub use self::presence::{Presence, run_introductions, send_introduction};
 use self::reachability::{JOIN_ANSWER_COUNT, MEMBER_ANSWER_COUNT, test_reachability};
 use crate::ServerError;
 use crate::context::Context;
-use crate::epochs::ChainStore;
-use crate::ledger::{ANNOUNCEMENT_ROUNDS, LedgerState, LedgerView, Transaction};
+use crate::ledger::{ANNOUNCEMENT_ROUNDS, ChainStore, LedgerState, LedgerView, Transaction};
 use crate::transport::derive_limits;
 pub use reachability::REACHABILITY_ACTION;
 

@@ -17,9 +17,9 @@ use crate::ServerError;
 use crate::attempt::{AttemptDriver, AttemptHistory, EvidenceStore, run_accusations, run_attempts, run_on_thread};
 use crate::context::Context;
 use crate::entry::{Entry, run_early_forwarding, run_receiver_tracking};
-use crate::epochs::{Chain, ChainStore, run_certification, run_signer};
+use crate::epochs::{Chain, run_certification, run_signer};
 use crate::inbound::{Inbound, serve_connections};
-use crate::ledger::{Ledger, LedgerApplication};
+use crate::ledger::{ChainStore, Ledger, LedgerApplication};
 use crate::membership::{
     EpochKeys, Membership, download_base_view, read_base_view, run_chain_downloads, run_introductions,
     run_link_key_derivation, run_membership,

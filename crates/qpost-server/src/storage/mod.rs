@@ -4,6 +4,7 @@ mod recovery;
 
 use std::io;
 
+use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_runtime::Disk;
 use serde::Serialize;
@@ -32,6 +33,11 @@ pub fn read_record<T: DeserializeOwned>(disk: &dyn Disk, name: &str, version: u8
 /// Returns the name of the file in `directory` that belongs to a hash or a public key.
 pub fn get_file_name(directory: &str, key: &[u8; 32]) -> String {
     format!("{directory}{}", blake3::Hash::from_bytes(*key))
+}
+
+/// Returns the name of the file in `directory` that belongs to `position`. Names sort like positions.
+pub fn get_position_name(directory: &str, position: ChainPosition) -> String {
+    format!("{directory}{:020}-{:020}", position.generation, position.index)
 }
 
 /// Checks that the disk accepts writes and has some free space.

@@ -7,7 +7,7 @@ use qpost_protocol::epoch::ThresholdBound;
 use qpost_runtime::{Disk, MemoryDisk};
 
 use super::*;
-use crate::epochs::ChainStore;
+use crate::ledger::ChainStore;
 
 pub fn open_chain_store(checkpoint: Option<Checkpoint>) -> ChainStore {
     ChainStore::open(Arc::new(MemoryDisk::new()), get_network(), checkpoint).unwrap()

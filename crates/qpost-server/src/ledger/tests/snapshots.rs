@@ -8,10 +8,9 @@ use qpost_runtime::{Clock, Environment, MemoryDisk};
 
 use super::chain::open_chain_store;
 use super::*;
-use crate::epochs::ChainStore;
 use crate::ledger::chain::STATEMENT_INTERVAL_BLOCKS;
 use crate::ledger::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS};
-use crate::ledger::{LedgerApplication, LedgerView, SnapshotError};
+use crate::ledger::{ChainStore, LedgerApplication, LedgerView, SnapshotError};
 
 /// Returns `block` with the precommits of `signers` for `state`.
 fn sign_block(block: &Block, state: &LedgerState, signers: &ServerSet) -> Arc<DecidedBlock> {

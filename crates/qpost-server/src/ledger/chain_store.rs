@@ -11,10 +11,9 @@ use qpost_protocol::codec::{DecodeError, encode};
 use qpost_protocol::keys::NetworkId;
 use qpost_runtime::Disk;
 
-use super::get_position_name;
+use super::LedgerState;
 use crate::ServerError;
-use crate::ledger::LedgerState;
-use crate::storage::{read_record, write_record};
+use crate::storage::{get_position_name, read_record, write_record};
 
 const ELEMENT_VERSION: u8 = 2;
 const ELEMENT_DIRECTORY: &str = "chain/";
