@@ -35,10 +35,9 @@ any of P1 to P12. The view test could not show P1 to P3 or P11: in each of them 
 | P10 | checker | With a tenth of the servers delayed or corrupt, one cell was due in 21 rounds instead of 4. Clients with several mailboxes got the allowance for sweeps too early. Two fault tests were weakened, and one of those hid P5. | The allowances are removed, and both tests are strict again. | fixed |
 | P11 | critical, 4 | **A leader and t servers could unmask addresses.** In a robust layer it could confirm its first decision to 199 honest servers, and give 201 a second. Both groups then opened the constraints under masks from the same dealings. | A confirmation needs a quorum of endorsements. | fixed |
 | P12 | medium, 7 | A leader could use all 8 preparations for one round, which multiplied its work and its rows. | Servers refuse a preparation that is not needed. | fixed |
-| P13 | medium, loss | Sweeps were cut to 200,000 rows to save scans. The rest of a large burst was then read only after a public change of the profile. | Every 17th sweep covers all rows. | partly fixed |
+| P13 | medium, loss | Sweeps were cut to 200,000 rows to save scans. The rest of a large burst was then read only after a public change of the profile. | Windows have [samples](samples.md) of older rows, and every 11th sweep covers all. | fixed |
 
-P13 remains a [limit](../docs/threat-model.md#loss-of-mail): with 5,000 clients online, about half of a burst of 400 cells to one
-standard mailbox expires, which is reported. Its test once required that all are read, and no longer does. P11 to P13 were in
+P11 to P13 were in
 changes made during the review, so later changes need the same reading.
 
 ### What else remains
@@ -50,7 +49,6 @@ changes made during the review, so later changes need the same reading.
 | Copies of a client | A confirmation names a round and no nonce, so one copy can take the other's delivery for its own. |
 | Sending time | One worker builds requests and processes the replies of all mailboxes. A gateway can time its reply so that this work, which depends on mail, shares the 4.8 s before the sending. The margin is not measured for an editor that searches index pages. |
 | Invariant 7 | A correction and a robust attempt still cost more than the attempt that failed. |
-| Overflow | The simulated test of an overflow before the ordinary window was deleted. Only the schedule's model covers that case. |
 
 ### Checked in protocol 2 without a finding
 

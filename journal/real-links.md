@@ -73,4 +73,4 @@ Too few of those held fetches, and most manifests selected none. The leader now 
 | 4bf1757 | Simulated: 5 of 25 servers alter or omit every message | Read within 5 rounds |
 | 4bf1757 | Simulated: 2 or 4 of 20 servers alter one step, for each step | Every promise holds. Reading took 6 rounds for `poll reply`, and 6 or 9 for `poll forward`. |
 
-The ignored test `corrupting_any_step_keeps_the_promises` allows 5 rounds, so it fails on those two steps. Its limit is unchanged.
+The ignored test `corrupting_any_step_keeps_the_promises` allows 5 rounds, so it failed on those two steps. See [read-latency.md](read-latency.md).

@@ -42,10 +42,12 @@ against a model of 5,000 online clients, unless they are marked as calculated.
 
 ## What is still slow
 
-- An online client with one mailbox and the standard profile reads only about 200 of a burst of 400 within retention.
+- A burst that outlasts the ordinary passes takes days, through [samples](samples.md).
 - After an overflow, 5,000 cells of one day take 6,889 rounds. Index pages list dummies too.
-- If 2,200 clients return at once after 3 days, the budget is exhausted for 2,358 rounds. Each owes 64 passes, although
-  most need 5. A smaller debt would strand the few with much mail, and a client cannot say which kind it is.
+- If 2,200 clients return at once after 3 days, the budget is exhausted for 2,413 rounds. Each owes 64 passes, although
+  most need 5. Cancelling late passes would end that after a calculated 7 hours, but would strand the few with much mail, and a
+  client cannot say which kind it is. Late passes therefore only pause for 64 rounds when they are deferred. The first five passes
+  cannot be faster than 128 rounds within the budget, and take a median of 152.
 
 ## The checker's deadline
 
