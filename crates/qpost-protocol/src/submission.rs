@@ -204,10 +204,10 @@ pub fn get_piece_length(epoch: &Epoch, id: SubmissionId, holder_index: usize) ->
 
 /// Returns the holder's share of the cell if `pieces` yield a valid MAC.
 ///
-/// It succeeds if at least `reconstruct_count` pieces are right and at most
-/// `save_count - reconstruct_count` are wrong (7 and 4), or if the wrong pieces are at most half of
-/// the surplus. The first case needs a search among subsets, which takes about a millisecond and runs only if
-/// `allow_search` returns true. Pieces of a wrong length and repeated members are ignored.
+/// It succeeds at once if the wrong pieces are at most half of the surplus. Otherwise it searches the subsets of
+/// `reconstruct_count` pieces, if `allow_search` returns true. Those of the first `save_count` pieces come first, and take
+/// about a millisecond. Each further one is deducted from `spare_subset_count`, and the search ends when that is 0.
+/// Pieces of a wrong length and repeated members are ignored.
 pub fn reconstruct_pieces(
     epoch: &Epoch,
     id: SubmissionId,
@@ -215,6 +215,7 @@ pub fn reconstruct_pieces(
     key: &LinkKey,
     pieces: &[(ServerId, &[Fp])],
     allow_search: impl FnOnce() -> bool,
+    spare_subset_count: &mut usize,
 ) -> Option<CellShare> {
     let layout = Layout::new(epoch, id);
     let (piece_length, required_count) = (layout.get_piece_length(holder_index), layout.message_length);
@@ -226,9 +227,18 @@ pub fn reconstruct_pieces(
         // All pieces agree, so every subset has the same invalid MAC.
         Some(consistent) if consistent.len() == pieces.len() => None,
         consistent => consistent.and_then(|subset| open_pieces(&subset)).or_else(|| {
-            // Beyond the decoding radius the MAC identifies the right subset, among at most 330.
-            let candidates = &pieces[..pieces.len().min(epoch.get_committee_sizes().save_count)];
-            allow_search().then(|| iter_subsets(candidates, required_count).find_map(|subset| open_pieces(&subset)))?
+            // Beyond the decoding radius the MAC identifies the right subset, among at most 6,435.
+            let sizes = epoch.get_committee_sizes();
+            let candidates = allow_search().then(|| &pieces[..pieces.len().min(sizes.member_count)])?;
+            (0..1u32 << candidates.len())
+                .filter(|mask| mask.count_ones() as usize == required_count)
+                .map_while(|mask| {
+                    *spare_subset_count = spare_subset_count.checked_sub((mask >> sizes.save_count > 0).into())?;
+                    Some(Vec::from_iter(
+                        (0..candidates.len()).filter(|index| mask >> index & 1 == 1).map(|index| candidates[index]),
+                    ))
+                })
+                .find_map(|subset| open_pieces(&subset))
         }),
     })
 }
@@ -244,12 +254,6 @@ fn drop_wrong_pieces<'a>(pieces: &[Piece<'a>], message_length: usize) -> Option<
         }
     }
     Some(pieces.iter().zip(is_wrong).filter(|(_, is_wrong)| !is_wrong).map(|(&piece, _)| piece).collect())
-}
-
-/// Iterates over the subsets of `items` that have `size` elements. `items` has fewer than 32.
-fn iter_subsets<T: Copy>(items: &[T], size: usize) -> impl Iterator<Item = Vec<T>> {
-    let masks = (0..1u32 << items.len()).filter(move |mask| mask.count_ones() as usize == size);
-    masks.map(|mask| (0..items.len()).filter(|index| mask >> index & 1 == 1).map(|index| items[index]).collect())
 }
 
 #[cfg(test)]
@@ -269,6 +273,7 @@ mod tests {
         committee: Vec<ServerId>,
         upload: SubmissionUpload,
         shares: Vec<EntryShare>,
+        spare_subset_count: usize,
     }
 
     impl Submission {
@@ -279,7 +284,7 @@ mod tests {
             let committee = epoch.assign_committees().get_committee(ID.client, 0);
             let upload = split_submission(epoch, ID, keys, &cell, rng);
             let shares = upload.encode_shares(epoch, ID, &committee);
-            Self { fixture, cell, committee, upload, shares }
+            Self { fixture, cell, committee, upload, shares, spare_subset_count: 0 }
         }
 
         fn get_pieces(&self, holder_index: usize) -> Vec<OwnedPiece> {
@@ -289,8 +294,9 @@ mod tests {
 
         fn reconstruct_pieces(&self, holder_index: usize, pieces: &[OwnedPiece]) -> Option<Vec<Fp>> {
             let pieces: Vec<_> = pieces.iter().map(|(member, symbols)| (*member, symbols.as_slice())).collect();
-            reconstruct_pieces(&self.fixture.epoch, ID, holder_index, &self.fixture.keys[holder_index], &pieces, || {
-                true
+            let Fixture { epoch, keys, .. } = &self.fixture;
+            reconstruct_pieces(epoch, ID, holder_index, &keys[holder_index], &pieces, || true, &mut {
+                self.spare_subset_count
             })
             .map(|share| share.elements)
         }
@@ -330,6 +336,21 @@ mod tests {
             pieces.shuffle(rng);
             pieces.extend([pieces[0].clone(), (ServerId(999), vec![])]);
             assert_eq!(submission.reconstruct_pieces(holder_index, &pieces), Some(expected));
+        }
+    }
+
+    #[test]
+    fn seven_right_pieces_suffice_among_eight_wrong_ones_if_the_search_may_try_every_subset() {
+        let mut submission = Submission::new(60);
+        let mut pieces = submission.get_pieces(0);
+        let expected = submission.reconstruct_pieces(0, &pieces);
+        for (_, symbols) in &mut pieces[..8] {
+            symbols[1] += Fp::random_nonzero(&mut submission.fixture.rng);
+        }
+        // The right subset is the last of 6,435, and the first 330 are free.
+        for (spare_subset_count, expected) in [(6104, None), (6105, expected)] {
+            submission.spare_subset_count = spare_subset_count;
+            assert_eq!(submission.reconstruct_pieces(0, &pieces), expected);
         }
     }
 

@@ -59,6 +59,8 @@ struct RoundLoop {
     choice: u8,
     needs_other_committee: bool,
     acknowledgements: Option<AcknowledgementSet>,
+    /// Its round, from the `save_count`-th acknowledgement until the worker is told.
+    unreported_saved_round: Option<Round>,
     /// The answers to this round's `GetStatus`.
     status_acknowledgements: Option<AcknowledgementSet>,
     /// The latest agreed status in this session, and its round.
@@ -97,6 +99,7 @@ pub async fn run_rounds(
         choice,
         needs_other_committee: false,
         acknowledgements,
+        unreported_saved_round: None,
         status_acknowledgements: None,
         latest_status: None,
         upload_start: Instant::now(),
@@ -124,6 +127,7 @@ impl RoundLoop {
 
     /// Returns `None` as soon as the clock is no longer in `round`.
     async fn run_round(&mut self, round: Round) -> Option<()> {
+        self.report_saved_submission();
         self.report_traffic(round);
         self.gateways.retain(|fetch_round, _| fetch_round.abs_diff(round) <= REPLY_ROUNDS);
         self.members.retain(|_, member| member.last_used_round.abs_diff(round) <= REPLY_ROUNDS);
@@ -405,15 +409,13 @@ impl RoundLoop {
                     self.session.health.lock().upload_duration =
                         self.upload_start.elapsed().div_duration_f64(round_duration);
                 }
-                let is_newly_saved = acknowledgements.record_answer(server, Answer { result, status, clock_offset });
-                let is_complete = acknowledgements.iter_members().all(|(_, has_answered)| has_answered);
-                if is_newly_saved {
-                    self.queue_job(Job::RecordSaved { id: SubmissionId { round, client: self.get_client_id() } });
-                    self.session.is_admitted.store(true, Ordering::Relaxed);
-                    self.session.context.update_status(|status| status.last_saved_round = Some(round));
+                if acknowledgements.record_answer(server, Answer { result, status, clock_offset }) {
+                    self.unreported_saved_round = Some(round);
                 }
-                if is_complete {
+                if acknowledgements.iter_members().all(|(_, has_answered)| has_answered) {
                     self.close_acknowledgements();
+                } else if self.get_current_round() != round {
+                    self.report_saved_submission();
                 }
             }
             Response::Status { round, status } => {
@@ -437,8 +439,18 @@ impl RoundLoop {
         }
     }
 
+    /// Tells the worker of a saved submission. That waits until all members have answered or its round has ended: a user
+    /// who left earlier would keep the shares from the honest members that a Byzantine gateway has skipped.
+    fn report_saved_submission(&mut self) {
+        let Some(round) = self.unreported_saved_round.take() else { return };
+        self.queue_job(Job::RecordSaved { id: SubmissionId { round, client: self.get_client_id() } });
+        self.session.is_admitted.store(true, Ordering::Relaxed);
+        self.session.context.update_status(|status| status.last_saved_round = Some(round));
+    }
+
     /// Acts on the acknowledgements of the latest submission, and ignores later ones.
     fn close_acknowledgements(&mut self) {
+        self.report_saved_submission();
         let Some(acknowledgements) = self.acknowledgements.take() else { return };
         let has_connections = self.count_members(ConnectionState::Connected) > 0;
         for (server, has_answered) in acknowledgements.iter_members() {

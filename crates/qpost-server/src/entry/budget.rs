@@ -1,9 +1,13 @@
-//! Bounds the subset searches that one client's inconsistent pieces cause in an attempt.
+//! Bounds the subset searches that inconsistent pieces cause in an attempt.
 
 use std::collections::BTreeSet;
 
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::{ClientId, Round, SubmissionId};
+use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
+
+/// The subsets beyond those of the first `save_count` pieces that all searches of one attempt may try together. They take
+/// about 0.4 s. See journal/saved-mail.md.
+pub(super) const SPARE_SUBSET_COUNT: usize = 1 << 17;
 
 /// Allows the search for one older submission of each client. A successful search counts too, since a client can make
 /// it succeed on the last subset.
@@ -25,6 +29,11 @@ pub(super) fn rotate_submissions<T>(submissions: &mut [(SubmissionId, T)], round
     submissions.sort_by_cached_key(|(id, _)| hash_value("search order", &(round, id)));
 }
 
+/// Orders `pieces` likewise. A search without spare subsets thus succeeds in some round, at all holders at once.
+pub(super) fn rotate_pieces<T>(pieces: &mut [(ServerId, T)], round: Round) {
+    pieces.sort_by_cached_key(|(member, _)| hash_value("piece order", &(round, member)));
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -34,6 +43,15 @@ mod tests {
         let mut budget = SearchBudget::default();
         let results = [0, 0, 1, 0, 1].map(|client| budget.take_search(ClientId(client)));
         assert_eq!(results, [true, false, true, false, false]);
+    }
+
+    #[test]
+    fn seven_right_pieces_are_among_the_first_eleven_in_some_round() {
+        assert!((0..100).any(|round| {
+            let mut pieces = Vec::from_iter((0..15).map(|id| (ServerId(id), ())));
+            rotate_pieces(&mut pieces, round);
+            pieces[11..].iter().all(|(member, ())| member.0 < 8)
+        }));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! Of the deadline's own round, a member lists the submissions that it has saved, and only the gateway
 //! sends a holder its part. Pieces follow on request. Of older pending submissions, every member sends
-//! its pieces at each deadline, so key holders store nothing.
+//! its pieces at each deadline, so key holders write nothing to disk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -58,7 +58,7 @@ impl Listings {
         pieces: &[Piece<'_>],
         is_last: bool,
         allow_search: impl FnOnce() -> bool,
-        reconstruct: impl Fn(&[Piece<'_>], &mut dyn FnMut() -> bool) -> Option<CellShare>,
+        mut reconstruct: impl FnMut(&[Piece<'_>], &mut dyn FnMut() -> bool) -> Option<CellShare>,
     ) -> Outcome {
         let select_pieces = |listed: &ServerSet| {
             let own = Vec::from_iter(pieces.iter().copied().filter(|&(member, _)| listed.contains(member)));

@@ -12,6 +12,7 @@ mod retention;
 mod store;
 mod submit;
 mod undeliverable;
+mod verified;
 
 use std::sync::Arc;
 
@@ -44,6 +45,7 @@ pub struct Entry {
     pub relay: RelayStore,
     pub forwarded_pieces: BatchInbox,
     pub requested_pieces: BatchInbox,
+    verified_shares: verified::VerifiedShares,
     sent_batches: Mutex<SentBatches>,
     piece_request_quota: RoundQuota<ServerId>,
     undeliverable: UndeliverableReporters,
@@ -61,6 +63,7 @@ impl Entry {
             context,
             epoch_keys,
             presence,
+            verified_shares: Default::default(),
             sent_batches: Default::default(),
             relay: Default::default(),
             forwarded_pieces: Default::default(),

@@ -11,7 +11,7 @@ use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, Submiss
 use tokio::time::sleep;
 
 use super::Entry;
-use super::budget::{SearchBudget, rotate_submissions};
+use super::budget::{SPARE_SUBSET_COUNT, SearchBudget, rotate_pieces, rotate_submissions};
 use super::forward::{Batch, PieceRequest};
 use super::listings::{Listings, Outcome};
 use crate::ledger::LedgerView;
@@ -29,6 +29,13 @@ pub struct ReconstructedShares {
     pub held: HeldShares,
     /// The submissions whose pieces yield no valid share although an honest client's would, by epoch.
     pub refuted: BTreeMap<u64, SubmissionSet>,
+}
+
+impl ReconstructedShares {
+    fn add_share(&mut self, entry: &Entry, epoch: u64, id: SubmissionId, share: CellShare) {
+        entry.verified_shares.insert_share(epoch, id, share.clone());
+        self.held.entry(epoch).or_default().insert(id, share);
+    }
 }
 
 /// What the members have sent of one submission. Each member occurs at most once in each list.
@@ -95,18 +102,24 @@ pub(super) fn collect_submissions<'a>(
 ///
 /// A part counts only if `reconstruct_count` members of one committee have saved the submission, so a gateway
 /// cannot bring in one that its committee has refused.
-fn open_batches(entry: &Entry, view: &LedgerView, round: Round) -> (ReconstructedShares, MissingShares) {
+fn open_batches(
+    entry: &Entry,
+    view: &LedgerView,
+    round: Round,
+    spare_subset_count: &mut usize,
+) -> (ReconstructedShares, MissingShares) {
     let batches = entry.forwarded_pieces.decode_batches(round);
     let senders: ServerSet = batches.iter().map(|&(member, _)| member).collect();
     let (mut reconstructed, mut missing) = (ReconstructedShares::default(), MissingShares::new());
     for epoch in view.state.iter_open_epochs() {
         let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { continue };
-        let (shares, sizes) = (reconstructed.held.entry(epoch.number).or_default(), epoch.get_committee_sizes());
+        reconstructed.held.entry(epoch.number).or_default();
+        let sizes = epoch.get_committee_sizes();
         let mut submissions = Vec::from_iter(collect_submissions(view, (epoch, holder_index), round, &batches));
         let assignment = view.get_committees(epoch);
         rotate_submissions(&mut submissions, round);
         let (mut budget, mut refuted_clients) = (SearchBudget::default(), BTreeSet::new());
-        for (id, Received { members, parts, pieces }) in submissions {
+        for (id, Received { members, parts, mut pieces }) in submissions {
             let get_committee = |choice| assignment.get_committee(id.client, choice).into_iter().collect();
             let committees = Vec::from_iter((0..COMMITTEE_CHOICES).map(get_committee));
             let Some(listings) = Listings::new(&committees, &members.into_iter().collect(), &senders, sizes) else {
@@ -115,15 +128,30 @@ fn open_batches(entry: &Entry, view: &LedgerView, round: Round) -> (Reconstructe
             let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
             let outcome = match parts.iter().find_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part)) {
                 Some(share) => Outcome::Reconstructed(share),
-                None => listings.reconstruct_pieces(
-                    &pieces,
-                    true,
-                    || budget.take_search(id.client),
-                    |pieces, allow_search| reconstruct_pieces(epoch, id, holder_index, &link_key, pieces, allow_search),
-                ),
+                None => {
+                    rotate_pieces(&mut pieces, round);
+                    listings.reconstruct_pieces(
+                        &pieces,
+                        true,
+                        || !entry.verified_shares.has_share(epoch.number, id) && budget.take_search(id.client),
+                        |pieces, allow_search| {
+                            reconstruct_pieces(
+                                epoch,
+                                id,
+                                holder_index,
+                                &link_key,
+                                pieces,
+                                allow_search,
+                                spare_subset_count,
+                            )
+                        },
+                    )
+                }
             };
             if let Outcome::Reconstructed(share) = outcome {
-                shares.insert(id, share);
+                reconstructed.add_share(entry, epoch.number, id, share);
+            } else if entry.verified_shares.has_share(epoch.number, id) {
+                continue;
             } else if id.round == round {
                 missing.insert((epoch.number, id), MissingShare { listings, tried_piece_count: 0 });
             } else if outcome == Outcome::Refuted || refuted_clients.contains(&id.client) {
@@ -131,6 +159,9 @@ fn open_batches(entry: &Entry, view: &LedgerView, round: Round) -> (Reconstructe
                 reconstructed.refuted.entry(epoch.number).or_default().insert(id);
             }
         }
+    }
+    for (id, (epoch, share)) in entry.verified_shares.list_due_shares(&view.state, round) {
+        reconstructed.held.entry(epoch).or_default().insert(id, share);
     }
     (reconstructed, missing)
 }
@@ -161,27 +192,28 @@ fn reconstruct_answers(
     is_last: bool,
     reconstructed: &mut ReconstructedShares,
     missing: &mut MissingShares,
+    spare_subset_count: &mut usize,
 ) {
     let batches = entry.requested_pieces.decode_batches(round);
     let numbers: BTreeSet<u64> = missing.keys().map(|&(number, _)| number).collect();
     for epoch in numbers.into_iter().filter_map(|number| view.state.find_open_epoch(number)) {
         let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { continue };
         for (id, Received { pieces, .. }) in collect_submissions(view, (epoch, holder_index), round, &batches) {
-            let Some(entry) = missing.get_mut(&(epoch.number, id)) else { continue };
-            if std::mem::replace(&mut entry.tried_piece_count, pieces.len()) == pieces.len() && !is_last {
+            let Some(missing_share) = missing.get_mut(&(epoch.number, id)) else { continue };
+            if std::mem::replace(&mut missing_share.tried_piece_count, pieces.len()) == pieces.len() && !is_last {
                 continue;
             }
             let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
-            let outcome = entry.listings.reconstruct_pieces(
+            let outcome = missing_share.listings.reconstruct_pieces(
                 &pieces,
                 is_last,
                 || true,
-                |pieces, allow_search| reconstruct_pieces(epoch, id, holder_index, &link_key, pieces, allow_search),
+                |pieces, allow_search| {
+                    reconstruct_pieces(epoch, id, holder_index, &link_key, pieces, allow_search, spare_subset_count)
+                },
             );
             match outcome {
-                Outcome::Reconstructed(share) => {
-                    _ = reconstructed.held.entry(epoch.number).or_default().insert(id, share)
-                }
+                Outcome::Reconstructed(share) => reconstructed.add_share(entry, epoch.number, id, share),
                 Outcome::Refuted => _ = reconstructed.refuted.entry(epoch.number).or_default().insert(id),
                 Outcome::Failed => {}
                 Outcome::Incomplete => continue,
@@ -194,16 +226,18 @@ fn reconstruct_answers(
 /// Recovers this server's shares of the submissions that were forwarded at the deadline of `round`.
 /// It waits only if a gateway has failed, or a client has sent a wrong MAC.
 pub async fn reconstruct_forwarded_pieces(entry: &Entry, view: &LedgerView, round: Round) -> ReconstructedShares {
-    let (mut reconstructed, mut missing) = open_batches(entry, view, round);
+    let mut spare_subset_count = SPARE_SUBSET_COUNT;
+    let (mut reconstructed, mut missing) = open_batches(entry, view, round, &mut spare_subset_count);
     // An earlier attempt of this round may have requested the pieces.
-    reconstruct_answers(entry, view, round, false, &mut reconstructed, &mut missing);
+    reconstruct_answers(entry, view, round, false, &mut reconstructed, &mut missing, &mut spare_subset_count);
     request_pieces(entry, view, round, &missing);
     for check_number in 1..=ANSWER_CHECK_COUNT {
         if missing.is_empty() {
             break;
         }
         sleep(entry.context.timeouts.pieces / ANSWER_CHECK_COUNT).await;
-        reconstruct_answers(entry, view, round, check_number == ANSWER_CHECK_COUNT, &mut reconstructed, &mut missing);
+        let is_last = check_number == ANSWER_CHECK_COUNT;
+        reconstruct_answers(entry, view, round, is_last, &mut reconstructed, &mut missing, &mut spare_subset_count);
     }
     reconstructed
 }

@@ -57,7 +57,10 @@ pub fn deliver_undeliverable_report(entry: &Entry, sender: ServerId, message: &[
 }
 
 /// Proposes the release of each superseded epoch of which this server holds no deliverable share, and will accept none.
+///
+/// A verified share delays that until it is overdue, because its committee may already have released the epoch.
 pub fn release_epochs(entry: &Entry, state: &LedgerState) {
+    entry.verified_shares.remove_final_shares(state);
     entry
         .undeliverable
         .0
@@ -67,6 +70,7 @@ pub fn release_epochs(entry: &Entry, state: &LedgerState) {
         let (release, threshold) =
             (EpochRelease { server: entry.context.id, epoch: epoch.number }, state.threshold.max(epoch.threshold));
         if state.is_release_allowed(&release)
+            && !entry.verified_shares.has_share_since(epoch.number, state.get_overdue_end_round())
             && entry.undeliverable.are_undeliverable(
                 epoch.number,
                 &entry.store.list_submissions(epoch.number),

@@ -1,8 +1,7 @@
 //! A key holder tells committee members which submissions of a superseded epoch it can never open.
 //!
-//! The evidence is the members' own batches, so no leader has a part in it. A saved submission has `save_count`
-//! acknowledgements, of which at most `save_count - reconstruct_count` come from members that lie or lose their disks.
-//! Any number of the others may be down.
+//! The evidence is the members' own batches, so no leader has a part in it. A submission is never reported if
+//! `reconstruct_count` honest members have its shares, however many of them are down, and whatever the others send.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +15,7 @@ use rand::seq::IteratorRandom;
 
 use super::Entry;
 use super::backoff::is_forwarded_by_all_members;
+use super::budget::SPARE_SUBSET_COUNT;
 use super::forward::Batch;
 use super::reconstruct::collect_submissions;
 use super::release::{UndeliverableReport, iter_releasable_epochs};
@@ -31,11 +31,14 @@ const MAX_EXAMINED_SUBMISSIONS: usize = 256;
 /// The `silent_count` others may hold a share, and `can_open` tries to reconstruct it from the pieces.
 fn is_undeliverable(
     sizes: CommitteeSizes,
+    threshold: usize,
     piece_count: usize,
     silent_count: usize,
     can_open: impl FnOnce() -> bool,
 ) -> bool {
-    let is_conclusive = silent_count == 0 || piece_count >= sizes.save_count;
+    let max_wrong_count =
+        threshold.clamp(sizes.save_count - sizes.reconstruct_count, sizes.member_count - sizes.reconstruct_count);
+    let is_conclusive = silent_count == 0 || piece_count >= sizes.reconstruct_count + max_wrong_count;
     piece_count + silent_count < sizes.reconstruct_count || (is_conclusive && !can_open())
 }
 
@@ -62,11 +65,14 @@ fn find_undeliverable(
 
     let mut submissions = collect_submissions(view, (epoch, holder_index), round, batches);
     submissions.retain(|&id, _| {
-        round.saturating_sub(id.round) >= MIN_SUBMISSION_AGE && is_forwarded_by_all_members(id, round)
+        round.saturating_sub(id.round) >= MIN_SUBMISSION_AGE
+            && is_forwarded_by_all_members(id, round)
+            && !entry.verified_shares.has_share(epoch.number, id)
     });
     if submissions.is_empty() {
         return undeliverable;
     }
+    let mut spare_subset_count = SPARE_SUBSET_COUNT;
     let mut rng = entry.context.environment.entropy.create_rng();
     for (id, received) in submissions.into_iter().sample(&mut rng, MAX_EXAMINED_SUBMISSIONS) {
         let link_key = epoch_key.get_link_key(&view.state, id.client);
@@ -75,14 +81,17 @@ fn find_undeliverable(
             let committee = view.get_committees(epoch).get_committee(id.client, choice);
             let pieces: Vec<(ServerId, &[Fp])> =
                 received.pieces.iter().copied().filter(|(member, _)| committee.contains(member)).collect();
-            let can_open = || {
-                link_key.iter().any(|key| reconstruct_pieces(epoch, id, holder_index, key, &pieces, || true).is_some())
+            // A search that was cut short proves nothing.
+            let may_open = |key| {
+                reconstruct_pieces(epoch, id, holder_index, key, &pieces, || true, &mut spare_subset_count).is_some()
+                    || spare_subset_count == 0
             };
             is_undeliverable(
                 epoch.get_committee_sizes(),
+                view.state.threshold.max(epoch.threshold),
                 pieces.len(),
                 committee.iter().filter(is_silent).count(),
-                can_open,
+                || link_key.as_ref().is_some_and(may_open),
             )
         };
         if (0..COMMITTEE_CHOICES).all(is_undeliverable_by) {
@@ -111,16 +120,16 @@ mod tests {
     #[test]
     fn saved_submission_is_never_undeliverable_within_the_tolerance() {
         for sizes in (7..=15).map(CommitteeSizes::from_holder_count) {
-            let CommitteeSizes { member_count, save_count, reconstruct_count } = sizes;
+            let CommitteeSizes { member_count, reconstruct_count, .. } = sizes;
             for honest_count in reconstruct_count..=member_count {
-                let max_wrong_count = (save_count - reconstruct_count).min(member_count - honest_count);
+                let max_wrong_count = member_count - honest_count;
                 for (down_count, wrong_count) in (0..=honest_count)
                     .flat_map(|down_count| (0..=max_wrong_count).map(move |wrong| (down_count, wrong)))
                 {
                     let right_count = honest_count - down_count;
                     let can_open = || right_count >= reconstruct_count;
                     assert!(
-                        !is_undeliverable(sizes, right_count + wrong_count, down_count, can_open),
+                        !is_undeliverable(sizes, 100, right_count + wrong_count, down_count, can_open),
                         "{right_count} right, {wrong_count} wrong and {down_count} silent of {member_count} members"
                     );
                 }
@@ -133,7 +142,7 @@ mod tests {
         let sizes = CommitteeSizes::from_holder_count(500);
         let cases = [(15, 0, true), (11, 4, true), (7, 0, true), (3, 3, true), (10, 1, false), (6, 1, false)];
         for (piece_count, silent_count, expected) in cases {
-            assert_eq!(is_undeliverable(sizes, piece_count, silent_count, || false), expected);
+            assert_eq!(is_undeliverable(sizes, 4, piece_count, silent_count, || false), expected);
         }
     }
 }

@@ -15,7 +15,7 @@ use qpost_field::Fp;
 use qpost_protocol::delegation::SlotInvitation;
 use qpost_protocol::reply::{PollOutcome, PollReply};
 use qpost_protocol::wire::{Request, Response};
-use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionSet};
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId, SubmissionSet};
 use qpost_runtime::{Disk, Environment};
 use qpost_server::{
     IDENTITY_FILE, Observer, Phase, ServerEvent, ServerOptions, ServerStatus, prefill_dropbox, run_server,
@@ -38,6 +38,8 @@ pub struct ServerLog {
     pub listen_address: Option<String>,
     /// The clients that have sent it a submission.
     pub submitters: ClientSet,
+    /// The submissions whose gateway it was.
+    pub relayed: SubmissionSet,
     pub abort_reasons: Vec<String>,
     /// The participant count of each commit.
     pub live_counts: BTreeSet<usize>,
@@ -82,6 +84,7 @@ impl Observer for LogObserver {
     fn observe_request(&self, client: ClientId, request: &Request) {
         match *request {
             Request::Submit { .. } => _ = self.0.lock().submitters.insert(client),
+            Request::Relay { round, .. } => _ = self.0.lock().relayed.insert(SubmissionId { round, client }),
             Request::Fetch { round, .. } => _ = self.0.lock().fetch_times.insert((round, client), vec![Instant::now()]),
             _ => {}
         }

@@ -7,6 +7,7 @@ mod bad_clients;
 mod chain;
 mod closing;
 mod cluster;
+mod committees;
 mod copied_clients;
 mod crafted_client;
 mod disk;

@@ -22,7 +22,7 @@ pub fn withhold_steps(cluster: &Cluster, servers: std::ops::Range<usize>, steps:
 }
 
 /// Has client 0 save a message, and stops it, so that it cannot resend.
-fn save_message_and_leave(cluster: &mut Cluster) {
+pub fn save_message_and_leave(cluster: &mut Cluster) {
     cluster.send_text(0, 1);
     cluster.wait_until_saved(1);
     cluster.stop_client(0);

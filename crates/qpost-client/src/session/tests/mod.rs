@@ -214,6 +214,17 @@ fn sends_the_shares_itself_only_in_the_round_in_which_the_gateway_drops_the_uplo
 }
 
 #[test]
+fn message_is_saved_only_once_the_members_that_the_gateway_skipped_have_their_shares() {
+    let mut network = Network::new(1);
+    network.add_faults(&[(0, Fault::SkipMembers)]);
+    network.queue_message(0, 0, "text");
+    let events = network.clients[0].events.clone();
+    let is_saved = || events.lock().iter().any(|event| matches!(event, Event::Saved { .. }));
+    network.simulation.run_until(create_parameters().get_round_duration(), is_saved).unwrap();
+    assert_eq!(Vec::from_iter(network.servers.lock().submissions.values().map(|(_, shares)| shares.len())), [10]);
+}
+
+#[test]
 fn resends_after_retention_and_the_recipient_shows_it_once() {
     let mut network = Network::with_parameters(2, Parameters { retention_rounds: 8, ..create_parameters() });
     network.accept_contact(1, 0);

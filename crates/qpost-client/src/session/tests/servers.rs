@@ -41,6 +41,8 @@ pub enum Fault {
     DropUploads,
     /// The gateway sends no response to a fetch.
     DropFetches,
+    /// The gateway sends shares only to the members that suffice to save a submission.
+    SkipMembers,
     DropPollReplies,
     /// The gateway alters both replies.
     CorruptReplies,
@@ -100,7 +102,7 @@ pub struct Servers {
     pub mutation_probability: f64,
     /// The submission and the recipient of each published cell.
     pub kept_cells: Vec<(SubmissionId, ClientId)>,
-    submissions: BTreeMap<SubmissionId, (u64, Vec<(ServerId, EntryShare)>)>,
+    pub submissions: BTreeMap<SubmissionId, (u64, Vec<(ServerId, EntryShare)>)>,
     fetches: Vec<(SubmissionId, Fetch)>,
     uploads: BTreeMap<SubmissionId, SubmissionUpload>,
     waiting_submits: BTreeMap<SubmissionId, Vec<WaitingSubmit>>,
@@ -273,7 +275,8 @@ impl Servers {
                         let encode_share = |upload: &SubmissionUpload| {
                             upload.encode_shares(&self.epochs[epoch as usize], id, &[server]).remove(0)
                         };
-                        let share = self.uploads.get(&id).map(encode_share);
+                        let is_skipped = self.faults.get(&round) == Some(&Fault::SkipMembers) && server.0 >= 7;
+                        let share = self.uploads.get(&id).filter(|_| !is_skipped).map(encode_share);
                         let Some(share) = share.filter(|share| share.compute_digest(epoch, id) == digest) else {
                             let waiting = WaitingSubmit { server, request, outlet: outlet.clone() };
                             return self.waiting_submits.entry(id).or_default().push(waiting);
@@ -366,6 +369,7 @@ impl Servers {
                 &key,
                 &pieces.iter().map(|(member, piece)| (*member, &piece[..])).collect::<Vec<_>>(),
                 || true,
+                &mut 0,
             )
             .map(|share| share.elements)
         };

@@ -1,0 +1,70 @@
+//! A fifth of the servers is Byzantine, and all of them are in the entry committee of a sender that has left.
+
+use qpost_admin::ParameterChanges;
+use qpost_protocol::{ClientId, ServerId};
+use qpost_server::Observer;
+
+use crate::cluster::Cluster;
+use crate::publication::{save_message_and_leave, withhold_steps};
+
+/// Alters the last part or piece of each batch, differently at each server.
+struct PieceCorrupter(u8);
+
+impl Observer for PieceCorrupter {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        // A batch without elements ends with two lengths of 0.
+        if step == "forward" && !payload.ends_with(&[0, 0]) {
+            *payload.iter_mut().nth_back(2).unwrap() ^= self.0;
+        }
+    }
+}
+
+/// Has client 0 save a message while client 1 is stopped. Returns the members of its committee, the gateway first.
+fn save_single_submission(cluster: &mut Cluster) -> Vec<usize> {
+    cluster.stop_client(1);
+    save_message_and_leave(cluster);
+    let get_log = |server: usize| cluster.servers[server].log.lock();
+    let mut members =
+        Vec::from_iter((0..cluster.servers.len()).filter(|&server| get_log(server).submitters.contains(ClientId(0))));
+    let find_relay_round = |index: &usize| get_log(members[*index]).relayed.iter().filter(|id| id.client.0 == 0).last();
+    let gateway_index = (0..members.len()).max_by_key(find_relay_round).unwrap();
+    members[..=gateway_index].rotate_right(1);
+    assert_eq!(members.len(), 15);
+    members
+}
+
+#[test]
+fn saved_cell_survives_eight_members_that_alter_their_pieces() {
+    let mut cluster = Cluster::start_network(1, 40, ParameterChanges::default());
+    for (&server, mask) in save_single_submission(&mut cluster)[..8].iter().zip(1..) {
+        *cluster.servers[server].interceptor.lock() = Some(Box::new(PieceCorrupter(mask)));
+    }
+    cluster.run_rounds(2);
+    let delivered = cluster.servers[0].log.lock().delivered.clone();
+    assert!(
+        cluster.servers.iter().all(|server| server
+            .log
+            .lock()
+            .relayed
+            .iter()
+            .all(|id| id.round < 3 || delivered.contains(id)))
+    );
+    cluster.start_client(1);
+    cluster.assert_all_read(5);
+}
+
+#[test]
+fn forwarded_cell_survives_nine_members_that_then_withhold_it_and_a_tenth_that_departs() {
+    let mut cluster = Cluster::start_network(2, 45, ParameterChanges::default());
+    let members = save_single_submission(&mut cluster);
+    // The round of the submission does not commit.
+    withhold_steps(&cluster, 0..45, &["manifest"]);
+    cluster.run_rounds(1);
+    members[..9].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["manifest", "forward"]));
+    members[11..].iter().for_each(|&server| cluster.crash_servers(server..server + 1));
+    cluster.run_rounds(2);
+    withhold_steps(&cluster, 0..45, &[]);
+    members[..9].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
+    cluster.start_client(1);
+    cluster.assert_all_read(7);
+}
