@@ -1,30 +1,47 @@
 //! The rounds in which a client may send a cell that its user did not write: receipts or a session request.
 //!
-//! Such a cell shows its recipient that the sender was online, and how far it has read. The rounds are therefore
-//! sparse and secret. See journal/receipts.md.
+//! Each accepted contact has one secret *slot* in each cycle of rounds, which no other mail can take or move. See
+//! journal/receipts.md.
 
 use qpost_protocol::Round;
 use qpost_protocol::keys::IdentitySeed;
+use qpost_runtime::Rng;
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
 
-/// The mean number of clients that have a slot in one round, in a network of up to 320 clients.
-const SLOTS_PER_ROUND: f64 = 8.0;
-const MIN_SLOT_PROBABILITY: f64 = 1.0 / 40.0;
-/// Receipts exceed the rate of slots only if their backlog would outlast `retention_rounds` divided by this.
-const BACKLOG_RETENTION_DIVISOR: f64 = 8.0;
+/// The cycle of a client with up to 32 contacts.
+const BASE_CYCLE_ROUNDS: u64 = 40;
+/// A retention period that would hold fewer base cycles shortens them.
+const MIN_CYCLES_PER_RETENTION: u64 = 4;
 
-/// Returns the number of due receipts and session requests above which an idle cell of `round` carries one of them.
-///
-/// It is a PRF of `seed`, and depends on no message. A round for which it is 0 is a *slot*.
-pub fn derive_max_backlog(seed: &IdentitySeed, round: Round, retention_rounds: u64, client_count: usize) -> usize {
-    let secret = seed.0.derive_secret("cover schedule", &round);
-    let bits = u32::from_le_bytes(std::array::from_fn(|index| secret.expose_bytes()[index]));
-    let sample = f64::from(bits) / (f64::from(u32::MAX) + 1.0);
-    if sample < (SLOTS_PER_ROUND / client_count.max(1) as f64).max(MIN_SLOT_PROBABILITY) {
-        return 0;
+/// The inputs of a client's slots, other than its number of contacts.
+pub struct ReceiptSchedule<'a> {
+    pub seed: &'a IdentitySeed,
+    pub retention_rounds: u64,
+    pub client_count: usize,
+}
+
+/// Returns the shortest cycle in which the slots of `contact_count` contacts leave a fifth of the rounds to messages.
+fn get_min_cycle_rounds(contact_count: usize) -> usize {
+    contact_count + contact_count.div_ceil(4)
+}
+
+impl ReceiptSchedule<'_> {
+    fn get_cycle_rounds(&self, contact_count: usize) -> usize {
+        let base_rounds = BASE_CYCLE_ROUNDS.min(self.retention_rounds / MIN_CYCLES_PER_RETENTION) as usize;
+        let is_base_sufficient = get_min_cycle_rounds(contact_count) <= base_rounds;
+        let cycle_rounds = if is_base_sufficient { base_rounds } else { (2 * contact_count).next_power_of_two() };
+        cycle_rounds.min(get_min_cycle_rounds(self.client_count.max(contact_count))).max(1)
     }
-    // A backlog of n gets a cell with probability n / drain_rounds if that exceeds the rate of slots.
-    let drain_rounds = retention_rounds as f64 / BACKLOG_RETENTION_DIVISOR;
-    (sample * drain_rounds) as usize
+
+    /// Returns the one of `contacts` whose slot is `round`. Appending a contact moves no slot unless it lengthens the cycle.
+    pub fn find_slot_owner<T: Copy>(&self, round: Round, contacts: &[T]) -> Option<T> {
+        let mut indices = Vec::from_iter(0..self.get_cycle_rounds(contacts.len()));
+        let cycle_rounds = indices.len() as Round;
+        let secret = self.seed.0.derive_secret("receipt slots", &(cycle_rounds, round / cycle_rounds));
+        indices.shuffle(&mut Rng::from_seed(*secret.expose_bytes()));
+        contacts.get(indices[(round % cycle_rounds) as usize]).copied()
+    }
 }
 
 #[cfg(test)]
@@ -33,31 +50,27 @@ mod tests {
 
     use super::*;
 
-    const CLIENT_COUNT: usize = 5000;
-    const RETENTION_ROUNDS: u64 = 43_200;
-
-    fn iter_max_backlogs(seed_byte: u8) -> impl Iterator<Item = usize> {
-        let seed = IdentitySeed(Secret::from_bytes([seed_byte; 32]));
-        (0..RETENTION_ROUNDS).map(move |round| derive_max_backlog(&seed, round, RETENTION_ROUNDS, CLIENT_COUNT))
+    fn list_owners(seed_byte: u8, contact_count: usize, round_count: Round) -> Vec<Option<usize>> {
+        let (seed, contacts) = (IdentitySeed(Secret::from_bytes([seed_byte; 32])), Vec::from_iter(0..contact_count));
+        let schedule = ReceiptSchedule { seed: &seed, retention_rounds: 43_200, client_count: 5000 };
+        (0..round_count).map(|round| schedule.find_slot_owner(round, &contacts)).collect()
     }
 
     #[test]
-    fn slots_have_the_expected_rate_and_are_independent_between_clients() {
-        let slot_count = iter_max_backlogs(1).filter(|&backlog| backlog == 0).count();
-        let common_count = iter_max_backlogs(1).zip(iter_max_backlogs(2)).filter(|&pair| pair == (0, 0)).count();
-        // The means are 1,080 and 27, and the bounds are 4 standard deviations.
-        assert!(slot_count.abs_diff(1080) < 130, "slot_count is {slot_count}");
-        assert!(common_count.abs_diff(27) < 21, "common_count is {common_count}");
+    fn each_contact_has_one_slot_in_a_cycle() {
+        for (contact_count, cycle_rounds) in [(1, 40), (32, 40), (33, 128), (400, 1024), (5000, 6250)] {
+            let mut owners = Vec::from_iter(list_owners(1, contact_count, cycle_rounds).into_iter().flatten());
+            owners.sort_unstable();
+            assert!(owners.into_iter().eq(0..contact_count), "contact_count is {contact_count}");
+        }
     }
 
     #[test]
-    fn backlog_of_135_peers_uses_only_slots() {
-        assert!(iter_max_backlogs(1).all(|backlog| backlog == 0 || backlog >= 135));
-    }
-
-    #[test]
-    fn backlog_to_every_client_drains_within_the_retention_period() {
-        let send_receipt = |backlog: usize, max_backlog| backlog - usize::from(backlog > max_backlog);
-        assert_eq!(iter_max_backlogs(1).fold(CLIENT_COUNT, send_receipt), 0);
+    fn slots_depend_on_the_seed_and_not_on_the_next_31_contacts() {
+        let list_slots = |seed_byte, contact_count| {
+            Vec::from_iter(list_owners(seed_byte, contact_count, 400).into_iter().map(|owner| owner == Some(0)))
+        };
+        assert_eq!(list_slots(1, 1), list_slots(1, 32));
+        assert_ne!(list_slots(1, 1), list_slots(2, 1));
     }
 }

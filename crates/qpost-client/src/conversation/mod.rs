@@ -7,6 +7,7 @@ mod incoming;
 mod olm;
 mod outgoing;
 mod ratchet;
+mod resend_timeouts;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use zeroize::Zeroizing;
 pub use incoming::{Arrival, Incoming, Step, Watermark};
 pub use outgoing::{CellResult, FragmentIndex, Outgoing, Progress, Transition};
 pub use ratchet::{Frame, Ratchet, RatchetMessage, SendOrder};
+pub use resend_timeouts::ResendTimeouts;
 
 /// Identifies a message within one direction of a pair. The low half is random. The high half is the Unix time in
 /// seconds, raised where necessary so that identifiers increase along a chain whatever the clock does.

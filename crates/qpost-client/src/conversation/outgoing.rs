@@ -8,11 +8,12 @@ use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CELL_CAPACITY_BYTES, FRAGMENT_OVERHEAD_BYTES, Fragment, MessageHeader, MessageId, Receipt, count_fragments,
+    CELL_CAPACITY_BYTES, FRAGMENT_OVERHEAD_BYTES, Fragment, MessageHeader, MessageId, Receipt, ResendTimeouts,
+    count_fragments,
 };
 use crate::MessageState;
 
-/// The number of times that a message is resent because retention ended without a receipt.
+/// The number of times that a message is resent for lack of a receipt, while its recipient sends nothing.
 const MAX_RETENTION_RESENDS: u8 = 2;
 
 /// A message's sequence number and the index of one of its fragments.
@@ -260,22 +261,39 @@ impl Outgoing {
             .collect()
     }
 
-    /// Removes the messages that `receipt` covers.
-    pub fn apply_receipt(&mut self, receipt: Receipt) -> Vec<Transition> {
-        let last = self.messages.values().find(|message| message.header.id == receipt.id);
-        let Some(last_sequence) = last.map(|message| message.header.sequence) else { return Vec::new() };
-        let covered = self.messages.extract_if(receipt.first_sequence.min(last_sequence)..=last_sequence, |_, _| true);
-        covered.map(|(_, message)| message.create_transition(MessageState::Read)).collect()
+    /// Removes the messages that `receipts` cover. Resends each delivered one that the peer has skipped, unless it has
+    /// been resent since a covered successor was submitted.
+    pub fn apply_receipts(&mut self, receipts: impl IntoIterator<Item = Receipt>) -> Vec<Transition> {
+        let mut covered = BTreeMap::new();
+        for receipt in receipts {
+            let last = self.messages.values().find(|message| message.header.id == receipt.id);
+            let Some(last_sequence) = last.map(|message| message.header.sequence) else { continue };
+            covered.extend(
+                self.messages.extract_if(receipt.first_sequence.min(last_sequence)..=last_sequence, |_, _| true),
+            );
+        }
+        let mut transitions =
+            Vec::from_iter(covered.values().map(|message| message.create_transition(MessageState::Read)));
+        if let Some((&sequence, successor)) = covered.last_key_value() {
+            let is_skipped = |message: &&mut Message| {
+                message.get_stage() == Some(Stage::Delivered)
+                    && message.iter_rounds().max() <= successor.iter_rounds().max()
+            };
+            let earlier = self.messages.range_mut(..sequence).map(|(_, message)| message);
+            transitions.extend(earlier.filter(is_skipped).map(Message::requeue_all_fragments));
+        }
+        transitions
     }
 
-    /// Resends each completely submitted message that has a cell of `last_expired_round` or earlier.
+    /// Resends each completely submitted message whose timeout has ended in `round`.
     ///
     /// After the last resend, a message expires if the peer `has_answered`. Any other peer sends no receipts, and may
     /// well have read the message, which is therefore suspended and keeps its state.
-    pub fn apply_retention(&mut self, last_expired_round: Round, has_answered: bool) -> Vec<Transition> {
+    pub fn apply_retention(&mut self, round: Round, timeouts: ResendTimeouts, has_answered: bool) -> Vec<Transition> {
         let mut transitions = Vec::new();
         self.messages.retain(|_, message| {
-            if message.find_retention_start().is_none_or(|round| round > last_expired_round) {
+            let timeout_rounds = timeouts.get_timeout_rounds(message.retention_resend_count);
+            if message.find_retention_start().is_none_or(|start| start.saturating_add(timeout_rounds) > round) {
                 return true;
             }
             message.retention_resend_count += 1;
@@ -290,7 +308,7 @@ impl Outgoing {
         transitions
     }
 
-    /// Gives every message all of its resends again, and queues the suspended ones, because the peer has begun to answer.
+    /// Gives every message all of its resends again, and queues the suspended ones, because the peer has answered.
     pub fn resume_messages(&mut self) -> Vec<Transition> {
         let suspended = self.messages.values_mut().filter(|message| message.is_suspended());
         let transitions = suspended.map(Message::requeue_all_fragments).collect();

@@ -58,15 +58,14 @@ impl Party {
     }
 
     fn apply_retention(&mut self, last_expired_round: Round) {
-        let transitions = self.conversation.outgoing.apply_retention(last_expired_round, true);
+        let transitions =
+            self.conversation.outgoing.apply_retention(last_expired_round, ResendTimeouts::default(), true);
         self.apply_transitions(transitions);
     }
 
     fn receive_payload(&mut self, payload: &Payload, round: Round, lowest_pending_row: Option<u64>) {
-        for &receipt in payload.receipts.iter().flatten() {
-            let transitions = self.conversation.outgoing.apply_receipt(receipt);
-            self.apply_transitions(transitions);
-        }
+        let transitions = self.conversation.outgoing.apply_receipts(payload.receipts.into_iter().flatten());
+        self.apply_transitions(transitions);
         let find_in_history = |id| Ok::<_, Infallible>(self.history.get(&id).copied());
         let arrival = Arrival { round, row: payload.round };
         let Ok(fragments) = self.conversation.incoming.record_payload(payload, arrival, find_in_history);

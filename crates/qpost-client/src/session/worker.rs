@@ -23,7 +23,7 @@ use crate::conversation::{CellResult, Frame};
 use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::Result;
-use crate::receipt_schedule::derive_max_backlog;
+use crate::receipt_schedule::ReceiptSchedule;
 use crate::store::{ROUND_MILLIS, SINGLE_KEY, SubmittedPayload, Transaction, USAGE, WIRE_STATE};
 
 /// The state that shapes future requests.
@@ -139,6 +139,13 @@ impl Worker {
                 }
                 let Some(status) = status else { return Ok(()) };
                 worker.reader.record_status(status);
+                if id.client == worker.secret.get_id() {
+                    records.apply_retention(
+                        &context.identity,
+                        id.round + 1,
+                        worker.reader.get_retention_rounds(&view),
+                    )?;
+                }
                 worker.reader.retry_deferred_cells(context, records, &view, id.round)
             })?,
             Job::RecordStatus(status) => worker.reader.record_status(status),
@@ -211,14 +218,14 @@ impl Worker {
         let directory = context.open_directory()?;
         let client_count = directory.get_length().max(self.reader.get_directory_length());
         // Only the first mailbox sends cells without a text, so that receipts stay sparse.
-        let max_backlog = match client == self.secret.get_id() {
-            true => derive_max_backlog(&context.identity.seed, round, parameters.retention_rounds, client_count),
-            false => usize::MAX,
+        let contacts = if client == self.secret.get_id() { records.load_slot_owners()? } else { Vec::new() };
+        let schedule = ReceiptSchedule {
+            seed: &context.identity.seed,
+            retention_rounds: parameters.retention_rounds,
+            client_count,
         };
-        let mail = if may_send_mail { records.take_frame(&self.secret, &directory, round, max_backlog)? } else { None };
-        if let Some(last_expired_round) = (round + 1).checked_sub(self.reader.get_retention_rounds(&view)) {
-            records.apply_retention(self.secret.get_id(), last_expired_round)?;
-        }
+        let slot_owner = schedule.find_slot_owner(round, &contacts);
+        let mail = if may_send_mail { records.take_frame(&self.secret, &directory, round, slot_owner)? } else { None };
         // Nobody has the secret of a random key, so nobody recognizes a dummy's tag or decrypts its body.
         let dummy_recipient = Contact { id: client, name: String::new(), message_key: rng.random() };
         let (recipient, frame, submitted_payload) = match mail {

@@ -132,6 +132,7 @@ pub const USAGE: Table<UsageLog> = Table::new(42);
 pub const ROUND_MILLIS: Table<u64> = Table::new(43);
 /// By outbox identifier, for each message in state `saved`.
 const SAVED_MESSAGES: Table<()> = Table::new(44);
+const SLOT_OWNERS: Table<Vec<ClientId>> = Table::new(50);
 
 /// The tables, within one transaction.
 pub struct Records<Raw> {

@@ -83,7 +83,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     pub fn measure_queue(&self, directory: &Directory) -> Result<QueueSize> {
         let saved_message_count = self.list_values(SAVED_MESSAGES, ALL_KEYS, usize::MAX)?.len() as u64;
         let mut size = QueueSize { saved_message_count, ..QueueSize::default() };
-        for id in self.list_due_peers(Task::SendFragment, u64::MAX, usize::MAX)? {
+        for id in self.list_due_peers(Task::SendFragment, u64::MAX)? {
             let peer = self.get_peer(id)?;
             let outgoing = &peer.conversation.outgoing;
             if peer.is_held(directory)? {

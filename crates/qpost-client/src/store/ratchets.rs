@@ -9,7 +9,7 @@ use super::key_file::KeyKind;
 use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, RawKey, Records, SEEN_FRAMES, Transaction, WAITING_CELLS};
 use crate::Event;
 use crate::conversation::{Arrival, Frame, Payload, Ratchet, RatchetMessage, SendOrder, Watermark};
-use crate::directory::{Contact, Directory};
+use crate::directory::Contact;
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
 
@@ -77,25 +77,20 @@ impl Transaction<'_> {
         self.insert(DUE_REQUESTS, (due_round, peer.0.into(), 0), &(due_round, peer))
     }
 
-    /// Returns the due round and the peer of the first `limit` session requests that are due in `round`.
-    pub(super) fn list_due_requests(&self, round: Round, limit: usize) -> Result<Vec<(Round, ClientId)>> {
-        self.list_values(DUE_REQUESTS, (0, 0, 0)..=(round, u64::MAX, 0), limit)
-    }
-
-    /// Returns the oldest session request that is due in `round` and may be sent, and its recipient.
-    pub(super) fn take_request(&mut self, directory: &Directory, round: Round) -> Result<Option<(Contact, Frame)>> {
-        while let Some((due_round, id)) = self.list_due_requests(round, 1)?.pop() {
-            self.remove(DUE_REQUESTS, (due_round, id.0.into(), 0))?;
-            let (peer, mut ratchet) = (self.get_peer(id)?, self.load_ratchet(id)?);
-            if peer.is_accepted()
-                && !peer.is_held(directory)?
-                && let Some(request) = ratchet.take_request(round)
-            {
-                self.store_ratchet(id, &ratchet)?;
-                return Ok(Some((peer.contact, Frame::SessionRequest(request))));
-            }
+    /// Returns the session request for `peer`, if one is due in `round`.
+    pub(super) fn take_request(&mut self, peer: ClientId, round: Round) -> Result<Option<Frame>> {
+        let mut due_requests = self.list_values(DUE_REQUESTS, (0, 0, 0)..=(round, u64::MAX, 0), usize::MAX)?;
+        due_requests.retain(|&(_, id)| id == peer);
+        if due_requests.is_empty() {
+            return Ok(None);
         }
-        Ok(None)
+        due_requests
+            .into_iter()
+            .try_for_each(|(due_round, _)| self.remove(DUE_REQUESTS, (due_round, peer.0.into(), 0)))?;
+        let mut ratchet = self.load_ratchet(peer)?;
+        let Some(request) = ratchet.take_request(round) else { return Ok(None) };
+        self.store_ratchet(peer, &ratchet)?;
+        Ok(Some(Frame::SessionRequest(request)))
     }
 
     /// Records an authenticated `frame` unless it is a replay. A message waits for [`Self::decrypt_cells`].

@@ -75,10 +75,10 @@ impl Transaction<'_> {
     ) -> Result<()> {
         let sender_key = u64::from(sender.id.0);
         self.update_peer(sender.id, |records, Peer { conversation, state, .. }| {
-            for &receipt in payload.receipts.iter().flatten() {
-                records.apply_transitions(own_id, conversation.outgoing.apply_receipt(receipt))?;
-            }
-            if is_answer && !std::mem::replace(&mut state.has_answered, true) {
+            let transitions = conversation.outgoing.apply_receipts(payload.receipts.into_iter().flatten());
+            records.apply_transitions(own_id, transitions)?;
+            if is_answer {
+                state.has_answered = true;
                 records.apply_transitions(own_id, conversation.outgoing.resume_messages())?;
             }
             let find_in_history = |id| records.get(HISTORY, (sender_key, id, 0));
@@ -92,7 +92,7 @@ impl Transaction<'_> {
 
     /// Moves every message that is complete, and whose predecessor is read or unavailable, to the inbox.
     pub fn read_messages(&mut self, watermark: Watermark, is_revoked: impl Fn(ClientId) -> Result<bool>) -> Result<()> {
-        for id in self.list_due_peers(Task::CheckGaps, u64::MAX, usize::MAX)? {
+        for id in self.list_due_peers(Task::CheckGaps, u64::MAX)? {
             self.update_peer(id, |records, Peer { contact, conversation, .. }| {
                 let find_in_history = |records: &Self, message_id| records.get(HISTORY, (id.0.into(), message_id, 0));
                 while let Some(step) = conversation.incoming.take_step(watermark, |id| find_in_history(records, id))? {

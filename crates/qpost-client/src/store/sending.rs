@@ -9,14 +9,13 @@ use super::timeline::MessageReference;
 use super::{
     COUNTERS, DRAFTS, FRAGMENT_MAILBOXES, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SAVED_MESSAGES, SINGLE_KEY, Transaction,
 };
-use crate::conversation::{CellResult, FragmentIndex, Frame, Transition};
+use crate::conversation::{CellResult, FragmentIndex, Frame, ResendTimeouts, Transition};
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
+use crate::identity::Identity;
 use crate::{Event, MessageState};
 
-/// The conversations whose retention is checked in one round, which bounds the work before a submission.
-const MAX_RETENTION_CHECKS: usize = 4;
 /// Exceeds the cells that a client sends in one round.
 const TURNS_PER_ROUND: u64 = 1 << 16;
 
@@ -91,8 +90,8 @@ impl Transaction<'_> {
         self.remove(OUTBOX_TEXTS, (id, 0, 0))
     }
 
-    /// Returns what to submit in one cell of `round`: the next peer's queued fragments. Without any, and if more than
-    /// `max_backlog` session requests and receipts are due, it is the oldest request, or else the oldest receipts.
+    /// Returns what to submit in one cell of `round`. A due session request or receipt for `slot_owner` goes first, so
+    /// that other mail never moves it. Otherwise it is the next peer's queued fragments.
     ///
     /// Every real cell comes from here, and none goes to a peer that is blocked, or that `directory` revokes or replaces.
     pub fn take_frame(
@@ -100,15 +99,22 @@ impl Transaction<'_> {
         secret: &MessageSecret,
         directory: &Directory,
         round: Round,
-        max_backlog: usize,
+        slot_owner: Option<ClientId>,
     ) -> Result<Option<(Contact, Frame, SubmittedPayload)>> {
-        let mut recipient = self.take_turn(directory, round)?;
-        if recipient.is_none() && self.count_backlog(round, max_backlog.saturating_add(1))? > max_backlog {
-            if let Some((contact, frame)) = self.take_request(directory, round)? {
-                let submitted_payload = SubmittedPayload { peer: contact.id, fragments: Vec::new(), is_request: true };
-                return Ok(Some((contact, frame, submitted_payload)));
+        let mut recipient = None;
+        if let Some(peer) = slot_owner.map(|id| self.get_peer(id)).transpose()?
+            && peer.is_accepted()
+            && !peer.is_held(directory)?
+        {
+            if let Some(frame) = self.take_request(peer.contact.id, round)? {
+                let submitted = SubmittedPayload { peer: peer.contact.id, fragments: Vec::new(), is_request: true };
+                return Ok(Some((peer.contact, frame, submitted)));
             }
-            recipient = self.find_receipt_peer(directory, round)?;
+            let due_round = peer.conversation.incoming.get_receipt_due_round();
+            recipient = slot_owner.filter(|_| due_round.is_some_and(|due_round| due_round <= round));
+        }
+        if recipient.is_none() {
+            recipient = self.take_turn(directory, round)?;
         }
         let Some(id) = recipient else { return Ok(None) };
         self.update_peer(id, |records, peer| {
@@ -123,7 +129,7 @@ impl Transaction<'_> {
     /// Returns the peer with a queued fragment whose previous cell is the oldest, and moves it behind the others.
     fn take_turn(&mut self, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
         let mut candidates = Vec::new();
-        for id in self.list_due_peers(Task::SendFragment, u64::MAX, usize::MAX)? {
+        for id in self.list_due_peers(Task::SendFragment, u64::MAX)? {
             candidates.push((id, self.get_peer_state(id)?));
         }
         // The sort is stable, so peers without a previous cell stay in send order.
@@ -135,23 +141,6 @@ impl Transaction<'_> {
                 self.insert(PEER_STATES, (id.0.into(), 0, 0), &state)?;
                 return Ok(Some(id));
             }
-        }
-        Ok(None)
-    }
-
-    /// Counts the session requests and the receipts that are due in `round`, up to `limit` of each.
-    fn count_backlog(&self, round: Round, limit: usize) -> Result<usize> {
-        Ok(self.list_due_requests(round, limit)?.len() + self.list_due_peers(Task::SendReceipts, round, limit)?.len())
-    }
-
-    fn find_receipt_peer(&mut self, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
-        for id in self.list_due_peers(Task::SendReceipts, round, usize::MAX)? {
-            let peer = self.get_peer(id)?;
-            // The index of release 0.1.0 also has peers that are not accepted.
-            if peer.is_accepted() && !peer.is_held(directory)? {
-                return Ok(Some(id));
-            }
-            self.skip_receipts(&peer)?;
         }
         Ok(None)
     }
@@ -184,13 +173,16 @@ impl Transaction<'_> {
         self.apply_transitions(own_id, transitions.unwrap_or_default())
     }
 
-    /// Resends or expires messages that have no receipt, and a cell of `last_expired_round` or earlier.
-    pub fn apply_retention(&mut self, own_id: ClientId, last_expired_round: Round) -> Result<()> {
-        for id in self.list_due_peers(Task::CheckRetention, last_expired_round, MAX_RETENTION_CHECKS)? {
+    /// Resends or expires the messages that have no receipt, and whose timeout has ended in `round`.
+    pub fn apply_retention(&mut self, identity: &Identity, round: Round, retention_rounds: u64) -> Result<()> {
+        let min_timeout_rounds = ResendTimeouts::get_min_timeout_rounds(retention_rounds);
+        let Some(last_due_round) = round.checked_sub(min_timeout_rounds) else { return Ok(()) };
+        for id in self.list_due_peers(Task::CheckRetention, last_due_round)? {
+            let timeouts = ResendTimeouts::derive_for_peer(&identity.seed, id, retention_rounds);
             let transitions = self.update_peer(id, |_, peer| {
-                Ok(peer.conversation.outgoing.apply_retention(last_expired_round, peer.state.has_answered))
+                Ok(peer.conversation.outgoing.apply_retention(round, timeouts, peer.state.has_answered))
             })?;
-            self.apply_transitions(own_id, transitions.unwrap_or_default())?;
+            self.apply_transitions(identity.get_id(), transitions.unwrap_or_default())?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use qpost_protocol::ClientId;
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, PEER_STATES, PEERS, RawKey, Records, TASK_INDEX, Transaction};
+use super::{Key, PEER_STATES, PEERS, RawKey, Records, SINGLE_KEY, SLOT_OWNERS, TASK_INDEX, Transaction};
 use crate::conversation::Conversation;
 use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
@@ -36,15 +36,16 @@ pub struct PeerState {
 #[derive(Clone, Copy)]
 pub enum Task {
     /// By outbox identifier.
-    SendFragment,
-    /// By due round, for accepted peers.
-    SendReceipts,
+    SendFragment = 0,
     /// By the round of the oldest submission, unless a fragment is queued. Repeating a long message would otherwise keep
     /// the next one from ever being sent.
-    CheckRetention,
+    CheckRetention = 2,
     /// Always due.
-    CheckGaps,
+    CheckGaps = 3,
 }
+
+/// The task under which release 0.1.0 indexed due receipts.
+const RELEASED_RECEIPT_TASK: u64 = 1;
 
 impl Peer {
     /// Returns whether the user allows receipts and session requests to the peer.
@@ -61,7 +62,6 @@ impl Peer {
 
     fn is_scheduled(&self, task: Task) -> bool {
         match task {
-            Task::SendReceipts => self.is_accepted(),
             Task::CheckRetention => self.conversation.outgoing.find_queued_message().is_none(),
             Task::SendFragment | Task::CheckGaps => true,
         }
@@ -71,7 +71,6 @@ impl Peer {
         let Conversation { outgoing, incoming } = &self.conversation;
         let tasks = [
             (Task::SendFragment, outgoing.find_queued_message()),
-            (Task::SendReceipts, incoming.get_receipt_due_round()),
             (Task::CheckRetention, outgoing.find_oldest_round()),
             (Task::CheckGaps, incoming.is_blocked().then_some(0)),
         ];
@@ -84,9 +83,9 @@ impl Peer {
 }
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
-    /// Returns the first `limit` peers whose `task` has a due value of at most `max_due`.
-    pub(super) fn list_due_peers(&self, task: Task, max_due: u64, limit: usize) -> Result<Vec<ClientId>> {
-        self.list_values(TASK_INDEX, (task as u64, 0, 0)..=(task as u64, max_due, u64::MAX), limit)
+    /// Returns the peers whose `task` has a due value of at most `max_due`.
+    pub(super) fn list_due_peers(&self, task: Task, max_due: u64) -> Result<Vec<ClientId>> {
+        self.list_values(TASK_INDEX, (task as u64, 0, 0)..=(task as u64, max_due, u64::MAX), usize::MAX)
     }
 
     pub(super) fn find_peer(&self, id: ClientId) -> Result<Option<Peer>> {
@@ -134,15 +133,33 @@ impl Transaction<'_> {
             self.insert(PEERS, key, &peer)?;
             self.insert(PEER_STATES, key, &peer.state)?;
         }
-        if peer.is_accepted() && !was_accepted && self.load_ratchet(id)?.has_request() {
-            self.schedule_request(id, 0)?;
+        if peer.is_accepted() && !was_accepted {
+            let mut owners = self.load_slot_owners()?;
+            owners.extend((!owners.contains(&id)).then_some(id));
+            self.insert(SLOT_OWNERS, SINGLE_KEY, &owners)?;
+            if self.load_ratchet(id)?.has_request() {
+                self.schedule_request(id, 0)?;
+            }
         }
         Ok(Some(output))
     }
 
-    /// Removes the receipts for `peer` from the index, until its conversation changes.
-    pub(super) fn skip_receipts(&mut self, peer: &Peer) -> Result<()> {
-        self.replace_tasks(peer.contact.id, peer.list_task_keys(|task| matches!(task, Task::SendReceipts)), Vec::new())
+    /// Returns the peers that have slots for receipts: all that were ever accepted, in that order. For a store of release
+    /// 0.1.0, the list replaces the index of due receipts.
+    pub fn load_slot_owners(&mut self) -> Result<Vec<ClientId>> {
+        if let Some(owners) = self.get(SLOT_OWNERS, SINGLE_KEY)? {
+            return Ok(owners);
+        }
+        let mut owners = Vec::new();
+        for id in self.list_known_contacts()? {
+            let peer = self.get_peer(id)?;
+            owners.extend(peer.is_accepted().then_some(id));
+            if let Some(due_round) = peer.conversation.incoming.get_receipt_due_round() {
+                self.remove(TASK_INDEX, (RELEASED_RECEIPT_TASK, due_round, id.0.into()))?;
+            }
+        }
+        self.insert(SLOT_OWNERS, SINGLE_KEY, &owners)?;
+        Ok(owners)
     }
 
     fn replace_tasks(&mut self, id: ClientId, old_keys: Vec<Key>, new_keys: Vec<Key>) -> Result<()> {

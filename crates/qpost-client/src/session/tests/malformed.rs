@@ -89,7 +89,7 @@ fn mutated_payloads_of_a_peer_cause_no_panic() {
         mutate_bytes(&mut rng, &mut bytes);
         let Some((payload, _)) = Payload::decode_plaintext(&[&[0; 15], &bytes[..]].concat()) else { continue };
         decoded_count += 1;
-        payload.receipts.iter().flatten().for_each(|&receipt| drop(recipient.outgoing.apply_receipt(receipt)));
+        payload.receipts.iter().flatten().for_each(|&receipt| drop(recipient.outgoing.apply_receipts([receipt])));
         let find_in_history = |_| Ok::<_, ()>(None);
         recipient.incoming.record_payload(&payload, Arrival { round, row: round }, find_in_history).unwrap();
         let watermark = Watermark { round, retention_rounds: 8, lowest_pending_row: None, lowest_scheduled_row: None };

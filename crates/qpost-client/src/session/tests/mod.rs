@@ -5,6 +5,7 @@ mod local_faults;
 mod mailboxes;
 mod malformed;
 mod reading;
+mod receipts;
 mod revocations;
 mod servers;
 

@@ -6,7 +6,7 @@ use crate::conversation::Payload;
 /// Ends `count` retention periods at `sender`, and passes its resends to `recipient` if there is one.
 fn pass_retention_periods(sender: &Party, recipient: Option<&Party>, count: u64) {
     for round in (1..=count).map(|period| period * 1000) {
-        sender.update(|records| records.apply_retention(sender.contact.id, round - 1));
+        sender.apply_retention(round - 1);
         if let Some((cell, recipient)) = sender.submit_cell(round, CellResult::Delivered).zip(recipient) {
             recipient.receive_cell(sender, &cell, None);
         }
@@ -99,7 +99,7 @@ fn revoked_peer_gets_no_fragment_resend_receipt_or_session_request() {
     alice.send_message(&bob, "needs a resend", 2);
     alice.receive_cell(&bob, &bob.send_message(&alice, "uses a key", 3), None);
     alice.receive_cell(&bob, &bob_copy.send_message(&alice, "repeats the key", 4), None);
-    alice.update(|records| records.apply_retention(alice.contact.id, 2));
+    alice.apply_retention(2);
     alice.queue_message(&bob, "queued");
     alice.queue_message(&carol, "to another");
 

@@ -7,6 +7,7 @@ mod files;
 mod migration;
 mod outbox;
 mod ratchets;
+mod resends;
 mod scale;
 
 use futures::executor::block_on;
@@ -79,10 +80,19 @@ impl Party {
         run_call(self.client.list_outbox()).iter().map(|message| message.state).collect()
     }
 
+    fn apply_retention(&self, last_expired_round: Round) {
+        self.update(|records| records.apply_retention(&self.client.context.identity, last_expired_round, 0));
+    }
+
+    /// Every round is a slot of one contact.
     fn submit_cell(&self, round: Round, result: CellResult) -> Option<Cell> {
         let directory = self.client.context.open_directory().unwrap();
         self.update(|records| {
-            let Some((_, frame, submitted_payload)) = records.take_frame(&self.secret, &directory, round, 0)? else {
+            let owners = records.load_slot_owners()?;
+            let slot_owner = owners.get(round as usize % owners.len().max(1)).copied();
+            let Some((_, frame, submitted_payload)) =
+                records.take_frame(&self.secret, &directory, round, slot_owner)?
+            else {
                 return Ok(None);
             };
             records.record_result(

@@ -58,7 +58,8 @@ fn successor_that_has_arrived_does_not_wait_for_a_cancelled_message() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.queue_message(&bob, "lost");
     let directory = alice.client.context.open_directory().unwrap();
-    let (.., submitted_payload) = alice.update(|records| records.take_frame(&alice.secret, &directory, 0, 0)).unwrap();
+    let (.., submitted_payload) =
+        alice.update(|records| records.take_frame(&alice.secret, &directory, 0, None)).unwrap();
     bob.receive_cell(&alice, &alice.send_message(&bob, "second", 1), None);
     let submission = qpost_protocol::SubmissionId { round: 0, client: alice.contact.id };
     alice
@@ -131,7 +132,8 @@ fn saved_message_counts_as_undelivered_until_its_delivery_or_deletion() {
     let count_undelivered = || run_call(alice.client.get_status()).undelivered_message_count;
     alice.queue_message(&bob, "first");
     let directory = alice.client.context.open_directory().unwrap();
-    let (.., submitted_payload) = alice.update(|records| records.take_frame(&alice.secret, &directory, 0, 0)).unwrap();
+    let (.., submitted_payload) =
+        alice.update(|records| records.take_frame(&alice.secret, &directory, 0, None)).unwrap();
     let submission = qpost_protocol::SubmissionId { round: 0, client: alice.contact.id };
     for (result, expected_count) in [(CellResult::Saved, 1), (CellResult::Delivered, 0)] {
         alice.update(|records| records.record_result(submission.client, submission, &submitted_payload, result));

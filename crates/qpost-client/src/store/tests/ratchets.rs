@@ -235,7 +235,7 @@ proptest! {
             prop_assert!(expected.iter().all(|text| texts.contains(text)), "{texts:?} lacks one of {expected:?}");
         }
         for first_round in [500, 1000] {
-            parties.iter().for_each(|party| party.update(|records| records.apply_retention(party.contact.id, first_round)));
+            parties.iter().for_each(|party| party.apply_retention(first_round));
             exchange_cells(&parties[0], &parties[1], first_round..first_round + 200);
         }
         for party in &parties {

@@ -1,0 +1,38 @@
+//! The rounds of receipts and session requests are independent of the mail of other contacts.
+
+use super::*;
+
+/// Returns the rounds of the cells from client 0 to client 1, which writes every 10 rounds, and is restored once.
+fn list_answer_rounds(queue_other_mail: impl Fn(&Network)) -> Vec<Round> {
+    let mut network = Network::new(4);
+    network.accept_contact(0, 1);
+    let (host, mut copy) = (network.clients[1].host, None);
+    for step in 0..7 {
+        queue_other_mail(&network);
+        // Cells that share a column delay each other's reading, and thereby the receipt.
+        network.run_rounds(3.0);
+        network.queue_message(1, 0, "text");
+        network.run_rounds(7.0);
+        match step {
+            2 => copy = Some(network.simulation.get_disk(host).copy_contents()),
+            3 => network.simulation.restart_host_with_disk(host, copy.take().unwrap()),
+            _ => {}
+        }
+    }
+    assert!(network.get_status(0).undecryptable_cell_count > 0, "the restore must cause a session request");
+    network.servers.lock().list_cell_rounds(0, 1)
+}
+
+#[test]
+fn rounds_of_answers_depend_neither_on_messages_nor_on_receipts_to_other_contacts() {
+    let idle_rounds = list_answer_rounds(|_| {});
+    assert!(idle_rounds.len() >= 4, "idle_rounds is {idle_rounds:?}");
+    assert_eq!(idle_rounds, list_answer_rounds(|network| network.queue_message(0, 2, &"x".repeat(MAX_TEXT_BYTES))));
+    let receive_other_mail = |network: &Network| {
+        for index in [2, 3] {
+            network.accept_contact(0, index as u32);
+            network.queue_message(index, 0, "text");
+        }
+    };
+    assert_eq!(idle_rounds, list_answer_rounds(receive_other_mail));
+}
