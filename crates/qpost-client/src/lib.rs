@@ -41,5 +41,5 @@ pub use passphrase::{Passphrase, PassphraseSource, Protected};
 pub use polling::{MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, ReadingProfile, SWEEP_PERIOD_PASSES};
 pub use report::{
     ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event, InboxMessage,
-    MailboxHealth, MessageState, NetworkStatus, Observer, OutboxMessage, ReadingForecast, SearchResult,
+    MailboxHealth, MessageState, NetworkStatus, Observer, OutboxMessage, OutboxRecord, ReadingForecast, SearchResult,
 };

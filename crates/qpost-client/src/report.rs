@@ -42,9 +42,9 @@ impl fmt::Display for MessageState {
     }
 }
 
-/// A message in the outbox.
+/// The stored part of an [`OutboxMessage`].
 #[derive(Clone, Serialize, Deserialize)]
-pub struct OutboxMessage {
+pub struct OutboxRecord {
     /// Counts from 0, in send order.
     pub id: u64,
     /// The recipient's name.
@@ -57,9 +57,25 @@ pub struct OutboxMessage {
     pub byte_count: usize,
     /// The corrected time at which the message was queued.
     pub queued_unix_millis: u64,
+}
+
+/// A message in the outbox. It dereferences to its record.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OutboxMessage {
+    /// The stored fields.
+    #[serde(flatten)]
+    pub record: OutboxRecord,
     /// The details of `state`.
     #[serde(flatten)]
     pub delivery: Delivery,
+}
+
+impl std::ops::Deref for OutboxMessage {
+    type Target = OutboxRecord;
+
+    fn deref(&self) -> &OutboxRecord {
+        &self.record
+    }
 }
 
 /// The details of a sent message's state.

@@ -6,25 +6,13 @@ use std::ops::RangeInclusive;
 
 use qpost_protocol::ClientId;
 use redb::ReadableTable;
-use serde::{Deserialize, Serialize};
 
 use super::task_index::Task;
 use super::{ALL_KEYS, OUTBOX, RawKey, Records, SAVED_MESSAGES};
 use crate::conversation::{Progress, count_fragments};
 use crate::directory::Directory;
 use crate::error::{ClientError, Result};
-use crate::{Delivery, MessageState, OutboxMessage};
-
-/// The stored part of an [`OutboxMessage`].
-#[derive(Serialize, Deserialize)]
-pub struct OutboxRecord {
-    pub id: u64,
-    pub to: String,
-    pub to_id: ClientId,
-    pub state: MessageState,
-    pub byte_count: usize,
-    pub queued_unix_millis: u64,
-}
+use crate::{Delivery, OutboxMessage, OutboxRecord};
 
 /// What waits to be delivered.
 #[derive(Default)]
@@ -50,11 +38,8 @@ impl<'a> ProgressCache<'a> {
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     pub fn list_outbox(&self, directory: &Directory, ids: RangeInclusive<u64>) -> Result<Vec<OutboxMessage>> {
         let mut cache = ProgressCache::new(directory);
-        let create_message = |record: OutboxRecord| {
-            let delivery = self.compute_delivery(&mut cache, &record)?;
-            let OutboxRecord { id, to, to_id, state, byte_count, queued_unix_millis } = record;
-            Ok(OutboxMessage { id, to, to_id, state, byte_count, queued_unix_millis, delivery })
-        };
+        let create_message =
+            |record| Ok(OutboxMessage { delivery: self.compute_delivery(&mut cache, &record)?, record });
         let records = self.list_values(OUTBOX, (*ids.start(), 0, 0)..=(*ids.end(), 0, 0), usize::MAX)?;
         records.into_iter().map(create_message).collect()
     }

@@ -3,7 +3,6 @@
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
-use super::outbox::OutboxRecord;
 use super::task_index::Task;
 use super::timeline::MessageReference;
 use super::{
@@ -14,7 +13,7 @@ use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
 use crate::identity::Identity;
-use crate::{Event, MessageState};
+use crate::{Event, MessageState, OutboxRecord};
 
 /// Exceeds the cells that a client sends in one round.
 const TURNS_PER_ROUND: u64 = 1 << 16;

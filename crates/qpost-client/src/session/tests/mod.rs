@@ -138,6 +138,20 @@ impl Network {
         self.servers.lock().faults.extend(faults.iter().copied());
     }
 
+    /// Makes every status claim that `round` has just begun.
+    fn forge_server_time(&self, round: Round) {
+        let mut servers = self.servers.lock();
+        servers.forged_status = Some(PublicStatus {
+            unix_millis: servers.get_parameters().get_round_time(round, 0.1),
+            epoch: 0,
+            first_row: 0,
+            row_count: 0,
+            retention_rounds: 0,
+            directory_length: 1,
+            revoked_count: 0,
+        });
+    }
+
     fn start_epoch(&self) {
         let mut servers = self.servers.lock();
         let epoch = create_epoch(servers.epochs.len() as u64, servers.get_parameters());
@@ -295,17 +309,7 @@ fn corrects_a_skew_of_minutes_in_both_directions() {
 fn entry_committee_that_moves_the_clock_back_gets_no_second_sharing_of_a_round() {
     let mut network = Network::new(1);
     network.run_rounds(5.0);
-    let unix_millis = network.servers.lock().get_parameters().get_round_time(1, 0.1);
-    let status = PublicStatus {
-        unix_millis,
-        epoch: 0,
-        first_row: 0,
-        row_count: 0,
-        retention_rounds: 0,
-        directory_length: 1,
-        revoked_count: 0,
-    };
-    network.servers.lock().forged_status = Some(status);
+    network.forge_server_time(1);
     network.run_rounds(8.0);
     let observations = &network.servers.lock().observations[&ClientId(0)];
     let descriptions = observations.iter().map(|request| &request.description);
@@ -319,17 +323,7 @@ fn entry_committee_that_stops_the_clock_cannot_conceal_the_next_epoch() {
     network.start_epoch();
     for step in 0..32 {
         // The client submits once per round number, so the forged clock alternates between two rounds.
-        let unix_millis = network.servers.lock().get_parameters().get_round_time(step / 3 % 2 * 2, 0.1);
-        let status = PublicStatus {
-            unix_millis,
-            epoch: 0,
-            first_row: 0,
-            row_count: 0,
-            retention_rounds: 0,
-            directory_length: 1,
-            revoked_count: 0,
-        };
-        network.servers.lock().forged_status = Some(status);
+        network.forge_server_time(step / 3 % 2 * 2);
         network.run_rounds(1.0);
     }
     assert_eq!(network.get_status(0).network.unwrap().epoch, Some(1));

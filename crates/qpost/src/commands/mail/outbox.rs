@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use indicatif::HumanDuration;
-use qpost_client::{ClientStatus, Delivery, MessageState, OutboxMessage};
+use qpost_client::{ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord};
 
 use super::escape_line;
 use crate::commands::passphrase::open_client;
@@ -42,7 +42,8 @@ pub fn run_outbox(args: OutboxArgs) -> Result<()> {
     }
     let mut output = io::BufWriter::new(io::stdout().lock());
     writeln!(output, "{:>6}  {:<9}  {:>5}  to", "id", "state", "bytes")?;
-    for message @ OutboxMessage { id, state, byte_count, to, .. } in &messages {
+    for message in &messages {
+        let OutboxRecord { id, state, byte_count, to, .. } = &message.record;
         let details = describe_delivery(message).map(|details| format!("  ({details})")).unwrap_or_default();
         writeln!(output, "{id:>6}  {state:<9}  {byte_count:>5}  {}{details}", escape_line(to))?;
     }

@@ -109,7 +109,7 @@ fn describe_pending(
     message: &OutboxMessage,
     awaited_state: AwaitedState,
 ) -> Result<Option<String>> {
-    let (OutboxMessage { id, state, .. }, details) = (message, describe_delivery(message));
+    let (id, state, details) = (message.id, message.state, describe_delivery(message));
     let details = details.map(|details| format!(" ({details})")).unwrap_or_default();
     match (awaited_state, state) {
         (_, MessageState::Read)
