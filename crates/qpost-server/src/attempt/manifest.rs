@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use super::inbox::{InboxState, MessageKind};
 use super::{Attempt, AttemptError};
 use crate::inputs::ManifestFault;
+use crate::ledger::LedgerState;
 
 /// The leaders that may leave or time out before a server gives up the attempt.
 const MAX_FAILED_LEADERS: usize = 4;
@@ -48,6 +49,13 @@ impl<Inputs> Manifest<Inputs> {
 
 fn is_robust_after(failure_count: u32) -> bool {
     failure_count >= ROBUST_FAILURE_COUNT && !failure_count.is_multiple_of(ORDINARY_ATTEMPT_PERIOD)
+}
+
+/// Returns the servers that may take part in an attempt on `state`. Those that have joined by `latest_state` must get no
+/// shares below a threshold that their joins have raised.
+fn list_allowed_participants(state: &LedgerState, latest_state: &LedgerState) -> ServerSet {
+    let members = state.get_member_set();
+    if latest_state.threshold <= state.threshold { members.union(&latest_state.get_member_set()) } else { members }
 }
 
 impl Attempt<'_> {
@@ -102,12 +110,11 @@ impl Attempt<'_> {
         if !participants.contains(leader) || member_count < self.quorum {
             return Err(refuse(ManifestFault::TooFewMembers { member_count, quorum: self.quorum }));
         }
-        // A server that has just joined may be missing from `state`. It must get no shares below the threshold that its
-        // join has raised.
-        let latest = &self.context.get_view().state;
-        let newcomers =
-            if latest.threshold <= self.state.threshold { latest.get_member_set() } else { ServerSet::default() };
-        if let Some(server) = participants.difference(&members.union(&newcomers)).iter().next() {
+        if let Some(server) = participants
+            .difference(&list_allowed_participants(self.state, &self.context.get_view().state))
+            .iter()
+            .next()
+        {
             return Err(refuse(ManifestFault::NotMember(server)));
         }
         let links = self.driver.inbox.state.lock().collect_links(&members);
@@ -240,6 +247,15 @@ impl Attempt<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ledger::tests::create_genesis_state;
+
+    #[test]
+    fn new_servers_take_part_only_if_their_joins_have_not_raised_the_threshold() {
+        let state = create_genesis_state(13);
+        let count_participants =
+            |member_count| list_allowed_participants(&state, &create_genesis_state(member_count)).len();
+        assert_eq!([14, 15].map(count_participants), [14, 13]);
+    }
 
     #[test]
     fn any_three_consecutive_attempts_include_an_ordinary_and_a_robust_one() {
