@@ -106,7 +106,10 @@ fn record_run(options: &LinkingOptions) -> Result<(Scenario, Transcript)> {
     ensure!(clients >= MIN_CLIENTS, "--clients is {clients}, expected at least {MIN_CLIENTS}");
     let scenario = Scenario::generate_traffic(clients, WARMUP_ROUNDS..WARMUP_ROUNDS + rounds as usize, &mut rng);
     let thread_count = options.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
-    let run = simulate_scenario(&scenario, servers, seed, thread_count, None)?;
+    let run = simulate_scenario(
+        &scenario,
+        simulation::RunOptions { server_count: servers, seed, thread_count, weakness: None },
+    )?;
     ensure!(run.read_count > 0, "the test is inconclusive, since no message was read; add clients or rounds");
     let run = (scenario, run.transcript);
     if let Some(path) = &options.save_transcript {
@@ -130,7 +133,13 @@ fn build_prior(scenario: &Scenario, knows_send_times: bool) -> Prior {
 fn attack_weakened_run(weakness: Weakness, options: &LinkingOptions) -> Result<ControlResult> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let scenario = Scenario::generate_traffic(CONTROL_CLIENTS, WARMUP_ROUNDS..WARMUP_ROUNDS + CONTROL_ROUNDS, &mut rng);
-    let transcript = simulate_scenario(&scenario, MIN_SERVERS, options.seed, 1, Some(weakness))?.transcript;
+    let run_options = simulation::RunOptions {
+        server_count: MIN_SERVERS,
+        seed: options.seed,
+        thread_count: 1,
+        weakness: Some(weakness),
+    };
+    let transcript = simulate_scenario(&scenario, run_options)?.transcript;
     let coalition = Coalition::choose_servers(&transcript, options.coalition, get_threshold(MIN_SERVERS), &mut rng);
     let view = View::from_transcript(&transcript, &coalition.servers, &build_prior(&scenario, true));
     let attacks = evaluate_view(&view, &scenario, &coalition.victims);

@@ -40,33 +40,34 @@ pub(super) struct SimulatedRun {
     pub read_count: usize,
 }
 
-/// Simulates `scenario` on `thread_count` threads. With one thread, `seed` repeats the run exactly.
-pub(super) fn simulate_scenario(
-    scenario: &Scenario,
-    server_count: usize,
-    seed: u64,
-    thread_count: usize,
-    weakness: Option<Weakness>,
-) -> Result<SimulatedRun> {
-    let logs = Arc::new(Mutex::new(vec![String::new(); server_count]));
+/// The network on which a scenario runs.
+#[derive(Clone, Copy)]
+pub(super) struct RunOptions {
+    pub server_count: usize,
+    pub seed: u64,
+    /// With one thread, `seed` repeats the run exactly.
+    pub thread_count: usize,
+    pub weakness: Option<Weakness>,
+}
+
+/// Simulates `scenario`, and captures the servers' logs.
+pub(super) fn simulate_scenario(scenario: &Scenario, options: RunOptions) -> Result<SimulatedRun> {
+    let logs = Arc::new(Mutex::new(vec![String::new(); options.server_count]));
     let written_logs = logs.clone();
     let dispatch = create_server_log_dispatch(move |server, text| written_logs.lock()[server].extend([text, "\n"]));
-    let mut run =
-        rayon::ThreadPoolBuilder::new().num_threads(thread_count).stack_size(THREAD_STACK_BYTES).build_scoped(
-            |thread| tracing::dispatcher::with_default(&dispatch, || thread.run()),
-            |pool| pool.install(|| run_network(scenario, server_count, seed, thread_count, weakness)),
-        )??;
+    let mut run = rayon::ThreadPoolBuilder::new()
+        .num_threads(options.thread_count)
+        .stack_size(THREAD_STACK_BYTES)
+        .build_scoped(
+        |thread| tracing::dispatcher::with_default(&dispatch, || thread.run()),
+        |pool| pool.install(|| run_network(scenario, options)),
+    )??;
     run.transcript.servers.iter_mut().zip(logs.lock().drain(..)).for_each(|(server, log)| server.log = log);
     Ok(run)
 }
 
-fn run_network(
-    scenario: &Scenario,
-    server_count: usize,
-    seed: u64,
-    thread_count: usize,
-    weakness: Option<Weakness>,
-) -> Result<SimulatedRun> {
+fn run_network(scenario: &Scenario, options: RunOptions) -> Result<SimulatedRun> {
+    let RunOptions { server_count, seed, thread_count, weakness } = options;
     let options = Options {
         min_latency: MIN_LATENCY,
         max_latency: MAX_LATENCY,

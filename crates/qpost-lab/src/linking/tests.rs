@@ -115,7 +115,8 @@ fn logs_statuses_and_frames_do_not_depend_on_recipients_or_on_which_cells_are_re
     scenario.presence.iter_mut().for_each(|clients| clients.fill(true));
     let mut record_servers = |links: &[(usize, usize)]| {
         scenario.messages = links.iter().map(|&(from, to)| Message { round: WARMUP_ROUNDS, from, to }).collect();
-        let run = simulate_scenario(&scenario, 10, 1, 1, None).unwrap();
+        let options = simulation::RunOptions { server_count: 10, seed: 1, thread_count: 1, weakness: None };
+        let run = simulate_scenario(&scenario, options).unwrap();
         assert_eq!(run.read_count, links.len());
         run.transcript.servers
     };
