@@ -25,7 +25,7 @@ pub enum MessageState {
     Delivered,
     /// The recipient's client has sent a receipt.
     Read,
-    /// A recipient that has answered before sent no receipt within three retention periods. The message is not sent again.
+    /// A recipient that has answered before sent nothing for three retention periods. The message is not sent again.
     Expired,
 }
 

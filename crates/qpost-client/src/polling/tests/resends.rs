@@ -18,7 +18,7 @@ fn every_message_of_a_burst_of_2000_is_read_after_one_resend() {
     let mut conversation = Conversation::default();
     conversation.outgoing.queue_message(0, 0, 1, 0, 0);
     let mut conversations = vec![conversation; SENDER_COUNT];
-    let (mut senders_by_position, mut read_senders) = (BTreeMap::new(), BTreeSet::new());
+    let mut senders_by_position = BTreeMap::new();
     for round in 0..RETENTION_ROUNDS + DAY_ROUNDS + 100 {
         let submit_cell = |&sender: &usize| {
             let seed = IdentitySeed(Secret::from_bytes([0; 32]).derive_secret("sender", &sender));
@@ -36,7 +36,6 @@ fn every_message_of_a_burst_of_2000_is_read_after_one_resend() {
         senders_by_position.extend(positions.copied().zip(senders));
     }
     senders_by_position.retain(|position, _| !model.unread.contains(position));
-    read_senders.extend(senders_by_position.into_values());
     println!("{} cells were never read", model.unread.len());
-    assert_eq!(read_senders.len(), SENDER_COUNT);
+    assert_eq!(BTreeSet::from_iter(senders_by_position.into_values()).len(), SENDER_COUNT);
 }

@@ -2,8 +2,9 @@
 
 use super::*;
 
-/// Returns the rounds of the cells from client 0 to client 1, which writes every 10 rounds, and is restored once.
-fn list_answer_rounds(queue_other_mail: impl Fn(&Network)) -> Vec<Round> {
+/// Returns the rounds of the cells from client 0 to client 1, which writes every 10 rounds, and is restored once. The second
+/// value counts the cells that needed a session request.
+fn list_answer_rounds(queue_other_mail: impl Fn(&Network)) -> (Vec<Round>, u64) {
     let mut network = Network::new(4);
     network.accept_contact(0, 1);
     let (host, mut copy) = (network.clients[1].host, None);
@@ -19,14 +20,13 @@ fn list_answer_rounds(queue_other_mail: impl Fn(&Network)) -> Vec<Round> {
             _ => {}
         }
     }
-    assert!(network.get_status(0).undecryptable_cell_count > 0, "the restore must cause a session request");
-    network.servers.lock().list_cell_rounds(0, 1)
+    (network.servers.lock().list_cell_rounds(0, 1), network.get_status(0).undecryptable_cell_count)
 }
 
 #[test]
 fn rounds_of_answers_depend_neither_on_messages_nor_on_receipts_to_other_contacts() {
     let idle_rounds = list_answer_rounds(|_| {});
-    assert!(idle_rounds.len() >= 4, "idle_rounds is {idle_rounds:?}");
+    assert!(idle_rounds.0.len() >= 4 && idle_rounds.1 > 0, "idle_rounds is {idle_rounds:?}");
     assert_eq!(idle_rounds, list_answer_rounds(|network| network.queue_message(0, 2, &"x".repeat(MAX_TEXT_BYTES))));
     let receive_other_mail = |network: &Network| {
         for index in [2, 3] {
