@@ -30,7 +30,7 @@ any of P1 to P12. The view test could not show P1 to P3 or P11: in each of them 
 | P5 | medium, 5 | Mailbox replies confirmed a delivery before any row existed, while a restart could still void it. | A server replies only once it has the rows. | fixed |
 | P6 | medium, 5 | The input quorum assumed that t falls with the key holders. With 400 holders and t = 100, withholding and 40 departures stranded all pending mail. | The quorum allows for the real t and 13% of departures. | fixed |
 | P7 | medium, 5 | Seven committee members could claim that all rows had expired. That emptied the windows, and used up the passes owed for an absence. | The mailbox reply states the first retained row. | fixed |
-| P8 | low, 2 | A leader could give shares at the old t to new servers whose joins had raised t. | It may name them only if t is unchanged. | fixed |
+| P8 | low, 2 | A leader could give shares at the old t to new servers whose joins had raised t. | It may name them only if t is unchanged. | fixed, with a unit test |
 | P9 | low, 1 | After a restart, a server that had not yet erased a voided row replied off the codeword, by an error that depended on the selector. | The plan lists those rows, and scans read them as zeros. | fixed |
 | P10 | checker | With a tenth of the servers delayed or corrupt, one cell was due in 21 rounds instead of 4. Clients with several mailboxes got the allowance for sweeps too early. Two fault tests were weakened, and one of those hid P5. | The allowances are removed, and both tests are strict again. | fixed |
 | P11 | critical, 4 | **A leader and t servers could unmask addresses.** In a robust layer it could confirm its first decision to 199 honest servers, and give 201 a second. Both groups then opened the constraints under masks from the same dealings. | A confirmation needs a quorum of endorsements. | fixed |
@@ -44,8 +44,7 @@ changes made during the review, so later changes need the same reading.
 
 | subject | state |
 |---|---|
-| Saved mail | Five Byzantine members of a committee can still lose it. Only `delivered` holds against any t servers. |
-| Delivered mail | A confirmation shows that d + 1 honest servers have the rows, usually 157. Repair against t that withhold needs 172. The difference matters only if more holders are lost during the exchange of rows than its margin, which is 0 below 50 servers. |
+| Saved mail | Nine members of a committee can still [lose it](saved-mail.md). Only `delivered` holds against any t servers. |
 | Copies of a client | A confirmation names a round and no nonce, so one copy can take the other's delivery for its own. |
 | Sending time | One worker builds requests and processes the replies of all mailboxes. A gateway can time its reply so that this work, which depends on mail, shares the 4.8 s before the sending. The margin is not measured for an editor that searches index pages. |
 | Invariant 7 | A correction and a robust attempt still cost more than the attempt that failed. |

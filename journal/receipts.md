@@ -39,19 +39,35 @@ One case remains: a recipient that is restored from before its own answer. Its u
 | A random delay of hours | The signal was spread but remained, and a small network waited for hours too. |
 | Cover cells to the sender itself, which receipts replace, with p = columns / (2 × clients) | Release 0.1.0. It hid receipts from the row count, which no longer needs it, because every cell is published. |
 | The same formula with 12 columns | p = 1/833 at 5,000 clients: a mean of 14 online hours per receipt. |
-| **Secret slots with p = max(1/40, 8 / clients)** | The earlier rates at both ends: 1 up to 8 clients, and 1/39 at 5,000. |
+| Secret slots with p = max(1/40, 8 / clients), for the oldest due receipt, in rounds without a message | A contact's receipt was late whenever the user wrote to others or owed them receipts. The rate also rose with the number due. |
+| The same, but a slot goes to a receipt even when mail waits | The queue of receipts still shows other contacts' mail. |
+| One slot for each admitted client | It reveals nothing, but a contact waits 5,000 online rounds. |
+| **One slot for each accepted contact, in a cycle of 40 rounds** | Independent of other mail up to 32 contacts. Beyond that the cycle grows in powers of two. |
 
-The schedule is a PRF of the client's seed and the round. Session requests now wait for a slot too.
+A client sends one cell a round, so the slots of n contacts cannot all have a rate above 1 / n. Some dependence on n is thus inherent.
+Contacts keep their index in the order of acceptance, so a new one moves no slot. The permutation is new in each cycle: a fixed one would
+never serve some contacts of a user who is online at the same time every day. A test compares the rounds of one contact's receipts and session requests
+while the user is idle, sends constantly, or owes receipts to others.
 
-A client has about 1,080 slots in a retention period of 43,200 rounds. An editor can owe more receipts, and its senders would then
-resend and expire messages that it has read. With n due, an idle round therefore carries one with probability
-max(p, 8 n / retention). Up to 135 that is exactly p, and a test drains 5,000 within one period. Only accepted contacts count in n.
+## When a sender resends
+
+Equal timeouts made the resends of a burst form the same burst. Each pair now has a secret jitter j, up to half of the retention period R.
+
+| option | result |
+|---|---|
+| Later, after R + j | The recipient abandons a gap after R, so later messages would be read first. |
+| Earlier each time, with more resends to cover three periods | A recipient that sends no receipts polls five copies instead of three. |
+| A jitter per message | Short messages no longer share a cell, and lose their order. |
+| The recipient reports unread cells | It cannot name their senders, and the report would show its backlog. |
+| **After R - j, and then R + 2j** | Three copies, as before. In the model of 5,000 online clients, all of a burst of 2,000 is read after one resend, although each sender is online for one round a day. |
 
 ## What is left
 
-These figures are calculated, not measured, for p = 1/40 and rounds of 60 s.
+These figures are calculated, not measured, for rounds of 60 s.
 
-- An accepted contact that writes constantly gets a receipt every 55 rounds on average, or 26 a day.
-- Each shows that the user sent no message in that round. Suppose that the contact also knew the rounds of c cells of one
-  unknown sender. It would exclude an innocent user with probability 1 - (54/55)^c: 31% at 20 cells, and 92% at 140.
-- Giving a slot to the receipt even when mail waits would remove that, and delay up to 1 cell in 40 by a round. It was not built.
+- A receipt names what has been fetched, and other cells in the same column delay that by 2 rounds each. A contact that writes in every
+  round can thus estimate the user's backlog. Hiding that would delay every receipt by the longest backlog.
+- A message waits for the turns of other recipients, and for slots. Slots take at most 80% of the rounds, if 32 contacts write constantly.
+- Such a contact gets up to 36 receipts a day, and knows that the user's mailbox sent nothing else in those rounds. If it also knew the
+  rounds of c cells of one unknown sender, it would exclude the user with probability up to 1 - (39/40)^c.
+- Senders that are only ever online in the same rounds still form bursts.
