@@ -2,19 +2,20 @@
 //!
 //! Decoding downloads k shares. The cache makes that a one-time cost, after which the share of any server costs one
 //! transfer. Its files can be deleted at any time.
+//!
+//! A file has the first and the end row within its chunk (2 bytes each), and then each lane's values and their checksum.
 
 use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
 
-use qpost_field::{Elements, Matrix};
+use qpost_field::{Elements, Fp, Matrix, add_scaled, decode_elements, encode_elements, get_party_point};
 use qpost_protocol::code::Code;
-use qpost_protocol::codec::{decode_record, encode_record};
+use qpost_protocol::codec::encode;
 use qpost_protocol::{ServerId, ServerSet};
 use qpost_runtime::Disk;
 use twox_hash::XxHash3_64;
 
-use super::codeword::compute_share;
 use super::message::{Span, get_chunk_rows};
 use super::{Context, RepairView};
 use crate::DropboxError;
@@ -23,7 +24,8 @@ use crate::store::split_rows;
 /// The decoders of a chunk. A later one is asked only when the earlier ones fail.
 const DECODERS_PER_CHUNK: usize = 4;
 pub(super) const NAME_PREFIX: &str = "dropbox/decoded/";
-const CACHE_VERSION: u8 = 2;
+const CACHE_VERSION: u8 = 3;
+const CHECKSUM_BYTES: usize = 8;
 const PRUNE_INTERVAL_ROUNDS: u32 = 16;
 
 /// Returns the decoders of `chunk` in order of preference. Rendezvous hashing moves only the chunks of the server that
@@ -57,25 +59,46 @@ fn parse_file_name(name: &str) -> Option<(Code, u64)> {
     Some((lanes.parse::<usize>().ok()?.try_into().ok()?, chunk.parse().ok()?))
 }
 
-/// Returns the share of `server` of `span` in `code`, unless the cache lacks a row of `span` or is corrupt.
+/// Returns the checksum of one lane's `content`, which also covers the code and the span of its file.
+fn compute_checksum(code: Code, span: Span, lane: usize, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    (XxHash3_64::oneshot(content) ^ XxHash3_64::oneshot(&encode(&(CACHE_VERSION, code, span, lane)))).to_le_bytes()
+}
+
+/// Returns the share of `server` of `span` in `code`, unless the cache lacks a row of `span` or is corrupt. It reads one
+/// lane at a time, which stays in the processor's cache.
 pub(super) fn load_share(disk: &dyn Disk, code: Code, span: Span, server: ServerId) -> Option<Elements> {
-    let record = disk.read_file(&get_file_name(code, span)).ok()??;
-    let (cached_code, cached_span, values): (Code, Span, Elements) = decode_record(CACHE_VERSION, &record).ok()?;
-    let codeword_count = cached_span.get_row_count() * code.get_row_elements();
-    let (rows, cached_rows) = (span.get_rows(), cached_span.get_rows());
-    let has_rows = cached_rows.start <= rows.start && rows.end <= cached_rows.end;
-    (has_rows && cached_code == code && values.len() == code.get_lanes() * codeword_count).then(|| {
-        let share = compute_share(&Matrix::from_vec(code.get_lanes(), codeword_count, values.0), code, server);
-        let [start, end] =
-            [rows.start, rows.end].map(|row| (row - cached_rows.start) as usize * code.get_row_elements());
-        share[start..end].to_vec().into()
-    })
+    // Opening an absent file would create it.
+    let file = disk.open_file(disk.list_files(&get_file_name(code, span)).ok()?.first()?).ok()?;
+    let (mut header, chunk_start) = ([[0; 2]; 2], span.get_chunk(code) * get_chunk_rows(code));
+    file.read_at(0, header.as_flattened_mut()).ok()?;
+    let [first_row, end_row] = header.map(|offset| chunk_start + u64::from(u16::from_le_bytes(offset)));
+    let rows = span.get_rows();
+    let has_rows = first_row <= rows.start && (rows.end..=chunk_start + get_chunk_rows(code)).contains(&end_row);
+    let cached_span = has_rows.then(|| Span::from_rows(first_row..end_row))?;
+
+    let mut share = vec![Fp::ZERO; cached_span.get_row_count() * code.get_row_elements()];
+    let mut slot = vec![0; size_of_val(&share[..]) + CHECKSUM_BYTES];
+    for (lane, weight) in code.compute_share_weights(get_party_point(server.0)).into_iter().enumerate() {
+        file.read_at((size_of_val(&header) + lane * slot.len()) as u64, &mut slot).ok()?;
+        let is_intact = |&(content, checksum): &(&[u8], &[u8; CHECKSUM_BYTES])| {
+            *checksum == compute_checksum(code, cached_span, lane, content)
+        };
+        add_scaled(&mut share, weight, &decode_elements(slot.split_last_chunk().filter(is_intact)?.0).ok()?);
+    }
+    let [start, end] = [rows.start, rows.end].map(|row| (row - first_row) as usize * code.get_row_elements());
+    Some(share[start..end].to_vec().into())
 }
 
 /// Caches the verified `lane_values` of `span`, in place of any other span of its chunk.
 pub(super) fn save_lane_values(disk: &dyn Disk, code: Code, span: Span, lane_values: &Matrix) -> io::Result<()> {
-    let values = Elements::from(lane_values.as_slice().to_vec());
-    disk.replace_file(&get_file_name(code, span), &encode_record(CACHE_VERSION, &(code, span, values)))
+    let (rows, chunk_start) = (span.get_rows(), span.get_chunk(code) * get_chunk_rows(code));
+    let mut content = [rows.start, rows.end].map(|row| ((row - chunk_start) as u16).to_le_bytes()).concat();
+    for (lane, values) in lane_values.iter_rows().enumerate() {
+        let start = content.len();
+        encode_elements(values, &mut content);
+        content.extend(compute_checksum(code, span, lane, &content[start..]));
+    }
+    disk.replace_file(&get_file_name(code, span), &content)
 }
 
 /// Caches the chunks of `rows` whose first decoder among `decoders` is `own_id`, as earlier newcomers would have caused.
@@ -118,7 +141,6 @@ fn prune_cache(disk: &dyn Disk, view: &RepairView, own_id: ServerId) -> io::Resu
 
 #[cfg(test)]
 mod tests {
-    use qpost_field::Fp;
     use qpost_protocol::code::DropboxCodes;
     use qpost_runtime::MemoryDisk;
 
@@ -155,7 +177,7 @@ mod tests {
         let record = disk.read_file(&name).unwrap().unwrap();
         disk.replace_file(&save_rows(&disk, code, 13..15), &record).unwrap();
         assert!(load_rows(13..15).is_none());
-        for offset in (0..record.len()).step_by(937) {
+        for offset in (0..record.len()).step_by(937).chain(1..4) {
             let mut corrupt = record.clone();
             corrupt[offset] ^= 1;
             for content in [&corrupt, &record[..offset]] {

@@ -24,12 +24,20 @@ pub struct CodeStore {
     index: Mutex<Index>,
     /// Whether the code may have files. The lock serializes changes to them.
     has_files: Mutex<bool>,
+    /// The segment of the latest successful read, and its index. Scans and fingerprints read a segment in many parts.
+    open_segment: Mutex<Option<(u64, Segment)>>,
 }
 
 impl CodeStore {
     /// `index` is `None` if the code has no files.
     pub(super) fn new(disk: Arc<dyn Disk>, geometry: Geometry, index: Option<Index>) -> Self {
-        Self { disk, geometry, has_files: index.is_some().into(), index: index.unwrap_or_default().into() }
+        Self {
+            disk,
+            geometry,
+            has_files: index.is_some().into(),
+            index: index.unwrap_or_default().into(),
+            open_segment: Mutex::default(),
+        }
     }
 
     /// Durably stores the consecutive committed rows that are concatenated in `elements`. Skips rows that are already
@@ -43,7 +51,7 @@ impl CodeStore {
         &self,
         ranges: impl IntoIterator<Item = (u64, &'a [Fp])>,
     ) -> Result<(), DropboxError> {
-        let Self { disk, geometry, index, has_files } = self;
+        let Self { disk, geometry, index, has_files, .. } = self;
         let (mut has_files, row_elements) = (has_files.lock(), geometry.get_row_elements());
         let mut updated_index = index.lock().clone();
         let (mut segments, mut written_rows) = (BTreeMap::new(), Vec::new());
@@ -96,7 +104,11 @@ impl CodeStore {
         let segment_rows = self.geometry.get_segment_rows();
         let mut elements = Vec::with_capacity(rows.clone().count() * self.geometry.get_row_elements());
         for (segment_index, part) in split_rows(rows, segment_rows) {
-            let (segment, mut corrupt_row) = (Segment::open(&*self.disk, self.geometry, segment_index)?, None);
+            let open_segment = self.open_segment.lock().take().filter(|(index, _)| *index == segment_index);
+            let (segment, mut corrupt_row) = match open_segment {
+                Some((_, segment)) => (segment, None),
+                None => (Segment::open(&*self.disk, self.geometry, segment_index)?, None),
+            };
             // The mask changes no stored element, and reduces `Fp::new` to a few vector instructions.
             let decode_word = |&word: &[u8; 4]| Fp::new(u32::from_le_bytes(word) & Fp::MODULUS);
             segment.visit_slots(part, |row, content| match content {
@@ -108,6 +120,7 @@ impl CodeStore {
                 self.forget_corrupt_rows(&segment, segment_index * segment_rows..(segment_index + 1) * segment_rows);
                 return Err(DropboxError::CorruptRow(row));
             }
+            *self.open_segment.lock() = Some((segment_index, segment));
         }
         Ok(elements)
     }
@@ -136,7 +149,7 @@ impl CodeStore {
     /// space, and touches the disk only when `first_row` enters another segment. The rest of a partly retained
     /// segment can count as held again after a restart.
     pub fn remove_rows_before(&self, first_row: u64) -> Result<(), DropboxError> {
-        let Self { disk, geometry, index, has_files } = self;
+        let Self { disk, geometry, index, has_files, .. } = self;
         let has_files = has_files.lock();
         let previous_first_row = index.lock().first_row;
         if first_row <= previous_first_row {
@@ -145,6 +158,7 @@ impl CodeStore {
         index.lock().held_rows.remove(0..first_row);
         let first_segment = first_row / geometry.get_segment_rows();
         if *has_files && first_segment > previous_first_row / geometry.get_segment_rows() {
+            *self.open_segment.lock() = None;
             for (segment_index, _) in
                 list_segments(&**disk, *geometry)?.into_iter().filter(|(_, rows)| rows.end <= first_row)
             {
@@ -157,10 +171,11 @@ impl CodeStore {
 
     /// Deletes all files. The index goes first, so that a crash leaves segments from which it is rebuilt.
     pub(super) fn remove_all_rows(&self) -> Result<(), DropboxError> {
-        let Self { disk, geometry, index, has_files } = self;
+        let Self { disk, geometry, index, has_files, .. } = self;
         let mut has_files = has_files.lock();
         if *has_files {
             index.lock().held_rows.clear();
+            *self.open_segment.lock() = None;
             disk.remove_file(&geometry.get_index_name())?;
             disk.list_files(&geometry.get_directory())?.iter().try_for_each(|name| disk.remove_file(name))?;
             *has_files = false;
