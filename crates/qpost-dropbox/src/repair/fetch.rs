@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qpost_field::Elements;
 use qpost_protocol::ServerId;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::Context;
 use super::channel::RequestSet;
@@ -25,6 +25,10 @@ impl Download {
         Self { query, candidates: candidates.into_iter(), pending_count: 0, result: None }
     }
 
+    fn count_share_elements(&self, encoding: Encoding) -> usize {
+        self.query.get_spans().iter().map(|span| encoding.get_share_elements(span.get_rows())).sum()
+    }
+
     fn is_active(&self) -> bool {
         self.result.is_none() && self.pending_count > 0
     }
@@ -41,6 +45,7 @@ impl Download {
 /// Returns, for each download, the first share of the right length and its sender. The shares are not verified.
 ///
 /// A download moves to its next candidate on a refusal, or after `hedge_delay`; a late share is still accepted.
+/// Requests are paced, because their many senders would otherwise queue the whole batch at this server's link.
 pub(super) async fn fetch_shares(
     context: &Context,
     encoding: Encoding,
@@ -52,8 +57,17 @@ pub(super) async fn fetch_shares(
     let mut is_last_wait = false;
     while !is_last_wait {
         is_last_wait = true;
+        let mut request_time = Instant::now();
         for (tag, download) in downloads.iter_mut().enumerate() {
-            is_last_wait &= !download.ask_next_candidate(tag, &mut requests);
+            if request_time > Instant::now() {
+                sleep_until(request_time).await;
+            }
+            if download.ask_next_candidate(tag, &mut requests) {
+                is_last_wait = false;
+                let share_bytes = download.count_share_elements(encoding) * size_of::<u32>();
+                request_time +=
+                    Duration::from_secs_f64(share_bytes as f64 / context.config.link_bytes_per_second.max(1) as f64);
+            }
         }
         let timeout = if is_last_wait { context.get_request_timeout() / 2 } else { hedge_delay };
         let mut deadline = Instant::now() + timeout;
@@ -62,10 +76,8 @@ pub(super) async fn fetch_shares(
         {
             let download = &mut downloads[tag];
             download.pending_count -= 1;
-            let spans = download.query.get_spans().iter();
-            let share_elements = spans.map(|span| encoding.get_share_elements(span.get_rows())).sum();
             match response {
-                Response::Share(share) if share.len() == share_elements => {
+                Response::Share(share) if share.len() == download.count_share_elements(encoding) => {
                     _ = download.result.get_or_insert((server, share))
                 }
                 _ => _ = download.ask_next_candidate(tag, &mut requests),

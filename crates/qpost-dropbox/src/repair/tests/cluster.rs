@@ -75,6 +75,7 @@ struct SharedState {
     processes: BTreeMap<ServerId, (Dropbox, Mesh)>,
     peers: Vec<(ServerId, Endpoint)>,
     load: Arc<Mutex<NetworkLoad>>,
+    link_bytes_per_second: Option<u64>,
 }
 
 /// Server i runs on host i.
@@ -236,6 +237,11 @@ impl Cluster {
         *self.state.lock().load.lock() = load;
     }
 
+    /// Sets the configured link rate of the servers that start later.
+    pub fn set_link_rate(&self, bytes_per_second: u64) {
+        self.state.lock().link_bytes_per_second = Some(bytes_per_second);
+    }
+
     pub fn set_fault(&self, server: ServerId, fault: Fault) {
         self.state.lock().faults.insert(server, fault);
     }
@@ -340,7 +346,7 @@ async fn run_server(
     state.lock().processes.insert(own_id, (dropbox.clone(), mesh.clone()));
     let load = state.lock().load.clone();
     let config = RepairConfig {
-        link_bytes_per_second: u64::MAX,
+        link_bytes_per_second: state.lock().link_bytes_per_second.unwrap_or(u64::MAX),
         get_load: Box::new(move || load.lock().clone()),
         own_id,
         topic: TOPIC,

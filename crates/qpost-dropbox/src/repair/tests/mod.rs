@@ -58,6 +58,20 @@ fn a_newcomer_gets_a_large_dropbox_within_60_rounds() {
 }
 
 #[test]
+fn shares_of_a_batch_arrive_at_the_rate_of_the_link() {
+    let parameters = Parameters::derive_defaults(20, 1, Duration::from_secs(20), 0);
+    let mut cluster = Cluster::start_with_parameters(19, 20, 140, parameters);
+    cluster.set_link_rate(500_000);
+    let newcomer = cluster.add_server();
+    for _ in 0..20 {
+        let bytes_before = cluster.get_traffic(newcomer).bytes_received;
+        cluster.simulation.run_for(Duration::from_secs(1)).unwrap();
+        assert!(cluster.get_traffic(newcomer).bytes_received - bytes_before < 750_000);
+    }
+    assert_eq!(cluster.count_missing_rows(newcomer), 0);
+}
+
+#[test]
 fn old_rows_wait_for_the_round_and_light_servers_send_none() {
     let mut cluster = Cluster::start(15, 30, 600);
     cluster.set_load(NetworkLoad { is_round_active: true, light_servers: create_set(0..3) });
