@@ -39,3 +39,33 @@ Neither bytes nor CPU: 65 MB take 10 s at 50 Mbit/s, and the median machine was 
 2. Stop waiting for a server that was last in the previous exchanges, while the quorum allows it. It would still receive its shares.
 3. While the network is behind, skip the preparation, and keep the polls from overlapping the publication.
 4. Reproduce it in the simulation first, with a few servers that pause at random. This run cost about 230 core-hours.
+
+## Single components of 0.2.0 at this size
+
+These are the fastest of 10 or 20 samples, on a 32-core AMD EPYC at a load of about 100. The ledger's times are from a build with debug assertions.
+Provisioning and merging ran once.
+
+| component | measured |
+|---|---|
+| A commit's block with 33 key announcements | 9.9 KB, applied in 81 ms |
+| The hashed state, after 66 rounds | 971 KB, hashed in 6 ms |
+| A snapshot | 15.2 MB, encoded in 18 ms and decoded in 145 ms |
+| A block that adds a client | 17 ms |
+| An epoch | 78 KB |
+| One validator's votes of a block | 70 ms, twice those of 500 validators |
+| Link keys of an epoch, at 46 µs each | 46 ms per client, and 2.3 s per server |
+| A client's submission, fetch and reply | 1.0, 2.1 and 0.8 ms |
+| A server before its first round | 55 MB |
+| Provisioning 8 servers or 2,000 clients, without rows | 10 or 19 s, 127 or 69 MB of disk, and 790 or 420 MB of memory |
+| Merging and checking the records of a run of 500 servers, with each client copied 10 times | 8 CPU-s. The originals have 3.7 MB, so this size has about 17 MB. |
+
+Two things grew badly.
+
+- **Routine transactions waited for a commit**, whose block holds 128. So 1,000 chain keys or releases took over 8 rounds, although an announcement
+  expires after 3, and a handover then starts with the keys that have arrived. A backlog now gets blocks of its own. Larger blocks would have delayed commits.
+- **Each new client made every client rewrite its directory** of 15 MB, and a first download was stored only at its end. The newest 256 admissions now have
+  their own file, and a download is stored every 1.1 MB.
+
+The first download still has 14 MB, or three hours of a client's traffic. Of an admission's 278 bytes a client uses 47, and the rest let it verify the organizer's
+signature. If servers certified the short form instead, more than t of them could replace a contact's key and read its mail. The organizer could sign the
+hashes of the pages, which would make it 2.4 MB, but its key is offline and it never sees the clients' keys. That is not built.
