@@ -42,9 +42,10 @@ busiest established server from 0.262 to 0.225. The minimum rates apply at that 
 | `measure_responder_time`, three alternating runs at a load of 110 | before | after |
 |---|---|---|
 | A fingerprint as one matrix product, µs | 23.1, 18.6, 22.3 | 22.5, 16.9, 17.4 |
-| The same with the segment kept open; both with the clearing allocator | 25.1, 25.7, 24.3 | 16.5, 12.1, 17.9 |
+| The same with the segment kept open | 25.1, 25.7, 24.3 | 16.5, 12.1, 17.9 |
 | A repaired share from a cache that is read by lane, µs | 1,113, 1,146, 1,129 | 691, 655, 688 |
 
+The last two rows were timed with `qpost`'s clearing allocator.
 A server computes about 17,000 fingerprints and 105 shares per round, so repair still takes about 0.35 s of CPU and reads 1.3 GB.
 
 ## Not built

@@ -68,4 +68,4 @@ Two things grew badly.
 
 The first download still has 14 MB, or three hours of a client's traffic. Of an admission's 278 bytes a client uses 47, and the rest let it verify the organizer's
 signature. If servers certified the short form instead, more than t of them could replace a contact's key and read its mail. The organizer could sign the
-hashes of the pages, which would make it 2.4 MB, but its key is offline and it never sees the clients' keys. That is not built.
+hashes of the pages, which would make it 2.4 MB, but its key is offline and it does not see the keys of clients that join later. That is not built.

@@ -19,10 +19,6 @@ use crate::repair::codeword::Challenge;
 use crate::repair::message::Span;
 use crate::{Dropbox, Encoding};
 
-/// As in `qpost`, so that the times include the cost of large temporary buffers.
-#[global_allocator]
-static ALLOCATOR: zeroizing_alloc::ZeroAlloc<std::alloc::System> = zeroizing_alloc::ZeroAlloc(std::alloc::System);
-
 const MEGABYTE: f64 = 1e6;
 /// The stored rows of 60 servers: 2,000 chunks.
 const ROW_COUNT: u64 = 12_000;
