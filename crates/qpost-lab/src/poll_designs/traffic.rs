@@ -19,6 +19,8 @@ use crate::TYPICAL_REAL_FRACTION;
 
 /// 7 days of 60 s rounds.
 const RETENTION_ROUNDS: u64 = 7 * 1440;
+/// The probability that a reply is lost, which spreads the clients over both halves of the columns.
+const LOSS_PROBABILITY: f64 = 0.02;
 /// The short and the long fetches whose windows are scanned. All of them would take every server's scan of a round.
 const SCANNED_FETCH_COUNTS: [usize; 2] = [16, 1];
 
@@ -76,8 +78,11 @@ pub(super) fn generate_fetches(options: &PollOptions, epoch: &Epoch, rng: &mut C
                 client.is_online = rng.random_bool(online_fraction);
             }
             if client.is_online {
-                fetches
-                    .push(client.run_round(&get_inputs(SubmissionId { round, client: ClientId(index) }), &stored_rows));
+                fetches.push(client.run_round(
+                    &get_inputs(SubmissionId { round, client: ClientId(index) }),
+                    &stored_rows,
+                    rng,
+                ));
             }
         }
     }
@@ -95,13 +100,15 @@ pub(super) fn generate_fetches(options: &PollOptions, epoch: &Epoch, rng: &mut C
 
 impl Client {
     /// Polls the oldest cell of each column, and records the replies.
-    fn run_round(&mut self, inputs: &PublicInputs, stored_rows: &Range<u64>) -> Fetch {
+    fn run_round(&mut self, inputs: &PublicInputs, stored_rows: &Range<u64>, rng: &mut ChaCha20Rng) -> Fetch {
         let header = self.schedule.choose_header(inputs);
         let rows = std::array::from_fn(|poll| {
             self.unread_rows[header.get_columns().start + poll].extract_if(header.window.get_rows(), |_| true).next()
         });
         self.schedule.record_rows(inputs, stored_rows.clone());
-        self.schedule.record_answer(inputs);
+        if !rng.random_bool(LOSS_PROBABILITY) {
+            self.schedule.record_answer(inputs);
+        }
         Fetch { id: SubmissionId { round: inputs.round, client: inputs.mailbox }, header, rows, is_scanned: false }
     }
 }

@@ -202,7 +202,7 @@ async fn server_does_not_reply_for_a_window_with_a_missing_or_damaged_row() {
 
 #[test]
 fn scan_weights_each_row_by_its_pair_throughout_the_longest_window() {
-    let (mut plan, mut selectors, source) = create_constant_scan(1, MAX_WINDOW_ROWS);
+    let (mut plan, mut selectors, source) = create_constant_scan(500, 1, MAX_WINDOW_ROWS);
     let selector = Vec::from_iter((0..MAX_SELECTOR_LENGTH as u32).map(|index| Fp::new(index).pow(7)));
     selectors.fetches[0][0] = selector.clone();
     for start in (0..MAX_WINDOW_ROWS - 187).step_by(187 * 11) {
@@ -216,7 +216,7 @@ fn scan_weights_each_row_by_its_pair_throughout_the_longest_window() {
 
 #[test]
 fn voided_rows_read_as_zeros_whatever_the_server_stores() {
-    let (mut plan, selectors, source) = create_constant_scan(1, 10);
+    let (mut plan, selectors, source) = create_constant_scan(500, 1, 10);
     plan.voided_rows = vec![0..2, 7..20];
     let voided = scan_windows(&plan, &selectors, |_| true, &source);
     (plan.rows, plan.voided_rows) = (2..7, Vec::new());
@@ -277,7 +277,7 @@ async fn exhausted_budget_defers_only_long_fetches_and_an_empty_plan_completes()
 #[tokio::test(start_paused = true)]
 #[ignore = "a measurement, which needs minutes and 10 GB"]
 async fn measures_selector_bytes_on_the_reference_network() {
-    for (fetch_count, row_count) in [(5000, 11_000), (80, MAX_WINDOW_ROWS)] {
+    for (fetch_count, row_count) in [(80, MAX_WINDOW_ROWS), (5000, 11_000)] {
         let mut scenario = Scenario::new(500);
         scenario.rows = 0..0;
         for index in 0..fetch_count {
@@ -306,9 +306,13 @@ impl RowSource for ConstantRows {
     }
 }
 
-fn create_constant_scan(fetch_count: usize, row_count: u64) -> (PollPlan, SelectorShares, ConstantRows) {
+fn create_constant_scan(
+    server_count: usize,
+    fetch_count: usize,
+    row_count: u64,
+) -> (PollPlan, SelectorShares, ConstantRows) {
     let (scheme, id) =
-        (FetchScheme::from_epoch(&Scenario::new(500).epoch), SubmissionId { round: 0, client: ClientId(0) });
+        (FetchScheme::from_epoch(&Scenario::new(server_count).epoch), SubmissionId { round: 0, client: ClientId(0) });
     let fetch =
         PlannedFetch { id, scheme, header: FetchHeader { window: (0..row_count).into(), ..FetchHeader::default() } };
     let plan =
@@ -323,10 +327,12 @@ fn create_constant_scan(fetch_count: usize, row_count: u64) -> (PollPlan, Select
 #[test]
 #[ignore = "a measurement"]
 fn measures_the_scan_on_the_reference_network() {
-    for (fetch_count, row_count) in [(5000, 2500), (5000, 11_000), (1, MAX_WINDOW_ROWS), (80, MAX_WINDOW_ROWS)] {
+    for (server_count, fetch_count, row_count) in
+        [(500, 5000, 11_000), (500, 1, MAX_WINDOW_ROWS), (500, 80, MAX_WINDOW_ROWS), (1000, 50_000, 44_000)]
+    {
         let ((plan, selectors, source), start) =
-            (create_constant_scan(fetch_count, row_count), std::time::Instant::now());
+            (create_constant_scan(server_count, fetch_count, row_count), std::time::Instant::now());
         scan_windows(&plan, &selectors, |_| true, &source);
-        println!("{fetch_count} fetches of {row_count} rows: {:?}", start.elapsed());
+        println!("{server_count} servers, {fetch_count} fetches of {row_count} rows: {:?}", start.elapsed());
     }
 }
