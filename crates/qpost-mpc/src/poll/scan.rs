@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use qpost_field::{Fp, Matrix, add_assign, add_scaled, multiply_matrices};
+use qpost_field::{Fp, add_assign, add_scaled, multiply_matrices};
 use qpost_protocol::code::Code;
 use qpost_protocol::index::{get_entry_codewords, get_page_length, get_page_rows};
 use qpost_protocol::window::{Window, count_low_indices, get_entry_pair};
@@ -14,8 +14,10 @@ use super::selectors::SelectorShares;
 
 /// The most stored elements that are in memory at once.
 const BLOCK_ELEMENTS: usize = 1 << 20;
-/// The most batches in one matrix product.
-const PRODUCT_BATCHES: usize = 240;
+/// The most rows of a block of several index pages. Each block streams every selector and reply through the cache.
+const BLOCK_ROWS: u64 = 768;
+/// The most batches in one matrix product. Their weights and a block fit an L2 cache of 1 MB.
+const PRODUCT_BATCHES: usize = 120;
 
 /// The consecutive rows of a window, or its sample, in which indices take the role of rows.
 #[derive(Clone)]
@@ -91,14 +93,15 @@ fn scan_parts(
     }
 }
 
-/// Sweeps over the rows in blocks, none of which spans two index pages. Returns the fetches whose rows were unreadable.
+/// Sweeps over the rows in blocks. Returns the fetches whose rows were unreadable.
 fn scan_batches(code: Code, mut pending: Vec<BatchScan<'_>>, source: &impl RowSource) -> Vec<usize> {
     pending.retain(|scan| !scan.part.rows.is_empty());
     pending.sort_by_key(|scan| Reverse(scan.part.rows.start));
     let (mut active, mut failed_fetches, mut start) = (Vec::<BatchScan<'_>>::new(), Vec::new(), 0);
+    let (page_count, mut buffer) = ((BLOCK_ROWS / get_page_length(code)).max(1), Vec::new());
     while let Some(first_row) = active.first().map(|_| start).or(pending.last().map(|scan| scan.part.rows.start)) {
-        let limit =
-            get_page_rows(code, first_row).end.min(first_row + (BLOCK_ELEMENTS / code.get_row_elements()) as u64);
+        let limit = (get_page_rows(code, first_row).start + page_count * get_page_length(code))
+            .min(first_row + (BLOCK_ELEMENTS / code.get_row_elements()) as u64);
         // The block has no row outside the windows, since the server may lack that row.
         let mut end = active.iter().map(|scan| scan.part.rows.end).fold(first_row, u64::max);
         while let Some(scan) = pending.pop_if(|scan| scan.part.rows.start <= end && scan.part.rows.start < limit) {
@@ -107,7 +110,7 @@ fn scan_batches(code: Code, mut pending: Vec<BatchScan<'_>>, source: &impl RowSo
         }
         let rows = first_row..end.min(limit);
         match source.read_rows(rows.clone()) {
-            Some(elements) => scan_block(code, &rows, &elements, &mut active),
+            Some(elements) => scan_block(code, &rows, &elements, &mut active, &mut buffer),
             None => failed_fetches.extend(active.drain(..).map(|scan| scan.fetch_index)),
         }
         start = rows.end;
@@ -116,8 +119,8 @@ fn scan_batches(code: Code, mut pending: Vec<BatchScan<'_>>, source: &impl RowSo
     failed_fetches
 }
 
-/// Adds the terms of `rows`, and of their part of an index page, to the replies of `scans`.
-fn scan_block(code: Code, rows: &Range<u64>, elements: &[Fp], scans: &mut [BatchScan<'_>]) {
+/// Adds the terms of `rows`, and of their parts of index pages, to the replies of `scans`. It overwrites `buffer`.
+fn scan_block(code: Code, rows: &Range<u64>, elements: &[Fp], scans: &mut [BatchScan<'_>], buffer: &mut Vec<Fp>) {
     let (row_count, codeword_count) = ((rows.end - rows.start) as usize, code.get_group_codewords());
     scans.sort_by_key(|scan| scan.group);
     for scans in scans.chunk_by_mut(|left, right| left.group == right.group) {
@@ -126,18 +129,15 @@ fn scan_block(code: Code, rows: &Range<u64>, elements: &[Fp], scans: &mut [Batch
         let codewords = if code.get_group_count() == 1 { elements } else { &copy_codewords(codeword_count) };
         let page_entries = copy_codewords(get_entry_codewords(code));
         for scans in scans.chunks_mut(PRODUCT_BATCHES) {
-            let (mut weights, mut products) =
-                (Matrix::zeros(scans.len(), row_count), Matrix::zeros(scans.len(), codeword_count));
-            scans.iter().enumerate().for_each(|(index, scan)| scan.write_weights(rows, weights.row_mut(index)));
-            multiply_matrices(
-                weights.as_slice(),
-                codewords,
-                products.as_mut_slice(),
-                scans.len(),
-                row_count,
-                codeword_count,
-            );
-            for (scan, product) in scans.iter_mut().zip(products.iter_rows()) {
+            buffer.clear();
+            buffer.resize(scans.len() * (row_count + codeword_count), Fp::ZERO);
+            let (weights, products) = buffer.split_at_mut(scans.len() * row_count);
+            scans
+                .iter()
+                .zip(weights.chunks_mut(row_count))
+                .for_each(|(scan, weights)| scan.write_weights(rows, weights));
+            multiply_matrices(weights, codewords, products, scans.len(), row_count, codeword_count);
+            for (scan, product) in scans.iter_mut().zip(products.chunks(codeword_count)) {
                 add_assign(scan.reply, product);
                 if scan.part.has_pages {
                     scan.add_page_entries(code, rows, &page_entries);
@@ -163,11 +163,16 @@ impl BatchScan<'_> {
     }
 
     fn add_page_entries(&mut self, code: Code, block_rows: &Range<u64>, page_entries: &[Fp]) {
-        let (rows, entry_codewords) = (self.part.window.intersect_rows(block_rows), get_entry_codewords(code));
-        let [low_index, high_index] = get_entry_pair(self.part.window.get_page_entry(code, rows.start));
-        let weight = self.selector[low_index] * self.selector[high_index];
+        let (mut rows, entry_codewords) = (self.part.window.intersect_rows(block_rows), get_entry_codewords(code));
         let get_offset = |row_count: u64| row_count as usize * entry_codewords;
-        let entries = &page_entries[get_offset(rows.start - block_rows.start)..get_offset(rows.end - block_rows.start)];
-        add_scaled(&mut self.reply[get_offset(rows.start % get_page_length(code))..][..entries.len()], weight, entries);
+        while !rows.is_empty() {
+            let [low_index, high_index] = get_entry_pair(self.part.window.get_page_entry(code, rows.start));
+            let (weight, page_rows) =
+                (self.selector[low_index] * self.selector[high_index], get_page_rows(code, rows.start));
+            let entries = &page_entries
+                [get_offset(rows.start - block_rows.start)..get_offset(rows.end.min(page_rows.end) - block_rows.start)];
+            add_scaled(&mut self.reply[get_offset(rows.start - page_rows.start)..][..entries.len()], weight, entries);
+            rows.start = page_rows.end;
+        }
     }
 }
