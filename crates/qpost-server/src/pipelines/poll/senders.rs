@@ -6,7 +6,7 @@ use qpost_protocol::{ServerId, ServerSet};
 
 /// One server's rank among the servers that hold a round's selectors.
 pub struct SenderRank {
-    holders: ServerSet,
+    holders: Vec<ServerId>,
     /// The holders that are not light.
     sender_count: usize,
     /// The index of the server among those.
@@ -18,15 +18,19 @@ impl SenderRank {
     pub fn new(own_id: ServerId, holders: ServerSet, light_servers: &ServerSet) -> Self {
         let senders = holders.difference(light_servers);
         let index = senders.iter().position(|id| id == own_id);
-        Self { holders, sender_count: senders.len(), index, is_light: light_servers.contains(own_id) }
+        Self {
+            holders: holders.iter().collect(),
+            sender_count: senders.len(),
+            index,
+            is_light: light_servers.contains(own_id),
+        }
     }
 
     /// Returns whether the server is one of `count` that send to `gateway`. They are evenly spaced, because servers with
     /// adjacent identifiers tend to fail together, and rotate with the gateway, so that all send equally much.
     pub fn is_sender(&self, gateway: ServerId, count: usize) -> bool {
         self.index.is_some_and(|index| {
-            let offset =
-                self.holders.iter().take_while(|&id| id < gateway).count() * self.sender_count / self.holders.len();
+            let offset = self.holders.partition_point(|&id| id < gateway) * self.sender_count / self.holders.len();
             (index + offset) * count % self.sender_count < count
         })
     }
