@@ -69,6 +69,19 @@ impl AcknowledgementSet {
         Self { round, sent_unix_millis, sizes, answers: members.iter().map(|&member| (member, None)).collect() }
     }
 
+    /// Returns the answer that arrived at the local time `received_unix_millis`, while the clock had `current_offset`.
+    pub fn build_answer(
+        &self,
+        result: Result<(), Refusal>,
+        status: PublicStatus,
+        current_offset: i64,
+        received_unix_millis: u64,
+    ) -> Answer {
+        let clock_offset =
+            estimate_offset(current_offset, status.unix_millis, self.sent_unix_millis, received_unix_millis);
+        Answer { result, status, clock_offset }
+    }
+
     /// Records the first answer of a member, and returns whether it makes the submission saved.
     pub fn record_answer(&mut self, member: ServerId, answer: Answer) -> bool {
         let was_saved = self.is_saved();

@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use super::Session;
-use super::acknowledgements::{AcknowledgementSet, Answer, estimate_offset};
+use super::acknowledgements::AcknowledgementSet;
 use super::connection::{ConnectionState, Delivery, MemberConnection};
 use super::gateway::GatewayConnection;
 use super::health::ConflictSource;
@@ -59,7 +59,7 @@ struct RoundLoop {
     choice: u8,
     needs_other_committee: bool,
     acknowledgements: Option<AcknowledgementSet>,
-    /// Its round, from the `save_count`-th acknowledgement until the worker is told.
+    /// The latest submission's round, from the `save_count`-th acknowledgement until the worker is told.
     unreported_saved_round: Option<Round>,
     /// The answers to this round's `GetStatus`.
     status_acknowledgements: Option<AcknowledgementSet>,
@@ -398,18 +398,13 @@ impl RoundLoop {
                 else {
                     return;
                 };
-                let clock_offset = estimate_offset(
-                    current_offset,
-                    status.unix_millis,
-                    acknowledgements.sent_unix_millis,
-                    received_unix_millis,
-                );
+                let answer = acknowledgements.build_answer(result, status, current_offset, received_unix_millis);
                 if result.is_ok() && acknowledgements.count_acknowledgements() == 0 {
                     let round_duration = self.view.get_parameters().get_round_duration();
                     self.session.health.lock().upload_duration =
                         self.upload_start.elapsed().div_duration_f64(round_duration);
                 }
-                if acknowledgements.record_answer(server, Answer { result, status, clock_offset }) {
+                if acknowledgements.record_answer(server, answer) {
                     self.unreported_saved_round = Some(round);
                 }
                 if acknowledgements.iter_members().all(|(_, has_answered)| has_answered) {
@@ -424,13 +419,8 @@ impl RoundLoop {
                 else {
                     return;
                 };
-                let clock_offset = estimate_offset(
-                    current_offset,
-                    status.unix_millis,
-                    acknowledgements.sent_unix_millis,
-                    received_unix_millis,
-                );
-                if acknowledgements.record_answer(server, Answer { result: Ok(()), status, clock_offset }) {
+                let answer = acknowledgements.build_answer(Ok(()), status, current_offset, received_unix_millis);
+                if acknowledgements.record_answer(server, answer) {
                     self.close_status_acknowledgements();
                 }
             }
