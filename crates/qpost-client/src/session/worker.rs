@@ -225,6 +225,9 @@ impl Worker {
             client_count,
         };
         let slot_owner = schedule.find_slot_owner(round, &contacts);
+        // A committee that has lost a submission gets one more, which must not be the resend.
+        let needs_other_committee = self.get_mailbox(id).take_committee_change(round);
+        let may_send_mail = may_send_mail && !needs_other_committee;
         let mail = if may_send_mail { records.take_frame(&self.secret, &directory, round, slot_owner)? } else { None };
         // Nobody has the secret of a random key, so nobody recognizes a dummy's tag or decrypts its body.
         let dummy_recipient = Contact { id: client, name: String::new(), message_key: rng.random() };
@@ -258,12 +261,7 @@ impl Worker {
 
         let fetch = self.reader.build_fetch(context, records, view, id, self.mailboxes.len())?;
         self.store_state(context, records)?;
-        Ok(Some(Requests {
-            submits,
-            relay,
-            fetch,
-            needs_other_committee: self.get_mailbox(id).take_committee_change(round),
-        }))
+        Ok(Some(Requests { submits, relay, fetch, needs_other_committee }))
     }
 
     fn record_result(&mut self, records: &mut Transaction, id: SubmissionId, result: CellResult) -> Result<()> {

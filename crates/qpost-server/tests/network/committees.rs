@@ -1,4 +1,4 @@
-//! A fifth of the servers is Byzantine, and all of them are in the entry committee of a sender that has left.
+//! Byzantine servers hold most of the entry committee of a sender that has left.
 
 use qpost_admin::ParameterChanges;
 use qpost_protocol::{ClientId, ServerId};
@@ -67,4 +67,19 @@ fn forwarded_cell_survives_nine_members_that_then_withhold_it_and_a_tenth_that_d
     members[..9].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
     cluster.start_client(1);
     cluster.assert_all_read(7);
+}
+
+#[test]
+fn sender_whose_committee_drops_its_cell_gets_no_confirmation_and_resends_on_its_return() {
+    let mut cluster = Cluster::start_network(3, 30, ParameterChanges::default());
+    let members = save_single_submission(&mut cluster);
+    members[..9].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
+    cluster.run_rounds(10);
+    cluster.start_client(0);
+    cluster.run_rounds(2);
+    let log = cluster.clients[0].1.clone();
+    assert_eq!(log.lock().delivered_count, 0);
+    assert_eq!(log.lock().resend_count, 1);
+    cluster.start_client(1);
+    cluster.assert_all_read(5);
 }
