@@ -59,7 +59,7 @@ Equal timeouts made the resends of a burst form the same burst. Each pair now ha
 | Earlier each time, with more resends to cover three periods | A recipient that sends no receipts polls five copies instead of three. |
 | A jitter per message | Short messages no longer share a cell, and lose their order. |
 | The recipient reports unread cells | It cannot name their senders, and the report would show its backlog. |
-| **After R - j, and then R + 2j** | Three copies, as before. In the model of 5,000 online clients, all of a burst of 2,000 is read after one resend, although each sender is online for one round a day. |
+| **After R - j, and then R + 2j** | Three copies, as before. In the model of 5,000 online clients, all of a burst of 1,000 is read within 8 days by a recipient that is online for 4 hours a day, although its senders are all online in the same round of each hour. Without jitter, 397 are. |
 
 ## What is left
 
