@@ -85,6 +85,11 @@ impl Wait {
         self.overdue_factor = 2;
     }
 
+    /// Returns whether this server has voted to end the attempt.
+    pub fn has_voted(&self) -> bool {
+        self.has_voted
+    }
+
     /// Records that an awaited message has arrived.
     pub fn record_progress(&mut self) {
         self.idle_start = self.elapsed + self.tick;

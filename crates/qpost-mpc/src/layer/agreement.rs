@@ -138,7 +138,8 @@ impl<'a, 'b> Agreement<'a, 'b> {
             Quorum::from_count(participants, plan.min_receiver_count)
                 .require_available(plan.step, &participants.difference(departed))?;
             let has_quorum = plan.quorum.is_met_by(&self.received.dealers);
-            if wakeup == Wakeup::Timeout {
+            // Nobody continues without the leader, so it needs no majority to end the attempt.
+            if wakeup == Wakeup::Timeout || (self.leader.is_some() && wait.has_voted()) {
                 return Err(plan
                     .quorum
                     .describe_timeout(plan.step, &self.received.dealers)
