@@ -287,6 +287,7 @@ impl MemoryNetwork {
             light_servers: ServerSet::default(),
             lagging_servers: ServerSet::default(),
             spare_dealer_count: get_spare_count(participants.len()),
+            dealer_rotation: 0,
             is_robust: false,
             keys: keys.clone(),
             timeouts: TIMEOUTS,

@@ -40,6 +40,8 @@ pub struct SessionConfig {
     pub lagging_servers: ServerSet,
     /// The holders beyond a quorum that deal at once. See [`get_spare_count`](crate::layer::get_spare_count).
     pub spare_dealer_count: usize,
+    /// Rotates the dealers. Consecutive values, such as rounds, spread their work evenly.
+    pub dealer_rotation: u32,
     /// Whether all holders deal and sign their dealings. That costs up to a third more bytes, and lets the servers
     /// settle omitted dealings and prove wrong ones.
     pub is_robust: bool,

@@ -1,6 +1,6 @@
 //! The choice of the holders that deal.
 //!
-//! The transcript ranks the holders. Those that a quorum needs, and some spare ones, deal at once. The others are
+//! The holders take turns. Those that a quorum needs, and some spare ones, deal at once. The others are
 //! reserves, and deal when a holder before them is unavailable or the exchange stalls. Only traffic depends on the
 //! choice, so servers need not agree on it.
 
@@ -9,7 +9,7 @@ use qpost_protocol::{ServerId, ServerSet};
 use crate::quorum::Quorum;
 use crate::{Channel, Session};
 
-const SPARE_DEALER_PERCENT: usize = 7;
+const SPARE_DEALER_PERCENT: usize = 4;
 const MIN_SPARE_DEALERS: usize = 2;
 
 /// Returns the usual number of dealers beyond a quorum.
@@ -35,8 +35,9 @@ impl Ranking {
     /// light holders deal, and at least `threshold` beyond the quorum.
     pub fn new<C: Channel>(session: &Session<C>, quorum: &Quorum, needs_surplus: bool) -> Self {
         let (config, mut order) = (&session.config, Vec::from_iter(session.config.participants.iter()));
-        let [low, high, ..] = session.get_transcript();
-        let offset = usize::from(u16::from_le_bytes([low, high])) % order.len();
+        // Multiples of the golden ratio cover the ring more evenly than random offsets do.
+        let turn_count = config.dealer_rotation.wrapping_add(session.inbox.get_sequence().into());
+        let offset = ((u64::from(turn_count.wrapping_mul(0x9E37_79B9)) * order.len() as u64) >> u32::BITS) as usize;
         order.rotate_left(offset);
         order.sort_by_key(|&id| (config.light_servers.contains(id), !session.latest_receivers.contains(id)));
         let (spare_count, light_spare_count) = if needs_surplus {
