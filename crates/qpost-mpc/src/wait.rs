@@ -33,6 +33,8 @@ pub struct WaitRecord {
     pub step: Step,
     /// The time from this server's entry into the step until it continued or failed.
     pub duration: Duration,
+    /// The part of `duration` by which timers were late, because the process did not run.
+    pub paused_duration: Duration,
     /// The awaited servers without which the step ended.
     pub late_servers: ServerSet,
 }
@@ -59,6 +61,7 @@ pub(crate) struct Wait {
     pull_interval: Duration,
     /// The value of `elapsed` at the end of the last tick with a busy link.
     congestion_end: Duration,
+    paused_duration: Duration,
     overdue_factor: u32,
     has_voted: bool,
 }
@@ -112,6 +115,7 @@ impl<C: Channel> Session<C> {
             next_pull: Duration::ZERO,
             pull_interval: tick,
             congestion_end: Duration::ZERO,
+            paused_duration: Duration::ZERO,
             overdue_factor: 1,
             has_voted: false,
         }
@@ -121,6 +125,7 @@ impl<C: Channel> Session<C> {
     ///
     /// A server that is overdue alone keeps waiting, since it can follow the attempt from its inbox later.
     pub(crate) async fn wait_for_wakeup(&mut self, wait: &mut Wait) -> Wakeup {
+        let latest_wakeup = wait.timer.deadline().max(Instant::now());
         tokio::select! {
             biased;
             event = self.channel.receive() => self.store_event(event),
@@ -133,6 +138,9 @@ impl<C: Channel> Session<C> {
         let now = Instant::now();
         if now < wait.timer.deadline() {
             return Wakeup::Event;
+        }
+        if now > latest_wakeup + wait.tick {
+            wait.paused_duration += now - latest_wakeup;
         }
         wait.timer.as_mut().reset(now + wait.tick);
         wait.elapsed += wait.tick;
@@ -174,6 +182,11 @@ impl<C: Channel> Session<C> {
 
     /// Adds `wait` to the trace.
     pub(crate) fn finish_wait(&mut self, wait: Wait, late_servers: ServerSet) {
-        self.trace.push(WaitRecord { step: wait.step, duration: wait.start.elapsed(), late_servers });
+        self.trace.push(WaitRecord {
+            step: wait.step,
+            duration: wait.start.elapsed(),
+            paused_duration: wait.paused_duration,
+            late_servers,
+        });
     }
 }

@@ -31,7 +31,7 @@ pub(super) struct Ranking {
 }
 
 impl Ranking {
-    /// Ranks light servers last, and before them those that were late in the last layer. If `needs_surplus`, all but the
+    /// Ranks light servers last, and before them those that are lagging or were late in the last layer. If `needs_surplus`, all but the
     /// light holders deal, and at least `threshold` beyond the quorum.
     pub fn new<C: Channel>(session: &Session<C>, quorum: &Quorum, needs_surplus: bool) -> Self {
         let (config, mut order) = (&session.config, Vec::from_iter(session.config.participants.iter()));
@@ -39,7 +39,8 @@ impl Ranking {
         let turn_count = config.dealer_rotation.wrapping_add(session.inbox.get_sequence().into());
         let offset = ((u64::from(turn_count.wrapping_mul(0x9E37_79B9)) * order.len() as u64) >> u32::BITS) as usize;
         order.rotate_left(offset);
-        order.sort_by_key(|&id| (config.light_servers.contains(id), !session.latest_receivers.contains(id)));
+        let timely = session.latest_receivers.difference(&config.lagging_servers);
+        order.sort_by_key(|&id| (config.light_servers.contains(id), !timely.contains(id)));
         let (spare_count, light_spare_count) = if needs_surplus {
             (order.len(), config.threshold)
         } else {

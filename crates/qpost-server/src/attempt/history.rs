@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
-/// The rounds for which a server calls itself lagging after it was late for most layers of an attempt. It is then
+/// The rounds for which a server calls itself lagging after it paused, or was late for most layers of an attempt. It is then
 /// given less work, so it cannot tell earlier whether it has recovered.
 const LAGGING_ROUNDS: Round = 8;
 
@@ -53,7 +53,7 @@ pub struct AttemptTrace {
 pub struct AttemptHistory {
     /// The attempts of each pipeline's latest round.
     traces: Mutex<BTreeMap<Pipeline, Vec<AttemptTrace>>>,
-    /// The latest round in which this server was late for most layers of an attempt.
+    /// The latest round in which this server paused, or was late for most layers of an attempt.
     lagging_round: Mutex<Option<Round>>,
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no
     /// connection, and would otherwise delay every attempt until the idle timeout.

@@ -14,7 +14,7 @@ const MAX_FAST_SLOWDOWN: u64 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkStatus {
     pub bytes_per_second: u64,
-    /// Whether it was late for most layers of a recent attempt.
+    /// Whether it paused, or was late for most layers, in a recent attempt.
     pub is_lagging: bool,
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::time::Duration;
 
 use qpost_mpc::layer::{SessionKeys, get_spare_count};
 use qpost_mpc::{Session, SessionConfig, Step};
@@ -75,7 +76,11 @@ impl Drop for AttemptSession<'_> {
         trace.iter().for_each(|wait| attempt.record_wait(wait.step.get_name(), wait.duration, &wait.late_servers));
         let layer_count = trace.iter().filter(|wait| wait.step == Step::DegreeCheck).count();
         let late_count = trace.iter().filter(|wait| wait.late_servers.contains(attempt.context.id)).count();
-        if late_count > 1 && 2 * late_count >= layer_count {
+        // The others wait for a server that pauses while it deals, so it is rarely late.
+        let paused_duration: Duration = trace.iter().map(|wait| wait.paused_duration).sum();
+        let has_paused = paused_duration > attempt.context.timeouts.straggler
+            && 4 * paused_duration > trace.iter().map(|wait| wait.duration).sum();
+        if has_paused || (late_count > 1 && 2 * late_count >= layer_count) {
             attempt.driver.history.record_lag(attempt.id.round);
         }
     }
