@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use qpost_protocol::ServerSet;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::inbox::Kind;
 use crate::{Channel, Session, Step};
 
 /// The most events that are stored before a wait evaluates its condition.
 const MAX_BATCHED_EVENTS: usize = 1024;
+/// A wait collects events for one millisecond per this many participants. Waking for each costs more than handling it.
+const PARTICIPANTS_PER_BATCH_MILLI: usize = 50;
 
 /// The timeouts of a session.
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +55,7 @@ pub(crate) struct Wait {
     start: Instant,
     tick: Duration,
     timer: Pin<Box<Sleep>>,
+    earliest_wakeup: Instant,
     transfer_time: Duration,
     elapsed: Duration,
     /// The value of `elapsed` from which the wait counts as idle.
@@ -109,6 +112,7 @@ impl<C: Channel> Session<C> {
             start: Instant::now(),
             tick,
             timer: Box::pin(sleep(tick)),
+            earliest_wakeup: Instant::now(),
             transfer_time: Duration::from_secs_f64(seconds).min(step_timeout),
             elapsed: Duration::ZERO,
             idle_start: Duration::ZERO,
@@ -126,6 +130,9 @@ impl<C: Channel> Session<C> {
     /// A server that is overdue alone keeps waiting, since it can follow the attempt from its inbox later.
     pub(crate) async fn wait_for_wakeup(&mut self, wait: &mut Wait) -> Wakeup {
         let latest_wakeup = wait.timer.deadline().max(Instant::now());
+        if wait.earliest_wakeup > Instant::now() {
+            sleep_until(wait.earliest_wakeup.min(latest_wakeup)).await;
+        }
         tokio::select! {
             biased;
             event = self.channel.receive() => self.store_event(event),
@@ -136,6 +143,8 @@ impl<C: Channel> Session<C> {
             self.store_event(event);
         }
         let now = Instant::now();
+        wait.earliest_wakeup =
+            now + Duration::from_millis((self.config.participants.len() / PARTICIPANTS_PER_BATCH_MILLI) as u64);
         if now < wait.timer.deadline() {
             return Wakeup::Event;
         }
