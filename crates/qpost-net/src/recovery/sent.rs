@@ -105,7 +105,8 @@ impl SentRecords {
         self.answered_pull = (nonce, if is_first_copy { 1 } else { self.answered_pull.1 + 1 });
         self.detour.take_if(|detour| pull.socket_count > detour.socket_count);
         let Some(offset) = pull.received_count.checked_sub(self.count - self.retained.len() as u64) else {
-            return if self.has_detour() { Err(NetError::RecordLost) } else { Ok(Vec::new()) };
+            let has_missed_record = self.retained.front().is_none_or(|record| record.time.elapsed() >= STALL_AGE);
+            return if self.has_detour() && has_missed_record { Err(NetError::RecordLost) } else { Ok(Vec::new()) };
         };
         let mut missing = self.retained.iter().skip(usize::try_from(offset).unwrap_or(usize::MAX)).peekable();
         // Later records wait behind the first, whatever their age.

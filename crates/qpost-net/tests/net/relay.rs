@@ -147,7 +147,7 @@ fn detour_that_loses_a_record_for_good_is_replaced_by_a_tunnel_at_once() {
     let connection_id = cluster.get_mesh(1).get_connection_id(ServerId(0));
     (2..4).for_each(|relay| cluster.get_mesh(relay).set_interceptor(Arc::new(|_, _, _| Bytes::new())));
     send_frames(&cluster, 0..3, 100_000);
-    cluster.run_for(SECOND);
+    cluster.run_for(SECOND * 2);
     (2..4).for_each(|relay| cluster.get_mesh(relay).set_interceptor(Arc::new(|_, _, frame| frame)));
     assert_eq!(pull_frames(&mut cluster), []);
     assert_ne!(cluster.get_mesh(1).get_connection_id(ServerId(0)), connection_id);
