@@ -252,7 +252,8 @@ impl<'a, 'b> Agreement<'a, 'b> {
         match &self.leader {
             None if session.is_behind() => session.channel.pull(session.config.leader),
             Some(leader) if 2 * leader.get_reporters().len() > session.latest_receivers.len() => {
-                let arrived = leader.get_reporters().difference(&selected.difference(&arrived));
+                let arrived =
+                    leader.get_reporters().difference(&leader.left_out).difference(&selected.difference(&arrived));
                 session.pull_late_messages(wait, &session.latest_receivers.clone(), &arrived);
             }
             _ => session.pull_late_messages(wait, selected, &arrived),

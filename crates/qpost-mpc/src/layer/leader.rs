@@ -31,6 +31,8 @@ pub(super) struct Leader {
     /// The latest report of each server.
     reports: BTreeMap<ServerId, Report>,
     reporters: ServerSet,
+    /// The reporters that the latest selection has left out. A later report of theirs may have stalled.
+    pub left_out: ServerSet,
     /// The time of the wait at which the receivers first had the session's quorum.
     quorum_time: Option<Duration>,
     pub relays: Relays,
@@ -111,12 +113,13 @@ impl Leader {
             .filter(|selection| has_quorum(session, plan, &selection.receivers))
             .unwrap_or_else(|| select_receivers(&reports, &plan.quorum));
         let timeouts = session.config.timeouts;
-        if session.config.is_robust && self.is_relaying(session, plan, &selection, wait) {
+        self.left_out = self.reporters.difference(&selection.receivers);
+        if session.config.is_robust && self.is_relaying(session, plan, wait) {
             return None;
         }
         // Dealers may be omitting dealings to these reporters. The reserves will deal, or else a robust retry settles it.
         let max_left_out_count = (session.config.threshold / LEFT_OUT_DIVISOR).max(1);
-        let left_out = self.reporters.difference(&selection.receivers).difference(&session.config.light_servers);
+        let left_out = self.left_out.difference(&session.config.light_servers);
         if !session.config.is_robust && left_out.len() > max_left_out_count {
             return None;
         }
@@ -139,14 +142,8 @@ impl Leader {
     /// Relays the missing dealings of the reporters that `selection` leaves out. Returns whether to wait for that.
     ///
     /// Byzantine dealers could otherwise replace honest receivers by their accomplices, which then go silent.
-    fn is_relaying<C: Channel>(
-        &mut self,
-        session: &mut Session<C>,
-        plan: &Plan,
-        selection: &Selection,
-        wait: &mut Wait,
-    ) -> bool {
-        let (left_out, threshold) = (self.reporters.difference(&selection.receivers), session.config.threshold);
+    fn is_relaying<C: Channel>(&mut self, session: &mut Session<C>, plan: &Plan, wait: &mut Wait) -> bool {
+        let (left_out, threshold) = (&self.left_out, session.config.threshold);
         let is_idle = wait.get_idle_time() >= session.config.timeouts.straggler;
         if left_out.is_empty() || !has_quorum(session, plan, &self.reporters) {
             return false;
