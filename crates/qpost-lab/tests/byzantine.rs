@@ -234,7 +234,9 @@ fn delivery_continues_although_a_fifth_of_the_servers_each_wrong_one_receiver_an
 
 #[test]
 fn byzantine_server_is_excluded_again_after_its_exclusion_expires() {
-    let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
+    // Dealers take turns, so a server that corrupts only one layer does not deviate in every round.
+    let steps = ["input", "first_stage", "second_stage", "addresses", "mailboxes"];
+    let scenario = Scenario::new(10, 1, &steps, CorruptionMode::LastElement);
     let outcome = assert_delivery(&Scenario { round_count: 20, ..scenario });
     let retried_rounds = Vec::from_iter(outcome.history.entries.iter().filter_map(|entry| match *entry {
         Entry::Round { round, attempts: 2.., .. } => Some(round),
