@@ -64,6 +64,8 @@ multiplications and not the disk, which one fetch of all rows reads whole.
 
 ## Not built
 
+All three were [built later](read-path.md).
+
 | option | calculated gain | price |
 |---|---|---|
 | Surplus servers send only a combination, after the gateway has fixed the other shares and revealed its challenge | 0.9 MB per server | A round trip, stored shares, and a second set of syndromes for the fallback |
