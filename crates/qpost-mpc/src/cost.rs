@@ -12,6 +12,9 @@ use crate::publish::Delivery;
 use crate::shuffle::{Basis, Grid, TERM_COUNT};
 use crate::{BodyLayout, Lanes, Layout, Step, balance_lanes};
 
+/// The headers, masks and check that a layer sends to each other server.
+const LAYER_BYTES_PER_PEER: usize = 70;
+
 /// The mean of what a server sends in the joint computations of a round, without message headers.
 #[derive(Clone, Debug)]
 pub struct Traffic {
@@ -45,6 +48,11 @@ impl Traffic {
     pub fn new(server_count: usize, live_count: usize, threshold: usize) -> Self {
         let lanes = Lanes::choose(server_count, live_count, threshold);
         Self { share_bytes: BTreeMap::new(), layer_count: 0, opening_count: 0, live_count, threshold, lanes }
+    }
+
+    /// Returns the bytes of the layers that `share_bytes` omits.
+    pub fn get_overhead_bytes(&self) -> usize {
+        self.layer_count * self.live_count * LAYER_BYTES_PER_PEER
     }
 
     fn add_shares(&mut self, step: Step, share_count: usize) {

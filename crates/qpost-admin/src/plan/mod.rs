@@ -1,6 +1,8 @@
 //! The parameters, fault tolerance and predicted cost of a network of a given size.
 
 mod cost_model;
+mod read_cost;
+mod steps;
 
 use std::time::Duration;
 
@@ -13,8 +15,9 @@ use qpost_protocol::parameters::{
 use qpost_protocol::poll::FetchScheme;
 use serde::Serialize;
 
+use self::cost_model::predict_cost;
 pub use self::cost_model::{ByteBreakdown, Cost};
-use self::cost_model::{Presence, predict_cost};
+use self::steps::Presence;
 use crate::error::AdminError;
 use crate::organizer::derive_parameters;
 
@@ -155,7 +158,11 @@ pub fn compute_plan(
     let (lanes, scheme) =
         (Lanes::choose(server_count, server_count, threshold).product, build_scheme(server_count, threshold));
     let online_count = client_count.min((client_count as f64 * usage.online_fraction).round() as usize);
-    let presence = Presence { online_count: online_count + usage.extra_mailboxes, long_count: usage.extra_mailboxes };
+    let presence = Presence {
+        online_count: online_count + usage.extra_mailboxes,
+        long_count: usage.extra_mailboxes,
+        online_fraction: usage.online_fraction,
+    };
     let committee = CommitteeSizes::from_holder_count(server_count);
     let compute_quorums = |live_count| Quorums::compute_quorums(scheme, live_count);
     let quorums = compute_quorums(server_count);
@@ -236,6 +243,17 @@ mod tests {
             [fifth, with_editors, all]
                 .is_sorted_by(|low, high| low.server_bytes_per_month < high.server_bytes_per_month)
         );
+    }
+
+    #[test]
+    fn traffic_without_repair_rises_with_the_online_fraction_from_zero() {
+        let predict_bytes = |online_fraction| {
+            let cost =
+                compute_plan(500, 5000, ROUND_DURATION, Usage { online_fraction, extra_mailboxes: 0 }).unwrap().cost;
+            cost.server_bytes_per_round.total - cost.server_bytes_per_round.by_step["repair"]
+        };
+        let bytes = [0.0, 0.01, 0.2, 0.5, 1.0].map(predict_bytes);
+        assert!(bytes.is_sorted() && bytes[2] < bytes[4] / 2, "{bytes:?}");
     }
 
     #[test]

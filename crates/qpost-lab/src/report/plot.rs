@@ -63,7 +63,7 @@ pub fn draw_cost_plot(axis: Axis, measurements: &[Measurement]) -> Result<String
         for (points, online_fraction) in [(&mut fifth_online, 0.2), (&mut all_online, 1.0)] {
             let usage = Usage { online_fraction, ..Usage::default() };
             let cost = compute_plan(server_count, client_count, Duration::from_secs(60), usage)?.cost;
-            points.push((value, cost.server_bytes_per_round.total as f64 / BYTES_PER_MEGABYTE));
+            points.push((value, cost.busiest_server_bytes_per_round as f64 / BYTES_PER_MEGABYTE));
         }
     }
     let measured = Vec::from_iter(measurements.iter().filter_map(|measurement| axis.find_point(measurement)));

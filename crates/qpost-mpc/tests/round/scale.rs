@@ -45,7 +45,7 @@ async fn measure_round(server_count: u16, live_count: u16, client_count: usize, 
     let (mean, maximum) = (step_means.values().sum::<u64>() as usize, totals.into_values().max().unwrap_or(0));
     let mut traffic = predict_traffic(&world, server_count.into(), live_count.into(), cell_count);
     traffic.share_bytes.remove(&Step::Rows);
-    let predicted = traffic.share_bytes.values().sum::<usize>();
+    let predicted = traffic.share_bytes.values().sum::<usize>() + traffic.get_overhead_bytes();
     println!(
         "{live_count} of {server_count} servers, {cell_count} cells, CPU per server {duration:?}\n\
          bytes sent per server: mean {mean}, maximum {maximum}, predicted {predicted}\n{step_means:#?}",

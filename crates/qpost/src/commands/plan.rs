@@ -88,6 +88,7 @@ fn print_plan(plan: &Plan) -> Result<()> {
         "\nPredicted cost with {online_percent:.0}% of the clients online and {extra_mailboxes} extra mailboxes"
     ))?;
     print_breakdown("sent per server and round", &cost.server_bytes_per_round)?;
+    print_byte_row("sent per round by the busiest server", cost.busiest_server_bytes_per_round)?;
     print_byte_row("traffic per server and month", cost.server_bytes_per_month)?;
     print_breakdown("traffic per mailbox and round", &cost.client_bytes_per_round)?;
     print_byte_row("traffic per mailbox and month online", cost.client_bytes_per_month)?;
