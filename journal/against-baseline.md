@@ -90,7 +90,7 @@ describe the savings. Poll replies remain the largest step, at 15% of the bytes.
 
 These runs were not profiled or traced, so the causes below are hypotheses.
 
-- **CPU.** The candidate has more all-to-all exchanges, and their number is the [suspected limit](roofline.md#cpu-memory-and-disk).
+- **CPU.** The candidate has more all-to-all exchanges, and their number is the [suspected limit](roofline.md#cpu-and-memory).
   It also [paces](pacing.md) its writes on timers, and [wipes freed memory](library-review.md).
 - **Later reads.** The baseline had read nearly both rounds' messages when the run ended, and the candidate less than one
   round's. It now answers polls [after the commit](round-latency.md) instead of from the deadline, so part of the shorter

@@ -1,62 +1,69 @@
 # Roofline of a round
 
-500 servers, 5,000 clients, t = 100, 256 kept cells, one full window, no failures. Figures are for one server and one
-round. Measured bytes of the joint computations come from the in-memory runs in [merged-reshares.md](merged-reshares.md).
-The rows marked * were measured at the sockets of 500 processes, before submissions were relayed. All other
-columns are counted on paper. The separate preparation of the permutations came later, and adds 8 exchanges to the 36 here.
+Figures are for the mean server and one round without failures, with all clients online and 7 days of rows. Each cell has the *reference*
+size, 500 servers and 5,000 clients on 20 Mbit/s, and then the *large* one, 1,000 servers and 50,000 clients on 50 Mbit/s. Round trips take 100 ms.
+"Now" is `qpost plan`, which [write-path.md](write-path.md) compares with measurements. Everything else is calculated.
 
-## Bytes, multiplications and steps
+## The unit of cost
 
-A reshare of M elements, from l_s lanes and degree D to l lanes, needs D + 1 dealers, each of which sends a share to
-n - t servers. Spread evenly, that is (M / l_s) ((D + 1) / n) ((n - t) / l) elements per server. Merging m sharings
-multiplies l_s by m, and adds (m - 1) l_s to D. This bounds resharing at these lanes, not every conceivable protocol.
-Dealing a sharing takes (n - t)(t + l) multiplications, and combining one
-takes (D + 1) l_s.
+A reshare of M elements, from l_s lanes and degree D to l lanes, has M / (l_s l) sharings. Each of D + 1 dealers sends n - t shares of each.
+Dealing one takes (n - t)(t + l) multiplications, and combining it (D + 1) l_s. "Least" assumes full lanes, 31 bits per element,
+no spare or surplus dealers, and no checks. It bounds this design at today's quorums, which allow 75 or 150 lanes, and not every protocol.
 
-| phase | least KB | measured KB | the gap | multiplications | exchanges, least / now |
-|---|---|---|---|---|---|
-| forward cells * | 375 | 1,071 | nonce, client list, unaligned codewords | small | 1 / 1 |
-| input | 450 | 617 | spare dealers, filler bodies, masks | 46e6 | 1 / 1 |
-| permutations | 410 | 1,068 | all 73 powers are reshared, a second copy of stage 1, and every server sends every sum | 39e6, and roots | 0 / 9 |
-| first stage | 846 | 920 | spare dealers, unequal components | 75e6 | 1 / 1 |
-| second stage, keep bits | 70 | 317 | 12 cells per block where the mean is 3.5 | 16e6 | 3 / 4 |
-| kept cells and mailboxes | 600 | 763 | addresses, spare dealers, unfilled lanes | 60e6 | 2 / 3 |
-| validation, checks, witnesses | 0 | 621 | constant per request or slice | 30e6 | 9 / 13 |
-| forward polls * | 136 | 302 | nonce, targets | small | 1 / 1 |
-| poll digits | 753 | 978 | batches are 85% full | 74e6 | 1 / 3 |
-| scan | 0 | 0 | | 7,100e6 | |
-| poll replies | 1,170 | 1,406 | planes are 85% full, spare dealers | 180e6 | 1 / 2 |
-| return replies and mailboxes * | 465 | 729 | every server sends, and a mailbox may go twice | 30e6 | 2 / 2 |
-| to clients * | 320 | 350 | | | |
-| ledger * | | 242 | | | two decisions |
-| framing * | | 600 | about 125 more for every 10 further exchanges | | |
-| **total** | **5,600** | **10,000** | | **7,600e6** | |
+Bytes per server grow as the clients divided by n. Messages grow as n, because each all-to-all exchange has one for each peer.
 
-Repair adds up to 2,700 KB, and needs 340 for one window ([dropbox-repair.md](dropbox-repair.md)). The leader of an attempt
-sends about 1 MB more, mostly Merkle paths of coins; the role rotates. Permutations and polls run outside the time
-from the deadline to the commit, which has 24 exchanges. At 100 ms round trips, an exchange with agreement costs 150 ms, so
-latency alone is about 3.6 s, and 10 MB at 20 Mbit/s is 4 s.
+## The write path
 
-## CPU, memory and disk
+| step | least MB | now | the gap | exchanges | data packets | multiplications, 1e9 | seconds before the commit |
+|---|---|---|---|---|---|---|---|
+| Relay and forward | 0.35, 2.3 | 0.65, 4.6 | The committee's code doubles a cell. | 1 | 800, 3,700 | Small | |
+| Preparation | 0.18, 2.6 | 0.49, 6.5 | The basis; sums from all servers | 2.6, 8.3 | 1,500, 11,000 | 0.03, 0.9, and roots | |
+| Input | 0.46, 2.8 | 0.93, 7.1 | t surplus dealers; the first matrices | 2 | 1,500, 6,400 | 0.06, 1.0 | 0.7, 1.7 |
+| First stage | 1.22, 7.6 | 1.66, 11.9 | The second matrices; constraints | 3 | 2,300, 10,600 | 0.11, 1.7 | 1.1, 2.7 |
+| Second stage | 1.22, 7.6 | 1.53, 8.9 | Spares; 72 x 70 of 75 x 75 lanes | 2 | 1,800, 7,600 | 0.10, 1.2 | 1.0, 2.1 |
+| Addresses | 0.90, 14.7 | 1.22, 19.4 | A sixth of the dealers are spares. | 2 | 1,500, 14,600 | 0.07, 2.5 | 1.4, 7.7 |
+| Mailboxes | 0.62, 3.1 | 0.78, 4.2 | Spares; incomplete rectangles | 2 | 1,200, 4,400 | 0.24, 9.8 | 0.6, 1.1 |
+| Check of products | 0 | 0.11, 0.8 | | 3 | 1,400, 3,000 | 0.02, 0.3 | 0.3, 0.4 |
+| Rows | 0.71, 3.5 | 0.88, 4.2 | Spares | 0.6 | 900, 3,300 | 0.06, 0.5 | |
+| **Total** | **5.7, 44** | **8.3, 68** | | **18, 24** | **12,900, 65,000** | **0.7, 18** | **5.1, 15.7** |
 
-| resource | least | now |
+A step's seconds are 50 ms for each hop, plus the time in which one dealer sends its dealings. Fewer dealers save bytes, but no time.
+The manifest and the ledger add 6 hops, and arithmetic 0.03 or 0.7 s. The rest of a measured commit is pacing, stragglers and retransmissions.
+
+## Reading, repair and the rest
+
+| step | least MB | now | the gap |
+|---|---|---|---|
+| Forwarding fetches | 0.11, 1.1 | 0.24, 2.4 | Headers and nonces |
+| Selectors | 3.10, 62.0 | 3.90, 72.0 | Spares, and long windows. A single dealer would need 2.3, 46.5. |
+| Replies | 2.48, 12.5 | 2.59, 13.0 | Spares |
+| Mailbox replies | 0.09, 0.5 | 0.21, 1.4 | All servers send, with MACs. |
+| To clients | 0.28, 1.4 | 0.37, 2.0 | Mailboxes are raw shares. |
+| Repair at 10% churn an hour | 4.8, 24 | 6.6, 33 | Decoders change with the membership. |
+| Ledger, checks of layers, framing | 0 | 1.0, 2.4 | |
+| **Total, with the write path** | **16.6, 146** | **23.2, 194** | |
+
+So the targets of 16 and 150 MB on the *busiest* server are at or below the least that the *mean* one needs in this design. With 1,000 of the
+5,000 online, the mean server sends 12.7 MB, of which the write path is 3.4 and the repair of 30 days 5.6.
+
+## The busiest server
+
+| cause | above the mean |
+|---|---|
+| With a tenth of the servers light, the others deal and receive their part. | 11% of all reshares |
+| A server deals a layer completely or not at all. One that deals in all of a round's layers sends 10 MB for them instead of 6.3. | It evens out over rounds. |
+| The leader sends each server a decision and a Merkle path in each layer. | 1.4 MB, or 3.6 MB, in one round of n |
+| Repair | 20% of repair |
+
+## CPU and memory
+
+| resource | reference | large |
 |---|---|---|
-| Multiplications, at the measured 25e9 per second | 0.28 s for the scan, 0.03 s for the rest | Shuffle and publish take 0.3 to 0.6 s in memory, on a busy machine. Allocation and message queues dominate the profile, and the matrix kernel is 8%. |
-| Messages | about 20 ms per all-to-all exchange, measured | 44 exchanges and about 14 other messages per peer: about 1.2 s |
-| Encryption, at the measured 1 GB/s | 0.02 s | |
-| Memory traffic | 202 MB to read a window once | One pass over the window, and about 8 passes over each byte sent: 0.3 GB, or 0.03 s |
-| fsyncs on the critical path | 1 for the seal, 1 for the commit, and those of two ledger decisions | The same, with at most 3 per decision. Not traced. |
+| Scans: 1e10 or 2.1e11 multiplications, at the measured 25e9 per second | 0.4 s | 8 s |
+| Other multiplications | 0.04 s | 1.1 s |
+| Roots of the power sums | 0.04 s | 0.6 s |
+| Messages: about 35 or 41 per peer, at the measured 62 µs | 1.1 s | 2.5 s |
+| Encryption and decryption, at the measured 1 GB/s | 0.05 s | 0.4 s |
+| One copy of the dealings of the largest layer of the write path | 2 MB | 25 MB |
 
-The whole server takes 1.9 s per round on one machine with a nearly empty dropbox, and 2.7 s on separate machines with a full
-window. A profile of 400 processes during their warm-up, before the merged reshares, had 36% in the kernel, 16% in the C library,
-mostly its allocator, and 1% in the matrix kernel. No function had over 5%. The number of exchanges, not arithmetic, is the limit on CPU.
-
-## What would close the gap (none of it is built)
-
-| change | gain at typical load | price |
-|---|---|---|
-| MACs in place of the t surplus dealers, l = 125 | None without a new layout. About 4 MB with 400 live servers. | A new check to review. It detects but does not locate, so location still needs an attempt with surplus. Nothing for polls. |
-| Replies in 375 lanes | 0.35 MB | Needs 475 live key holders, and a client could correct 12 liars instead of 50. |
-| Reshare the old mailboxes only once per epoch | 0.2 MB | An adversary has 60 rounds to collect t + 1 shares, and newcomers hold none. |
-| Open the power sums through relays | 0.2 MB | One more exchange, and a check of the relays. |
-| Powers by baby steps and giant steps | 0.1 MB, or 3 MB at 1,000 servers | The matrices then start as products, which returns half of the gain. No fewer exchanges. |
+At the reference size, the number of messages limits the CPU time. At the large size, the scans do.

@@ -74,7 +74,7 @@ where the table estimates 13.4.
   deals 77% of the replies instead of 62%.
 - The cost still steps above 5,325 cells. At 5,400 clients the model predicts 2.8 MB more.
 
-[roofline.md](roofline.md) has the remaining gaps, and the options that were not built.
+[roofline.md](roofline.md) has the remaining gaps.
 
 ## A leak found on the way
 
