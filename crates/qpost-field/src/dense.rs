@@ -8,24 +8,34 @@ use serde::{Deserialize, Deserializer, Serializer};
 use crate::encoding::{ELEMENT_BITS, unpack_prefix};
 use crate::{Elements, Fp, pack_bytes};
 
-fn get_byte_count(element_count: usize) -> usize {
+/// Returns the length of the result of [`encode_elements`].
+pub fn get_byte_count(element_count: usize) -> usize {
     (element_count * ELEMENT_BITS).div_ceil(8)
 }
 
-/// Writes one byte string, whose last byte is padded with zero bits.
-pub fn serialize<S: Serializer>(elements: &Elements, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(&unpack_prefix(elements, get_byte_count(elements.len())))
+/// Returns the bits of `elements`, with the last byte padded with zero bits.
+pub fn encode_elements(elements: &[Fp]) -> Vec<u8> {
+    unpack_prefix(elements, get_byte_count(elements.len()))
 }
 
-/// Reverses [`serialize`], and refuses every other byte string.
-pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Elements, D::Error> {
-    let bytes = <&[u8]>::deserialize(deserializer)?;
-    let mut elements = pack_bytes(bytes).ok_or_else(|| D::Error::custom("an element equals the modulus"))?;
+/// Reverses [`encode_elements`], and refuses every other byte string.
+pub fn decode_elements(bytes: &[u8]) -> Result<Vec<Fp>, &'static str> {
+    let mut elements = pack_bytes(bytes).ok_or("an element equals the modulus")?;
     let padding = elements.split_off(bytes.len() * 8 / ELEMENT_BITS);
     if bytes.len() != get_byte_count(elements.len()) || padding.iter().any(|&bits| bits != Fp::ZERO) {
-        return Err(D::Error::custom("the bits after the last element are not zero padding"));
+        return Err("the bits after the last element are not zero padding");
     }
-    Ok(elements.into())
+    Ok(elements)
+}
+
+/// Writes the result of [`encode_elements`] as one byte string.
+pub fn serialize<S: Serializer>(elements: &Elements, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(&encode_elements(elements))
+}
+
+/// Reverses [`serialize`].
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Elements, D::Error> {
+    decode_elements(<&[u8]>::deserialize(deserializer)?).map(Elements).map_err(D::Error::custom)
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use qpost_field::dense;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, MAILBOX_ELEMENTS, get_degree};
 
@@ -55,12 +56,12 @@ impl Traffic {
         self.layer_count * self.live_count * LAYER_BYTES_PER_PEER
     }
 
-    fn add_shares(&mut self, step: Step, share_count: usize) {
-        *self.share_bytes.entry(step).or_default() += share_count * ELEMENT_BYTES;
+    fn add_bytes(&mut self, step: Step, byte_count: usize) {
+        *self.share_bytes.entry(step).or_default() += byte_count;
     }
 
     fn add_opening(&mut self, step: Step, share_count: usize) {
-        self.add_shares(step, share_count * (self.live_count - 1));
+        self.add_bytes(step, share_count * ELEMENT_BYTES * (self.live_count - 1));
     }
 
     /// Returns the servers that deal a request which needs `required_count` dealers.
@@ -75,7 +76,8 @@ impl Traffic {
         };
         let quorums = transpositions.iter().map(|each| each.source.degree + 1 + each.surplus_count);
         let pair_count = self.count_dealers(quorums.max().unwrap_or(0)) * (self.live_count - self.threshold - 1);
-        self.add_shares(step, transpositions.iter().map(count_sharings).sum::<usize>() * pair_count / self.live_count);
+        let dealing_bytes = dense::get_byte_count(transpositions.iter().map(count_sharings).sum());
+        self.add_bytes(step, dealing_bytes * pair_count / self.live_count);
     }
 
     /// Adds the transposition of `source` to `lanes` lanes, checked by syndromes.
@@ -170,7 +172,7 @@ impl Traffic {
         let bodies = self.get_layout([BODY_ELEMENTS, block_size, block_count], lanes.body);
         let bodies = BodyLayout::from_tensor_layout(bodies);
         let receiver_count = bodies.count_first_senders(self.live_count, self.threshold) - self.threshold;
-        self.add_shares(Step::Rows, bodies.get_message_elements(code) * receiver_count);
+        self.add_bytes(Step::Rows, dense::get_byte_count(bodies.get_message_elements(code)) * receiver_count);
         (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 3);
     }
 

@@ -2,9 +2,9 @@
 //!
 //! `threshold` receivers of each dealer get a fresh seed, from which they derive their shares: the light servers, and
 //! then those that follow the dealer cyclically. A message is that seed, if the receiver gets one, then the explicit
-//! shares of each part that the dealer holds.
+//! shares of each part that the dealer holds, with 31 bits each.
 
-use qpost_field::{Fp, Matrix, PackedDealer, Prf, decode_elements, encode_elements, get_party_point};
+use qpost_field::{Fp, Matrix, PackedDealer, Prf, dense, get_party_point};
 use qpost_protocol::{ServerId, ServerSet};
 use rand::RngExt;
 
@@ -48,17 +48,18 @@ impl SeedOrder {
     pub fn decode_dealing(&self, parts: &[Part], dealer: ServerId, receiver: ServerId, body: &[u8]) -> Option<Vec<Fp>> {
         let share_count = count_shares(parts, dealer);
         if !self.is_seeded(dealer, receiver) {
-            return (body.len() == share_count * ELEMENT_BYTES).then(|| decode_elements(body).ok())?;
+            return (body.len() == dense::get_byte_count(share_count)).then(|| dense::decode_elements(body).ok())?;
         }
-        let (seed, mut remainder) = body.split_at_checked(SEED_BYTES)?;
-        let mut shares = Vec::with_capacity(share_count);
+        let (seed, explicit_bytes) = body.split_at_checked(SEED_BYTES)?;
+        let explicit_shares = dense::decode_elements(explicit_bytes).ok()?;
+        let (mut shares, mut remainder) = (Vec::with_capacity(share_count), &explicit_shares[..]);
         for (part_index, part) in parts.iter().enumerate().filter(|(_, part)| part.holders.contains(dealer)) {
             if part.get_seeded_count() > 0 {
                 let start = shares.len();
                 shares.resize(start + part.sharing_count, Fp::ZERO);
                 create_share_stream(seed, part_index).fill(&mut shares[start..]);
             } else {
-                shares.extend(decode_elements(remainder.split_off(..part.sharing_count * ELEMENT_BYTES)?).ok()?);
+                shares.extend_from_slice(remainder.split_off(..part.sharing_count)?);
             }
         }
         remainder.is_empty().then_some(shares)
@@ -91,8 +92,8 @@ pub(super) fn encode_dealings<C: Channel>(
     let receivers = SeedOrder::new(&session.config).list_receivers(own_id);
     let points: Vec<Fp> = receivers.iter().map(|id| get_party_point(id.0)).collect();
     let seeds: Vec<[u8; SEED_BYTES]> = (0..session.config.threshold).map(|_| session.rng.random()).collect();
-    let mut bodies: Vec<Vec<u8>> = seeds.iter().map(|seed| seed.to_vec()).collect();
-    bodies.resize_with(receivers.len(), || Vec::with_capacity(count_shares(parts, own_id) * ELEMENT_BYTES));
+    // The number of seeded receivers of each part, and one row of shares for each other receiver.
+    let mut explicit_shares = Vec::new();
     for (part_index, part) in parts.iter().enumerate().filter(|(_, part)| part.holders.contains(own_id)) {
         let Some(secrets) = create_secrets(part_index, &mut session.rng) else {
             return receivers.into_iter().map(|receiver| (receiver, ABSTENTION.to_vec())).collect();
@@ -107,12 +108,19 @@ pub(super) fn encode_dealings<C: Channel>(
             .or_insert_with(|| {
                 PackedDealer::from_lane_points(&part.layout.list_lane_points(), seeded_points, explicit_points)
             });
-        let explicit_shares = encoder.deal(&secrets, &seeded_shares);
-        for (index, body) in bodies[seeded_count..].iter_mut().enumerate() {
-            encode_elements(explicit_shares.row(index), body);
-        }
+        explicit_shares.push((seeded_count, encoder.deal(&secrets, &seeded_shares)));
     }
-    receivers.into_iter().zip(bodies).collect()
+    let encode_body = |index: usize| {
+        let rows = explicit_shares
+            .iter()
+            .filter_map(|(seeded_count, shares)| Some(shares.row(index.checked_sub(*seeded_count)?)));
+        let explicit_bytes = dense::encode_elements(&Vec::from_iter(rows).concat());
+        match seeds.get(index) {
+            Some(seed) => [&seed[..], &explicit_bytes].concat(),
+            None => explicit_bytes,
+        }
+    };
+    receivers.into_iter().zip((0..).map(encode_body)).collect()
 }
 
 #[cfg(test)]
@@ -144,11 +152,13 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
         #[test]
-        fn accepts_only_bodies_of_the_exact_length(body in prop::collection::vec(0..127u8, 0..24), has_seed: bool) {
+        fn accepts_only_bodies_of_the_exact_length_with_zero_padding(body in prop::collection::vec(0..127u8, 0..24), has_seed: bool) {
             let part = Request::randomize([1, 9, 1], 1).describe_part(&ServerSet::from_iter([ServerId(0)]), 2);
             let (receiver, expected_length) = if has_seed { (1, SEED_BYTES) } else { (3, 3 * ELEMENT_BYTES) };
             let shares = create_order(&[], &[0, 1, 2, 3]).decode_dealing(&[part], ServerId(0), ServerId(receiver), &body);
-            prop_assert_eq!(shares.map(|shares| shares.len()), (body.len() == expected_length).then_some(3));
+            // Three shares leave three bits of padding.
+            let is_valid = body.len() == expected_length && (has_seed || body[expected_length - 1] < 1 << 5);
+            prop_assert_eq!(shares.map(|shares| shares.len()), is_valid.then_some(3));
         }
     }
 }
