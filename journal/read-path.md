@@ -109,8 +109,8 @@ a wrong degree would accuse honest servers.
 ## What failed
 
 - **An IFMA kernel with Winograd's identity** halves the multiplications. Its inner loop ran at 43e9 terms a second against 25e9. With its
-  corrections, whole products of the scan's shapes gained only 0 to 18% in three of four runs, and LLVM halved its speed until a mask was hidden
-  from it. That does not justify more unsafe code.
+  corrections, whole products of the scan's shapes gained only -5 to 18% in three of four runs, and it was slower until a constant mask was hidden
+  from LLVM. That does not justify more unsafe code.
 - **The earlier 1.9 s for the short scan** came from the dev profile, whose assertions slow the kernel threefold.
 - **Consecutive senders, and requests only to servers that had announced a share.** With 6 of 30 servers corrupting their messages, a
   fault test read a message two rounds late. The probable cause: some gateways decoded and others did not, so clients delayed their change to narrow fetches.
