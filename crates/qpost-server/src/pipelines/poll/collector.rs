@@ -206,6 +206,7 @@ mod tests {
             ("llwwcccccc", Some((decoded(2), 9, [2, 2], 0))),
             ("llllcccccc", Some((decoded(0), 9, [4, 0], 0))),
             ("lllllccc", Some((decoded(0), 8, [2, 3], 1))),
+            ("lllcccc", Some((decoded(0), 7, [1, 2], 1))),
             ("ssccccclll", Some((decoded(0), 9, [4, 0], 0))),
             ("ssccccc", Some((decoded(0), 7, [2, 0], 3))),
             ("sswcccczcc", Some((PollOutcome::Undecodable, 10, [2, 2], 3))),

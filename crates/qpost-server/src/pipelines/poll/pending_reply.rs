@@ -20,7 +20,9 @@ use tokio::time::Instant;
 use super::replies::ReplyKind;
 
 /// The straggler timeouts for which a reply waits for requested values, or while more than t key holders are missing.
-const QUORUM_TIMEOUT_COUNT: u32 = 3;
+const QUORUM_TIMEOUT_COUNT: f64 = 3.0;
+/// Those for which it waits for unrequested shares that withheld ones can replace.
+const REPLACEMENT_TIMEOUT_COUNT: f64 = 0.25;
 
 /// A fetch that a client has given to this gateway.
 pub struct RelayedFetch {
@@ -164,23 +166,24 @@ impl PendingReply {
     fn update_deadline(&mut self) -> bool {
         let (epoch, available_count) = (&self.fetch.epoch, self.shares.len() + self.withholders.len());
         let is_unanswerable = available_count + self.awaited.len() < self.quorum;
-        // Waiting helps only while the awaited servers can still supply the missing shares.
-        let missing_count = self.min_share_count.saturating_sub(self.shares.len());
         let can_request = self.requested < Requested::Checksums
             && !self.withholders.is_empty()
-            && available_count >= self.sufficient_count
-            && (missing_count == 0 || missing_count > self.awaited.len());
-        if self.awaited.is_empty() || is_unanswerable || can_request {
-            self.limit_deadline(0);
+            && available_count >= self.sufficient_count;
+        let can_get_missing_shares =
+            (1..=self.awaited.len()).contains(&self.min_share_count.saturating_sub(self.shares.len()));
+        if self.awaited.is_empty() || is_unanswerable {
+            self.limit_deadline(0.0);
+        } else if can_request {
+            self.limit_deadline(if can_get_missing_shares { REPLACEMENT_TIMEOUT_COUNT } else { 0.0 });
         } else if available_count >= self.quorum && self.requested == Requested::Nothing {
             let is_nearly_complete = self.senders.len() + epoch.threshold >= epoch.holders.len();
-            self.limit_deadline(if is_nearly_complete { 1 } else { QUORUM_TIMEOUT_COUNT });
+            self.limit_deadline(if is_nearly_complete { 1.0 } else { QUORUM_TIMEOUT_COUNT });
         }
         self.deadline.is_some()
     }
 
-    fn limit_deadline(&mut self, timeout_count: u32) {
-        let deadline = Instant::now() + self.straggler_timeout * timeout_count;
+    fn limit_deadline(&mut self, timeout_count: f64) {
+        let deadline = Instant::now() + self.straggler_timeout.mul_f64(timeout_count);
         self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
     }
 
