@@ -39,7 +39,7 @@ async fn compute_selectors<C: Channel>(
     let mut headers = Vec::from_iter(fetches.iter().map(|fetch| fetch.map(OpenedFetch::get_header)));
     if let Some(source) = details.source {
         let source_headers = broadcast_headers(session, source, &headers).await?;
-        if report.details != details.header_digest {
+        if report.details.digest != details.header_digest {
             headers = source_headers;
         }
     }
@@ -67,7 +67,7 @@ async fn prepare_scan(
     opened: &Arc<OpenedFetches>,
 ) -> Result<Option<Scan>, AttemptError> {
     let (quorums, round) = (Quorums::from_state(attempt.state), opened.round);
-    let report = build_report(opened, quorums.holder_count);
+    let report = build_report(opened, quorums.holder_count, &attempt.state.codes);
     let select_inputs = |reports: &_| {
         let rows = polls.context.get_view().state.rows.clone();
         Ok(select_poll_inputs(
@@ -75,7 +75,7 @@ async fn prepare_scan(
             reports,
             attempt.get_input_quorum(quorums.holder_count),
             rows,
-            opened.select_code(attempt.state).get_lanes(),
+            &attempt.state.codes,
         ))
     };
     let are_sufficient = |reports: &_| !lacks_holders(reports, quorums.holder_count, attempt.state.threshold);

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
-use qpost_protocol::code::Code;
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::poll::{FetchPart, FetchShare, list_gateways};
 use qpost_protocol::schedule::BATCH_PULL_TIME;
@@ -50,13 +49,6 @@ impl OpenedFetches {
     /// Iterates over the fetch of `client`, once for each of its gateways.
     pub fn iter_gateway_fetches(&self, client: ClientId) -> impl Iterator<Item = &OpenedFetch> {
         self.fetches.get(&client).into_iter().chain(self.duplicates.get(&client))
-    }
-
-    /// Returns the stored code that the most fetches name. They differ only in the rounds after a change of the code.
-    pub fn select_code(&self, state: &LedgerState) -> Code {
-        let count_fetches =
-            |&code: &Code| self.fetches.values().filter(|fetch| fetch.share.context.scheme.code == code).count();
-        state.codes.list_stored_codes().into_iter().max_by_key(count_fetches).unwrap_or(state.epoch.get_code())
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::poll::FetchScheme;
@@ -20,8 +21,23 @@ use crate::ledger::LedgerState;
 /// The input group of all fetches.
 pub const FETCH_GROUP: u64 = 0;
 
-/// The details are the hash of the fetches and their headers.
-pub type PollReport = InputReport<Digest>;
+pub type PollReport = InputReport<FetchSummary>;
+
+/// What a server reports besides the fetches that it holds.
+#[derive(Serialize, Deserialize)]
+pub struct FetchSummary {
+    /// The hash of the fetches and their headers.
+    pub digest: Digest,
+    /// The stored code that the most of them name. The leader may have no key of their epoch, and so hold none.
+    code_lanes: Option<usize>,
+}
+
+/// Returns the stored code that is most frequent in `named_lanes`, if any occurs. They differ only after a change of the code.
+fn select_code(codes: &DropboxCodes, named_lanes: impl Iterator<Item = usize> + Clone) -> Option<usize> {
+    let counts =
+        codes.stored_lanes.iter().map(|&lanes| (named_lanes.clone().filter(|&named| named == lanes).count(), lanes));
+    counts.max().filter(|&(count, _)| count > 0).map(|(_, lanes)| lanes)
+}
 
 /// The leader's choice besides the fetches.
 #[derive(Serialize, Deserialize)]
@@ -35,7 +51,7 @@ pub struct PollDetails {
     pub code_lanes: usize,
 }
 
-pub fn build_report(opened: &OpenedFetches, quorum: usize) -> PollReport {
+pub fn build_report(opened: &OpenedFetches, quorum: usize, codes: &DropboxCodes) -> PollReport {
     let headers = Vec::from_iter(opened.fetches.iter().map(|(client, fetch)| (client, fetch.get_header())));
     let nonces = opened
         .fetches
@@ -43,16 +59,19 @@ pub fn build_report(opened: &OpenedFetches, quorum: usize) -> PollReport {
         .map(|(&client, fetch)| (SubmissionId { round: opened.round, client }, fetch.share.context.nonce));
     let is_supplied = opened.batch_count >= quorum;
     let holdings = Holdings::new(&Vec::from_iter(nonces), is_supplied, SubmissionSet::default());
-    PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details: hash_value("fetches", &headers) }
+    let code_lanes =
+        select_code(codes, opened.fetches.values().map(|fetch| fetch.share.context.scheme.code.get_lanes()));
+    let details = FetchSummary { digest: hash_value("fetches", &headers), code_lanes };
+    PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details }
 }
 
 /// Returns `None` if all `reports` are equal. Otherwise `attempt` selects one of a majority with equal reports, or else of
 /// the half that holds the most of `fetches`, so a Byzantine server gains little by claiming all.
 fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetches: &SubmissionSet) -> Option<ServerId> {
-    reports.iter().find(|(_, report)| report.details != reports[0].1.details)?;
+    reports.iter().find(|(_, report)| report.details.digest != reports[0].1.details.digest)?;
     let mut reports = reports.to_vec();
-    reports.sort_by_key(|(_, report)| report.details);
-    let mut groups = reports.chunk_by(|left, right| left.1.details == right.1.details);
+    reports.sort_by_key(|(_, report)| report.details.digest);
+    let mut groups = reports.chunk_by(|left, right| left.1.details.digest == right.1.details.digest);
     let reports = groups.find(|group| 2 * group.len() > reports.len()).unwrap_or(&reports);
     let count_held = |report: &PollReport| {
         report.holdings.get(&FETCH_GROUP).map_or(0, |held| held.inputs.intersection(fetches).len())
@@ -95,17 +114,20 @@ pub fn select_poll_inputs(
     reports: &BTreeMap<ServerId, PollReport>,
     quorum: InputQuorum,
     rows: Range<u64>,
-    code_lanes: usize,
+    codes: &DropboxCodes,
 ) -> InputManifest<PollDetails> {
     let holdings = Vec::from_iter(iter_holdings(reports, FETCH_GROUP));
     let mut selection = select_inputs(&holdings, quorum, |_| false).unwrap_or_default();
     let reports = Vec::from_iter(reports.iter().map(|(&id, report)| (id, report)));
     let source = select_source(attempt, &reports, &selection.inputs);
     // A server whose headers differ from the source's treats those shares as missing.
-    let digest = reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.details);
+    let digest =
+        reports.iter().find(|&&(id, _)| source.is_none_or(|source| id == source)).map(|(_, own)| own.details.digest);
     let matching: ServerSet =
-        reports.iter().filter(|(_, own)| Some(own.details) == digest).map(|&(id, _)| id).collect();
+        reports.iter().filter(|(_, own)| Some(own.details.digest) == digest).map(|&(id, _)| id).collect();
     selection.dealers = select_dealers(selection.dealers.intersection(&matching), &selection.holders, quorum);
+    let reported_lanes = reports.iter().filter_map(|(_, report)| report.details.code_lanes);
+    let code_lanes = select_code(codes, reported_lanes).unwrap_or(codes.polled_lanes);
     let details = PollDetails { source, header_digest: digest.unwrap_or_default(), rows, code_lanes };
     InputManifest { selections: [(FETCH_GROUP, selection)].into(), details }
 }
@@ -160,14 +182,22 @@ mod tests {
     /// Returns the manifest of 10 servers, given each one's clients and digest.
     fn create_manifest(describe_report: impl Fn(u16) -> (Range<u32>, u8)) -> (Selection, PollDetails) {
         let create_report = |(clients, digest): (Range<u32>, u8)| {
+            let details = FetchSummary { digest: [digest; 32], code_lanes: (!clients.is_empty()).then_some(2) };
             let inputs = clients.map(|client| SubmissionId { round: 3, client: ClientId(client) }).collect();
             let holdings = Holdings { inputs, is_supplied: true, ..Holdings::default() };
-            PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details: [digest; 32] }
+            PollReport { holdings: [(FETCH_GROUP, holdings)].into(), details }
         };
         let reports = (0..10).map(|server| (ServerId(server), create_report(describe_report(server)))).collect();
         let quorum = InputQuorum { quorum: 5, threshold: 2, spare_count: 2 };
-        let mut manifest = select_poll_inputs(AttemptId::from_round(0, 3), &reports, quorum, 0..5, 1);
+        let codes = DropboxCodes { stored_lanes: [1, 2, 3].into(), ..DropboxCodes::from_lanes(3) };
+        let mut manifest = select_poll_inputs(AttemptId::from_round(0, 3), &reports, quorum, 0..5, &codes);
         (manifest.selections.remove(&FETCH_GROUP).unwrap(), manifest.details)
+    }
+
+    #[test]
+    fn code_is_that_of_the_held_fetches_or_else_the_polled_one() {
+        assert_eq!(create_manifest(|server| (0..u32::from(server < 5), 0)).1.code_lanes, 2);
+        assert_eq!(create_manifest(|_| (0..0, 0)).1.code_lanes, 3);
     }
 
     #[test]
