@@ -53,10 +53,20 @@ In a real run, 63, 0 and 93 messages were read in the three rounds after 100 ser
 
 Neither fix has been measured on real machines.
 
+## Seeds 191 and 210
+
+Both missed the deadline for reading by one round.
+
+- During a re-encoding, a leader without a key of the clients' epoch held no fetch, chose the new code, and so deferred all. The code now
+  comes from the reports.
+- A cell that may follow a lost one waits for the other cells of its commit. The commit's length was estimated from its stamp, and after an
+  outage that included later commits. The wait now ends at the next row count that a mailbox reply has stated.
+
 ## The test of 5,000 messages
 
 It was slow, and not stuck. Besides about 900 rounds of ten servers on one thread, the lab computed every read deadline in each round of the drain,
-at a cost that is quadratic in the backlog. The drain now checks only for loss.
+at a cost that is quadratic in the backlog. The drain now checks only for loss. The test still takes 20 minutes of processor time on a loaded
+machine, and reads all messages in 844 rounds.
 
 ## A second review of three changes to fault tests
 

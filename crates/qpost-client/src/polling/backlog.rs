@@ -2,7 +2,7 @@
 //!
 //! A client has one backlog for all of its mailboxes, and the fetch of any mailbox polls any of its cells.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_field::{Elements, Fp};
@@ -24,6 +24,8 @@ use crate::MailboxHealth;
 pub(super) const MAX_PENDING_CELLS: usize = 1 << 16;
 /// The same for the gaps of one mailbox.
 const MAX_GAPS: usize = 16;
+/// The most versions that a backlog remembers.
+const MAX_VERSIONS: usize = 256;
 /// The failures after which a cell of a small backlog still precedes the later cells of its column.
 const IMMEDIATE_RETRIES: u32 = 2;
 
@@ -88,6 +90,9 @@ pub struct Backlog {
     pub(super) extent: Extent,
     /// The expired cells that have been removed from `cells` and `gaps`.
     pub(super) removed_expired_count: u64,
+    /// The latest verified row counts. Each is the end of a commit.
+    #[serde(skip)]
+    pub(super) versions: BTreeSet<u64>,
 }
 
 fn get_first_position(row: u64) -> Position {
@@ -247,6 +252,9 @@ impl Backlog {
         reading: MailboxReading,
     ) -> MailboxHealth {
         let MailboxReading { sums, rows } = reading;
+        if self.versions.insert(rows.end) && self.versions.len() > MAX_VERSIONS {
+            self.versions.pop_first();
+        }
         if rows.start > snapshot.rows.start {
             // The mailboxes were reset, and the cells since the snapshot are known to the index alone.
             let lost_rows = snapshot.rows.end..rows.start;
@@ -296,9 +304,11 @@ impl Backlog {
         self.gaps.retain(|gap| gap.find_lowest_row(0).is_some());
     }
 
-    /// Returns the highest of `rows` that has an unread cell.
+    /// Returns the highest of `rows` that has an unread cell, and may be in the same commit as the first.
     pub fn find_highest_row(&self, rows: Range<u64>) -> Option<u64> {
-        self.iter_cells(rows).map(|(position, _)| position.row).max()
+        let commit_end = self.versions.iter().find(|&&version| version > rows.start);
+        let end = commit_end.map_or(rows.end, |&version| version.min(rows.end));
+        self.iter_cells(rows.start..end).map(|(position, _)| position.row).max()
     }
 
     /// Removes a cell that has been decrypted.

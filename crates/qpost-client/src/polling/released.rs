@@ -97,9 +97,9 @@ impl ReleasedMailbox {
         let mut backlog = Backlog {
             snapshots: [(mailbox, Snapshot { sums: self.snapshot, rows, health: self.reply_health })].into(),
             gaps: self.gaps.into_iter().map(convert_gap).collect(),
-            cells: BTreeMap::new(),
             extent: Extent { first_row: convert_row(self.first_row), ..Extent::default() },
             removed_expired_count: self.removed_expired_count,
+            ..Backlog::default()
         };
         backlog.add_cells(self.pending.into_keys().map(|address| convert_position(address, column_count)));
         backlog

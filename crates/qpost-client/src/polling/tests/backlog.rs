@@ -147,3 +147,10 @@ fn overflow_long_before_the_ordinary_window_is_read() {
     assert!(model.unread.is_empty());
     assert_eq!(model.backlog.get_health(), MailboxHealth::Ok);
 }
+
+#[test]
+fn cell_waits_for_no_cell_of_a_later_commit() {
+    let mut backlog = create_backlog();
+    backlog.add_cells([99, 100, 150].map(|row| Position { row, ..POSITION }));
+    assert_eq!([3..200, 3..50, 100..200].map(|rows| backlog.find_highest_row(rows)), [Some(99), Some(3), Some(150)]);
+}
