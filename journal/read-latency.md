@@ -39,6 +39,8 @@ shares of 3,000 runs of that test's scenario that exceed 5 rounds, in a model of
 | `poll reply` | 2 of 20 | 6% | 4% | 2% |
 | `poll reply` | 4 of 20 | 15% | 13% | 7% |
 
+The test now passes, in 6 minutes. In the full simulation, 1, 3, 3 and 8 of 40 seeds of the last four rows exceed 5 rounds. The slowest took 13.
+
 A check that does not depend on the content would close most of the rest: the next fetch could name a challenge, under which the key holders
 return checksums of their previous shares.
 
