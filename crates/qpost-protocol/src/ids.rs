@@ -229,7 +229,7 @@ impl SubmissionSet {
     }
 
     /// Iterates over the clients of each round.
-    pub fn iter_rounds(&self) -> impl Iterator<Item = (Round, &ClientSet)> {
+    pub fn iter_rounds(&self) -> impl DoubleEndedIterator<Item = (Round, &ClientSet)> {
         self.0.iter().map(|(&round, clients)| (round, clients))
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Confirmation};
-use qpost_protocol::{ClientId, Round, SubmissionId, SubmissionSet};
+use qpost_protocol::{ClientId, Round, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::state::LedgerState;
@@ -15,16 +15,27 @@ use super::state::LedgerState;
 pub struct CommittedRounds(Arc<BTreeMap<ClientId, Box<[Range<Round>]>>>);
 
 impl CommittedRounds {
-    pub(super) fn insert_submissions(&mut self, submissions: &SubmissionSet) {
-        submissions.iter().for_each(|id| self.update_rounds(id, |rounds| rounds.insert(id.round)));
+    /// A validator applies a proposed result before it checks its holders, and a block can name millions of `submissions`.
+    /// Only `client_capacity` bounds the memory and the number of updates.
+    pub(super) fn insert_submissions(&mut self, submissions: &SubmissionSet, client_capacity: usize) {
+        let mut latest_rounds = vec![Vec::new(); client_capacity];
+        for (round, clients) in submissions.iter_rounds().rev() {
+            for client in clients.iter() {
+                let Some(latest) = latest_rounds.get_mut(client.0 as usize) else { break };
+                latest.extend((latest.len() < CONFIRMED_SUBMISSION_COUNT).then_some(round));
+            }
+        }
+        for (client, latest) in (0..).zip(latest_rounds).filter(|(_, latest)| !latest.is_empty()) {
+            self.update_rounds(ClientId(client), |rounds| rounds.extend(latest));
+        }
     }
 
     pub(super) fn remove_submissions(&mut self, submissions: &SubmissionSet) {
-        submissions.iter().for_each(|id| self.update_rounds(id, |rounds| rounds.remove(&id.round)));
+        submissions.iter().for_each(|id| self.update_rounds(id.client, |rounds| _ = rounds.remove(&id.round)));
     }
 
-    fn update_rounds(&mut self, id: SubmissionId, update: impl FnOnce(&mut BTreeSet<Round>) -> bool) {
-        let runs = Arc::make_mut(&mut self.0).entry(id.client).or_default();
+    fn update_rounds(&mut self, client: ClientId, update: impl FnOnce(&mut BTreeSet<Round>)) {
+        let runs = Arc::make_mut(&mut self.0).entry(client).or_default();
         let mut rounds = runs.iter().cloned().flatten().collect();
         update(&mut rounds);
         let latest =
@@ -53,8 +64,8 @@ impl Confirmations {
 
     /// A rejected submission of `client` makes it resend its earlier pending ones too.
     pub fn build_confirmation(&self, client: ClientId) -> Confirmation {
-        let rejected = self.rejected.iter_rounds().filter(|(_, clients)| clients.contains(client));
-        let first_pending_round = rejected.last().map_or(self.first_pending_round, |(round, _)| round + 1);
+        let rejected = self.rejected.iter_rounds().rfind(|(_, clients)| clients.contains(client));
+        let first_pending_round = rejected.map_or(self.first_pending_round, |(round, _)| round + 1);
         let runs = self.committed_rounds.0.get(&client).map_or(&[][..], |runs| runs);
         Confirmation::new(self.commit_round, first_pending_round, runs)
     }

@@ -121,7 +121,8 @@ impl LedgerState {
     ) {
         self.delivered = self.delivered.union(&delivered);
         if self.is_upgraded() {
-            self.extension.committed_rounds.insert_submissions(&delivered);
+            let client_capacity = self.get_parameters().client_capacity;
+            self.extension.committed_rounds.insert_submissions(&delivered, client_capacity);
         }
         self.rows.end = self.rows.end.saturating_add(commit.added_row_count);
         self.expire_rows();

@@ -99,7 +99,8 @@ impl LedgerState {
         if self.get_parameters().founding_column_count != COLUMN_COUNT {
             self.convert_dropbox();
         }
-        self.extension.committed_rounds.insert_submissions(&self.delivered);
+        let client_capacity = self.get_parameters().client_capacity;
+        self.extension.committed_rounds.insert_submissions(&self.delivered, client_capacity);
         self.extension.is_upgraded = true;
     }
 }
