@@ -36,7 +36,10 @@ impl RelayedRound {
         if kinds.len() == MAX_KINDS_PER_SERVER && !kinds.contains(&message.kind) {
             return;
         }
-        kinds.insert(message.kind);
+        // A mailbox is sent once. Each repetition could name other confirmations, and so add pending replies.
+        if !kinds.insert(message.kind) && matches!(message.kind, ReplyKind::Mailbox(_)) {
+            return;
+        }
         let withheld = match message.kind {
             ReplyKind::Polls(_) => Contribution::Withheld { is_light: message.is_light },
             ReplyKind::Mailbox(_) => Contribution::Unanswered,
@@ -102,9 +105,10 @@ impl RelayedRound {
 mod tests {
     use qpost_field::Fp;
     use qpost_protocol::SubmissionId;
+    use qpost_protocol::confirmation::Confirmation;
     use qpost_protocol::keys::{LinkKey, Secret};
     use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, FetchUpload};
-    use qpost_protocol::reply::{ChecksumSeed, PollOutcome, pad_poll_share};
+    use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PollOutcome, pad_poll_share};
     use qpost_protocol::wire::Response;
     use tokio::sync::mpsc;
 
@@ -113,22 +117,28 @@ mod tests {
 
     const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 
+    fn create_fetch(keys: &[LinkKey], responses: mpsc::Sender<Response>) -> (FetchContext, Arc<RelayedFetch>) {
+        let (epoch, id) = (create_genesis_state(10).epoch, SubmissionId { round: 1, client: ClientId(0) });
+        let scheme = FetchScheme::from_epoch(&epoch);
+        let context = FetchContext { id, nonce: Default::default(), scheme, header: FetchHeader::default() };
+        let upload = FetchUpload::new(&epoch, &context, keys, &[Fp::ZERO; 12], [1; 32]);
+        (context, Arc::new(RelayedFetch { id, epoch, upload, responses }))
+    }
+
     /// 10 servers send in turn: a correct share (c), a wrong one (w), one whose errors cancel in the revealed checksum (z),
     /// or none (a). Others withhold a correct share (l) or a wrong one (x), or then ignore requests (s). The quorum is 5, and t is 2.
     ///
     /// Returns the outcome, and the messages, requests for checksums and for shares, and straggler timeouts after
     /// which the gateway sent it.
     async fn collect_shares(messages: &str) -> Option<(PollOutcome, usize, [usize; 2], usize)> {
-        let (epoch, client) = (create_genesis_state(10).epoch, ClientId(0));
-        let (scheme, id) = (FetchScheme::from_epoch(&epoch), SubmissionId { round: 1, client });
-        let context = FetchContext { id, nonce: Default::default(), scheme, header: FetchHeader::default() };
         let keys = Vec::from_iter((0..10).map(|index| LinkKey(Secret::from_bytes([index; 32]))));
-        let upload = FetchUpload::new(&epoch, &context, &keys, &[Fp::ZERO; 12], [1; 32]);
-        let (servers, (responses, mut receiver)) =
-            (epoch.holders.iter().map(|holder| holder.id).collect(), mpsc::channel(2));
+        let (responses, mut receiver) = mpsc::channel(2);
+        let (context, fetch) = create_fetch(&keys, responses);
+        let (epoch, client, scheme) = (fetch.epoch.clone(), fetch.id.client, context.scheme);
+        let servers = epoch.holders.iter().map(|holder| holder.id).collect();
         let (mut relayed, coefficients) =
-            (RelayedRound::default(), upload.get_checksum_seed().generate_coefficients(2));
-        relayed.fetches.insert(client, Arc::new(RelayedFetch { id, epoch: epoch.clone(), upload, responses }));
+            (RelayedRound::default(), fetch.upload.get_checksum_seed().generate_coefficients(2));
+        relayed.fetches.insert(client, fetch);
         let create_message = |index: usize, behavior, seed: Option<ChecksumSeed>| {
             let mut share = vec![Fp::new((behavior == b'w').into()); scheme.get_reply_share_length(false)];
             if behavior == b'z' {
@@ -214,5 +224,23 @@ mod tests {
         ] {
             assert_eq!(collect_shares(messages).await, expected, "messages is {messages}");
         }
+    }
+
+    #[test]
+    fn server_that_varies_versions_and_confirmations_adds_three_pending_replies_per_client() {
+        let (_, fetch) = create_fetch(&vec![LinkKey(Secret::from_bytes([0; 32])); 10], mpsc::channel(1).0);
+        let (client, mut relayed) = (fetch.id.client, RelayedRound::default());
+        relayed.fetches.insert(client, fetch);
+        for index in 0..100 {
+            let format =
+                MailboxFormat { version: index % 10, degree: 2, lanes: 1, ..postcard::from_bytes(&[0; 16]).unwrap() };
+            let message = ReplyShares {
+                clients: vec![(client, Some(Confirmation::new(index, 0, &[])))],
+                shares: vec![Fp::ZERO; format.get_share_length().unwrap()].into(),
+                ..ReplyShares::new(1, ReplyKind::Mailbox(format))
+            };
+            relayed.add_shares(ServerId(0), &message, &ServerSet::default(), STRAGGLER_TIMEOUT);
+        }
+        assert_eq!(relayed.pending.len(), MAX_KINDS_PER_SERVER);
     }
 }
