@@ -28,7 +28,7 @@ const MAX_REPLIES: usize = 3;
 pub struct GatewayConnection {
     epoch: u64,
     /// It takes the fetch, and whether a second gateway gets it too.
-    frame_sender: Option<oneshot::Sender<(Vec<u8>, bool)>>,
+    frame_sender: Option<oneshot::Sender<([Vec<u8>; 2], bool)>>,
     has_response: Arc<AtomicBool>,
     task: JoinHandle<Option<()>>,
 }
@@ -53,9 +53,9 @@ impl GatewayConnection {
     }
 
     /// Queues the fetch, and returns false if every candidate has failed. If `is_duplicated`, the next candidate gets
-    /// the same frame, and key holders answer through both.
-    pub fn send_fetch(&mut self, frame: Vec<u8>, is_duplicated: bool) -> bool {
-        self.frame_sender.take().is_some_and(|sender| sender.send((frame, is_duplicated)).is_ok())
+    /// the second of `frames`, and key holders answer through both.
+    pub fn send_fetch(&mut self, frames: [Vec<u8>; 2], is_duplicated: bool) -> bool {
+        self.frame_sender.take().is_some_and(|sender| sender.send((frames, is_duplicated)).is_ok())
     }
 }
 
@@ -93,10 +93,10 @@ struct Exchange {
 }
 
 impl Exchange {
-    async fn send_fetch(self, mut frame: oneshot::Receiver<(Vec<u8>, bool)>) -> Option<()> {
+    async fn send_fetch(self, mut frame: oneshot::Receiver<([Vec<u8>; 2], bool)>) -> Option<()> {
         let (session, view) = (&self.session, &self.view);
         let mut candidates = list_gateways(&view.epoch, self.id);
-        let (mut sender, receiver, (frame, is_duplicated)) = loop {
+        let (mut sender, receiver, ([first_frame, second_frame], is_duplicated)) = loop {
             let (sender, mut receiver) = connect_candidate(session, view, &mut candidates).await?.split();
             tokio::select! {
                 biased;
@@ -106,13 +106,13 @@ impl Exchange {
             }
         };
         let use_first_gateway = async {
-            sender.send_frame(&frame).await.ok()?;
+            sender.send_frame(&first_frame).await.ok()?;
             self.receive_replies(receiver).await
         };
         let use_second_gateway = async {
             is_duplicated.then_some(())?;
             let (mut sender, receiver) = connect_candidate(session, view, &mut candidates).await?.split();
-            sender.send_frame(&frame).await.ok()?;
+            sender.send_frame(&second_frame).await.ok()?;
             self.receive_replies(receiver).await
         };
         futures::future::join(use_first_gateway, use_second_gateway).await.0

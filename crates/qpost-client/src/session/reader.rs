@@ -89,7 +89,7 @@ impl Reader {
         self.status = Some(status);
     }
 
-    /// Returns the encoded fetch `id` of one of the client's `mailbox_count` mailboxes.
+    /// Returns the encoded fetch `id` of one of the client's `mailbox_count` mailboxes, for its first and second gateway.
     pub fn build_fetch(
         &mut self,
         context: &Context,
@@ -97,7 +97,7 @@ impl Reader {
         view: Arc<View>,
         id: SubmissionId,
         mailbox_count: usize,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<[Vec<u8>; 2]> {
         let (SubmissionId { round, client: mailbox }, parameters) = (id, view.get_parameters());
         let inputs = PublicInputs {
             round,
@@ -127,12 +127,14 @@ impl Reader {
         let targets = polls.each_ref().map(|poll| poll.as_ref().map(Poll::to_target));
         let mut rng = context.environment.entropy.create_rng();
         let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys[&id.client], header, &targets, &mut rng);
-        let frame = encode(&Request::Fetch { epoch: view.epoch.number, round, upload });
+        let second_upload = secrets.build_second_upload(&view.epoch, &view.keys[&id.client], &upload);
+        let frames =
+            [upload, second_upload].map(|upload| encode(&Request::Fetch { epoch: view.epoch.number, round, upload }));
         self.fetches.insert(
             id,
             Fetch { view, inputs, secrets, is_narrow: header.is_narrow, polls, has_reply: false, is_answered: false },
         );
-        Ok(frame)
+        Ok(frames)
     }
 
     /// Reports the cells that have left retention, and stores the forecast for the others.

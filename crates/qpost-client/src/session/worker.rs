@@ -51,7 +51,8 @@ pub struct SubmitFrames {
 pub struct Requests {
     pub submits: Vec<SubmitFrames>,
     pub relay: Vec<u8>,
-    pub fetch: Vec<u8>,
+    /// For the first and the second gateway.
+    pub fetch: [Vec<u8>; 2],
     /// Whether the following rounds should use the next committee.
     pub needs_other_committee: bool,
 }

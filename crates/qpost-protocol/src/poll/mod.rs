@@ -15,6 +15,7 @@ pub use self::budget::{SELECTOR_ELEMENT_COST, get_long_budget, select_deferred_f
 pub use self::gateways::list_gateways;
 pub use self::scheme::{FetchHeader, FetchScheme, LONG_POLL_ELEMENTS, PollBatch};
 use crate::SubmissionId;
+use crate::codec::hash_value;
 use crate::epoch::Epoch;
 use crate::input::{InputSharing, generate_nonce};
 pub use crate::input::{NONCE_ELEMENTS, Nonce};
@@ -85,8 +86,8 @@ pub struct FetchShare {
 pub struct FetchSecrets {
     #[zeroize(skip)]
     pub(crate) context: FetchContext,
-    /// The seed of the checksums of the replies.
-    pub(crate) challenge_seed: [u8; 32],
+    /// The seeds of the checksums of the first gateway's replies, and of the second's.
+    pub(crate) challenge_seeds: [[u8; 32]; 2],
     pub(crate) polls: [Option<PollSecret>; FETCH_CELLS],
 }
 
@@ -145,15 +146,25 @@ pub fn split_fetch(
     for (poll, elements) in polls.iter().zip(elements.chunks_mut(poll_length)) {
         poll.iter().for_each(|poll| poll.write_selector(&context, elements));
     }
-    let challenge_seed = rng.random();
-    let upload = FetchUpload::new(epoch, &context, keys, &elements, challenge_seed);
-    (upload, FetchSecrets { context, challenge_seed, polls })
+    let seed: [u8; 32] = rng.random();
+    let challenge_seeds = [0u8, 1].map(|index| hash_value("gateway seed", &(seed, index)));
+    let upload = FetchUpload::new(epoch, &context, keys, &elements, challenge_seeds[0]);
+    (upload, FetchSecrets { context, challenge_seeds, polls })
 }
 
 impl FetchSecrets {
     /// Returns the public part of the fetch.
     pub fn get_context(&self) -> &FetchContext {
         &self.context
+    }
+
+    /// Returns `upload` for a second gateway. It has other checksums, since a Byzantine gateway can reveal its own to
+    /// key holders, whose errors would then pass the other gateway's test.
+    pub fn build_second_upload(&self, epoch: &Epoch, keys: &[LinkKey], upload: &FetchUpload) -> FetchUpload {
+        FetchUpload {
+            pad_syndromes: PadSyndromes::new(epoch, &self.context, keys, self.challenge_seeds[1]),
+            ..upload.clone()
+        }
     }
 }
 

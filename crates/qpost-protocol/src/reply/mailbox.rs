@@ -172,11 +172,14 @@ impl FetchSecrets {
     /// Returns the power sums of a mailbox, or `None` unless a [quorum](MailboxFormat::get_quorum) of servers
     /// authenticates shares of one polynomial. That depends on the errors only, and not on the mailbox.
     pub fn open_mailbox(&self, epoch: &Epoch, keys: &[LinkKey], reply: &MailboxReply) -> Option<Vec<Fp>> {
+        self.challenge_seeds.iter().find_map(|seed| self.open_entries(epoch, keys, reply, seed))
+    }
+
+    fn open_entries(&self, epoch: &Epoch, keys: &[LinkKey], reply: &MailboxReply, seed: &[u8; 32]) -> Option<Vec<Fp>> {
         let (format, servers) = (reply.format, decode_holders(epoch, &reply.holder_bits)?);
         let (packing, label) = (format.get_packing()?, format.encode_pad_label(&self.context));
         let (row_count, keys) = (packing.get_row_count(), find_keys(epoch, keys, &servers)?);
-        let coefficients =
-            &ChecksumSeed::new(&self.challenge_seed, ChecksumKind::Mailbox).generate_coefficients(row_count);
+        let coefficients = &ChecksumSeed::new(seed, ChecksumKind::Mailbox).generate_coefficients(row_count);
         let (mut entries, mut unread) = (Vec::new(), &reply.values[..]);
         for (index, (point, key)) in list_points(servers.iter()).into_iter().zip(keys).enumerate() {
             let (is_full, pad) = (format.is_full_entry(epoch, index), MailboxPad::new(key, &label, row_count));

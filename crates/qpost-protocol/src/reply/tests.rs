@@ -166,6 +166,22 @@ fn checksums_expose_shares_that_were_moved_to_another_codeword() {
 }
 
 #[test]
+fn errors_that_cancel_in_the_checksums_of_one_gateway_are_located_through_the_other() {
+    let mut exchange = Exchange::new(20, false);
+    let (mut shares, first_upload) = (exchange.share_bodies(), exchange.upload.clone());
+    let Fixture { epoch, keys, .. } = &exchange.fixture;
+    exchange.upload = exchange.secrets.build_second_upload(epoch, keys, &first_upload);
+    let coefficients = first_upload.pad_syndromes.get_seed(syndromes::ChecksumKind::Secret).generate_coefficients(2);
+    qpost_field::add_assign(&mut shares.values_mut().next().unwrap()[..2], &[coefficients[1], -coefficients[0]]);
+    assert_eq!(
+        [&first_upload, &exchange.upload].map(|upload| PollReply::from_shares(epoch, upload, 4, &shares).outcome),
+        [0, 1].map(|wrong_count| PollOutcome::Decoded { wrong_count })
+    );
+    let (sums, reply) = exchange.relay_mailbox(4, 0);
+    assert!(exchange.open_mailbox(&reply) == Some(sums));
+}
+
+#[test]
 fn client_sends_exactly_as_many_syndromes_as_the_code_has() {
     for (is_narrow, expected_count) in [(false, 158), (true, 206)] {
         let values = &Exchange::new(500, is_narrow).upload.pad_syndromes.values;
@@ -213,11 +229,23 @@ fn mailbox_is_never_wrong_although_errors_cancel_in_the_checksums() {
 #[test]
 fn gateway_can_neither_add_a_codeword_to_a_mailbox_nor_change_its_version() {
     let mut exchange = Exchange::new(20, false);
-    let (_, mut reply) = exchange.relay_mailbox(0, 0);
-    let format = MailboxFormat { version: 4, ..create_mailbox_format() };
-    assert!(exchange.open_mailbox(&MailboxReply { format, ..reply.clone() }).is_none());
-    reply.values.chunks_mut(create_mailbox_format().get_share_length().unwrap()).for_each(|share| share[0] += Fp::ONE);
-    assert!(exchange.open_mailbox(&reply).is_none());
+    let ((_, reply), format) = (exchange.relay_mailbox(0, 0), create_mailbox_format());
+    assert!(exchange.open_mailbox(&MailboxReply { format: MailboxFormat { version: 4, ..format }, ..reply }).is_none());
+
+    // The gateway has guessed every secret factor, so only the authenticators can refuse the sum.
+    let row_count = MAILBOX_ELEMENTS.div_ceil(format.lanes);
+    let seal_share = |key, value| {
+        let mut share = vec![value; row_count];
+        pad_mailbox_share(key, &exchange.secrets.context, format, &mut share);
+        share
+    };
+    for addend in [Fp::ZERO, Fp::ONE] {
+        let alter_share =
+            |key| [&seal_share(key, addend)[..row_count], &seal_share(key, Fp::ZERO)[row_count..]].concat();
+        let shares = exchange.label_shares(exchange.fixture.keys.iter().map(alter_share));
+        let reply = MailboxReply::from_shares(&exchange.fixture.epoch, &exchange.upload, format, &shares).unwrap();
+        assert_eq!(exchange.open_mailbox(&reply).is_some(), addend == Fp::ZERO);
+    }
 }
 
 #[test]
@@ -226,7 +254,7 @@ fn fuzz_replies_cause_no_panic_and_no_wrong_mailbox() {
     let ((sums, mailbox), shares) = (exchange.relay_mailbox(0, 0), exchange.share_bodies());
     let polls = PollReply::from_shares(&exchange.fixture.epoch, &exchange.upload, 4, &shares);
     let seeds: [Result<MailboxReply, PollReply>; 2] = [Ok(mailbox), Err(polls)];
-    qpost_simulation::fuzz_values(&seeds, 1200, |reply| match reply {
+    qpost_simulation::fuzz_values(&seeds, 2000, |reply| match reply {
         Ok(reply) => assert!(exchange.open_mailbox(&reply).is_none_or(|opened| opened == sums)),
         Err(reply) => drop(exchange.secrets.open_polls(&exchange.fixture.epoch, &exchange.fixture.keys, &reply)),
     });
