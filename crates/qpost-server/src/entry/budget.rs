@@ -29,6 +29,19 @@ pub(super) fn rotate_submissions<T>(submissions: &mut [(SubmissionId, T)], round
     submissions.sort_by_cached_key(|(id, _)| hash_value("search order", &(round, id)));
 }
 
+/// Returns false only if `reconstruct` fails without a search that `spare_subset_count` has prevented or cut short.
+pub(super) fn may_reconstruct(
+    spare_subset_count: &mut usize,
+    reconstruct: impl FnOnce(&mut dyn FnMut() -> bool, &mut usize) -> bool,
+) -> bool {
+    let (has_budget, mut needs_search) = (*spare_subset_count > 0, false);
+    let mut allow_search = || {
+        needs_search = true;
+        has_budget
+    };
+    reconstruct(&mut allow_search, spare_subset_count) || (needs_search && *spare_subset_count == 0)
+}
+
 /// Orders `pieces` likewise. A search without spare subsets thus succeeds in some round, at all holders at once.
 pub(super) fn rotate_pieces<T>(pieces: &mut [(ServerId, T)], round: Round) {
     pieces.sort_by_cached_key(|(member, _)| hash_value("piece order", &(round, member)));
@@ -43,6 +56,20 @@ mod tests {
         let mut budget = SearchBudget::default();
         let results = [0, 0, 1, 0, 1].map(|client| budget.take_search(ClientId(client)));
         assert_eq!(results, [true, false, true, false, false]);
+    }
+
+    #[test]
+    fn exhausted_budget_allows_no_search_and_refutes_only_pieces_that_need_none() {
+        let (mut spare_subset_count, mut search_count) = (15, 0);
+        let results = [true, true, true, false].map(|needs_search| {
+            may_reconstruct(&mut spare_subset_count, |allow_search, spare_subset_count| {
+                if needs_search && allow_search() {
+                    (search_count, *spare_subset_count) = (search_count + 1, spare_subset_count.saturating_sub(10));
+                }
+                false
+            })
+        });
+        assert_eq!((results, search_count), ([false, true, true, false], 2));
     }
 
     #[test]

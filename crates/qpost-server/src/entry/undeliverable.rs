@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use qpost_field::Fp;
-use qpost_protocol::codec::encode;
+use qpost_protocol::codec::{encode, hash_value};
 use qpost_protocol::epoch::COMMITTEE_CHOICES;
 use qpost_protocol::parameters::CommitteeSizes;
 use qpost_protocol::submission::reconstruct_pieces;
@@ -15,7 +15,7 @@ use rand::seq::IteratorRandom;
 
 use super::Entry;
 use super::backoff::is_forwarded_by_all_members;
-use super::budget::SPARE_SUBSET_COUNT;
+use super::budget::{SPARE_SUBSET_COUNT, may_reconstruct};
 use super::forward::Batch;
 use super::reconstruct::collect_submissions;
 use super::release::{UndeliverableReport, iter_releasable_epochs};
@@ -57,6 +57,7 @@ fn find_undeliverable(
     open: &OpenEpoch,
     round: Round,
     batches: &[(ServerId, Batch)],
+    spare_subset_count: &mut usize,
 ) -> BTreeMap<ServerId, SubmissionSet> {
     let (epoch, mut undeliverable) = (&open.epoch, BTreeMap::<_, SubmissionSet>::new());
     let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { return undeliverable };
@@ -72,7 +73,6 @@ fn find_undeliverable(
     if submissions.is_empty() {
         return undeliverable;
     }
-    let mut spare_subset_count = SPARE_SUBSET_COUNT;
     let mut rng = entry.context.environment.entropy.create_rng();
     for (id, received) in submissions.into_iter().sample(&mut rng, MAX_EXAMINED_SUBMISSIONS) {
         let link_key = epoch_key.get_link_key(&view.state, id.client);
@@ -81,10 +81,10 @@ fn find_undeliverable(
             let committee = view.get_committees(epoch).get_committee(id.client, choice);
             let pieces: Vec<(ServerId, &[Fp])> =
                 received.pieces.iter().copied().filter(|(member, _)| committee.contains(member)).collect();
-            // A search that was cut short proves nothing.
             let may_open = |key| {
-                reconstruct_pieces(epoch, id, holder_index, key, &pieces, || true, &mut spare_subset_count).is_some()
-                    || spare_subset_count == 0
+                may_reconstruct(spare_subset_count, |allow_search, spare_count| {
+                    reconstruct_pieces(epoch, id, holder_index, key, &pieces, allow_search, spare_count).is_some()
+                })
             };
             is_undeliverable(
                 epoch.get_committee_sizes(),
@@ -103,10 +103,13 @@ fn find_undeliverable(
 
 /// Sends each member an [`UndeliverableReport`] on what it has forwarded at the deadline of `round`, if there is cause.
 pub fn report_undeliverable(entry: &Entry, view: &LedgerView, round: Round) {
-    let mut batches = None;
-    for open in iter_releasable_epochs(&view.state, round) {
+    let (mut batches, mut spare_subset_count) = (None, SPARE_SUBSET_COUNT);
+    // Bad clients can keep hundreds of epochs open. Those share one budget, and each is first in some rounds.
+    let mut epochs = Vec::from_iter(iter_releasable_epochs(&view.state, round));
+    epochs.sort_by_cached_key(|open| hash_value("epoch order", &(round, open.epoch.number)));
+    for open in epochs {
         let batches = batches.get_or_insert_with(|| entry.forwarded_pieces.decode_batches(round));
-        for (member, submissions) in find_undeliverable(entry, view, open, round, batches) {
+        for (member, submissions) in find_undeliverable(entry, view, open, round, batches, &mut spare_subset_count) {
             let report = UndeliverableReport { epoch: open.epoch.number, submissions };
             entry.context.send_payload(member, Topic::Undeliverable, "ledger", encode(&report));
         }
@@ -143,6 +146,10 @@ mod tests {
         let cases = [(15, 0, true), (11, 4, true), (7, 0, true), (3, 3, true), (10, 1, false), (6, 1, false)];
         for (piece_count, silent_count, expected) in cases {
             assert_eq!(is_undeliverable(sizes, 4, piece_count, silent_count, || false), expected);
+        }
+        // With a threshold of 8 or more, one silent member may have the seventh right piece.
+        for (piece_count, silent_count, expected) in [(15, 0, true), (7, 0, true), (3, 3, true), (14, 1, false)] {
+            assert_eq!(is_undeliverable(sizes, 100, piece_count, silent_count, || false), expected);
         }
     }
 }
