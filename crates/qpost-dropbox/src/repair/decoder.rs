@@ -116,6 +116,14 @@ async fn obtain_lane_values(context: &Context, span: Span, code: Code) -> Option
     None
 }
 
+/// Puts the `sources` that claim the lowest `uploads` first, which evens out the decoders' uneven ones. Later passes keep
+/// their order, since Byzantine servers that claim 0 could otherwise spoil every pass.
+fn sort_by_upload(sources: &mut [ServerId], uploads: &BTreeMap<ServerId, u32>, pass_index: usize) {
+    if pass_index == 0 {
+        sources.sort_by_key(|server| uploads[server]);
+    }
+}
+
 /// Downloads and verifies k shares of `span`. The requester verifies the result again; this check keeps a source that
 /// sends wrong data from discrediting the decoder.
 async fn download_codewords(context: &Context, encoding: Encoding, span: Span) -> Option<Codewords> {
@@ -125,16 +133,15 @@ async fn download_codewords(context: &Context, encoding: Encoding, span: Span) -
         return None;
     }
     let mut verified: Vec<(ServerId, Elements)> = Vec::new();
-    for _ in 0..MAX_PASSES {
+    for pass_index in 0..MAX_PASSES {
         let used_sources = verified.iter().map(|(server, _)| *server).collect();
         let mut sources: Vec<_> =
             holders.intersection(&context.get_usable_servers()).difference(&used_sources).iter().collect();
         sources.shuffle(&mut *context.rng.lock());
-        // This server's own share costs no transfer. The choice of the others evens out the decoders' uneven uploads.
+        sort_by_upload(&mut sources, &responders, pass_index);
+        // This server's own share costs no transfer.
         let light_servers = (context.config.get_load)().light_servers;
-        sources.sort_by_key(|&server| {
-            (server != context.config.own_id, light_servers.contains(server), responders[&server])
-        });
+        sources.sort_by_key(|&server| (server != context.config.own_id, light_servers.contains(server)));
 
         // The candidates of the downloads are disjoint, so all shares come from distinct servers.
         let missing_count = encoding.get_lanes() - verified.len();
@@ -167,4 +174,19 @@ async fn download_codewords(context: &Context, encoding: Encoding, span: Span) -
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn server_that_claims_no_upload_is_preferred_only_in_the_first_pass() {
+        let uploads = BTreeMap::from([(ServerId(0), 9), (ServerId(1), 0)]);
+        for pass_index in 0..MAX_PASSES {
+            let mut sources = [0, 1].map(ServerId);
+            sort_by_upload(&mut sources, &uploads, pass_index);
+            assert_eq!(sources[0] == ServerId(1), pass_index == 0);
+        }
+    }
 }
