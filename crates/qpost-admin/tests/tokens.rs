@@ -54,13 +54,27 @@ fn fuzz_token_content_causes_no_panic_or_large_allocation() {
     };
     let seeds =
         [encode_content(&genesis), encode_content(server), encode_content(endpoint), encode_content(&invitation)];
+    let mut decoded_counts = [0; 4];
+    let mut seed_indices = (0..seeds.len()).cycle();
     fuzz_parser(&seeds, 2000, |content| {
         macro_rules! decode_as {
             ($($kind:ty),*) => { $(decode_token::<$kind>(&create_token::<$kind>(content)).is_ok())|* };
         }
-        decode_as!(Endpoint, ServerAdmission, Signed<Genesis>, Invitation<ClientId>, Invitation<ServerId>)
-            | decode_as!(OrderFile, MembersFile, OperatorGrant, RevocationKey, MonitorCredential, Survey, SurveyRequest)
+        let is_decoded =
+            decode_as!(Endpoint, ServerAdmission, Signed<Genesis>, Invitation<ClientId>, Invitation<ServerId>)
+                | decode_as!(
+                    OrderFile,
+                    MembersFile,
+                    OperatorGrant,
+                    RevocationKey,
+                    MonitorCredential,
+                    Survey,
+                    SurveyRequest
+                );
+        decoded_counts[seed_indices.next().unwrap()] += usize::from(is_decoded);
+        is_decoded
     });
+    assert!(decoded_counts.iter().all(|&count| count > 21), "decoded_counts is {decoded_counts:?}");
 }
 
 #[test]

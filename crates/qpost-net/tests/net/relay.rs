@@ -155,6 +155,18 @@ fn detour_that_loses_a_record_for_good_is_replaced_by_a_tunnel_at_once() {
 }
 
 #[test]
+fn pull_that_crosses_a_burst_on_a_detour_keeps_the_connection() {
+    let mut cluster = start_with_broken_pair(8);
+    cluster.run_for(SECOND * 45);
+    let connection_id = cluster.get_mesh(1).get_connection_id(ServerId(0));
+    cluster.get_mesh(1).pull_frames(ServerId(0));
+    let expected = send_frames(&cluster, 0..3, 100_000);
+    cluster.run_for(SECOND);
+    assert!(cluster.take_deliveries() == expected);
+    assert_eq!(cluster.get_mesh(1).get_connection_id(ServerId(0)), connection_id);
+}
+
+#[test]
 fn pair_that_cannot_connect_uses_a_tunnel_until_it_can() {
     let mut cluster = start_with_unconnected_pair(3);
     let assert_delivery = |cluster: &mut Cluster| {
