@@ -25,22 +25,32 @@ are deterministic, so each is one run. These rounds compute a single preparation
 
 | 500 servers, 5,000 mailboxes | 5,000 cells, before | after | 1,062 cells, before | after |
 |---|---|---|---|---|
-| Input and validation | 970 | @A1 | 334 | 334 |
-| Preparation | 857 | @A2 | 411 | 306 |
-| First stage | 1,696 | @A3 | 1,384 | 514 |
-| Second stage and addresses | 3,580 | @A4 | 2,370 | 1,171 |
-| Mailboxes | 791 | @A5 | 791 | 792 |
-| Checks of products | 2,199 | @A6 | 707 | 171 |
-| Agreement and checks of layers | 470 | @A7 | 422 | 309 |
-| **Total** | **10,564** | **@A8** | **6,419** | **3,597** |
+| Input and validation | 970 | 970 | 334 | 334 |
+| Preparation | 857 | 537 | 411 | 306 |
+| First stage | 1,696 | 1,697 | 1,384 | 514 |
+| Second stage and addresses | 3,580 | 2,765 | 2,370 | 1,171 |
+| Mailboxes | 791 | 792 | 791 | 792 |
+| Checks of products | 2,199 | 271 | 707 | 171 |
+| Agreement and checks of layers | 470 | 382 | 422 | 309 |
+| **Total** | **10,564** | **7,415** | **6,419** | **3,597** |
 
 Change 5, checksums for the rows, removes t of 295 full messages: 1,319 to 875 KB by the cost model. With it and with batches, the
-model gives 7.8 MB at the reference size and 63 MB at 1,000 servers and 50,000 clients. **The goals of 7 and 55 MB are missed**, and the
-[roofline](roofline.md) has the remaining gaps. A round still has six layers and two openings. A batch of preparations has 21 all-to-all exchanges for
+model gives 7.8 MB at the reference size, and 63 MB at 1,000 servers and 50,000 clients. Dealing 31 bits per share then saved 3% of all
+dealings, and 4% spare dealers instead of 7% another 4%. That leaves **7.3 and 59 MB, which miss the goals of 7 and 55**. The
+[roofline](roofline.md) has the remaining gaps.
+
+A round still has six layers and two openings. A batch of preparations has 21 all-to-all exchanges for
 eight rounds, instead of 23 for four.
 
 CPU time was not compared, because the machine was overloaded. The delivery's powers and terms now use the vector kernels, and
 the 5,040 x 512 x 4 scalar Horner steps of its check are a matrix product.
+
+The plan was compared with two simulations of 60 servers and 16 rounds, without repair. Its busiest server is the mean one plus 12%.
+
+| MB per round | predicted mean | measured median | predicted busiest | measured |
+|---|---|---|---|---|
+| 180 clients, all online | 3.23 | 3.04 | 3.62 | 3.20 |
+| 600 clients, a fifth online in sessions of 10 rounds | 3.56 | 3.60 | 3.99 | 3.88 |
 
 ## 1. One equation
 
