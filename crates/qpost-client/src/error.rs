@@ -12,7 +12,10 @@ use crate::MessageState;
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     /// The directory has no identity file.
-    #[error("the directory holds no client; create one with `qpost client init`")]
+    #[error(
+        "the directory holds no client, because it has no identity.key: check --dir, or run `qpost client restore` or \
+         `qpost client init` with a new directory"
+    )]
     NotInitialized,
     /// The directory already has an identity file.
     #[error("the directory already holds a client, whose keys and messages are never overwritten; use a new --dir")]

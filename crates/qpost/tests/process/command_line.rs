@@ -33,6 +33,7 @@ fn failures_print_one_line_and_create_nothing() {
         ("localnet stop --dir net", "--server"),
         ("network list --dir organizer", "qpost network create"),
         ("network submit order.txt", "cannot read order.txt"),
+        ("inbox --dir client", "no identity.key"),
         ("server run --dir server", "qpost server init"),
         ("server init --dir server --address 127.0.0.1:7400 qpost-server-invitation:AAAA", "damaged"),
     ] {
