@@ -21,7 +21,7 @@ pub fn print_remark(line: impl Display) {
 
 /// Prints `value` as JSON.
 pub fn print_json<T: Serialize + ?Sized>(value: &T) -> Result<()> {
-    print_line(escape_json(&serde_json::to_string_pretty(value)?))
+    Ok(writeln!(stdout(), "{}", escape_json(&serde_json::to_string_pretty(value)?))?)
 }
 
 /// Prints one line for each label and value, with the values aligned.

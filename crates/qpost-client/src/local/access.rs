@@ -21,6 +21,8 @@ use crate::{
 
 /// The longest wait for the store's lock or the daemon's answer.
 const ACCESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// Keeps a URL below 64 KiB.
+const MAX_IDS_PER_REQUEST: usize = 2048;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// A client directory that other processes may use at the same time. Do not call it from async code.
@@ -136,6 +138,17 @@ impl LocalClient {
     /// See [`Client::get_contact`].
     pub fn get_contact(&self, id: ClientId) -> Result<ContactCard> {
         self.call(&format!("contacts/{}", id.0), None, async |client| client.get_contact(id).await)
+    }
+
+    /// See [`Client::list_contacts`].
+    pub fn list_contacts(&self, ids: &[ClientId]) -> Result<Vec<ContactCard>> {
+        let mut cards = Vec::new();
+        for ids in ids.chunks(MAX_IDS_PER_REQUEST) {
+            let route =
+                format!("contacts/by-id?ids={}", Vec::from_iter(ids.iter().map(|id| id.0.to_string())).join(","));
+            cards.extend(self.call(&route, None, async |client| client.list_contacts(ids.to_vec()).await)?);
+        }
+        Ok(cards)
     }
 
     /// See [`Client::resolve_contact`].

@@ -43,6 +43,19 @@ struct SearchQuery {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct IdsQuery {
+    /// Identifiers that are separated by commas.
+    #[serde(deserialize_with = "parse_ids")]
+    ids: Vec<ClientId>,
+}
+
+fn parse_ids<'de, D: serde::Deserializer<'de>>(deserializer: D) -> std::result::Result<Vec<ClientId>, D::Error> {
+    let parse_id = |text: &str| text.parse().map(ClientId).map_err(serde::de::Error::custom);
+    String::deserialize(deserializer)?.split(',').map(parse_id).collect()
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct NameQuery {
     name: String,
 }
@@ -83,6 +96,7 @@ pub fn create_router() -> Router<Client> {
         .route("/v1/conversations/{id}/draft", get(get_draft).put(store_draft))
         .route("/v1/messages", get(search_messages))
         .route("/v1/contacts", get(search_contacts))
+        .route("/v1/contacts/by-id", get(list_contacts))
         .route("/v1/contacts/by-name", get(resolve_contact))
         .route("/v1/contacts/{id}", get(get_contact))
         .route("/v1/contacts/{id}/approval", post(approve_key))
@@ -166,6 +180,10 @@ async fn search_contacts(
 
 async fn resolve_contact(State(client): State<Client>, Query(query): Query<NameQuery>) -> Result<Json<ContactCard>> {
     client.resolve_contact(&query.name).await.map(Json)
+}
+
+async fn list_contacts(State(client): State<Client>, Query(query): Query<IdsQuery>) -> Result<Json<Vec<ContactCard>>> {
+    client.list_contacts(query.ids).await.map(Json)
 }
 
 async fn get_contact(State(client): State<Client>, Path(id): Path<ClientId>) -> Result<Json<ContactCard>> {

@@ -1,5 +1,7 @@
 //! The inbox: fragments, their assembly in send order, and the receipts that arrive with them.
 
+use std::collections::BTreeSet;
+
 use qpost_field::Elements;
 use qpost_protocol::position::Position;
 use qpost_protocol::{ClientId, Round};
@@ -32,10 +34,12 @@ impl DeferredCell {
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     /// Returns the messages from `start_index` on, except those of blocked contacts.
     pub fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
-        let mut messages = Vec::new();
-        for message in self.list_erasable(INBOX, (start_index, 0, 0)..=*ALL_KEYS.end())? {
-            messages.extend((!self.get_peer_state(message.from_id)?.is_blocked).then_some(message));
+        let mut messages = self.list_erasable(INBOX, (start_index, 0, 0)..=*ALL_KEYS.end())?;
+        let mut blocked_ids = BTreeSet::new();
+        for id in BTreeSet::from_iter(messages.iter().map(|message| message.from_id)) {
+            blocked_ids.extend(self.get_peer_state(id)?.is_blocked.then_some(id));
         }
+        messages.retain(|message| !blocked_ids.contains(&message.from_id));
         Ok(messages)
     }
 }

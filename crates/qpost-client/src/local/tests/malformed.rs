@@ -8,12 +8,13 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 
 /// Each `#` is replaced by one of `ARGUMENTS`.
-const GET_ROUTES: [&str; 6] = [
+const GET_ROUTES: [&str; 7] = [
     "inbox?start_index=#",
     "outbox/#",
     "conversations/0/messages?end_position=#&limit=#",
     "contacts?query=#&limit=#",
     "contacts/by-name?name=#",
+    "contacts/by-id?ids=#,#",
     "contacts/#",
 ];
 const POST_ROUTES: [(&str, &str); 4] = [

@@ -1,7 +1,6 @@
 //! `qpost inbox` and `qpost search`.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -69,19 +68,20 @@ struct InboxEntry {
 
 /// Returns the messages of `senders` from `next_index` on, and advances it. Deletions leave gaps between indices.
 fn read_inbox(client: &LocalClient, senders: &SearchQuery, next_index: &mut u64) -> Result<Vec<InboxEntry>> {
-    let (mut entries, mut cards) = (Vec::new(), BTreeMap::new());
-    for message in client.list_inbox(*next_index)? {
-        *next_index = message.index + 1;
-        if senders.matches_text(&message.from) {
-            let card = match cards.entry(message.from_id) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(client.get_contact(message.from_id)?),
-            };
-            let is_sender_key_changed = card.trust == Trust::Changed;
-            entries.push(InboxEntry { message, is_sender_key_changed, is_sender_accepted: card.is_accepted });
-        }
-    }
-    Ok(entries)
+    let messages = client.list_inbox(*next_index)?;
+    *next_index = messages.last().map_or(*next_index, |message| message.index + 1);
+    let names = BTreeMap::from_iter(messages.iter().map(|message| (message.from_id, &message.from)));
+    let ids = Vec::from_iter(names.into_iter().filter(|(_, name)| senders.matches_text(name)).map(|(id, _)| id));
+    let cards = BTreeMap::from_iter(client.list_contacts(&ids)?.into_iter().map(|card| (card.id, card)));
+    let create_entry = |message: InboxMessage| {
+        let card = cards.get(&message.from_id)?;
+        Some(InboxEntry {
+            message,
+            is_sender_key_changed: card.trust == Trust::Changed,
+            is_sender_accepted: card.is_accepted,
+        })
+    };
+    Ok(messages.into_iter().filter_map(create_entry).collect())
 }
 
 /// Prints the messages that have been read, in reading order.
