@@ -12,7 +12,7 @@ use super::relay::Relays;
 use crate::inbox::Kind;
 use crate::quorum::Quorum;
 use crate::wait::Wait;
-use crate::{Channel, Session, Step};
+use crate::{Channel, Session, SessionConfig, Step};
 
 /// One tick after its quorum, a layer may leave out the servers beyond that quorum divided by this.
 const SLACK_DIVISOR: usize = 5;
@@ -193,8 +193,12 @@ fn has_quorum<C: Channel>(session: &Session<C>, plan: &Plan, receivers: &ServerS
         let available = servers.difference(&find_unavailable_servers(session));
         available.intersection(receivers).len() >= available.len().min(count)
     };
+    let SessionConfig { quorum, threshold, is_retry, is_robust, .. } = session.config;
+    // With the second count, the honest receivers alone pass the check.
+    let quorum =
+        if is_retry || is_robust { (quorum + threshold).max(3 * threshold + plan.get_degree() + 2) } else { quorum };
     receivers.len() >= plan.min_receiver_count
-        && includes_quorum(&session.config.participants, session.config.quorum)
+        && includes_quorum(&session.config.participants, quorum)
         && includes_quorum(&session.required_holders.0, session.required_holders.1)
 }
 
