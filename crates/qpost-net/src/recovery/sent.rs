@@ -45,7 +45,8 @@ pub(super) struct SentRecords {
     retained: VecDeque<RetainedRecord>,
     retained_bytes: usize,
     detour: Option<Detour>,
-    has_bypassed_socket: bool,
+    /// One more than the index of the latest record that took a detour.
+    detour_end: u64,
     /// The nonce of the peer's latest pull, and how often it has been answered.
     answered_pull: (u64, usize),
 }
@@ -65,6 +66,14 @@ impl SentRecords {
 
     pub(super) fn add_record(&mut self, ciphertext: Bytes) -> Route {
         let socket_index = self.detour.is_none().then_some(self.socket_count);
+        let route = match self.detour {
+            Some(detour) => {
+                self.detour_end = self.count + 1;
+                Route::Relay(detour.relay)
+            }
+            None if self.detour_end == self.count && self.count > 0 => Route::SocketAfterDetour,
+            None => Route::Socket,
+        };
         self.count += 1;
         self.socket_count += u64::from(socket_index.is_some());
         self.retained_bytes += ciphertext.len();
@@ -72,11 +81,7 @@ impl SentRecords {
         while self.retained_bytes > MAX_RETAINED_BYTES {
             self.remove_oldest_record();
         }
-        match (self.detour, std::mem::replace(&mut self.has_bypassed_socket, socket_index.is_none())) {
-            (Some(detour), _) => Route::Relay(detour.relay),
-            (None, true) => Route::SocketAfterDetour,
-            (None, false) => Route::Socket,
-        }
+        route
     }
 
     pub(super) fn remove_old_records(&mut self, max_age: Duration) {
@@ -106,7 +111,11 @@ impl SentRecords {
         self.detour.take_if(|detour| pull.socket_count > detour.socket_count);
         let Some(offset) = pull.received_count.checked_sub(self.count - self.retained.len() as u64) else {
             let has_missed_record = self.retained.front().is_none_or(|record| record.time.elapsed() >= STALL_AGE);
-            return if self.has_detour() && has_missed_record { Err(NetError::RecordLost) } else { Ok(Vec::new()) };
+            return if (self.has_detour() || pull.received_count < self.detour_end) && has_missed_record {
+                Err(NetError::RecordLost)
+            } else {
+                Ok(Vec::new())
+            };
         };
         let mut missing = self.retained.iter().skip(usize::try_from(offset).unwrap_or(usize::MAX)).peekable();
         // Later records wait behind the first, whatever their age.

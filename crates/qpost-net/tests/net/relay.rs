@@ -140,18 +140,30 @@ fn detour_starts_without_a_caller_that_pulls_and_leaves_a_relay_that_drops_recor
     assert!(!connected.has_changed().unwrap());
 }
 
-#[test]
-fn detour_that_loses_a_record_for_good_is_replaced_by_a_tunnel_at_once() {
-    let mut cluster = start_with_broken_pair(8);
+/// Has the relays drop more of a detour than its sender retains, and asserts that the next pull replaces the connection.
+fn assert_replacement_after_loss(cluster: &mut Cluster, change_network: impl Fn(&mut Cluster)) {
     cluster.run_for(SECOND * 45);
     let connection_id = cluster.get_mesh(1).get_connection_id(ServerId(0));
     (2..4).for_each(|relay| cluster.get_mesh(relay).set_interceptor(Arc::new(|_, _, _| Bytes::new())));
-    send_frames(&cluster, 0..3, 100_000);
-    cluster.run_for(SECOND * 2);
+    send_frames(cluster, 0..3, 100_000);
+    cluster.run_for(SECOND);
+    change_network(cluster);
+    cluster.run_for(SECOND);
     (2..4).for_each(|relay| cluster.get_mesh(relay).set_interceptor(Arc::new(|_, _, frame| frame)));
-    assert_eq!(pull_frames(&mut cluster), []);
+    assert_eq!(pull_frames(cluster), []);
     assert_ne!(cluster.get_mesh(1).get_connection_id(ServerId(0)), connection_id);
-    assert_timely_delivery(&mut cluster);
+    assert_timely_delivery(cluster);
+}
+
+#[test]
+fn detour_that_loses_a_record_for_good_is_replaced_by_a_tunnel_at_once() {
+    assert_replacement_after_loss(&mut start_with_broken_pair(8), |_| {});
+}
+
+#[test]
+fn connection_whose_detour_has_lost_a_record_is_replaced_although_its_socket_has_recovered() {
+    let mut cluster = start_with_broken_pair(9);
+    assert_replacement_after_loss(&mut cluster, |cluster| cluster.simulation.heal_partitions());
 }
 
 #[test]
