@@ -28,7 +28,7 @@ use self::nonces::{combine_nonce_syndromes, erase_conflicting_shares, share_nonc
 use crate::coin::{CHALLENGE_COUNT, Coin};
 use crate::error::require_argument;
 use crate::layer::{Request, Shared, collect_all_dealings, open, open_privately, take_array};
-use crate::{Channel, Layout, MpcError, Session, Step, Tensor, balance_lanes};
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes};
 
 /// The most sharings for which decoding every inconsistent input at once is preferred to the exchanges of a sample.
 const MAX_UNSAMPLED_SHARINGS: usize = 256;
@@ -162,7 +162,13 @@ async fn deal_sharings<C: Channel>(
     inputs: &[usize],
     min_lanes: usize,
 ) -> Result<(Dealt, Option<Dealt>), MpcError> {
-    let max_lanes = session.latest_receivers.len().saturating_sub(3 * session.config.threshold) / 2;
+    let config = &session.config;
+    let mut max_lanes = session.latest_receivers.len().saturating_sub(3 * config.threshold) / 2;
+    if config.is_robust {
+        // With more lanes, this layer's check needs more honest receivers than any other.
+        max_lanes =
+            max_lanes.min(Lanes::choose(config.member_count, config.participants.len(), config.threshold).product);
+    }
     let lanes = balance_lanes(inputs.len(), max_lanes.max(min_lanes));
     let mut request_shares = |sharings: &ClientSharings| {
         let layout = Layout::new([sharings.row_count, inputs.len(), 1], 1, sharings.degree);

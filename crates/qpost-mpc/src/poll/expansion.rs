@@ -32,6 +32,8 @@ pub(super) struct Expansion {
     /// The fetches of one tile.
     lanes: usize,
     input_lanes: usize,
+    /// The selector elements of one tile of the products.
+    pub output_lanes: usize,
     /// For each tile of the products, its tile of fetches and its tile of selector elements.
     tiles: Vec<[usize; 2]>,
 }
@@ -43,11 +45,13 @@ impl Expansion {
         inputs.sort_by_key(|input| Reverse(get_length(input)));
         let scheme = plan.fetches[inputs.first()?.1].scheme;
         let max_lanes = get_expansion_lanes(config.member_count, config.participants.len(), config.threshold);
+        // With all input lanes, a layer's check needs more shares than remain if `threshold` receivers withhold theirs.
+        let output_lanes = scheme.input_lanes.div_ceil(if config.is_robust { 2 } else { 1 });
         let (lanes, mut tiles) = (balance_lanes(inputs.len(), max_lanes), Vec::new());
         for (fetch_tile, inputs) in inputs.chunks(lanes).enumerate() {
-            tiles.extend((0..get_length(&inputs[0]).div_ceil(scheme.input_lanes)).map(|index| [fetch_tile, index]));
+            tiles.extend((0..get_length(&inputs[0]).div_ceil(output_lanes)).map(|index| [fetch_tile, index]));
         }
-        Some(Self { inputs, lanes, input_lanes: scheme.input_lanes, tiles })
+        Some(Self { inputs, lanes, input_lanes: scheme.input_lanes, output_lanes, tiles })
     }
 
     /// Returns the transposition to `[input row, digit element; fetch]` from the group's `shares`, which have the packing of `layout`.
@@ -64,17 +68,18 @@ impl Expansion {
         let Layout { plane_count, row_count, degree, .. } = digits.get_layout();
         std::array::from_fn(|request_index| {
             let tiles = Vec::from_iter(self.tiles.iter().skip(request_index).step_by(PRODUCT_REQUEST_COUNT));
-            let layout = Layout::new([tiles.len() * FETCH_CELLS, self.input_lanes, self.lanes], self.lanes, 2 * degree);
+            let layout =
+                Layout::new([tiles.len() * FETCH_CELLS, self.output_lanes, self.lanes], self.lanes, 2 * degree);
             let products = digits.as_ref().map(|digits| {
                 Tensor::from_fn(layout, |_, plane, row| {
                     let ([fetch_tile, element_tile], poll) = (tiles[plane / FETCH_CELLS], plane % FETCH_CELLS);
                     let digits =
                         &digits.get_shares()[fetch_tile * plane_count * row_count + poll * LONG_POLL_ELEMENTS..];
                     // The scan ignores the elements by which the last tile exceeds a selector.
-                    multiply_digits(&digits[..LONG_POLL_ELEMENTS], element_tile * self.input_lanes + row)
+                    multiply_digits(&digits[..LONG_POLL_ELEMENTS], element_tile * self.output_lanes + row)
                 })
             });
-            Request::transpose(products, self.input_lanes).with_first_lane(request_index * self.input_lanes)
+            Request::transpose(products, self.output_lanes).with_first_lane(request_index * self.output_lanes)
         })
     }
 
@@ -89,7 +94,7 @@ impl Expansion {
 
     /// Returns the index of the first lane point of [`Self::get_product`].
     pub fn get_first_lane(&self, output: usize, element_tile: usize) -> usize {
-        self.find_tile(output, element_tile) % PRODUCT_REQUEST_COUNT * self.input_lanes
+        self.find_tile(output, element_tile) % PRODUCT_REQUEST_COUNT * self.output_lanes
     }
 
     /// Returns the share of one tile of the selector of `poll`, in the fetch with the index `output` in `products`.

@@ -56,12 +56,11 @@ impl SelectorLayout {
 
     /// Returns the shape and the lanes of the source of each of [`Self::arrange_products`].
     pub fn list_product_layouts(&self) -> Vec<Layout> {
-        let list_layouts = |InputGroup { layout, expansion, .. }: &InputGroup| {
-            Vec::from_iter(
-                expansion.iter().flat_map(|(_, spreads)| spreads).map(|spread| spread.get_source_layout(*layout)),
-            )
+        let list_layouts = |(expansion, spreads): &(Expansion, Vec<Spread>)| {
+            let layout = Layout::new([0, 0, expansion.output_lanes], expansion.output_lanes, 0);
+            Vec::from_iter(spreads.iter().map(|spread| spread.get_source_layout(layout)))
         };
-        self.groups.iter().flat_map(list_layouts).collect()
+        self.iter_expansions().flat_map(list_layouts).collect()
     }
 
     /// Returns the transpositions of the long selectors, from the results of [`Self::request_products`].
@@ -107,15 +106,15 @@ impl InputGroup {
             scheme.get_first_input_lane(id.client, header.window)
         };
         let expansion = Expansion::new(plan, long_inputs, config).map(|expansion| {
-            let spreads =
-                plan_spreads(plan, &expansion.list_outputs(), |tile| expansion.get_first_lane(tile.input, tile.index));
+            let get_first_lane = |tile: &SelectorTile| expansion.get_first_lane(tile.input, tile.index);
+            let spreads = plan_spreads(plan, &expansion.list_outputs(), expansion.output_lanes, get_first_lane);
             (expansion, spreads)
         });
         Self {
             layout: Layout::new([0, 0, scheme.input_lanes], scheme.input_lanes, scheme.get_input_degree()),
             fetches,
             expansion,
-            short_spreads: plan_spreads(plan, &short_inputs, get_input_lane),
+            short_spreads: plan_spreads(plan, &short_inputs, scheme.input_lanes, get_input_lane),
         }
     }
 }
@@ -147,12 +146,13 @@ struct SelectorTile {
 fn plan_spreads(
     plan: &PollPlan,
     inputs: &[(usize, usize)],
+    source_lanes: usize,
     get_first_source_lane: impl Fn(&SelectorTile) -> usize,
 ) -> Vec<Spread> {
     let mut tiles_by_lanes: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for &(input, fetch) in inputs {
         let planned = &plan.fetches[fetch];
-        let count = planned.get_selector_length().div_ceil(planned.scheme.input_lanes);
+        let count = planned.get_selector_length().div_ceil(source_lanes);
         for (batch, PollBatch { polls, lanes, .. }) in
             planned.scheme.list_batches(&planned.header).into_iter().enumerate()
         {

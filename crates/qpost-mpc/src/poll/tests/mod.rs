@@ -49,6 +49,33 @@ async fn all_is_read_although_a_fifth_goes_silent_in_any_step() {
     }
 }
 
+/// These servers report in every layer, so each check counts them as receivers.
+#[tokio::test(start_paused = true)]
+async fn robust_attempt_reads_all_although_a_fifth_withholds_every_share_of_a_check() {
+    for (server_count, live_count) in [(10, 10), (25, 25), (40, 38), (100, 95)] {
+        let mut scenario = Scenario::with_mixed_fetches(server_count);
+        // Seven fetches would fill the lanes of an ordinary correction among 38 servers.
+        for _ in 0..2 {
+            scenario.add_fetch(FetchHeader { window: (0..1_000_000).into(), ..FetchHeader::default() });
+        }
+        add_share_error(&mut scenario, 0, 0);
+        scenario.participants = scenario.participants.iter().take(live_count).collect();
+        scenario
+            .network
+            .set_configuration(move |config| (config.member_count, config.is_robust) = (server_count, true));
+        scenario.network.set_interceptor(|envelope| {
+            if envelope.step == Step::DegreeCheck && envelope.sender.0 % 5 == 0 {
+                Action::Drop
+            } else {
+                Action::Deliver
+            }
+        });
+        let outcomes = scenario.answer_fetches().await;
+        assert_eq!(outcomes[&ServerId(1)], Ok(()), "server_count is {server_count}");
+        scenario.assert_all_read();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn wrong_values_from_a_fifth_of_the_dealers_never_reach_a_reply() {
     for server_count in [10, 20, 60] {
