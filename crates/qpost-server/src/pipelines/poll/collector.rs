@@ -80,11 +80,7 @@ impl RelayedRound {
 
     /// Advances the replies whose deadline has passed, and returns the next deadline.
     pub fn handle_deadlines(&mut self) -> Option<Instant> {
-        let now = Instant::now();
-        let is_finished = |_: &_, pending: &mut PendingReply| {
-            pending.deadline.is_some_and(|deadline| deadline <= now) && pending.handle_deadline()
-        };
-        self.finished.extend(self.pending.extract_if(.., is_finished).map(|(key, _)| key));
+        self.finished.extend(self.pending.extract_if(.., |_, pending| pending.handle_deadline()).map(|(key, _)| key));
         self.pending.values().filter_map(|pending| pending.deadline).min()
     }
 
@@ -126,7 +122,8 @@ mod tests {
     }
 
     /// 10 servers send in turn: a correct share (c), a wrong one (w), one whose errors cancel in the revealed checksum (z),
-    /// or none (a). Others withhold a correct share (l) or a wrong one (x), or then ignore requests (s). The quorum is 5, and t is 2.
+    /// or none (a). Others withhold a correct share (l) or a wrong one (x), or then ignore requests (s), or send a wrong one
+    /// unrequested (r). The quorum is 5, and t is 2.
     ///
     /// Returns the outcome, and the messages, requests for checksums and for shares, and straggler timeouts after
     /// which the gateway sent it.
@@ -156,12 +153,10 @@ mod tests {
         let mut request_counts = [0; 2];
         for step in 0..messages.len() + 5 {
             if let Some(&behavior) = messages.as_bytes().get(step) {
-                relayed.add_shares(
-                    epoch.holders[step].id,
-                    &create_message(step, behavior, None),
-                    &servers,
-                    STRAGGLER_TIMEOUT,
-                );
+                for behavior in if behavior == b'r' { vec![b'l', b'w'] } else { vec![behavior] } {
+                    let message = create_message(step, behavior, None);
+                    relayed.add_shares(epoch.holders[step].id, &message, &servers, STRAGGLER_TIMEOUT);
+                }
             } else {
                 tokio::time::advance(STRAGGLER_TIMEOUT).await;
             }
@@ -186,7 +181,7 @@ mod tests {
             if let Ok(Response::Polls { reply, .. }) = receiver.try_recv() {
                 let is_interpolated = |index: usize| reply.holder_bits[index / 8] >> (index % 8) & 1 == 1;
                 assert!(
-                    !messages.match_indices(['w', 'x', 'z']).any(|(index, _)| is_interpolated(index)),
+                    !messages.match_indices(['r', 'w', 'x', 'z']).any(|(index, _)| is_interpolated(index)),
                     "messages is {messages}"
                 );
                 return Some((
@@ -220,6 +215,8 @@ mod tests {
             ("ssccccclll", Some((decoded(0), 9, [4, 0], 0))),
             ("ssccccc", Some((decoded(0), 7, [2, 0], 3))),
             ("sswcccczcc", Some((PollOutcome::Undecodable, 10, [2, 2], 3))),
+            ("wcccccrccc", Some((decoded(2), 9, [0, 0], 0))),
+            ("rrcccccccc", Some((decoded(0), 9, [0, 0], 0))),
             ("cccc", None),
         ] {
             assert_eq!(collect_shares(messages).await, expected, "messages is {messages}");

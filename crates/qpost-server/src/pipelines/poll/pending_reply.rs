@@ -141,9 +141,11 @@ impl PendingReply {
                 self.late_shares.insert(sender, share.to_vec());
                 self.withholders.remove(&sender);
             }
-            Contribution::Share(share) => {
+            // A withheld share counts only after its request, since its announcement may have shortened the deadline.
+            Contribution::Share(share)
+                if self.requested == Requested::AllShares || !self.withholders.contains_key(&sender) =>
+            {
                 self.shares.insert(sender, share.to_vec());
-                self.withholders.remove(&sender);
             }
             Contribution::Checksum(checksum) if has_revealed_seed => _ = self.checksums.insert(sender, checksum),
             Contribution::Withheld { is_light } if is_new_sender => {
@@ -159,7 +161,9 @@ impl PendingReply {
         }
         self.awaited.remove(sender);
         // t servers alone must not finish a reply of a kind that they have invented.
-        self.senders.len() > self.fetch.epoch.threshold && self.update_deadline() && self.try_reply(false)
+        let has_deadline = self.senders.len() > self.fetch.epoch.threshold && self.update_deadline();
+        // A further contribution could remove the reason for an immediate deadline, which would then count as a timeout.
+        has_deadline && (self.try_reply(false) || self.handle_deadline())
     }
 
     /// Returns whether the reply has a deadline. Servers without the rows answer long before a scan ends, so only shares start it.
@@ -227,8 +231,11 @@ impl PendingReply {
         true
     }
 
-    /// Makes the next requests, or else sends the reply. Returns whether the reply is finished.
+    /// Once the deadline has passed, makes the next requests, or else sends the reply. Returns whether the reply is finished.
     pub fn handle_deadline(&mut self) -> bool {
+        if self.deadline.is_none_or(|deadline| deadline > Instant::now()) {
+            return false;
+        }
         let available_count = self.shares.len() + self.withholders.len();
         if self.requested >= Requested::Checksums || self.withholders.is_empty() || available_count < self.quorum {
             return self.try_reply(true);
