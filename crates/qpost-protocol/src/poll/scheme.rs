@@ -10,7 +10,7 @@ use crate::epoch::Epoch;
 use crate::index::get_page_length;
 use crate::input::Packing;
 use crate::parameters::{FETCH_CELLS, get_degree};
-use crate::window::{DIGIT_LENGTH, Window};
+use crate::window::{COMMON_INDICES, DIGIT_LENGTH, Window};
 
 /// The elements of a poll on a long window: one digit for each nonzero element of its selector.
 pub const LONG_POLL_ELEMENTS: usize = 2 * DIGIT_LENGTH;
@@ -90,7 +90,8 @@ impl FetchScheme {
 
     /// Returns the most rows of a short window, whose selectors fit an upload.
     pub fn get_max_short_rows(&self) -> u64 {
-        let selector_length = (self.get_max_input_rows() / FETCH_CELLS * self.input_lanes) as u64;
+        // Above `COMMON_INDICES`, not every pair names an entry.
+        let selector_length = (self.get_max_input_rows() / FETCH_CELLS * self.input_lanes).min(COMMON_INDICES) as u64;
         let (entry_count, page_length) = (selector_length * (selector_length - 1) / 2, get_page_length(self.code));
         // A window can end in two partial pages.
         (entry_count - 2) * page_length / (page_length + 1)

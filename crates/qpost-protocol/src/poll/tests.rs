@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
+use crate::code::Code;
 use crate::codec::encode;
 use crate::fixtures::{Fixture, ID, SHORT_HEADER, TARGETS};
 use crate::window::{MAX_SELECTOR_LENGTH, MAX_WINDOW_ROWS, multiply_digits};
@@ -80,4 +81,14 @@ fn fuzz_part_opens_only_unmodified_and_under_its_own_code() {
         assert_eq!(mutated.open_part(&epoch, ID, 0, &keys[0]).is_some(), mutated == part);
     });
     assert!(part.open_part(&Epoch { code_lanes: 60, ..epoch }, ID, 0, &keys[0]).is_none());
+}
+
+#[test]
+fn longest_short_window_fits_the_upload_of_a_large_network() {
+    for holder_count in [1000, 4900, 5000, 10_000] {
+        let scheme =
+            FetchScheme::new(holder_count / 5, Code::from_membership(holder_count, holder_count / 5), holder_count);
+        let input_rows = scheme.get_input_rows(Window::from(0..scheme.get_max_short_rows()));
+        assert!(input_rows <= scheme.get_max_input_rows(), "holder_count {holder_count} needs {input_rows} rows");
+    }
 }
