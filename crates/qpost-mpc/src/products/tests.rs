@@ -49,12 +49,12 @@ pub(super) fn inject_error(mut sources: Vec<Shared>, dealer: ServerId, step: Ste
     sources
 }
 
-/// Returns each server's shares of the latest opening of errors, as they arrive.
-fn record_openings(network: &mut MemoryNetwork) -> Arc<Mutex<BTreeMap<ServerId, Vec<Fp>>>> {
+/// Returns each server's shares of the latest opening of `step`, as they arrive.
+pub(crate) fn record_openings(network: &mut MemoryNetwork, step: Step) -> Arc<Mutex<BTreeMap<ServerId, Vec<Fp>>>> {
     let shares = Arc::new(Mutex::new(BTreeMap::new()));
     let recorded = shares.clone();
     network.set_interceptor(move |envelope| {
-        if envelope.step == Step::ProductErrors {
+        if envelope.step == step {
             recorded.lock().insert(envelope.sender, decode_elements(&envelope.payload[HEADER_BYTES..]).unwrap());
         }
         Action::Deliver
@@ -142,7 +142,7 @@ async fn robust_session_computes_the_product_despite_threshold_wrong_dealers() {
 #[tokio::test(start_paused = true)]
 async fn check_opens_only_the_errors_of_byzantine_dealers_in_a_fresh_sharing() {
     let (mut network, byzantine) = (MemoryNetwork::new(3), create_servers((0..30).step_by(5)));
-    let shares = record_openings(&mut network);
+    let shares = record_openings(&mut network, Step::ProductErrors);
     multiply_twice(&mut network, 0, &byzantine).await;
     let opened = reconstruct_elements(&shares.lock(), LANES.check, THRESHOLD + LANES.check - 1).unwrap();
     let accused = network.take_evidence().remove(0).1.accused;
@@ -179,7 +179,8 @@ async fn receiver_of_an_inconsistent_dealing_multiplies_nothing_and_is_not_accus
 async fn open_false_equation(seed: u64, is_precondition_false: bool) -> Vec<Vec<Fp>> {
     let (servers, layout) = (create_servers(0..30), Layout::new(SHAPE, LANES.product, THRESHOLD + LANES.product - 1));
     let (mut network, rng) = (MemoryNetwork::new(seed), &mut ChaCha20Rng::seed_from_u64(1));
-    let (shares, opened) = (share_tensor(layout, &servers, rng, get_secret), record_openings(&mut network));
+    let (shares, opened) =
+        (share_tensor(layout, &servers, rng, get_secret), record_openings(&mut network, Step::ProductErrors));
     let [planes, rows, columns] = &SHAPE.map(weights::create_unit_weights);
     let protocol = async |session: &mut Session<_>| {
         let source = Shared::new(layout, servers.clone(), Some(shares[&session.config.own_id].clone()));
@@ -211,4 +212,37 @@ async fn opening_reveals_only_the_value_of_the_equation_and_nothing_if_the_preco
         assert_eq!((values.len(), values.contains(&expected)), (expected_count, !is_precondition_false));
         assert_eq!(BTreeSet::from_iter(opened.concat().concat()).len(), 2 * CHALLENGE_COUNT * LANES.check);
     }
+}
+
+/// Of all terms of an empty equation, only the zero mask has the degree of a product.
+#[tokio::test(start_paused = true)]
+async fn opening_of_an_equation_has_a_zero_mask() {
+    let (servers, mut network) = (create_servers(0..30), MemoryNetwork::new(1));
+    let opened = record_openings(&mut network, Step::ProductErrors);
+    let protocol = async |session: &mut Session<_>| {
+        let mut checks = ProductChecks::new(LANES);
+        checks.run_layer(session, Step::FirstStage, &[], Vec::new()).await?;
+        checks.verify_all(session).await
+    };
+    assert!(network.run_attempt(&servers, ServerId(29), THRESHOLD, protocol).await.values().all(Result::is_ok));
+    let degree = 2 * (THRESHOLD + LANES.check - 1);
+    let has_degree = |degree| reconstruct_elements(&opened.lock(), LANES.check, degree).is_some();
+    assert_eq!([degree - 1, degree].map(has_degree), [false, true]);
+}
+
+/// A later product multiplies this error by secrets, which only a failed precondition hides.
+#[tokio::test(start_paused = true)]
+async fn error_of_a_linear_reshare_fails_the_precondition() {
+    let (servers, layout) = (create_servers(0..30), Layout::new(SHAPE, LANES.product, THRESHOLD + LANES.product - 1));
+    let dealers = create_servers((0..30).step_by(5));
+    INJECTED_ERROR.set(Some(InjectedError { dealers, step: Step::Addresses, index: 0 }));
+    let protocol = async |session: &mut Session<_>| {
+        let source = Shared::new(layout, servers.clone(), Some(Tensor::zeros(layout)));
+        let mut checks = ProductChecks::new(LANES);
+        checks.run_linear_layer(session, Step::Addresses, vec![(source, LANES.product)]).await?;
+        let [masks] = crate::layer::run_layer(session, Step::Input, [request_lane_masks(LANES.check)]).await?;
+        test_equation(session, &Equation::default(), &checks.precondition, masks, LANES.check).await
+    };
+    let results = MemoryNetwork::new(1).run_attempt(&servers, ServerId(29), THRESHOLD, protocol).await;
+    assert!(results.values().all(|result| *result == Ok(false)), "{results:?}");
 }

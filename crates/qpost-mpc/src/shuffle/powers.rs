@@ -217,6 +217,33 @@ mod tests {
         }
     }
 
+    /// A dealer that has guessed a key could cancel its error of the basis in the table, and a pass would confirm the guess.
+    #[tokio::test(start_paused = true)]
+    async fn error_of_the_basis_fails_the_equations_although_the_table_is_right() {
+        let (servers, basis): (ServerSet, _) = ((0..10).map(ServerId).collect(), Basis { low_count: 2, high_count: 2 });
+        let share_constants = |shape, values: &[u32]| {
+            let layout = Layout::new(shape, 1, 2);
+            let tensor = Tensor::from_shares(layout, values.iter().copied().map(Fp::new).collect());
+            Shared::new(layout, servers.clone(), tensor)
+        };
+        let [table, sums] = [[4, 1, 1], [1, 1, 4]].map(|shape| share_constants(shape, &[3, 9, 27, 81]));
+        for (square, is_accepted) in [(9, true), (10, false)] {
+            let (powers, mut network) = (share_constants([2, 1, 1], &[3, square]), MemoryNetwork::new(1));
+            let build_equation = |_: &[Shared], stream: &mut Prf| {
+                let mut equation = Equation::default();
+                basis.add_equations(&mut equation, [&powers, &table, &sums], stream);
+                equation
+            };
+            let results = network.run_attempt(&servers, ServerId(0), 2, async |session| {
+                let lanes = Lanes::choose(10, 10, 2);
+                let (mut checks, products) = (ProductChecks::new(lanes), basis.factor_all_powers(&powers, lanes));
+                checks.run_layer_with_equation(session, Step::Powers, &products, Vec::new(), build_equation).await?;
+                checks.verify_all(session).await
+            });
+            assert!(results.await.values().all(|result| result.is_ok() == is_accepted), "square is {square}");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn wrong_value_in_any_product_fails_an_ordinary_session_and_is_removed_by_a_robust_one() {
         let [servers, dealers] = [1, 5].map(|step| ServerSet::from_iter((0..20).step_by(step).map(ServerId)));

@@ -109,3 +109,28 @@ pub(super) fn discard_slots(permutations: &Tensor, slots: impl Iterator<Item = S
     });
     permutations.multiply_elements(&selectors.gather_rows(plane_count, row_count, |_, block| Some((0, block))))
 }
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::{ServerId, ServerSet};
+
+    use super::*;
+    use crate::layer::run_layer;
+    use crate::memory::MemoryNetwork;
+    use crate::products::tests::record_openings;
+
+    #[tokio::test(start_paused = true)]
+    async fn opened_constraints_are_masked_even_if_all_shares_of_the_terms_are_zero() {
+        let (servers, mut network): (ServerSet, _) = ((0..10).map(ServerId).collect(), MemoryNetwork::new(1));
+        let opened = record_openings(&mut network, Step::Validation);
+        let layout = Layout::new([CHALLENGE_COUNT * TERM_COUNT, 1, 1], 1, 2);
+        let results = network.run_attempt(&servers, ServerId(0), 2, async |session| {
+            let terms = Shared::new(layout, servers.clone(), Some(Tensor::zeros(layout)));
+            let request = request_zero_mask([CHALLENGE_COUNT, 2, 1], 1, 2);
+            let [masks] = run_layer(session, Step::FirstStage, [request]).await?;
+            find_invalid_cells(session, [terms, masks], Coin([0; 32]), &[Slot { plane: 0, block: 0 }]).await
+        });
+        assert!(results.await.values().all(|result| *result == Ok(Vec::new())));
+        assert!(opened.lock()[&ServerId(1)].iter().all(|&share| share != Fp::ZERO));
+    }
+}
