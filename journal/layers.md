@@ -101,6 +101,33 @@ On 125 machines with 500 servers and 5,000 clients, the next version committed a
 message added traffic when the cause was congestion: pulls of data that was only queued, reserve dealers, and retries. The pacer also
 exceeded the link's rate under a backlog. A server with a busy link now does none of the three, and a bulk backlog does not raise the rate.
 
+## Review of the cheaper computation
+
+A language model that had written none of it read the changes of the [write path](write-path.md) and the [read path](read-path.md), and
+derived their arguments again. It assumed t deviating servers with clients of their own, including leaders and gateways. This is no proof.
+
+It found no opened value, failure or size that depends on mail, no way to have a wrong row or mailbox accepted or an honest server
+accused, and nothing that is opened before its checks. The equation of the powers does reveal something of the keys after an error, and no
+path keeps those keys. Predictable dealers change only traffic, since every argument already lets the leader choose them.
+
+All faults that it found concern progress:
+
+| fault | fix |
+|---|---|
+| The products of digits had 150 lanes, so their check needed 425 of 500 shares. 76 servers that reported and then withheld their share failed every poll attempt with a long fetch, and nobody accused them. This is older than the changes. The tests silenced servers for good, so they were never receivers of that layer. | Robust attempts use half of the lanes, which doubles the sharings of long selectors. |
+| A correction's check needed all 400 honest servers, instead of the documented 376. | Robust attempts use at most the lanes of a product. |
+| One key holder could announce a withheld share and then send it. The gateway took the resulting deadline for a timeout, and interpolated wrong shares before the honest ones had arrived. | The gateway acts at once, and ignores a withheld share that it has not requested. |
+| Both gateways of a fetch had the same seed of the checksums. Either could spoil the other's replies, so a second gateway raised the loss from 20% to 36%, by calculation. | Each gets its own seed. |
+
+**Tests.** Thirteen rules were disabled one at a time, and the nearest tests were run. They noticed eight: the nonce in the coin, the discarding of a wrong share,
+the exclusion of late servers, the check's quorum, the lane mask, the selectors' difference, the endorsement, and the silence after a damaged row.
+Four more now have a test: the zero masks of the equation and of the constraints, the separate precondition, and the basis in the equation of the
+powers. The last, the count of honest dealers for a difference that is dealt as a syndrome, follows from that layer's quorum while c is at most L.
+No change had loosened an existing test of `qpost-mpc`.
+
+**Open.** Byzantine servers can fail ordinary poll attempts without being accused, and a success resets the count of failures. If they also delay
+each commit so that only one poll attempt fits, clients read in one round of three.
+
 ## Limits
 
 [Disputes](../docs/protocol/disputes.md) lists what Byzantine servers can still do. [Real links](real-links.md) has the runs on separate machines, and their open failure.
