@@ -49,6 +49,11 @@ Contacts keep their index in the order of acceptance, so a new one moves no slot
 never serve some contacts of a user who is online at the same time every day. A test compares the rounds of one contact's receipts and session requests
 while the user is idle, sends constantly, or owes receipts to others.
 
+Session requests first waited for their contact's slot too, which takes up to two cycles. With a retention of 10 rounds and a cycle of 15,
+simulation seed 1627 lost a message: all three copies were undecryptable for a restored recipient. Lengthened cycles now have shared slots for
+requests, whose use depends on other contacts' requests, but on no receipt or message. Other changes had already made that seed pass. Its workload
+with 40 seeds had the last read in a median round of 33 and at most 40 before, and 27 and 35 after. The message expires in round 41.
+
 ## When a sender resends
 
 Equal timeouts made the resends of a burst form the same burst. Each pair now has a secret jitter j, up to half of the retention period R.

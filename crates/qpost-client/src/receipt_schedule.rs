@@ -27,20 +27,36 @@ fn get_min_cycle_rounds(contact_count: usize) -> usize {
 }
 
 impl ReceiptSchedule<'_> {
+    fn get_base_rounds(&self) -> usize {
+        BASE_CYCLE_ROUNDS.min(self.retention_rounds / MIN_CYCLES_PER_RETENTION) as usize
+    }
+
     fn get_cycle_rounds(&self, contact_count: usize) -> usize {
-        let base_rounds = BASE_CYCLE_ROUNDS.min(self.retention_rounds / MIN_CYCLES_PER_RETENTION) as usize;
+        let base_rounds = self.get_base_rounds();
         let is_base_sufficient = get_min_cycle_rounds(contact_count) <= base_rounds;
         let cycle_rounds = if is_base_sufficient { base_rounds } else { (2 * contact_count).next_power_of_two() };
         cycle_rounds.min(get_min_cycle_rounds(self.client_count.max(contact_count))).max(1)
     }
 
-    /// Returns the one of `contacts` whose slot is `round`. Appending a contact moves no slot unless it lengthens the cycle.
-    pub fn find_slot_owner<T: Copy>(&self, round: Round, contacts: &[T]) -> Option<T> {
-        let mut indices = Vec::from_iter(0..self.get_cycle_rounds(contacts.len()));
+    fn get_slot_index(&self, round: Round, contact_count: usize) -> usize {
+        let mut indices = Vec::from_iter(0..self.get_cycle_rounds(contact_count));
         let cycle_rounds = indices.len() as Round;
         let secret = self.seed.0.derive_secret("receipt slots", &(cycle_rounds, round / cycle_rounds));
         indices.shuffle(&mut Rng::from_seed(*secret.expose_bytes()));
-        contacts.get(indices[(round % cycle_rounds) as usize]).copied()
+        indices[(round % cycle_rounds) as usize]
+    }
+
+    /// Returns the one of `contacts` whose slot is `round`. Appending a contact moves no slot unless it lengthens the cycle.
+    pub fn find_slot_owner<T: Copy>(&self, round: Round, contacts: &[T]) -> Option<T> {
+        contacts.get(self.get_slot_index(round, contacts.len())).copied()
+    }
+
+    /// Returns whether any contact's session request may use `round`. A lengthened cycle has such slots in the fifth that no
+    /// contact owns, because undecryptable messages could otherwise expire before their sender's slot.
+    pub fn is_shared_slot(&self, round: Round, contact_count: usize) -> bool {
+        let (cycle_rounds, base_rounds) = (self.get_cycle_rounds(contact_count), self.get_base_rounds().max(1));
+        let shared_count = (cycle_rounds.div_ceil(base_rounds) - 1).min(cycle_rounds / 5);
+        shared_count > 0 && self.get_slot_index(round, contact_count) >= cycle_rounds - shared_count
     }
 }
 
@@ -72,5 +88,18 @@ mod tests {
         };
         assert_eq!(list_slots(1, 1), list_slots(1, 32));
         assert_ne!(list_slots(1, 1), list_slots(2, 1));
+    }
+
+    #[test]
+    fn session_request_has_one_slot_in_40_rounds_with_any_number_of_contacts() {
+        let seed = &IdentitySeed(Secret::from_bytes([1; 32]));
+        let schedule = ReceiptSchedule { seed, retention_rounds: 43_200, client_count: 5000 };
+        for (contact_count, cycle_rounds) in [(32, 40), (33, 128), (400, 1024), (5000, 6250)] {
+            let owners = list_owners(1, contact_count, cycle_rounds);
+            let shared_rounds =
+                Vec::from_iter((0..cycle_rounds).filter(|&round| schedule.is_shared_slot(round, contact_count)));
+            assert_eq!(1 + shared_rounds.len(), owners.len().div_ceil(40), "contact_count is {contact_count}");
+            assert!(shared_rounds.iter().all(|&round| owners[round as usize].is_none()));
+        }
     }
 }

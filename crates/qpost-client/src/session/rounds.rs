@@ -299,8 +299,8 @@ impl RoundLoop {
         Some(status)
     }
 
-    /// Has the worker build the requests, and sends them `PREPARATION_TIME` later. No response is
-    /// processed meanwhile, so that a server cannot make work on its reply delay the sending.
+    /// Has the worker build the requests, and sends them `PREPARATION_DURATION` later. That time also covers the work on
+    /// the replies that are already in the worker's queue.
     ///
     /// Returns the `Submit` with the attached share of each member that depends on the gateway.
     async fn submit_and_fetch(&mut self, round: Round) -> BTreeMap<ServerId, Vec<u8>> {

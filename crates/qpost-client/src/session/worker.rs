@@ -225,7 +225,10 @@ impl Worker {
             retention_rounds: parameters.retention_rounds,
             client_count,
         };
-        let slot_owner = schedule.find_slot_owner(round, &contacts);
+        let slot_owner = match !contacts.is_empty() && schedule.is_shared_slot(round, contacts.len()) {
+            true => records.find_request_recipient(&directory, round)?,
+            false => schedule.find_slot_owner(round, &contacts),
+        };
         // A committee that has lost a submission gets one more, which must not be the resend.
         let needs_other_committee = self.get_mailbox(id).take_committee_change(round);
         let may_send_mail = may_send_mail && !needs_other_committee;

@@ -9,7 +9,7 @@ use super::key_file::KeyKind;
 use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, RawKey, Records, SEEN_FRAMES, Transaction, WAITING_CELLS};
 use crate::Event;
 use crate::conversation::{Arrival, Frame, Payload, Ratchet, RatchetMessage, SendOrder, Watermark};
-use crate::directory::Contact;
+use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
 
@@ -77,9 +77,24 @@ impl Transaction<'_> {
         self.insert(DUE_REQUESTS, (due_round, peer.0.into(), 0), &(due_round, peer))
     }
 
+    fn list_due_requests(&self, round: Round) -> Result<Vec<(Round, ClientId)>> {
+        self.list_values(DUE_REQUESTS, (0, 0, 0)..=(round, u64::MAX, 0), usize::MAX)
+    }
+
+    /// Returns the peer of the oldest session request that is due in `round` and may be sent.
+    pub fn find_request_recipient(&self, directory: &Directory, round: Round) -> Result<Option<ClientId>> {
+        for (_, id) in self.list_due_requests(round)? {
+            let peer = self.get_peer(id)?;
+            if peer.is_accepted() && !peer.is_held(directory)? && self.load_ratchet(id)?.has_request() {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the session request for `peer`, if one is due in `round`.
     pub(super) fn take_request(&mut self, peer: ClientId, round: Round) -> Result<Option<Frame>> {
-        let mut due_requests = self.list_values(DUE_REQUESTS, (0, 0, 0)..=(round, u64::MAX, 0), usize::MAX)?;
+        let mut due_requests = self.list_due_requests(round)?;
         due_requests.retain(|&(_, id)| id == peer);
         if due_requests.is_empty() {
             return Ok(None);
