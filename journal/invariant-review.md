@@ -12,9 +12,85 @@ clients. A finding without a test was confirmed only by reading.
 | Ledger | L1 to L8 | The ledger, the chain, entry and the client | Other models |
 | Fixes | R1 to R5 | The fixes of the M and L findings, and the changes made beside them | Other models |
 | Protocol 2 | P1 to P13 | Layers, public windows, and the round with one decision | Other models |
+| Delivery | D1 to D8 | Confirmations, entry, receipts, samples, gateways, repair and detours | Mostly the reviewer. No other model has read them. |
 
 Every review found violations, and several were in the fix of an earlier one: M3, M4, L2, L3 and R3. Expect further flaws,
 above all in the newest parts.
+
+## Open findings
+
+A finding is open if it violates an invariant or a promise, and the design does not force it. Stating it in the threat model does not close it.
+
+| | invariant | finding | what would close it |
+|---|---|---|---|
+| O1 | 1, 3 | **The sending time can depend on mail.** One worker builds requests and processes all replies, and a gateway chooses when a reply arrives. If both take over 4.8 s, the request is late. Colluding senders can bring a mailbox close to overflowing, so that honest mail decides whether the client derives a tag key for every client. No device has been measured. | Building requests without waiting for any work on mail |
+| O2 | 1, 3 | On a full disk, the first skipped round depends on the stored mail. | Reserved space for the state that shapes requests |
+| O3 | 5 | A saved submission is dropped once 1,024 later epochs are open. An adversary must keep it from every commit for about 35 hours. Its sender resends it on returning. | A bound on the ledger's size that closes no epoch |
+| O4 | "Safe to go offline" | Two copies of a client that use the same round share its confirmation. The undelivered message is resent only for lack of a receipt. | The nonce in the confirmation |
+| O5 | 6, 7 | A correction and a robust attempt cost more than the attempt that failed, and unconvicted servers can force them in every round. Mail is delayed. | Unknown |
+| D8 | none | A message that was read can end as `expired`. A recipient with 33 to 64 contacts that is online for 10 rounds a day, and does not write back, sends no receipt in 21 days with probability 18%. With up to 32 contacts it is 0.2%. | Receipts that are as frequent as with few contacts, and still independent of other mail |
+
+These rows of the threat model's tables on privacy and loss are no open findings.
+
+| row | verdict |
+|---|---|
+| Nine members can lose a saved submission | Inherent: a committee's acknowledgements define `saved`, and a chosen 20% holds a third of the committees. **`saved` therefore does not hold against any t servers.** Only `delivered` does, and "Safe to go offline" requires it. Five members suffice if their gateway skips 4 others, and a slow link or a hostile network keeps the client from repeating its shares. The promised tolerance is 4. |
+| Servers that stay away count as gone; a restart discards mail | Inherent, apart from O3. Both exceed the tolerated failures. |
+| Presence is public; a restored client and the transport are recognizable | They are independent of mail. |
+| Input blocks; a coalition chooses who shares a round | They narrow whose ciphertext a body is, and not whether it is real, or its recipient. |
+| Contacts notice a backlog | Within invariant 1's exception, since only accepted contacts see it. A fixed rate of cells and polls forces some such dependence. |
+| Servers withhold a revocation | Within that exception, but not inherent: the mailbox reply could state the count. |
+| Arithmetic is not constant-time | Part of O1 at a client. Servers apply it only to public values and errors. |
+| Online clients shorten retention; a mailbox can be flooded | Inherent in a fixed rate and a finite disk. Expiry is reported. |
+| An overflowed mailbox and a large burst are slow | Not inherent, but mail is only delayed, or reported and resent. |
+
+Two earlier cases of lost saved mail are closed: t withholding key holders with ordinary churn (P6), and t withholding holders of the
+mailboxes with up to 5% of departures. So are short coin nodes, retries that depended on a reply, and the bound of half a round, on which
+privacy no longer rests. The leader of a first attempt is still known in advance, which breaks no invariant.
+
+## Findings in delivery and reading
+
+The review read what changed outside `qpost-mpc` after the previous one, except for the organizer's tools, the lab's reports, the field
+kernels and most of the server's wiring. [Another review](layers.md) read the computation. D6 came from a simulation, and the others from reading.
+Their tests check the defense, and none runs the attack against whole servers.
+
+| | severity, invariant | finding | fix |
+|---|---|---|---|
+| D1 | high, 6 | **One proposer could exhaust every validator's memory.** A block is applied before its holders are checked. Its 1 MB could name 8 million clients, and each got a map entry for its confirmations. | At most 32 rounds for each mailbox count. |
+| D2 | high, 6 | One key holder could add unlimited pending replies at a gateway, by repeating a mailbox with other confirmations. | Each format counts once per holder. |
+| D3 | medium, 7 | Both gateways of a fetch had the same checksum seeds. A Byzantine one could reveal them, and so spoil the honest one's replies: 36% of such fetches failed, instead of 4%. | Each has its own seeds and syndromes. |
+| D4 | medium, 7 | Reports of undeliverable submissions had 0.4 s of searches for each open epoch, and bad clients can keep hundreds open. | All epochs share that budget. The 330 free subsets of a search are still per epoch. |
+| D5 | low, 6 | Servers that claimed no recent upload were a decoder's first sources in all six passes, so six wrong shares failed a decoding. | Claims order only the first pass. |
+| D6 | medium, loss | With many contacts, a session request waited up to two cycles for its slot, and undecryptable messages expired first. | [Shared slots](receipts.md#when) give it one round in 40. |
+| D7 | low, 6 | Two Byzantine relays could delay a pull, move a healthy connection to a detour, and drop its records. The pair then stalled until the idle timeout. | The next pull replaces the connection. The relays can still cause that replacement. |
+| D8 | low | See above. | open |
+
+| checked without a finding | result |
+|---|---|
+| Requests | Samples, second gateways, backoffs and changes of committee follow from rounds, row counts, arrivals and confirmations. Dummies are resolved like real cells. |
+| Confirmations | Pads and MACs bind them, and the quorum is at least k + 2t whatever degree the gateway names. |
+| Checksums | They are functions of padded shares, and honest shares give zero syndromes under every seed. A forged mailbox entry must guess 62 bits. |
+| Verified shares and epochs | Manifests still test the nonces, and that each submission is pending. No epoch is released while it accepts submissions. |
+| The attempt driver | A round's polls are still endorsed and padded once. |
+| Detours | Each record has one nonce and one ciphertext on every path, and is accepted once, in order. |
+
+### Changed tests
+
+| change | verdict |
+|---|---|
+| The test in which a gateway adds a codeword kept the old length of an entry, and no longer reached the MACs. | Loosened. Its replacement alters only what the MACs cover. |
+| The fuzz test of tokens lost its count of decoded inputs, and that of replies mutated the first bytes less often. | Loosened, and restored |
+| The cases of undeliverable submissions ran only with a threshold of 4. | Incomplete. They now include 100, where one silent member prevents a report. |
+| The test of a lost detour record waits 2 s instead of 1 s. | Accepted: a record now counts as lost after 1.5 s. The case that needed this now has a test. |
+| The re-encoding's latency test alternates between two recipients. | Accepted, although each has half the load. The old bound contradicted the schedule, and failed without a re-encoding too. Each message has the same deadline. |
+| The excluded server corrupts five layers instead of one. | Accepted: the expected rounds are the same, and other tests corrupt each layer alone. |
+| A returning sender resends nothing, committees report no outcomes, and the committee changes a round earlier. | Stricter. The checker also forbids needless resends. |
+| The tunnel tests start without a connection. | As strict: new tests require that a broken one loses no frame. |
+| Omissions are tested with a quorum of 13. | As strict: servers never used the removed setting. |
+| A fetch is excused only if all of its gateways are Byzantine. A burst of 400 must be read whole. Eight members may alter pieces. | Stricter |
+| A run's drain checks only for loss. | As strict: it used only that result, and the final check is complete. |
+| The new burst test has 1,000 senders instead of 2,000, and a recipient that is mostly offline. The new soak compares the disk's peaks. | Accepted |
+| The tests of receipt slots, preparation batches and padding bits followed changed rules. | Accepted. The deleted test that an editor's receipts drain had covered D8. |
 
 ## Findings in protocol 2
 
@@ -40,15 +116,6 @@ any of P1 to P12. The view test could not show P1 to P3 or P11: in each of them 
 P11 to P13 were in
 changes made during the review, so later changes need the same reading.
 
-### What else remains
-
-| subject | state |
-|---|---|
-| Saved mail | Nine members of a committee can still [lose it](saved-mail.md). Only `delivered` holds against any t servers. |
-| Copies of a client | A confirmation names a round and no nonce, so one copy can take the other's delivery for its own. |
-| Sending time | One worker builds requests and processes the replies of all mailboxes. A gateway can time its reply so that this work, which depends on mail, shares the 4.8 s before the sending. The margin is not measured for an editor that searches index pages. |
-| Invariant 7 | A correction and a robust attempt still cost more than the attempt that failed. |
-
 ### Checked in protocol 2 without a finding
 
 | subject | result |
@@ -69,7 +136,7 @@ It did not read consensus, the chain, membership, the organizer's tools, the fie
 
 The rest of this file is about release 0.1.0, which had six invariants.
 
-## Open findings
+## Open findings of 0.1.0
 
 An open finding is a violation of an invariant within its stated tolerance, as opposed to a
 [limit](../docs/threat-model.md#limits) that the threat model states. Some limits do fall short of an invariant under t cheaters:
