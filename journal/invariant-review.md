@@ -12,7 +12,7 @@ clients. A finding without a test was confirmed only by reading.
 | Ledger | L1 to L8 | The ledger, the chain, entry and the client | Other models |
 | Fixes | R1 to R5 | The fixes of the M and L findings, and the changes made beside them | Other models |
 | Protocol 2 | P1 to P13 | Layers, public windows, and the round with one decision | Other models |
-| Delivery | D1 to D8 | Confirmations, entry, receipts, samples, gateways, repair and detours | Mostly the reviewer. No other model has read them. |
+| Delivery | D1 to D8 | Confirmations, entry, receipts, samples, gateways, repair and detours | The reviewer, except for D7. No other model has read its fixes. |
 
 Every review found violations, and several were in the fix of an earlier one: M3, M4, L2, L3 and R3. Expect further flaws,
 above all in the newest parts.
@@ -40,7 +40,7 @@ These rows of the threat model's tables on privacy and loss are no open findings
 | Input blocks; a coalition chooses who shares a round | They narrow whose ciphertext a body is, and not whether it is real, or its recipient. |
 | Contacts notice a backlog | Within invariant 1's exception, since only accepted contacts see it. A fixed rate of cells and polls forces some such dependence. |
 | Servers withhold a revocation | Within that exception, but not inherent: the mailbox reply could state the count. |
-| Arithmetic is not constant-time | Part of O1 at a client. Servers apply it only to public values and errors. |
+| Arithmetic is not constant-time | Part of O1 at a client. The servers' uses were not examined. |
 | Online clients shorten retention; a mailbox can be flooded | Inherent in a fixed rate and a finite disk. Expiry is reported. |
 | An overflowed mailbox and a large burst are slow | Not inherent, but mail is only delayed, or reported and resent. |
 
