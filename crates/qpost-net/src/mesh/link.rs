@@ -54,13 +54,15 @@ async fn write_frames(
             let (plaintext, later_bytes) = queue.wait_for_plaintext(priority).await;
             shared.pacer.wait_for_turn(peer, priority, plaintext.len(), later_bytes).await;
             shared.relaying.lock().add_written_bytes(plaintext.len());
-            match recovery.add_record(&plaintext)? {
-                (record, Route::Socket) => writer.lock().push_record(&record.bytes)?,
-                (record, Route::SocketAfterDetour) => {
+            let (record, Route { relay, uses_socket, follows_bypass }) = recovery.add_record(&plaintext)?;
+            if uses_socket {
+                if follows_bypass {
                     writer.lock().push_record(&record.nonce.to_be_bytes())?;
-                    writer.lock().push_record(&record.bytes)?;
                 }
-                (record, Route::Relay(relay)) => shared.send_detoured_record(relay, peer, record),
+                writer.lock().push_record(&record.bytes)?;
+            }
+            if let Some(relay) = relay {
+                shared.send_detoured_record(relay, peer, record);
             }
             tokio::select! {
                 biased;
@@ -159,7 +161,7 @@ async fn monitor_progress(
         if checks_without_write >= CHECKS_PER_TIMEOUT {
             return NetError::Timeout { operation: "writing to the peer", timeout };
         }
-        if checks_without_read >= CHECKS_BEFORE_PULL || received.1.is_none() {
+        if checks_without_read >= CHECKS_BEFORE_PULL || received.1.is_none() || recovery.has_detour() {
             shared.pull_records(peer);
         }
         if checks_without_write > 0 {

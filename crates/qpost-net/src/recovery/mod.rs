@@ -2,7 +2,7 @@
 //!
 //! After a lost packet, TCP holds all later bytes until a retransmission timeout, and on a broken path for good. The
 //! receiver can *pull* those records through a relay. If a pull shows that the socket has stalled, the sender starts a
-//! *detour*: it sends its further records through that relay until the socket advances. Records keep their encryption and
+//! *detour*: it also sends its further records through that relay until the socket advances. Records keep their encryption and
 //! their index, so no path needs trust, and each record is accepted once, in order.
 
 mod received;

@@ -14,14 +14,16 @@ use crate::NetError;
 const MIN_RESEND_AGE: Duration = Duration::from_millis(250);
 /// A socket has stalled if a record of this age has not arrived. That takes three consecutive losses of a packet.
 const STALL_AGE: Duration = Duration::from_millis(1500);
+/// A stalled socket still gets every record for this long. Congestion stalls it too, and then makes relays drop records.
+const BYPASS_DELAY: Duration = Duration::from_secs(15);
 const MAX_RETAINED_BYTES: usize = 128 << 10;
 
-/// The path of one record.
-pub(crate) enum Route {
-    Socket,
-    /// The socket, which has not carried the preceding record.
-    SocketAfterDetour,
-    Relay(ServerId),
+/// The paths of one record.
+pub(crate) struct Route {
+    pub relay: Option<ServerId>,
+    pub uses_socket: bool,
+    /// Whether the socket has not carried the preceding record.
+    pub follows_bypass: bool,
 }
 
 struct RetainedRecord {
@@ -36,6 +38,8 @@ struct Detour {
     relay: ServerId,
     /// The records that the socket had delivered when it stalled.
     socket_count: u64,
+    start: Instant,
+    bypasses_socket: bool,
 }
 
 #[derive(Default)]
@@ -45,8 +49,8 @@ pub(super) struct SentRecords {
     retained: VecDeque<RetainedRecord>,
     retained_bytes: usize,
     detour: Option<Detour>,
-    /// One more than the index of the latest record that took a detour.
-    detour_end: u64,
+    /// One more than the index of the latest record that the socket has not carried.
+    bypass_end: u64,
     /// The nonce of the peer's latest pull, and how often it has been answered.
     answered_pull: (u64, usize),
 }
@@ -65,15 +69,15 @@ impl SentRecords {
     }
 
     pub(super) fn add_record(&mut self, ciphertext: Bytes) -> Route {
-        let socket_index = self.detour.is_none().then_some(self.socket_count);
-        let route = match self.detour {
-            Some(detour) => {
-                self.detour_end = self.count + 1;
-                Route::Relay(detour.relay)
-            }
-            None if self.detour_end == self.count && self.count > 0 => Route::SocketAfterDetour,
-            None => Route::Socket,
+        let route = Route {
+            relay: self.detour.map(|detour| detour.relay),
+            uses_socket: !self.detour.is_some_and(|detour| detour.bypasses_socket),
+            follows_bypass: self.bypass_end == self.count && self.count > 0,
         };
+        if !route.uses_socket {
+            self.bypass_end = self.count + 1;
+        }
+        let socket_index = route.uses_socket.then_some(self.socket_count);
         self.count += 1;
         self.socket_count += u64::from(socket_index.is_some());
         self.retained_bytes += ciphertext.len();
@@ -109,20 +113,20 @@ impl SentRecords {
         let is_first_copy = self.answered_pull.0 < nonce;
         self.answered_pull = (nonce, if is_first_copy { 1 } else { self.answered_pull.1 + 1 });
         self.detour.take_if(|detour| pull.socket_count > detour.socket_count);
+        self.detour.iter_mut().for_each(|detour| detour.bypasses_socket = detour.start.elapsed() >= BYPASS_DELAY);
         let Some(offset) = pull.received_count.checked_sub(self.count - self.retained.len() as u64) else {
             let has_missed_record = self.retained.front().is_none_or(|record| record.time.elapsed() >= STALL_AGE);
-            return if (self.has_detour() || pull.received_count < self.detour_end) && has_missed_record {
-                Err(NetError::RecordLost)
-            } else {
-                Ok(Vec::new())
-            };
+            let is_lost = has_missed_record && pull.received_count < self.bypass_end;
+            return if is_lost { Err(NetError::RecordLost) } else { Ok(Vec::new()) };
         };
         let mut missing = self.retained.iter().skip(usize::try_from(offset).unwrap_or(usize::MAX)).peekable();
         // Later records wait behind the first, whatever their age.
         let is_late = missing.peek().is_some_and(|record| record.time.elapsed() >= MIN_RESEND_AGE);
         // The relay of the first copy is the faster one. It replaces a relay that has delayed or dropped a record.
         if is_first_copy && (is_late || !self.has_detour()) && self.has_socket_stalled(pull) {
-            self.detour = Some(Detour { relay, socket_count: pull.socket_count });
+            let detour =
+                Detour { relay, socket_count: pull.socket_count, start: Instant::now(), bypasses_socket: false };
+            self.detour.get_or_insert(detour).relay = relay;
         }
         let records = missing.filter(|_| is_late).zip(pull.received_count..self.count).map_while(|(record, nonce)| {
             max_bytes = max_bytes.checked_sub(record.ciphertext.len())?;

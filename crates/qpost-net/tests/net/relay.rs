@@ -140,9 +140,27 @@ fn detour_starts_without_a_caller_that_pulls_and_leaves_a_relay_that_drops_recor
     assert!(!connected.has_changed().unwrap());
 }
 
+#[test]
+fn socket_that_stalls_for_seconds_delivers_what_its_detour_has_dropped() {
+    let mut cluster = start_with_broken_pair(10);
+    let (connected, expected) = (cluster.get_mesh(1).watch_connected(), send_frames(&cluster, 0..3, 2000));
+    cluster.run_for(SECOND * 2);
+    assert_eq!(pull_frames(&mut cluster), expected);
+    assert_timely_delivery(&mut cluster);
+    (2..4).for_each(|relay| cluster.get_mesh(relay).set_interceptor(Arc::new(|_, _, _| Bytes::new())));
+    let expected = send_frames(&cluster, 0..3, 100_000);
+    cluster.run_for(SECOND * 5);
+    (2..4).for_each(|relay| cluster.get_mesh(relay).set_interceptor(Arc::new(|_, _, frame| frame)));
+    assert_eq!(pull_frames(&mut cluster), []);
+    cluster.simulation.heal_partitions();
+    cluster.run_for(SECOND * 20);
+    assert!(cluster.take_deliveries() == expected && !connected.has_changed().unwrap());
+}
+
 /// Has the relays drop more of a detour than its sender retains, and asserts that the next pull replaces the connection.
 fn assert_replacement_after_loss(cluster: &mut Cluster, change_network: impl Fn(&mut Cluster)) {
-    cluster.run_for(SECOND * 45);
+    // By then the detour bypasses the socket.
+    cluster.run_for(SECOND * 75);
     let connection_id = cluster.get_mesh(1).get_connection_id(ServerId(0));
     (2..4).for_each(|relay| cluster.get_mesh(relay).set_interceptor(Arc::new(|_, _, _| Bytes::new())));
     send_frames(cluster, 0..3, 100_000);
