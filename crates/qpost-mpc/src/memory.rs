@@ -288,7 +288,7 @@ impl MemoryNetwork {
             lagging_servers: ServerSet::default(),
             spare_dealer_count: get_spare_count(participants.len()),
             dealer_rotation: 0,
-            is_retry: false,
+            has_recent_failure: false,
             is_robust: false,
             keys: keys.clone(),
             timeouts: TIMEOUTS,

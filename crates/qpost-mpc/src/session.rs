@@ -18,7 +18,7 @@ use crate::{Channel, Event, MpcError, Step, Timeouts, WaitRecord};
 
 const SALT_BYTES: usize = 4;
 
-/// The settings of one attempt. All participants must agree on all but `own_id`, `keys`, `lagging_servers`, `is_retry`,
+/// The settings of one attempt. All participants must agree on all but `own_id`, `keys`, `lagging_servers`, `has_recent_failure`,
 /// `timeouts` and `min_bytes_per_second`.
 #[derive(Clone)]
 pub struct SessionConfig {
@@ -42,8 +42,8 @@ pub struct SessionConfig {
     pub spare_dealer_count: usize,
     /// Rotates the dealers. Consecutive values, such as rounds, spread their work evenly.
     pub dealer_rotation: u32,
-    /// Whether the previous attempt has failed. Layers then wait for so many receivers that `threshold` can go silent.
-    pub is_retry: bool,
+    /// Whether an attempt has recently failed. Layers then wait for so many receivers that `threshold` can go silent.
+    pub has_recent_failure: bool,
     /// Whether all holders deal and sign their dealings. That costs up to a third more bytes, and lets the servers
     /// settle omitted dealings and prove wrong ones.
     pub is_robust: bool,

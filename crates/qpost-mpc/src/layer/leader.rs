@@ -193,10 +193,13 @@ fn has_quorum<C: Channel>(session: &Session<C>, plan: &Plan, receivers: &ServerS
         let available = servers.difference(&find_unavailable_servers(session));
         available.intersection(receivers).len() >= available.len().min(count)
     };
-    let SessionConfig { quorum, threshold, is_retry, is_robust, .. } = session.config;
+    let SessionConfig { quorum, threshold, has_recent_failure, is_robust, .. } = session.config;
     // With the second count, the honest receivers alone pass the check.
-    let quorum =
-        if is_retry || is_robust { (quorum + threshold).max(3 * threshold + plan.get_degree() + 2) } else { quorum };
+    let quorum = if has_recent_failure || is_robust {
+        (quorum + threshold).max(3 * threshold + plan.get_degree() + 2)
+    } else {
+        quorum
+    };
     receivers.len() >= plan.min_receiver_count
         && includes_quorum(&session.config.participants, quorum)
         && includes_quorum(&session.required_holders.0, session.required_holders.1)

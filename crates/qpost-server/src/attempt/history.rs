@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// The rounds for which a server calls itself lagging after it paused, or was late for most layers of an attempt. It is then
 /// given less work, so it cannot tell earlier whether it has recovered.
 const LAGGING_ROUNDS: Round = 8;
+/// The rounds after a failed attempt in which all pipelines allow for servers that go silent. Polls often have no time for
+/// a retry.
+const RECENT_FAILURE_ROUNDS: Round = 4;
 
 /// The work of an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,6 +58,8 @@ pub struct AttemptHistory {
     traces: Mutex<BTreeMap<Pipeline, Vec<AttemptTrace>>>,
     /// The latest round in which this server paused, or was late for most layers of an attempt.
     lagging_round: Mutex<Option<Round>>,
+    /// The latest round in which an attempt failed after its manifest.
+    failure_round: Mutex<Option<Round>>,
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no
     /// connection, and would otherwise delay every attempt until the idle timeout.
     pub(super) silent_servers: Mutex<ServerSet>,
@@ -73,6 +78,14 @@ impl AttemptHistory {
         let traces = traces.entry(trace.pipeline).or_default();
         traces.retain(|earlier| earlier.round == trace.round && earlier.index < trace.index);
         traces.push(trace);
+    }
+
+    pub(super) fn record_failure(&self, round: Round) {
+        *self.failure_round.lock() = Some(round);
+    }
+
+    pub(super) fn has_recent_failure(&self, round: Round) -> bool {
+        self.failure_round.lock().is_some_and(|failure_round| round < failure_round + RECENT_FAILURE_ROUNDS)
     }
 
     pub(super) fn record_lag(&self, round: Round) {

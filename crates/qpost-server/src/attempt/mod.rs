@@ -161,8 +161,12 @@ impl<'a> Attempt<'a> {
             }
         };
         let failure_count = &mut *self.driver.failure_count.lock();
-        *failure_count =
-            if result.is_ok() { 0 } else { failure_count.saturating_add(self.trace.lock().leader.is_some().into()) };
+        if result.is_ok() {
+            *failure_count = 0;
+        } else if self.trace.lock().leader.is_some() {
+            *failure_count = failure_count.saturating_add(1);
+            self.driver.history.record_failure(self.context.get_round());
+        }
         result
     }
 
