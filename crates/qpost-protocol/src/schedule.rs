@@ -65,7 +65,7 @@ pub struct Timeouts {
     pub heartbeat: Duration,
     /// The silence after which a connection between servers is closed.
     pub idle_connection: Duration,
-    /// The longest that pacing delays a message.
+    /// The longest that pacing delays a message. A larger backlog is sent above the link's rate, and loses packets.
     pub pacing: Duration,
 }
 
@@ -91,7 +91,7 @@ impl Timeouts {
             proposal: 3 * message,
             heartbeat: step / 3,
             idle_connection: 4 * step,
-            pacing: step * 3 / 4,
+            pacing: scale_timeout(2, 750),
         }
     }
 }
