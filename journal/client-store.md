@@ -45,3 +45,11 @@ until the next change. A ratchet that cannot be read starts again, as after a re
 
 After a crash, `redb` reads the whole file three times unless each commit has saved its allocator, which takes a second
 fsync. The store does that from a length of 8 MiB on. The figures are in [stored-data.md](../docs/performance/stored-data.md).
+
+## A regression of `inbox`
+
+Accepting and blocking added a lookup of each sender, which opened the store again, and a lookup of the sender's state for each message.
+With 10,000 messages from 500 senders, `inbox --json` took 1.40, 1.38 and 1.54 s. One request for all senders, one state per sender, and
+escaping the output once gave 0.20, 0.21 and 0.21 s in alternating runs. The three changes were not timed separately.
+
+`search` still takes 4.1 s for 100,000 messages. More than half of that decrypts data, since it looks up each message through a page cache of 128 KiB.
