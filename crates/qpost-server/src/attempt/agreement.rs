@@ -36,10 +36,11 @@ impl Attempt<'_> {
     }
 
     /// Runs `work`, unless the manifest of `leader` omits or invents inputs. If it seems to, this server asks the others
-    /// for their reports, concurrently with `work`, which therefore must reveal nothing.
+    /// for their reports, concurrently with `work`, which therefore must reveal nothing. They have the type of `_own_report`.
     pub async fn run_with_comparison<Details: DeserializeOwned, T>(
         &self,
         leader: ServerId,
+        _own_report: &InputReport<Details>,
         comparisons: Vec<InputComparison>,
         work: impl Future<Output = Result<T, AttemptError>>,
     ) -> Result<T, AttemptError> {

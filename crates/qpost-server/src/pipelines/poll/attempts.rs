@@ -6,10 +6,10 @@ use std::sync::Arc;
 use qpost_dropbox::RepairView;
 use qpost_mpc::poll::{FetchInputs, PlannedFetch, PollPlan, UnendorsedSelectors, endorse_selectors, share_selectors};
 use qpost_mpc::{Channel, Session};
+use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::{FetchScheme, get_long_budget};
 use qpost_protocol::schedule::{LATEST_POLL_RETRY_TIME, LATEST_POLL_START_TIME};
-use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
 
 use super::Polls;
@@ -99,8 +99,7 @@ async fn prepare_scan(
         compute_selectors(polls, &mut session, inputs, &report, opened, &fetches).await.map(Some)
     };
     let comparisons = vec![compare_fetches(selection, &report, quorums.holder_count)];
-    let Some((plan, selectors)) =
-        attempt.run_with_comparison::<Digest, _>(manifest.leader, comparisons, selectors).await?
+    let Some((plan, selectors)) = attempt.run_with_comparison(manifest.leader, &report, comparisons, selectors).await?
     else {
         return Ok(None);
     };

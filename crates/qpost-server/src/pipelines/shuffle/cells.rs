@@ -101,8 +101,7 @@ pub async fn run_shuffle(
     let (mut session, lanes) = start_session(attempt, &manifest);
     let shuffle = async { Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?) };
     let comparisons = compare_submissions(attempt, submissions, &report.holdings);
-    let (output, rejections) =
-        attempt.run_with_comparison::<ReportDetails, _>(manifest.leader, comparisons, shuffle).await?;
+    let (output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
     build_result(attempt, manifest.participants, (round, accepted, rejected), serial, output)
 }
