@@ -40,6 +40,43 @@ against a model of 5,000 online clients, unless they are marked as calculated.
 - **An absence measured in rounds alone.** After an outage of the network, every client would have owed long windows at
   once. It now needs rows too. This was found on paper, and has a test.
 
+## All cases
+
+Rounds count from the queuing or the return to the last read. The other clients' schedules compete for the budget of long fetches, and 1% of
+the fetches are lost.
+
+| mail | mailboxes, profile | runs | mean | max |
+|---|---|---|---|---|
+| 1 cell | 1, standard | 1,000 | 2.5 | 4 |
+| 30 cells after 3 days | 1, standard | 200 | 11.7 | 21 |
+| The same, if 20% of the gateways drop the reply | 1, standard | 200 | 14.6 | 30 |
+| The same, if they alter it | 1, standard | 200 | 15.0 | 27 |
+| 400 cells after 3 days | 1, standard | 20 | 87 | 99 |
+| A burst of 40 | 1, standard | 200 | 14.5 | 136 |
+| A burst of 300, with only 400 clients online | 1, standard | 5 | 60 | 62 |
+| A burst of 400 | 1, long | 20 | 86 | 95 |
+| 5,000 cells after 35 rounds, which overflow | 1, long | 2 | 1,031 | 1,039 |
+| 5,000 cells after a day, which overflow | 1, long | 1 | 6,889 | 6,889 |
+| A burst of 600 | 12, standard | 50 | 12.0 | 13 |
+| A burst of 5,000 | 12, standard | 5 | 73 | 74 |
+| 5,000 cells after 3 days | 12, standard | 10 | 77 | 81 |
+
+The next cases state the median. The last four have no losses, and follow the return of 2,200 clients at once after 3 days.
+
+| mail for one standard mailbox | runs | median | max |
+|---|---|---|---|
+| A burst of 100 (add `--ignored`) | 200 | 113 | 1,905 |
+| A burst of 400 | 200 | 3,210 | 8,162 |
+| A burst of 511 | 500 | 3,735 | 8,358 |
+| 1 cell in a mass return | 1,200 | 28 | 193 |
+| 30 cells | 950 | 156 | 408 |
+| 400 cells | 50 | 1,244 | 2,008 |
+| 30 cells of a client that returns 8 hours later | 20 | 21 | 33 |
+
+A reporter who is online for 10 minutes a day and gets 20 cells a day missed none in 100 runs of 37 days.
+
+Sweeps and 25 editors with 12 mailboxes use 23% of the budget, and 75% in the 2 rounds of 22 with full sweeps.
+
 ## What is still slow
 
 - A burst that outlasts the ordinary passes takes days, through [samples](samples.md).
