@@ -35,6 +35,11 @@ test separately predicts each cell's position from its public input slot: 206 hi
 A later rewrite of the preparation dropped the call that disables the shuffle. A model's review noticed it. The test of the
 controls, which requires each to differ in the field that it weakens, fails in that state.
 
+## The linking test on real processes
+
+At 4bf1757, 10 servers and 200 clients gave 58 trials in 20 rounds. Every attack abstained, the detectable advantage was 0.311, and the control
+reached 0.84.
+
 ## Keeping the hooks out of `qpost`
 
 Cargo unifies features across a workspace build, so a `lab` feature that the lab enables would also be compiled into `qpost`.
