@@ -49,7 +49,7 @@ with the correction takes 4.6 s. The slowest case takes 5.7 s: retried submissio
 Since unproven submissions stay pending, that case repeats in every round. The ignored test
 `bad_clients_harm_no_other_client_among_several_committees` therefore fails: with 12 bad clients of 14 and 6 lying dealers of 30,
 commits take 6.3 s of a 10 s round, and one honest message misses its round. With one bad client the same test passes. The likely
-cause is that `predict_submission_counts` allows one submission per client and ignores those that stay pending, so the preparation is
+cause is that the prediction of the round's size allows one submission per client and ignores those that stay pending, so the preparation is
 too small. The seal would have to record its number of inputs.
 
 ## Missing shares

@@ -7,7 +7,7 @@ so the choice needed numbers: bytes per server, and linking accuracy against 20%
 
 ## What was built
 
-`crates/qpost-lab/src/link/committee_shuffle.rs` splits the servers into disjoint committees of 15, and treats each as a
+`crates/qpost-lab/src/linking/committee_shuffle.rs` splits the servers into disjoint committees of 15, and treats each as a
 network of its own: threshold 3, 2 lanes, the same `shuffle_cells` with the same checks. A checked product needs
 3t + 2l - 1 servers, so no committee of 15 has a threshold above 4. A mailbox is held by the recipient's committee, so
 the address is opened after the shuffle, to the two committees. The alternative is favored in two ways: it pads with 4

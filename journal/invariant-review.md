@@ -185,9 +185,9 @@ These findings ended as limits, wholly or in part. The code does not prevent the
 
 | | invariant | finding | fix | test |
 |---|---|---|---|---|
-| A | 1 | **A leader could unmask the degree check.** The mask was the same for all coins, so it cancelled in the difference of two openings. A poll leader with t servers could solve for a victim's polled rows. | Random dealings enter the check with weights from the coin. See M4. | `leader_that_sends_two_coins_cannot_unmask_the_degree_check` |
+| A | 1 | **A leader could unmask the degree check.** The mask was the same for all coins, so it cancelled in the difference of two openings. A poll leader with t servers could solve for a victim's polled rows. | Random dealings enter the check with weights from the coin. See M4. | Since replaced by `masks_hide_the_check_under_any_number_of_coins` |
 | B | 4 | **A snapshot did not prove a decision.** A later consensus round can overrule a precommit. With 175 honest servers on an undecided seal, two shuffles of the same submissions would be opened. | Each block of a [snapshot](signer-chain.md#snapshots) needs a quorum of its members. The first fix caused L2. | `precommits_that_a_later_round_can_overrule_do_not_prove_a_snapshot` |
-| C | 1 | With one lane and 5t + 2 or more servers, two transcripts could both pass a verification, and the constraints' mask would cancel. | A verification needs more than (n + t) / 2 servers. See M4. | `verification_fails_among_servers_that_another_transcript_could_match` |
+| C | 1 | With one lane and 5t + 2 or more servers, two transcripts could both pass a verification, and the constraints' mask would cancel. | A verification needs more than (n + t) / 2 servers. See M4. | `no_check_passes_among_servers_that_another_transcript_could_match` |
 | D | 6 | **A few clients and servers could stop all rounds unaccused.** 10 servers and 53 clients made the leader omit 520 submissions, and all servers refused its manifest. | A second heuristic lowered that to 53. The [correction](bad-clients.md) has replaced both. | `clients_with_wrong_macs_cost_no_dealer_and_no_other_input` |
 | E | 6 | One server could exhaust every leader's memory, which held a map entry for each bit of a report. | Only the smallest reports supply candidates, and a report has at most 8 MiB. See M3. | `oversized_report_and_manifest_are_not_stored` |
 | F | 6 | An entry committee could keep a client forever, by holding back its clock. | The epoch's age also counts on the monotonic clock. | `entry_committee_that_stops_the_clock_cannot_conceal_the_next_epoch` |
@@ -208,8 +208,8 @@ These findings ended as limits, wholly or in part. The code does not prevent the
 | M1 | 1, 4 | **t dealers could alter an honest cell, and the validation then opened its recipient.** An honest holder that lacked a share counted as a correct dealer, although its error had been opened. It needed one delayed holder and at most 450 dealers, and exposed up to 50 cells per attempt. | A missing share is a [declared erasure](../docs/protocol/correction.md), which never counts. | `dealers_cannot_alter_an_input_that_an_honest_holder_lacks` |
 | M2 | 1 | **Two sharings of one input, mixed at the holders, opened their difference**: the polled rows, or the recipient. Four committee members could cause them by shifting the client's clock. A restored or copied client could too. | A client never prepares a round twice. Servers [reduce each input to one nonce](../docs/protocol/copies.md) before they open a syndrome. | `entry_committee_that_moves_the_clock_back_gets_no_second_sharing_of_a_round`, `member_that_mixes_two_sharings_gets_no_nonzero_syndrome`, `second_sharing_is_erased_before_any_syndrome_is_opened` |
 | M3 | 6 | E had returned for an epoch without honest submissions. 60 million reported bits took 3.0 GB and 20 s. | The nonempty reports must be a quorum first. | `invented_inputs_of_an_empty_epoch_are_no_candidates` |
-| M4 | 1, 4 | **Two coins removed the random factor of the syndrome check.** C's majority applied only after the shares were sent. From a round's third attempt, that exposed the input block of each published cell. | Every degree check needs that majority. | `two_coins_cannot_both_open_the_masked_syndromes` |
-| M5 | none | With one honest holder that lacked inputs, cheaters could shrink a round to one honest cell. | Servers refuse a seal that loses over half. Only a refutation by over t holders blames the client. | `rejections_of_honest_inputs_count_as_ambiguous`, `omissions_and_rejections_together_leave_half_of_the_round` |
+| M4 | 1, 4 | **Two coins removed the random factor of the syndrome check.** C's majority applied only after the shares were sent. From a round's third attempt, that exposed the input block of each published cell. | Every degree check needs that majority. | Removed with the masked syndromes |
+| M5 | none | With one honest holder that lacked inputs, cheaters could shrink a round to one honest cell. | Servers refuse a seal that loses over half. Only a refutation by over t holders blames the client. | `rejections_of_honest_inputs_count_as_ambiguous`. The bound of half and its test have since been removed. |
 | M6 | none | The docs named 294 servers for reading, but a mailbox needs 328. A gateway had about 30,000 guesses of a fetch's MAC, and not one. | The docs. One part per gateway and client is verified. | `batch_has_one_guess_per_client_across_epochs` |
 | M7 | 1 | A publication's failed verification tested a guess of a (t + 1)-th share: one bit per lane and attempt. | Selectors and handed-over cells are verified before their product. | None |
 
@@ -233,9 +233,9 @@ follows a coin must stay masked if every server has another coin, or must follow
 
 | | invariant | finding | fix | test |
 |---|---|---|---|---|
-| R1 | 5 | **The cheaters of a client's four committees added up.** Holders pooled all pieces, so wrong ones from the three unused committees made a saved submission fail to join, in every round. With a random fifth, that affected 29% of the clients whenever the gateway's part was missing, and 69% if their own committee's cheaters lied too (a model that samples identifiers). M5's fix then blamed the client. | Pieces are joined and refuted within each committee. | `cheaters_of_other_committees_cannot_prevent_the_join`, `submission_is_refuted_only_by_pieces_that_would_join_an_honest_share` |
+| R1 | 5 | **The cheaters of a client's four committees added up.** Holders pooled all pieces, so wrong ones from the three unused committees made a saved submission fail to join, in every round. With a random fifth, that affected 29% of the clients whenever the gateway's part was missing, and 69% if their own committee's cheaters lied too (a model that samples identifiers). M5's fix then blamed the client. | Pieces are joined and refuted within each committee. | `byzantine_servers_of_other_committees_cannot_prevent_the_reconstruct`, `submission_is_refuted_only_by_pieces_that_would_reconstruct_an_honest_share` |
 | R2 | 5 | A member that returned from a partition did not name its shares of a later round, so key holders could erase the link key of a saved submission. | A batch names those clients. | `submission_of_a_later_round_is_deferred` |
-| R3 | 5 | R1's first fix had one search of subsets for all four committees. Eight cheaters in another committee could take it. | Each committee is searched. | `cheating_committee_does_not_use_up_the_search` |
+| R3 | 5 | R1's first fix had one search of subsets for all four committees. Eight cheaters in another committee could take it. | Each committee is searched. | `byzantine_committee_does_not_use_up_the_search` |
 | R4 | 5 | **A cheating leader and one dealer could get chosen saved submissions rejected for good.** The leader named exactly 350 holders, and one declared an erasure. Members then deleted their shares, and an absent sender lost its message. The threat model called that a delay. | A submission that does not decode stays pending, unless 450 dealers have a share. | `unproven_submission_is_neither_accepted_nor_rejected` |
 | R5 | 5 | A refutation ignores absent members. With 1 liar and 4 absent among the 11 that had saved a submission, a leader could get it rejected. | The same: a refutation makes no rejection final. | The same |
 

@@ -223,7 +223,7 @@ earlier cells of its sender, and a liar that is the gateway decodes a wide fetch
 | Withheld or altered reply shares | **Loosened.** 12 messages instead of 42, and one case fewer. | The earlier workload and cases, and the model without faults. |
 | Narrow fetches | **Loosened, and it hid a bug.** A gateway replies before it has all shares, and so undercounts the wrong ones. A client then returned to wide fetches. | The vote's bound is halved for a narrow fetch. The test has the model, and requires fetches to stay narrow. |
 | `polls_do_not_stall_while_rows_expire` | **Loosened.** It accepted one read in two rounds, whatever the columns. | The model without faults. |
-| `cheater_is_excluded_again` | Wrong: it assumed that the first retry precedes round 0. | The two retries are exactly 17 rounds apart. |
+| `byzantine_server_is_excluded_again` | Wrong: it assumed that the first retry precedes round 0. | The two retries are exactly 17 rounds apart. |
 | `read_latency` | The binomial terms follow from the design. **Loosened** otherwise: the last cells of a backlog could stall, and faults could add over 4 rounds. | Both limits apply again to at most 6 cells. The saved seeds and seeds 0 to 99 pass. |
 | The black-box `Latency` | **Loosened** by the same stall. | A second limit restarts when the inbox grows. |
 | `bad_clients` | 4 rounds and the quorum of 6 follow from the design. One test allowed 5 rounds. | It allows 4. |
