@@ -6,6 +6,8 @@ pub const OTHER_COPY: &str = "another copy of this client is running, so mail st
     copy; if you have none, your keys are stolen: ask the organizer to revoke them";
 pub const SLOW_UPLINK: &str = "this device's internet connection is too slow to upload within a round, so no mail \
     arrives; use a faster connection";
+pub const SLOW_DEVICE: &str = "this device's disk or processor is too slow to handle mail within a round, so mail is \
+    delayed; close other programs, or move the client's directory to a faster disk";
 pub const UNANSWERED_FETCHES: &str = "no mail can arrive, because the latest fetches got no reply; this device's \
     internet connection may be too slow; tell the organizer if this lasts an hour on a fast one";
 

@@ -40,7 +40,8 @@ fn derive_backup_key(identity: &Identity) -> Secret {
 /// Returns a backup of one snapshot of the store. It does not block the round loop.
 pub(crate) fn create_backup(context: &Context) -> Result<Vec<u8>> {
     let environment = &context.environment;
-    let records = context.store.read(|records| records.export_records())?;
+    let mut records = context.store.read(|records| records.export_records())?;
+    records.extend(context.store.export_request_state()?);
     let mut content = Content { public_files: Default::default(), records };
     for (name, file) in PUBLIC_FILES.iter().zip(&mut content.public_files) {
         *file = environment.disk.read_file(name)?;

@@ -10,7 +10,7 @@ use crate::error::Result;
 use crate::identity::Identity;
 use crate::passphrase::Passphrase;
 use crate::polling::ReadingProfile;
-use crate::session::{Worker, run_session};
+use crate::session::{Builder, Worker, run_session};
 use crate::store::{
     COUNTERS, FORECAST, PROXY_ADDRESS, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE,
 };
@@ -27,6 +27,10 @@ pub(crate) struct Context {
     pub network_status: Mutex<Option<NetworkStatus>>,
     /// `None` before the first job and after a failed one. It outlives a cancelled round loop.
     pub worker: Mutex<Option<Worker>>,
+    /// `None` before the first session. It also outlives a cancelled round loop.
+    pub builder: Mutex<Option<Builder>>,
+    /// A copy of the stored profile for the builder, which must not wait for the database.
+    pub reading_profile: Mutex<ReadingProfile>,
     pub usage_meter: UsageMeter,
     #[cfg(feature = "lab")]
     pub interceptor: std::sync::OnceLock<Arc<dyn crate::lab::Interceptor>>,
@@ -47,17 +51,17 @@ impl Context {
         function: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let context = self.clone();
-        self.environment.run_blocking(move || function(&context)).await
+        #[cfg(not(test))]
+        let run_function = Environment::run_blocking;
+        #[cfg(test)]
+        let run_function = crate::testing::run_delayed;
+        run_function(&self.environment, move || function(&context)).await
     }
 
     fn get_status(&self) -> Result<ClientStatus> {
-        let (backlog, reading_profile, forecast) = self.store.read(|records| {
-            Ok((
-                records.load_backlog_for_status()?,
-                records.get_single(READING_PROFILE)?,
-                records.get(FORECAST, SINGLE_KEY)?,
-            ))
-        })?;
+        let (backlog, forecast) =
+            self.store.read(|records| Ok((records.load_backlog_for_status()?, records.get(FORECAST, SINGLE_KEY)?)))?;
+        let reading_profile = *self.reading_profile.lock();
         let directory = self.open_directory()?;
         let (counters, queue) =
             self.store.read(|records| Ok((records.get_single(COUNTERS)?, records.measure_queue(&directory)?)))?;
@@ -113,7 +117,8 @@ impl Client {
         observer: Arc<dyn Observer>,
     ) -> Result<Self> {
         let store = Store::open(&environment, &identity.storage_key, observer.clone())?;
-        let (network_status, worker, usage_meter) = Default::default();
+        let reading_profile = store.read(|records| records.get_single(READING_PROFILE))?.into();
+        let (network_status, worker, builder, usage_meter) = Default::default();
         Ok(Self {
             context: Arc::new(Context {
                 #[cfg(feature = "lab")]
@@ -124,6 +129,8 @@ impl Client {
                 observer,
                 network_status,
                 worker,
+                builder,
+                reading_profile,
                 usage_meter,
             }),
         })
@@ -155,6 +162,7 @@ impl Client {
     pub async fn set_reading_profile(&self, profile: ReadingProfile) -> Result<ClientStatus> {
         let store_profile = move |records: &mut Transaction| records.insert(READING_PROFILE, SINGLE_KEY, &profile);
         self.context.run_blocking(move |context| context.store.update(store_profile)).await?;
+        *self.context.reading_profile.lock() = profile;
         self.get_status().await
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use qpost_field::Fp;
 use qpost_protocol::parameters::FETCH_CELLS;
 use qpost_protocol::poll::FetchHeader;
+use qpost_protocol::reply::Polled;
 use qpost_protocol::{ClientId, SubmissionId};
 
 use crate::Client;
@@ -52,6 +53,14 @@ impl Context {
     pub(crate) fn intercept_body(&self, id: SubmissionId, recipient: Option<ClientId>, mut body: Vec<Fp>) -> Vec<Fp> {
         self.interceptor.get().inspect(|interceptor| interceptor.intercept_body(id, recipient, &mut body));
         body
+    }
+
+    pub(crate) fn needs_content_retry(
+        &self,
+        open_polls: impl FnOnce() -> Option<[Option<Polled>; FETCH_CELLS]>,
+    ) -> bool {
+        let is_undecryptable = |result| matches!(result, Some(Polled::Cell(body)) if self.identity.derive_message_secret().decrypt_body(&body).is_none());
+        self.has_weakness(Weakness::ContentRetries) && open_polls().into_iter().flatten().any(is_undecryptable)
     }
 
     pub(crate) fn weaken_header(&self, mut header: FetchHeader, backlog: &Backlog) -> FetchHeader {

@@ -1,5 +1,6 @@
 //! Fixtures of the crate's tests.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,23 @@ use qpost_protocol::parameters::Parameters;
 use qpost_runtime::{Environment, MemoryDisk};
 
 use crate::init_client;
+
+thread_local! {
+    /// The virtual time that the current blocking call takes. A mock disk adds to it.
+    pub static BLOCKING_DELAY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Runs `function` like [`Environment::run_blocking`], and returns its output after its [`BLOCKING_DELAY`].
+pub async fn run_delayed<T: Send + 'static>(
+    environment: &Environment,
+    function: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let (output, delay) = environment.run_blocking(|| (function(), BLOCKING_DELAY.take())).await;
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
+    }
+    output
+}
 
 pub fn create_proptest_config(cases: u32) -> Config {
     Config { cases, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }

@@ -118,6 +118,8 @@ impl ClientTimeline {
     pub const STATUS_TIMEOUT: f64 = 0.1;
     /// The time between the start of building the requests and sending them, which hides the work's duration.
     pub const PREPARATION_DURATION: f64 = 0.08;
+    /// The first part of that time, in which the cell and the polls are chosen. Dummies replace what is not ready by then.
+    pub const CONTENT_DURATION: f64 = 0.06;
     /// A client that cannot send by this time skips the round.
     pub const LAST_SEND_TIME: f64 = 0.97;
     /// The longest upload that ends within its round.

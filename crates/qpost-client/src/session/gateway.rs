@@ -14,16 +14,16 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use super::Session;
+use super::builder::BuilderJob;
 use super::health::ConflictSource;
 use super::view::View;
-use super::worker::Job;
 
 /// The fraction of a round after which the next candidate is tried beside those that have not connected.
 const CANDIDATE_DELAY: f64 = 0.125;
 /// One reply for the polls, and up to two for the mailbox.
 const MAX_REPLIES: usize = 3;
 
-/// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the worker.
+/// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the builder.
 /// Dropping it closes the connection.
 pub struct GatewayConnection {
     epoch: u64,
@@ -34,7 +34,12 @@ pub struct GatewayConnection {
 }
 
 impl GatewayConnection {
-    pub fn start(session: Arc<Session>, view: Arc<View>, id: SubmissionId, jobs: mpsc::UnboundedSender<Job>) -> Self {
+    pub fn start(
+        session: Arc<Session>,
+        view: Arc<View>,
+        id: SubmissionId,
+        jobs: mpsc::UnboundedSender<BuilderJob>,
+    ) -> Self {
         let (frame_sender, frame) = oneshot::channel();
         let epoch = view.epoch.number;
         let exchange = Exchange { session, view, id, jobs, has_response: Arc::default() };
@@ -88,7 +93,7 @@ struct Exchange {
     session: Arc<Session>,
     view: Arc<View>,
     id: SubmissionId,
-    jobs: mpsc::UnboundedSender<Job>,
+    jobs: mpsc::UnboundedSender<BuilderJob>,
     has_response: Arc<AtomicBool>,
 }
 
@@ -130,10 +135,10 @@ impl Exchange {
                 Response::Polls { round, reply } if round == id.round && !has_polls => {
                     has_polls = true;
                     session.health.lock().record_reply();
-                    jobs.send(Job::OpenPolls { id, reply }).ok()?;
+                    jobs.send(BuilderJob::VerifyPolls { id, reply }).ok()?;
                 }
                 Response::Mailbox { round, reply } if round == id.round => {
-                    jobs.send(Job::OpenMailbox { id, reply }).ok()?;
+                    jobs.send(BuilderJob::VerifyMailbox { id, reply }).ok()?;
                 }
                 Response::Refused(Refusal::OverQuota) => {
                     session.health.lock().record_conflict(id.round, ConflictSource::Gateway)

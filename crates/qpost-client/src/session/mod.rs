@@ -1,16 +1,19 @@
-//! A running client: concurrent tasks, of which only the worker sees private state.
+//! A running client: concurrent tasks, of which only the worker uses the stored mail.
 //!
 //! `rounds` talks to the entry committee of each mailbox, and `sync` downloads epochs and the directory. Both act on
-//! public state alone. `worker` builds each round's requests ahead of their public time, and
-//! processes the replies, so that no socket ever waits for work that depends on mail.
+//! public state alone. `builder` builds each round's requests ahead of their public time, with the same work for mail and
+//! for dummies. `worker` does all work that depends on mail, and no other task ever waits for it.
 
 mod acknowledgements;
+mod builder;
 mod connection;
+mod content;
 mod gateway;
 mod health;
 mod prepared_rounds;
 mod query;
 mod reader;
+mod request_state;
 mod revocations;
 mod rounds;
 mod sync;
@@ -22,7 +25,7 @@ mod worker;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use qpost_net::{Connection, Credentials, NetError, Traffic};
@@ -33,19 +36,27 @@ use qpost_protocol::wire::Hello;
 use qpost_runtime::{Clock, Environment, Socks5Sockets};
 use tokio::sync::{mpsc, watch};
 
+pub use builder::Builder;
+pub use request_state::RequestState;
 pub use worker::{WireState, Worker};
 
 use crate::client::Context;
 use crate::error::{ClientError, Result};
 use crate::store::PROXY_ADDRESS;
+use builder::BuilderJob;
 use worker::Job;
+
+/// The replies per mailbox that wait for the worker. It gets no further one, and polls those cells again.
+const MAX_QUEUED_REPLIES: usize = 64;
 
 /// What has a problem. The status shows the first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ProblemSource {
+    RequestFile,
     Store,
     PublicFiles,
     Mailbox(ClientId),
+    LateContent(ClientId),
 }
 
 /// The public state that all mailboxes share.
@@ -149,7 +160,9 @@ fn create_sessions(context: &Arc<Context>) -> Result<Vec<Arc<Session>>> {
         environment.sockets = Arc::new(Socks5Sockets { proxy_address });
     }
     let shared = Arc::<SharedState>::default();
-    let create_session = |(index, admission): (u64, &ClientAdmission)| {
+    let create_session = |admission: &ClientAdmission| {
+        let is_admitted =
+            Builder::run_locked(context, |builder| Ok(builder.state.get_mailbox(admission.get_id()).is_admitted))?;
         Ok(Arc::new(Session {
             admission: admission.clone(),
             shared: shared.clone(),
@@ -158,10 +171,10 @@ fn create_sessions(context: &Arc<Context>) -> Result<Vec<Arc<Session>>> {
             environment: environment.clone(),
             credentials: Credentials { network: identity.network, secret: identity.seed.get_transport_secret() },
             traffic: context.usage_meter.create_counter(),
-            is_admitted: store.read(|records| records.load_wire_state(index))?.is_admitted.into(),
+            is_admitted: is_admitted.into(),
         }))
     };
-    (0..).zip(identity.iter_admissions()).map(create_session).collect()
+    identity.iter_admissions().map(create_session).collect()
 }
 
 /// Takes part in rounds until `shutdown` completes, and then stores the results that have arrived.
@@ -170,10 +183,33 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
     let (start_unix_millis, own_context) = (context.store.get_corrected_clock().get_unix_millis(), context.clone());
     let sessions = &context.run_blocking(move |_| create_sessions(&own_context)).await?;
     // Each round adds a bounded number of jobs, and waits until all earlier ones are done.
+    let (builder_sender, mut builder_receiver) = mpsc::unbounded_channel();
+    // Only the jobs with a reply are large, and `queued_reply_count` bounds them.
+    let queued_reply_count = &AtomicUsize::new(0);
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel();
     let (view_sender, view_receiver) = watch::channel(None);
     let (status_sender, status_receiver) = watch::channel(None);
 
+    let reply_sender = job_sender.clone();
+    let builder_task = async move {
+        let run_job =
+            |job| context.run_blocking(|context| Builder::run_locked(context, |builder| builder.run_job(context, job)));
+        while let Some(job) = builder_receiver.recv().await {
+            let is_write = matches!(job, BuilderJob::Plan { .. });
+            match run_job(job).await {
+                Ok(Some(reply_job))
+                    if queued_reply_count.load(Ordering::Relaxed) < MAX_QUEUED_REPLIES * sessions.len() =>
+                {
+                    queued_reply_count.fetch_add(1, Ordering::Relaxed);
+                    let _ = reply_sender.send(reply_job);
+                }
+                Ok(_) if is_write => sessions[0].report_problem(ProblemSource::RequestFile, None),
+                Ok(_) => {}
+                Err(error) => sessions[0].report_storage_error(ProblemSource::RequestFile, error)?,
+            }
+        }
+        run_job(BuilderJob::Flush).await
+    };
     let network_tasks = async move {
         let run_mailbox = |session: &Arc<Session>| {
             rounds::run_rounds(
@@ -181,6 +217,7 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
                 start_unix_millis,
                 view_receiver.clone(),
                 status_sender.clone(),
+                builder_sender.clone(),
                 job_sender.clone(),
             )
         };
@@ -193,14 +230,20 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
     };
     let worker_task = async {
         while let Some(job) = job_receiver.recv().await {
-            let is_write = matches!(job, Job::Prepare { .. });
+            if matches!(job, Job::OpenMailbox { .. } | Job::OpenPolls { .. }) {
+                queued_reply_count.fetch_sub(1, Ordering::Relaxed);
+            }
             match context.run_blocking(|context| Worker::run_job(context, job)).await {
-                Ok(()) if is_write => sessions[0].report_problem(ProblemSource::Store, None),
-                Ok(()) => {}
+                Ok(Some((response, mail))) => {
+                    // After the deadline, the following `FinishCell` requeues the mail.
+                    let _ = response.send(mail);
+                    sessions[0].report_problem(ProblemSource::Store, None);
+                }
+                Ok(None) => {}
                 Err(error) => sessions[0].report_storage_error(ProblemSource::Store, error)?,
             }
         }
         context.run_blocking(|context| Worker::run_job(context, Job::Flush)).await
     };
-    tokio::try_join!(biased; network_tasks, worker_task).map(drop)
+    tokio::try_join!(biased; network_tasks, builder_task, worker_task).map(drop)
 }

@@ -1,29 +1,26 @@
-//! The worker's polling half: building fetches, and applying their replies to the backlog and the store.
+//! The worker's polling half: choosing polls, and applying their replies to the backlog and the store.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use qpost_field::Fp;
-use qpost_protocol::codec::encode;
 use qpost_protocol::index::{IndexEntry, STAMP_INDEX, TagKey, decode_stamp, find_tagged_rows};
 use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
-use qpost_protocol::poll::{FetchScheme, FetchSecrets, split_fetch};
-use qpost_protocol::reply::{MailboxReply, PollOutcome, PollReply, Polled};
-use qpost_protocol::wire::{PublicStatus, Request};
+use qpost_protocol::reply::{PollReply, Polled};
+use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 
+use super::builder::Fetch;
+use super::content::{FetchPlan, PollChoice};
 use super::tag_keys::TagKeys;
 use super::view::View;
 use crate::client::Context;
 use crate::conversation::{Arrival, Frame};
 use crate::envelope::{MessageSecret, bind_receiving_mailbox};
 use crate::error::Result;
-use crate::polling::{Backlog, Extent, MailboxReading, Poll, PublicInputs, REPLY_ROUNDS, Schedule};
+use crate::polling::{Backlog, Extent, MailboxReading, Poll, REPLY_ROUNDS};
 use crate::report::ReadingForecast;
-use crate::store::{
-    ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, READING_PROFILE, SCHEDULES, SINGLE_KEY, Transaction,
-};
+use crate::store::{ALL_KEYS, BACKLOG, DEFERRED_CELLS, DeferredCell, FORECAST, SINGLE_KEY, Transaction};
 
 /// The rounds after which a complete directory must name the sender of a deferred cell.
 const DEFERRAL_ROUNDS: u64 = 8;
@@ -37,40 +34,30 @@ enum CellVerdict {
     Invalid,
 }
 
-struct Fetch {
-    view: Arc<View>,
-    inputs: PublicInputs,
-    secrets: FetchSecrets,
-    is_narrow: bool,
-    /// By column.
-    polls: [Option<Poll>; FETCH_CELLS],
-    has_reply: bool,
-    /// Whether a reply had cells. Two gateways can alter theirs in the same way, so a second one confirms nothing.
-    is_answered: bool,
-}
-
 pub struct Reader {
     secret: MessageSecret,
-    /// By mailbox. They are stored only once per round and at shutdown. Storing them together with mail would let the
-    /// windows after a crash reveal whether the last round had any.
-    schedules: BTreeMap<ClientId, Schedule>,
     /// The latest status of this process on which the entry committee agreed.
     status: Option<PublicStatus>,
     backlog: Backlog,
-    fetches: BTreeMap<SubmissionId, Fetch>,
+    /// The polls of each recent fetch without a reply.
+    unanswered: BTreeMap<SubmissionId, [Option<Poll>; FETCH_CELLS]>,
+    /// The forecast of the latest fetch, until it is stored.
+    forecast: Option<ReadingForecast>,
     tag_keys: TagKeys,
 }
 
 impl Reader {
     pub fn load(context: &Context) -> Result<Self> {
-        let (schedules, backlog) =
-            context.store.read(|records| Ok((records.get_single(SCHEDULES)?, records.get_single(BACKLOG)?)))?;
+        let backlog = context.store.read(|records| records.get_single(BACKLOG))?;
         let (secret, tag_keys) = (context.identity.derive_message_secret(), TagKeys::default());
-        Ok(Self { secret, schedules, status: None, backlog, fetches: BTreeMap::new(), tag_keys })
+        Ok(Self { secret, status: None, backlog, unanswered: BTreeMap::new(), forecast: None, tag_keys })
     }
 
-    pub fn store_state(&self, records: &mut Transaction) -> Result<()> {
-        records.insert(SCHEDULES, SINGLE_KEY, &self.schedules)?;
+    pub fn store_state(&mut self, records: &mut Transaction) -> Result<()> {
+        if let Some(forecast) = self.forecast.take() {
+            records.insert(FORECAST, SINGLE_KEY, &forecast)?;
+            records.report_expired_cells(&self.backlog)?;
+        }
         records.insert(BACKLOG, SINGLE_KEY, &self.backlog)
     }
 
@@ -89,70 +76,58 @@ impl Reader {
         self.status = Some(status);
     }
 
-    /// Returns the encoded fetch `id` of one of the client's `mailbox_count` mailboxes, for its first and second gateway.
-    pub fn build_fetch(
+    /// Converts the rows of a store of release 0.1.0, unless that has been done.
+    fn migrate_rows(&mut self, records: &mut Transaction, view: &View) -> Result<()> {
+        if let Some(backlog) =
+            records.migrate_rows(self.secret.get_id(), view.get_parameters().founding_column_count)?
+        {
+            self.backlog = backlog;
+        }
+        Ok(())
+    }
+
+    /// Returns the polls of the fetch `id`.
+    #[cfg_attr(not(feature = "lab"), expect(unused_variables, reason = "only the lab's hook uses `context`"))]
+    pub fn choose_polls(
         &mut self,
         context: &Context,
         records: &mut Transaction,
-        view: Arc<View>,
+        view: &View,
         id: SubmissionId,
-        mailbox_count: usize,
-    ) -> Result<[Vec<u8>; 2]> {
-        let (SubmissionId { round, client: mailbox }, parameters) = (id, view.get_parameters());
-        let inputs = PublicInputs {
-            round,
-            mailbox,
-            profile: records.get_single(READING_PROFILE)?,
-            mailbox_count,
-            client_capacity: parameters.client_capacity,
-            max_short_rows: FetchScheme::from_epoch(&view.epoch).get_max_short_rows(),
-        };
-        let header = self.schedules.entry(mailbox).or_default().choose_header(&inputs);
+        plan: FetchPlan,
+    ) -> Result<PollChoice> {
+        let (SubmissionId { round, client: mailbox }, header) = (id, plan.header);
         #[cfg(feature = "lab")]
         let header = context.weaken_header(header, &self.backlog);
 
-        if let Some(backlog) = records.migrate_rows(self.secret.get_id(), parameters.founding_column_count)? {
-            self.backlog = backlog;
-        }
+        self.migrate_rows(records, view)?;
         self.backlog.add_mailbox(mailbox);
-        self.expire_cells(records, &view, round)?;
-        self.fetches.retain(|other, _| other.round.abs_diff(round) <= REPLY_ROUNDS);
+        self.expire_cells(view, round, plan);
+        self.unanswered.retain(|other, _| other.round.abs_diff(round) <= 1);
         // A mailbox polls a column again only once its previous poll of it is answered or lost.
-        let others = self
-            .fetches
-            .iter()
-            .filter(|(other, fetch)| !fetch.has_reply && other.client != mailbox && other.round.abs_diff(round) <= 1);
-        let unanswered = Vec::from_iter(others.flat_map(|(_, fetch)| fetch.polls.iter().flatten()));
+        let others = self.unanswered.iter().filter(|(other, _)| other.client != mailbox);
+        let unanswered = Vec::from_iter(others.flat_map(|(_, polls)| polls.iter().flatten()));
         let polls = self.backlog.choose_polls(round, header, view.epoch.get_code(), &unanswered);
-        let targets = polls.each_ref().map(|poll| poll.as_ref().map(Poll::to_target));
-        let mut rng = context.environment.entropy.create_rng();
-        let (upload, secrets) = split_fetch(&view.epoch, id, &view.keys[&id.client], header, &targets, &mut rng);
-        let second_upload = secrets.build_second_upload(&view.epoch, &view.keys[&id.client], &upload);
-        let frames =
-            [upload, second_upload].map(|upload| encode(&Request::Fetch { epoch: view.epoch.number, round, upload }));
-        self.fetches.insert(
-            id,
-            Fetch { view, inputs, secrets, is_narrow: header.is_narrow, polls, has_reply: false, is_answered: false },
-        );
-        Ok(frames)
+        self.unanswered.insert(id, polls.clone());
+        Ok(PollChoice {
+            polls,
+            #[cfg(feature = "lab")]
+            weakened_header: header,
+        })
     }
 
-    /// Reports the cells that have left retention, and stores the forecast for the others.
-    fn expire_cells(&mut self, records: &mut Transaction, view: &View, round: Round) -> Result<()> {
-        let rows = self.schedules.values().map(Schedule::get_rows).max_by_key(|rows| rows.end).unwrap_or_default();
+    /// Removes the cells that have left retention, and computes the forecast for the others.
+    fn expire_cells(&mut self, view: &View, round: Round, FetchPlan { rows, oldest_owed_row, .. }: FetchPlan) {
         let (parameters, retention_rounds) = (view.get_parameters(), self.get_retention_rounds(view));
         self.backlog.record_extent(Extent { first_row: rows.start, row_count: rows.end, retention_rounds });
-        let oldest_owed_row = self.schedules.values().map(Schedule::get_oldest_owed_row).min().unwrap_or(0);
-        let forecast = ReadingForecast {
+        self.forecast = Some(ReadingForecast {
             retention_seconds: retention_rounds.saturating_mul(parameters.round_millis) / 1000,
             expiry_unix_millis: self
                 .backlog
                 .estimate_expiry_round(round)
                 .map(|round| parameters.get_round_time(round, 0.0)),
             old_cell_count: self.backlog.count_waiting_cells(oldest_owed_row),
-        };
-        records.insert(FORECAST, SINGLE_KEY, &forecast)?;
-        records.report_expired_cells(&self.backlog)
+        });
     }
 
     /// Retries the deferred cells if the directory is complete.
@@ -176,65 +151,39 @@ impl Reader {
         self.read_messages(context, records, view, round)
     }
 
-    /// Returns whether `reply` is authentic.
+    /// Applies the `reading` of the mailbox reply to `fetch`. It is `None` unless the reply is authentic.
     pub fn open_mailbox(
         &mut self,
         context: &Context,
         records: &mut Transaction,
-        id: SubmissionId,
-        reply: &MailboxReply,
-    ) -> Result<bool> {
-        let Some(Fetch { view, inputs, secrets, .. }) = self.fetches.get(&id) else { return Ok(false) };
-        let sums = secrets.open_mailbox(&view.epoch, &view.keys[&id.client], reply);
-        let is_authentic = sums.is_some();
-        if is_authentic {
-            let schedule = self.schedules.entry(id.client).or_default();
-            #[cfg(feature = "lab")]
-            schedule.skip_rows_before(
-                context.interceptor.get().map_or(0, |interceptor| interceptor.count_prefilled_rows()),
-            );
-            schedule.record_rows(inputs, reply.format.first_retained_row..reply.format.version);
-        }
-        let reading = sums.map(|sums| MailboxReading { sums, rows: reply.format.first_row..reply.format.version });
+        Fetch { view, id, .. }: &Fetch,
+        reading: Option<MailboxReading>,
+    ) -> Result<()> {
+        // The migration is still due if the choice of this fetch's polls has failed.
+        self.migrate_rows(records, view)?;
         if self.backlog.apply_reading(id.client, reading) {
             records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
         }
-        self.read_messages(context, records, view, id.round)?;
-        Ok(is_authentic)
+        self.read_messages(context, records, view, id.round)
     }
 
+    /// Applies a reply to the polls of `fetch`. `reply` is `None` if it has no cells.
     pub fn open_polls(
         &mut self,
         context: &Context,
         records: &mut Transaction,
-        id: SubmissionId,
-        reply: &PollReply,
+        fetch: &Fetch,
+        reply: Option<PollReply>,
+        is_repeated: bool,
     ) -> Result<()> {
-        let Some(Fetch { view, inputs, secrets, is_narrow, polls, has_reply, is_answered }) = self.fetches.get_mut(&id)
+        let Fetch { view, id, secrets, polls, .. } = fetch;
+        self.unanswered.remove(id);
+        let reply = reply.filter(|_| polls.iter().any(Option::is_some));
+        let Some(results) = reply.and_then(|reply| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply))
         else {
             return Ok(());
         };
-        let (view, polls, schedule) = (view.clone(), polls.clone(), self.schedules.entry(id.client).or_default());
-        *has_reply = true;
-        if reply.outcome != PollOutcome::Deferred {
-            schedule.record_narrow_vote(reply.outcome.needs_narrow_fetch(&view.epoch, *is_narrow));
-        }
-        let Some(results) = secrets.open_polls(&view.epoch, &view.keys[&id.client], reply) else { return Ok(()) };
-        #[cfg(feature = "lab")]
-        if context.has_weakness(crate::lab::Weakness::ContentRetries)
-            && results
-                .iter()
-                .any(|result| matches!(result, Some(Polled::Cell(body)) if self.secret.decrypt_body(body).is_none()))
-        {
-            return Ok(());
-        }
-        schedule.record_answer(inputs);
-        let is_repeated = std::mem::replace(is_answered, true);
-
-        if polls.iter().all(Option::is_none) {
-            return Ok(());
-        }
-        for (poll, result) in polls.into_iter().zip(results) {
+        for (poll, result) in polls.iter().cloned().zip(results) {
             match (poll, result) {
                 (None, _) => {}
                 (Some(Poll::Cell(position)), Some(Polled::Cell(body))) if self.backlog.is_pending(position) => {
@@ -245,12 +194,12 @@ impl Reader {
                 (Some(Poll::Cell(position)), _) => self.backlog.record_failure(position, None),
                 (Some(Poll::Page { column, rows }), result) => {
                     let entries = if let Some(Polled::IndexPage(entries)) = result { entries } else { Vec::new() };
-                    self.search_page(context, &view, id.round, (column, rows), &entries)?;
+                    self.search_page(context, view, id.round, (column, rows), &entries)?;
                 }
             }
         }
         records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
-        self.read_messages(context, records, &view, id.round)
+        self.read_messages(context, records, view, id.round)
     }
 
     /// Searches an index page for the tags of every sender. The page stays unread while the directory lacks some.

@@ -15,15 +15,17 @@ use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
-use super::Session;
 use super::acknowledgements::AcknowledgementSet;
+use super::builder::{BuilderJob, Requests, SubmitFrames};
 use super::connection::{ConnectionState, Delivery, MemberConnection};
+use super::content::CellRequest;
 use super::gateway::GatewayConnection;
 use super::health::ConflictSource;
 use super::view::View;
-use super::worker::{Job, Requests, SubmitFrames};
+use super::worker::Job;
+use super::{ProblemSource, Session};
 use crate::Event;
-use crate::advice::describe_clock_error;
+use crate::advice::{SLOW_DEVICE, describe_clock_error};
 use crate::polling::REPLY_ROUNDS;
 
 /// The consecutive unanswered submissions after which a connection is presumed dead.
@@ -31,6 +33,10 @@ const MAX_SILENT_ROUNDS: u8 = 2;
 const DELIVERY_QUEUE_LENGTH: usize = 64;
 /// The most rounds for which traffic is reported at once, after a pause or a clock correction.
 const MAX_TRAFFIC_REPORTS: usize = 64;
+/// The rounds after late content in which the cell is requested early, which delays newly queued mail.
+const EARLY_CELL_ROUNDS: u8 = 16;
+/// The consecutive rounds with late content that are reported.
+const MAX_LATE_ROUNDS: u8 = 3;
 
 struct Member {
     connection: MemberConnection,
@@ -52,6 +58,7 @@ struct RoundLoop {
     view: Arc<View>,
     views: watch::Receiver<Option<Arc<View>>>,
     statuses: watch::Sender<Option<PublicStatus>>,
+    builder_jobs: mpsc::UnboundedSender<BuilderJob>,
     jobs: mpsc::UnboundedSender<Job>,
     delivery_sender: mpsc::Sender<Box<Delivery>>,
     deliveries: mpsc::Receiver<Box<Delivery>>,
@@ -70,6 +77,10 @@ struct RoundLoop {
     /// The connection of each recent fetch.
     gateways: BTreeMap<Round, GatewayConnection>,
     meter: TrafficMeter,
+    /// The consecutive rounds with late content. It depends on mail, so no request or timer may depend on it.
+    late_round_count: u8,
+    /// The remaining [`EARLY_CELL_ROUNDS`]. The same holds for it.
+    early_round_count: u8,
 }
 
 /// Waits for the first epoch, and then takes part in every round.
@@ -78,6 +89,7 @@ pub async fn run_rounds(
     start_unix_millis: u64,
     mut views: watch::Receiver<Option<Arc<View>>>,
     statuses: watch::Sender<Option<PublicStatus>>,
+    builder_jobs: mpsc::UnboundedSender<BuilderJob>,
     jobs: mpsc::UnboundedSender<Job>,
 ) {
     let Some(view) = views.wait_for(Option::is_some).await.ok().and_then(|view| view.clone()) else { return };
@@ -92,6 +104,7 @@ pub async fn run_rounds(
         view,
         views,
         statuses,
+        builder_jobs,
         jobs,
         delivery_sender,
         deliveries,
@@ -105,6 +118,8 @@ pub async fn run_rounds(
         upload_start: Instant::now(),
         gateways,
         meter,
+        late_round_count: 0,
+        early_round_count: 0,
     };
     loop {
         round_loop.run_round(round_loop.get_current_round()).await;
@@ -125,6 +140,16 @@ impl RoundLoop {
         let _ = self.jobs.send(job);
     }
 
+    fn queue_builder_job(&self, job: BuilderJob) {
+        // If the builder has failed, its error ends the session.
+        let _ = self.builder_jobs.send(job);
+    }
+
+    fn request_cell(&self, round: Round, may_send_mail: bool) -> CellRequest {
+        let id = SubmissionId { round, client: self.get_client_id() };
+        CellRequest::start(&self.jobs, self.view.clone(), id, may_send_mail)
+    }
+
     /// Returns `None` as soon as the clock is no longer in `round`.
     async fn run_round(&mut self, round: Round) -> Option<()> {
         self.report_saved_submission();
@@ -138,6 +163,8 @@ impl RoundLoop {
         self.close_acknowledgements();
         self.connect_committee(round);
         self.connect_gateway(round);
+        let early_cell =
+            (self.early_round_count > 0 && self.may_send_mail(round)).then(|| self.request_cell(round, true));
         let timeline = self.compute_timeline();
         self.wait_until(round, timeline.committee_check_time).await?;
         let sizes = self.view.epoch.get_committee_sizes();
@@ -151,7 +178,7 @@ impl RoundLoop {
         self.process_events(round, status_deadline, |state| state.status_acknowledgements.is_none()).await?;
         self.wait_until(round, timeline.send_time - ClientTimeline::PREPARATION_DURATION).await?;
         self.close_status_acknowledgements();
-        let attached_submits = self.submit_and_fetch(round).await;
+        let attached_submits = self.submit_and_fetch(round, early_cell).await;
         self.report_send_time(round + 1);
         if let Some(timeout) = timeline.relay_timeout {
             self.send_unrelayed_shares(round, timeout, attached_submits).await;
@@ -244,7 +271,7 @@ impl RoundLoop {
             let id = SubmissionId { round, client: self.get_client_id() };
             self.gateways.insert(
                 round,
-                GatewayConnection::start(self.session.clone(), self.view.clone(), id, self.jobs.clone()),
+                GatewayConnection::start(self.session.clone(), self.view.clone(), id, self.builder_jobs.clone()),
             );
         }
     }
@@ -299,11 +326,10 @@ impl RoundLoop {
         Some(status)
     }
 
-    /// Has the worker build the requests, and sends them `PREPARATION_DURATION` later. That time also covers the work on
-    /// the replies that are already in the worker's queue.
+    /// Has the requests built, and sends them `PREPARATION_DURATION` later.
     ///
     /// Returns the `Submit` with the attached share of each member that depends on the gateway.
-    async fn submit_and_fetch(&mut self, round: Round) -> BTreeMap<ServerId, Vec<u8>> {
+    async fn submit_and_fetch(&mut self, round: Round, early_cell: Option<CellRequest>) -> BTreeMap<ServerId, Vec<u8>> {
         self.close_acknowledgements();
         if self.view.is_expired(round) {
             // Makes the synchronizer request the epoch again.
@@ -317,18 +343,45 @@ impl RoundLoop {
         }
         let send_time = Instant::now()
             + self.view.get_parameters().get_round_duration().mul_f64(ClientTimeline::PREPARATION_DURATION);
-        let (response, requests) = oneshot::channel();
-        let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
-        self.queue_job(Job::Prepare {
-            view,
-            id,
-            choice: self.choice,
-            may_send_mail: self.may_send_mail(round),
-            response,
-        });
-        let Ok(Some(requests)) = requests.await else { return BTreeMap::new() };
+        let Some(requests) = self.prepare_requests(round, early_cell).await else { return BTreeMap::new() };
         tokio::time::sleep_until(send_time).await;
         self.send_requests(round, requests)
+    }
+
+    /// Returns the requests of `round`, with the content that the worker has chosen within `CONTENT_DURATION`. It always
+    /// waits that long, so that building starts at a public time. Returns `None` if the round cannot be reserved.
+    async fn prepare_requests(&mut self, round: Round, early_cell: Option<CellRequest>) -> Option<Requests> {
+        let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
+        let content_duration = view.get_parameters().get_round_duration().mul_f64(ClientTimeline::CONTENT_DURATION);
+        let (response, plan) = oneshot::channel();
+        self.queue_builder_job(BuilderJob::Plan { view: view.clone(), id, response });
+        let plan = plan.await.ok()?;
+
+        let (response, mut polls) = oneshot::channel();
+        self.queue_job(Job::ChoosePolls { view, id, plan: plan.fetch.clone(), response });
+        // A committee that has lost a submission gets one more, which must not be the resend.
+        let may_send_mail = self.may_send_mail(round) && !plan.needs_other_committee;
+        let mut cell = early_cell.unwrap_or_else(|| self.request_cell(round, may_send_mail));
+        tokio::time::sleep(content_duration).await;
+        let (polls, mail) = (polls.try_recv().ok(), cell.response.try_recv().ok());
+        cell.response.close();
+        self.record_lateness(polls.is_none() || mail.is_none());
+
+        let (mail, (response, requests)) = (mail.flatten().filter(|_| may_send_mail), oneshot::channel());
+        let has_mail = mail.is_some();
+        self.queue_builder_job(BuilderJob::Build { plan, choice: self.choice, mail, polls, response });
+        let requests = requests.await.ok()?;
+        cell.is_submitted = has_mail;
+        Some(requests)
+    }
+
+    fn record_lateness(&mut self, is_late: bool) {
+        (self.late_round_count, self.early_round_count) = match is_late {
+            true => (self.late_round_count.saturating_add(1), EARLY_CELL_ROUNDS),
+            false => (0, self.early_round_count.saturating_sub(1)),
+        };
+        let problem = (self.late_round_count >= MAX_LATE_ROUNDS).then(|| SLOW_DEVICE.to_owned());
+        self.session.report_problem(ProblemSource::LateContent(self.get_client_id()), problem);
     }
 
     /// Waits for `timeout` rounds, and sends its `Submit` in `attached_submits` to each member that has not answered.
@@ -433,7 +486,9 @@ impl RoundLoop {
     /// who left earlier would keep the shares from the honest members that a Byzantine gateway has skipped.
     fn report_saved_submission(&mut self) {
         let Some(round) = self.unreported_saved_round.take() else { return };
-        self.queue_job(Job::RecordSaved { id: SubmissionId { round, client: self.get_client_id() } });
+        let id = SubmissionId { round, client: self.get_client_id() };
+        self.queue_builder_job(BuilderJob::RecordSaved(id));
+        self.queue_job(Job::RecordSaved { id });
         self.session.is_admitted.store(true, Ordering::Relaxed);
         self.session.context.update_status(|status| status.last_saved_round = Some(round));
     }
@@ -464,6 +519,9 @@ impl RoundLoop {
         self.session.set_problem(health.choose_problem(round, acknowledgements.describe_problem()));
         self.statuses.send_replace(status);
         let (view, id) = (self.view.clone(), SubmissionId { round, client: self.get_client_id() });
+        if !acknowledgements.is_saved() {
+            self.queue_builder_job(BuilderJob::RecordUnsaved(id));
+        }
         self.queue_job(Job::RecordAcknowledgements { view, id, is_saved: acknowledgements.is_saved(), status });
     }
 

@@ -1,18 +1,19 @@
 //! The records of a backup: all but the ratchets and the erasable keys.
 
 use qpost_protocol::ClientId;
+use qpost_protocol::codec::encode_record;
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
 use super::erasure::Erasable;
 use super::key_file::KeyKind;
 use super::{
-    DRAFTS, DUE_REQUESTS, FRAGMENTS, INBOX, KEY_SLOTS, OUTBOX_TEXTS, RATCHETS, RawKey, Records, SLOT_COUNT, Table,
-    Transaction, decode_value,
+    DRAFTS, DUE_REQUESTS, FRAGMENTS, INBOX, KEY_SLOTS, OUTBOX_TEXTS, RATCHETS, RECORD_VERSION, RESTORED_REQUEST_STATE,
+    RawKey, Records, SINGLE_KEY, SLOT_COUNT, Store, Table, Transaction, decode_value,
 };
 use crate::error::{ClientError, Result};
 
-const OMITTED_TABLES: [u8; 4] = [RATCHETS.0, DUE_REQUESTS.0, KEY_SLOTS.0, SLOT_COUNT.0];
+const OMITTED_TABLES: [u8; 5] = [RESTORED_REQUEST_STATE.0, RATCHETS.0, DUE_REQUESTS.0, KEY_SLOTS.0, SLOT_COUNT.0];
 const TEXT_TABLES: [u8; 4] = [DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, FRAGMENTS.0];
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +39,14 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             }
         }
         Ok(exported)
+    }
+}
+
+impl Store {
+    pub fn export_request_state(&self) -> Result<Option<ExportedRecord>> {
+        let key = RESTORED_REQUEST_STATE.to_raw_key(SINGLE_KEY);
+        let record = self.load_request_state()?.map(|state| encode_record(RECORD_VERSION, &state));
+        Ok(record.map(|record| ExportedRecord { key, peer: None, record }))
     }
 }
 

@@ -11,6 +11,7 @@ mod outbox;
 mod pages;
 mod ratchets;
 mod receiving;
+mod request_file;
 mod sending;
 mod task_index;
 #[cfg(test)]
@@ -39,15 +40,16 @@ pub use sending::{Counters, SubmittedPayload};
 
 use crate::conversation::{Fragment, Ratchet, Receipt};
 use crate::error::{ClientError, Result};
-use crate::polling::{Backlog, ReadingProfile, Schedule};
+use crate::polling::{Backlog, ReadingProfile};
 use crate::report::ReadingForecast;
-use crate::session::WireState;
+use crate::session::{RequestState, WireState};
 use crate::usage::UsageLog;
 use crate::{Event, InboxMessage, Observer, OutboxRecord};
 use database::{Access, DatabaseHandle};
 use erasure::{Erasable, PeerKeys};
 use key_file::{ChainKey, KEY_FILE, KeyFile, Slot};
 use ratchets::WaitingCell;
+use request_file::{REQUEST_FILE, RequestFile};
 use task_index::{Peer, PeerState};
 use timeline::{StoredSummary, TimelineEntry};
 
@@ -100,7 +102,6 @@ pub const DEFERRED_CELLS: Table<DeferredCell> = Table::new(10);
 /// By the index of the mailbox.
 pub const WIRE_STATE: Table<WireState> = Table::new(11);
 pub const BACKLOG: Table<Backlog> = Table::new(12);
-pub const SCHEDULES: Table<BTreeMap<ClientId, Schedule>> = Table::new(13);
 pub const READING_PROFILE: Table<ReadingProfile> = Table::new(14);
 pub const FORECAST: Table<ReadingForecast> = Table::new(31);
 /// The `host:port` of the SOCKS5 proxy.
@@ -132,6 +133,8 @@ pub const ROUND_MILLIS: Table<u64> = Table::new(43);
 /// By outbox identifier, for each message in state `saved`.
 const SAVED_MESSAGES: Table<()> = Table::new(44);
 const SLOT_OWNERS: Table<Vec<ClientId>> = Table::new(50);
+/// The state from a backup. It counts only while [`REQUEST_FILE`] is absent.
+const RESTORED_REQUEST_STATE: Table<RequestState> = Table::new(60);
 
 /// The tables, within one transaction.
 pub struct Records<Raw> {
@@ -216,6 +219,7 @@ impl Transaction<'_> {
 pub struct Store {
     database: DatabaseHandle,
     key_file: Arc<KeyFile>,
+    pub request_file: RequestFile,
     environment: Environment,
     /// Random, and new at each opening.
     run_id: u64,
@@ -229,9 +233,13 @@ impl Store {
     pub fn open(environment: &Environment, key: &Secret, observer: Arc<dyn Observer>) -> Result<Self> {
         let (file, key_file) = (environment.disk.open_file(DATABASE_FILE)?, environment.disk.open_file(KEY_FILE)?);
         file.try_lock()?;
-        // A new database would overwrite the keys of the old one.
-        if file.get_length()? == 0 && key_file.get_length()? > 0 {
-            return Err(ClientError::MissingDatabase);
+        if file.get_length()? == 0 {
+            // A new database would overwrite the keys of the old one.
+            if key_file.get_length()? > 0 {
+                return Err(ClientError::MissingDatabase);
+            }
+            // The schedules of the old one would skip the rows that it had read.
+            environment.disk.remove_file(REQUEST_FILE)?;
         }
         let database = DatabaseHandle::open(file, key.derive_secret("pages", &()), environment.entropy.clone())?;
         let key_file = Arc::new(KeyFile::new(key_file, key.derive_secret("key file", &())));
@@ -239,13 +247,26 @@ impl Store {
         let store = Self {
             database,
             key_file,
+            request_file: RequestFile::new(environment.clone(), key.derive_secret("request file", &())),
             environment: environment.clone(),
             run_id,
             observer,
             clock_offset_millis: 0.into(),
         };
-        let clock_offset_millis = store.read(|records| records.load_wire_state(0))?.clock_offset_millis.into();
-        Ok(Self { clock_offset_millis, ..store })
+        // A damaged request file prevents a session, but not the reading of stored mail.
+        let clock_offset_millis = match store.load_request_state() {
+            Ok(Some(state)) => state.clock_offset_millis,
+            _ => store.read(|records| records.load_wire_state(0))?.clock_offset_millis,
+        };
+        Ok(Self { clock_offset_millis: clock_offset_millis.into(), ..store })
+    }
+
+    /// Returns the state of the request file, or else that of a restored backup.
+    pub fn load_request_state(&self) -> Result<Option<RequestState>> {
+        match self.request_file.read_state()? {
+            None => self.read(|records| records.get(RESTORED_REQUEST_STATE, SINGLE_KEY)),
+            state => Ok(state),
+        }
     }
 
     /// Returns the estimate of the servers' clock.

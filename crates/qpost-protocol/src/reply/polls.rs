@@ -209,10 +209,7 @@ impl FetchSecrets {
     ) -> Option<[Option<Polled>; FETCH_CELLS]> {
         let (FetchContext { scheme, header, .. }, threshold) = (&self.context, reply.threshold.into());
         let (servers, cell_length) = (decode_holders(epoch, &reply.holder_bits)?, get_cell_length(scheme.code));
-        let is_well_formed = matches!(reply.outcome, PollOutcome::Decoded { .. })
-            && servers.len() == scheme.get_threshold_quorum(threshold, header.is_narrow)
-            && reply.values.len() == FETCH_CELLS * cell_length;
-        let keys = find_keys(epoch, keys, &servers).filter(|_| is_well_formed)?;
+        let keys = find_keys(epoch, keys, &servers).filter(|_| self.is_reply_well_formed(epoch, reply))?;
         let (label, share_length) =
             (encode_pad_label(&self.context, threshold), scheme.get_reply_share_length(header.is_narrow));
         let pads = Vec::from_iter(keys.into_iter().map(|key| generate_pad(key, &label, share_length)));
@@ -222,6 +219,16 @@ impl FetchSecrets {
         Some(std::array::from_fn(|index| {
             self.open_cell(self.polls[index].as_ref()?, &cells[index * cell_length..][..cell_length])
         }))
+    }
+
+    /// Returns whether [`Self::open_polls`] opens `reply`. It reads no secret.
+    pub fn is_reply_well_formed(&self, epoch: &Epoch, reply: &PollReply) -> bool {
+        let FetchContext { scheme, header, .. } = &self.context;
+        matches!(reply.outcome, PollOutcome::Decoded { .. })
+            && decode_holders(epoch, &reply.holder_bits).is_some_and(|servers| {
+                servers.len() == scheme.get_threshold_quorum(reply.threshold.into(), header.is_narrow)
+            })
+            && reply.values.len() == FETCH_CELLS * get_cell_length(scheme.code)
     }
 
     fn open_cell(&self, poll: &PollSecret, scaled_cell: &[Fp]) -> Option<Polled> {

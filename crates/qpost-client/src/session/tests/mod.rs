@@ -1,6 +1,7 @@
 //! Whole clients on virtual time, against mock servers.
 
 mod fetches;
+mod isolation;
 mod local_faults;
 mod mailboxes;
 mod malformed;
@@ -76,13 +77,22 @@ impl Network {
 
     /// Starts the client that `create_files` leaves on a new host.
     fn start_client<T>(&mut self, create_files: impl FnOnce(&Environment) -> T) -> T {
+        self.start_wrapped_client(create_files, |environment| environment)
+    }
+
+    /// The same, in the environment that `wrap_environment` returns at each start.
+    fn start_wrapped_client<T>(
+        &mut self,
+        create_files: impl FnOnce(&Environment) -> T,
+        wrap_environment: impl Fn(Environment) -> Environment + Send + Sync + 'static,
+    ) -> T {
         let host = self.simulation.add_host(&format!("client{}", self.clients.len()));
         let output = create_files(&self.simulation.get_environment(host));
         add_bootstrap_server(&self.simulation.get_environment(host), &get_endpoint(0)).unwrap();
         let client_host = ClientHost { host, client: Arc::default(), events: Arc::default() };
         let (slot, events) = (client_host.client.clone(), client_host.events.clone());
         self.simulation.start_program(host, move |environment| {
-            let (slot, events) = (slot.clone(), events.clone());
+            let (slot, events, environment) = (slot.clone(), events.clone(), wrap_environment(environment));
             async move {
                 let client = Client::open(environment, Arc::new(move |event| events.lock().push(event)))?;
                 *slot.lock() = Some(client.clone());

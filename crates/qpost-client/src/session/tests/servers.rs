@@ -95,6 +95,8 @@ pub struct Servers {
     /// The round of the statement that servers send instead of a current one.
     pub statement_round: Option<Round>,
     pub observations: BTreeMap<ClientId, Vec<Observation>>,
+    /// Every frame that a client has sent, without a description.
+    pub frames: BTreeMap<ClientId, Vec<Observation>>,
     pub outcomes: BTreeMap<SubmissionId, Outcome>,
     pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
     pub rows: Vec<Vec<Vec<Fp>>>,
@@ -199,6 +201,7 @@ impl Servers {
             claimed_first_row: 0,
             statement_round: None,
             observations,
+            frames: BTreeMap::new(),
             outcomes,
             mailboxes,
             rows,
@@ -230,10 +233,11 @@ impl Servers {
             Request::Fetch { epoch, round, upload } => Some(format!("fetch {epoch} {round} {:?}", upload.get_header())),
             _ => None,
         };
+        let observation = Observation { unix_millis, server, byte_count: frame.len(), description: String::new() };
         if let Some(description) = description {
-            let observation = Observation { unix_millis, server, byte_count: frame.len(), description };
-            self.observations.entry(client).or_default().push(observation);
+            self.observations.entry(client).or_default().push(Observation { description, ..observation });
         }
+        self.frames.entry(client).or_default().push(observation);
         self.handle_request(server, client, request, unix_millis, outlet);
     }
 

@@ -1,0 +1,98 @@
+//! The durable state that shapes requests. None of it depends on mail.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qpost_protocol::confirmation::{CONFIRMED_SUBMISSION_COUNT, Outcome};
+use qpost_protocol::reply::MailboxFormat;
+use qpost_protocol::{ClientId, Round};
+use serde::{Deserialize, Serialize};
+
+use super::WireState;
+use super::prepared_rounds::PreparedRounds;
+use crate::client::Context;
+use crate::error::Result;
+use crate::polling::Schedule;
+
+/// It is stored only once per submission and at shutdown. Storing it together with mail would let the requests after a
+/// crash reveal whether the last round had any.
+#[derive(Default, Serialize, Deserialize)]
+pub struct RequestState {
+    /// The offset at the latest submission, with which the next session starts.
+    pub clock_offset_millis: i64,
+    pub mailboxes: BTreeMap<ClientId, MailboxState>,
+}
+
+impl RequestState {
+    /// Returns the stored state, or else the one that release 0.1.0 has left in the database.
+    pub fn load(context: &Context) -> Result<Self> {
+        if let Some(state) = context.store.load_request_state()? {
+            return Ok(state);
+        }
+        let mut state = Self::default();
+        for (index, admission) in (0..).zip(context.identity.iter_admissions()) {
+            let WireState { is_admitted, clock_offset_millis, prepared_rounds, unresolved } =
+                context.store.read(|records| records.load_wire_state(index))?;
+            if index == 0 {
+                state.clock_offset_millis = clock_offset_millis;
+            }
+            let unresolved_rounds = unresolved.into_keys().collect();
+            let mailbox = MailboxState { is_admitted, prepared_rounds, unresolved_rounds, ..MailboxState::default() };
+            state.mailboxes.insert(admission.get_id(), mailbox);
+        }
+        Ok(state)
+    }
+
+    pub fn get_mailbox(&mut self, mailbox: ClientId) -> &mut MailboxState {
+        self.mailboxes.entry(mailbox).or_default()
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct MailboxState {
+    pub is_admitted: bool,
+    pub prepared_rounds: PreparedRounds,
+    pub schedule: Schedule,
+    /// The submissions without an outcome, real or dummy.
+    pub unresolved_rounds: BTreeSet<Round>,
+    /// The latest submission that was saved and then lost.
+    #[serde(skip)]
+    lost_round: Option<Round>,
+    /// The last round before the latest change of committee.
+    #[serde(skip)]
+    change_round: Option<Round>,
+}
+
+impl MailboxState {
+    /// Records a submission in `round`, and returns whether it is the first.
+    pub fn reserve_round(&mut self, round: Round) -> bool {
+        let is_first = self.prepared_rounds.insert_round(round);
+        if is_first {
+            if self.unresolved_rounds.len() >= CONFIRMED_SUBMISSION_COUNT {
+                self.unresolved_rounds.pop_first();
+            }
+            self.unresolved_rounds.insert(round);
+        }
+        is_first
+    }
+
+    /// Returns whether the client should move to its next committee after `round`, because this one has saved a
+    /// submission, real or dummy, that was not delivered.
+    pub fn take_committee_change(&mut self, round: Round) -> bool {
+        let is_due = self.lost_round > self.change_round;
+        if is_due {
+            self.change_round = self.lost_round.max(Some(round));
+        }
+        is_due
+    }
+
+    /// Resolves submissions by the `format` of a verified mailbox reply.
+    pub fn apply_confirmation(&mut self, format: MailboxFormat) {
+        self.unresolved_rounds.retain(|&round| {
+            let outcome = format.confirmation.get_outcome(format.commit_round, round);
+            if outcome == Outcome::Lost {
+                self.lost_round = self.lost_round.max(Some(round));
+            }
+            outcome == Outcome::Pending
+        });
+    }
+}

@@ -1,0 +1,151 @@
+//! The independence of a client's traffic from the duration and the failure of its work on mail.
+
+use std::io;
+
+use qpost_runtime::{Disk, File};
+
+use super::servers::Observation;
+use super::*;
+use crate::testing::BLOCKING_DELAY;
+
+/// A disk or a file on which each write of a conversation's key takes `delay`. Only mail causes such a write.
+struct SlowStorage<Inner: ?Sized> {
+    inner: Arc<Inner>,
+    delay: Arc<Mutex<Duration>>,
+}
+
+impl Disk for SlowStorage<dyn Disk> {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let (inner, delay) = (self.inner.open_file(name)?, self.delay.clone());
+        Ok(if name == "conversations.key" { Arc::new(SlowStorage { inner, delay }) } else { inner })
+    }
+
+    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        self.inner.read_file(name)
+    }
+
+    fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        self.inner.replace_file(name, content)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.inner.remove_file(name)
+    }
+
+    fn erase_file(&self, name: &str) -> io::Result<()> {
+        self.inner.erase_file(name)
+    }
+
+    fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
+        self.inner.list_files(prefix)
+    }
+}
+
+impl File for SlowStorage<dyn File> {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.inner.read_at(offset, output)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        BLOCKING_DELAY.set(BLOCKING_DELAY.get() + *self.delay.lock());
+        self.inner.write_at(offset, data)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.inner.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.inner.set_length(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.inner.sync()
+    }
+
+    fn try_lock(&self) -> io::Result<()> {
+        self.inner.try_lock()
+    }
+}
+
+/// Returns a network with faults in three rounds, and the delay of the [`SlowStorage`] of client 1.
+fn create_network() -> (Network, Arc<Mutex<Duration>>) {
+    let (mut network, delay) = (Network::new(1), Arc::<Mutex<Duration>>::default());
+    let disk_delay = delay.clone();
+    let wrap_environment = move |environment: Environment| Environment {
+        disk: Arc::new(SlowStorage { inner: environment.disk.clone(), delay: disk_delay.clone() }),
+        entropy: environment.entropy.split_by_caller(),
+        ..environment
+    };
+    network.start_wrapped_client(|environment| create_client(environment, 1), wrap_environment);
+    network.add_faults(&[(8, Fault::LoseSubmissions), (11, Fault::DropPollReplies), (13, Fault::LyingServer)]);
+    network.run_rounds(3.0);
+    (network, delay)
+}
+
+/// Returns the time, destination and size of every frame of client 1, and the header of each fetch.
+fn list_frames(network: &Network) -> Vec<Observation> {
+    let servers = network.servers.lock();
+    let mut frames = [&servers.frames, &servers.observations].map(|log| log[&ClientId(1)].clone()).concat();
+    frames.sort();
+    frames
+}
+
+fn assert_same_frames(actual: &[Observation], expected: &[Observation], case: &str) {
+    assert_eq!(actual.iter().zip(expected).find(|(left, right)| left != right), None, "{case}");
+    assert_eq!(actual.len(), expected.len(), "{case}");
+}
+
+#[test]
+fn traffic_is_that_of_an_idle_client_however_slow_the_work_on_mail_is() {
+    let observe_client = |routes: &[(usize, usize)], delay_rounds: f64| {
+        let (mut network, delay) = create_network();
+        routes.iter().for_each(|&(from, to)| network.queue_message(from, to, "text"));
+        *delay.lock() = create_parameters().get_round_duration().mul_f64(delay_rounds);
+        network.run_rounds(12.0);
+        network.start_epoch();
+        network.run_rounds(4.0);
+        *delay.lock() = Duration::ZERO;
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(10.0);
+        for &(_, to) in routes {
+            assert_eq!(network.list_texts(to), ["text"], "routes is {routes:?}, delay_rounds is {delay_rounds}");
+        }
+        list_frames(&network)
+    };
+    let idle = observe_client(&[], 0.0);
+    for routes in [&[(0, 1)][..], &[(1, 0)], &[(0, 1), (1, 0)]] {
+        for delay_rounds in [0.03, 0.2, 2.5, 1000.0] {
+            let case = format!("routes is {routes:?}, delay_rounds is {delay_rounds}");
+            assert_same_frames(&observe_client(routes, delay_rounds), &idle, &case);
+        }
+    }
+}
+
+#[test]
+fn device_that_always_misses_the_content_deadline_still_sends_and_reads() {
+    let (mut network, delay) = create_network();
+    network.queue_message(0, 1, "question");
+    network.queue_message(1, 0, "answer");
+    *delay.lock() = create_parameters().get_round_duration().mul_f64(0.3);
+    network.run_rounds(1.5);
+    assert_eq!(network.list_states(1), [MessageState::Resending]);
+    network.run_rounds(8.0);
+    assert_eq!([network.list_texts(1), network.list_texts(0)], [["question"], ["answer"]]);
+}
+
+#[test]
+fn stalled_worker_is_reported_and_no_dummy_confirms_its_cell_after_a_crash() {
+    let (mut network, delay) = create_network();
+    network.queue_message(1, 0, "text");
+    *delay.lock() = Duration::from_secs(3600);
+    network.run_rounds(4.0);
+    assert_eq!(network.get_status(1).network.unwrap().problem.unwrap(), crate::advice::SLOW_DEVICE);
+    *delay.lock() = Duration::ZERO;
+    network.add_faults(&Vec::from_iter((7..11).map(|round| (round, Fault::Refuse(Refusal::Backlog)))));
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(4.0);
+    assert_eq!(network.list_states(1), [MessageState::Resending]);
+    network.run_rounds(7.0);
+    assert_eq!(network.list_texts(0), ["text"]);
+}
