@@ -12,6 +12,14 @@ const BIN_COUNT: usize = 128;
 /// The distance from the uniform distribution that the padding bits of densely packed elements can cause.
 const MAX_BIAS: f64 = 0.05;
 
+/// The sender, receiver and time of a message between servers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Route {
+    pub sender: usize,
+    pub receiver: usize,
+    pub unix_millis: u64,
+}
+
 /// One observation of a coalition's server or client.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Entry {
@@ -20,6 +28,8 @@ pub(super) struct Entry {
     pub value: Value,
     /// A payload or field elements.
     pub bytes: Vec<u8>,
+    /// `None` unless the entry is a message between servers.
+    pub route: Option<Route>,
 }
 
 type Histogram = [u64; BIN_COUNT];
@@ -32,7 +42,8 @@ pub(super) struct Comparison {
     pub difference_count: usize,
     /// The first differences.
     pub differences: Vec<String>,
-    /// By field: the differing bytes of the first view, and of the other ones.
+    /// By field: the differing bytes of the first view, and of the other ones. A broadcast counts once. The first view
+    /// counts once per other view, which only lowers the distance that [`find_bias`] accepts for it.
     histograms: BTreeMap<String, [Histogram; 2]>,
 }
 
@@ -49,17 +60,43 @@ fn find_bias(histogram: &Histogram) -> Option<f64> {
     (distance > MAX_BIAS + 9.7 / count.sqrt()).then_some(distance)
 }
 
+/// Returns the index and both values of each byte that differs.
+fn iter_differing_bytes(left: &[u8], right: &[u8]) -> impl Iterator<Item = (usize, (u8, u8))> {
+    left.iter().copied().zip(right.iter().copied()).enumerate().filter(|(_, (left, right))| left != right)
+}
+
+/// Returns whether the `current` entries of two views are a copy of their `previous` ones for the next receiver of a
+/// broadcast, and thus no independent sample. Only the differing bytes are compared, since each copy has its own salt.
+fn is_broadcast_copy(previous: [Option<&Entry>; 2], current: [Option<&Entry>; 2]) -> bool {
+    let ([Some(previous_left), Some(previous_right)], [Some(left), Some(right)]) = (previous, current) else {
+        return false;
+    };
+    let Some((previous_route, route)) = previous_left.route.zip(left.route) else { return false };
+    previous_left.field == left.field
+        && (previous_route.sender, previous_route.unix_millis) == (route.sender, route.unix_millis)
+        && previous_route.receiver < route.receiver
+        && left.bytes.len() == right.bytes.len()
+        && iter_differing_bytes(&previous_left.bytes, &previous_right.bytes)
+            .eq(iter_differing_bytes(&left.bytes, &right.bytes))
+}
+
 impl Comparison {
     /// Compares `views` to their ends.
     pub fn from_views(mut views: Vec<impl Iterator<Item = Entry>>) -> Self {
         let mut comparison = Self::default();
+        let mut previous_entries = vec![None; views.len()];
         loop {
             let entries = Vec::from_iter(views.iter_mut().map(Iterator::next));
             if entries.iter().all(Option::is_none) {
                 break;
             }
             comparison.entry_count += 1;
-            entries[1..].iter().for_each(|other| comparison.compare_entries(entries[0].as_ref(), other.as_ref()));
+            for index in 1..entries.len() {
+                let [previous, current] =
+                    [&previous_entries, &entries].map(|entries| [entries[0].as_ref(), entries[index].as_ref()]);
+                comparison.compare_entries(previous, current);
+            }
+            previous_entries = entries;
         }
         for (field, histograms) in std::mem::take(&mut comparison.histograms) {
             match histograms.iter().find_map(find_bias) {
@@ -79,11 +116,13 @@ impl Comparison {
         }
     }
 
-    fn compare_entries(&mut self, left: Option<&Entry>, right: Option<&Entry>) {
+    fn compare_entries(&mut self, previous: [Option<&Entry>; 2], current @ [left, right]: [Option<&Entry>; 2]) {
         match left.zip(right).filter(|(left, right)| left.field == right.field) {
             Some((left, right)) => {
                 self.compare_values(&left.field, &left.value, &right.value);
-                self.compare_bytes(&left.field, &left.bytes, &right.bytes);
+                if !is_broadcast_copy(previous, current) {
+                    self.compare_bytes(&left.field, &left.bytes, &right.bytes);
+                }
             }
             None => {
                 let [left, right] = [left, right].map(|entry| entry.map_or("the end", |entry| &entry.field));
@@ -112,14 +151,13 @@ impl Comparison {
         if left.len() != right.len() {
             return self.add_difference(format_args!("{field}: {} or {} bytes", left.len(), right.len()));
         }
-        let differing_pairs = || left.iter().zip(right).filter(|(left, right)| left != right);
-        match differing_pairs().count() {
+        match iter_differing_bytes(left, right).count() {
             0 => {}
             // Two random field elements differ in more than one byte.
             1 => self.add_difference(format_args!("{field}: a single byte differs")),
             _ => {
                 let [left_bins, right_bins] = self.histograms.entry(field.to_owned()).or_insert([[0; BIN_COUNT]; 2]);
-                for (&left, &right) in differing_pairs() {
+                for (_, (left, right)) in iter_differing_bytes(left, right) {
                     left_bins[usize::from(left) % BIN_COUNT] += 1;
                     right_bins[usize::from(right) % BIN_COUNT] += 1;
                 }
@@ -141,7 +179,8 @@ mod tests {
         let create_view = |index: u8| {
             let mut rng = ChaCha8Rng::seed_from_u64(index.into());
             let entries = (0..100).map(|_| create_entry(index, &mut rng));
-            Vec::from_iter(entries.map(|(value, bytes)| Entry { field: "test".into(), value, bytes })).into_iter()
+            Vec::from_iter(entries.map(|(value, bytes)| Entry { field: "test".into(), value, bytes, route: None }))
+                .into_iter()
         };
         Comparison::from_views(vec![create_view(0), create_view(1)]).difference_count
     }
@@ -159,9 +198,57 @@ mod tests {
         );
     }
 
+    /// Compares three views of 17 payloads with 10 copies each. A copy is a salt and 52 random bytes below `byte_limit`.
+    /// `edit_copy` gets the indices of the view and of the copy.
+    fn compare_broadcasts(byte_limit: u8, edit_copy: impl Fn(u64, usize, &mut Route, &mut Vec<u8>)) -> Comparison {
+        let create_view = |view_index| {
+            let (mut rng, mut entries) = (ChaCha8Rng::seed_from_u64(view_index), Vec::new());
+            for sender in 0..17 {
+                let payload = Vec::from_iter((0..52).map(|_| rng.random_range(0..byte_limit)));
+                for receiver in 0..10 {
+                    let mut route = Route { sender, receiver, unix_millis: 0 };
+                    let mut bytes = [&[receiver as u8], &payload[..]].concat();
+                    edit_copy(view_index, receiver, &mut route, &mut bytes);
+                    entries.push(Entry { field: "test".into(), value: Value::Null, bytes, route: Some(route) });
+                }
+            }
+            entries.into_iter()
+        };
+        Comparison::from_views((0..3).map(create_view).collect())
+    }
+
+    #[test]
+    fn uniform_broadcast_counts_once() {
+        let comparison = compare_broadcasts(128, |_, _, _, _| {});
+        assert_eq!(comparison.difference_count, 0, "{:?}", comparison.differences);
+        assert!((2 * 17 * 50..=2 * 17 * 52).contains(&comparison.random_byte_count));
+    }
+
+    #[test]
+    fn biased_broadcast_and_value_repeated_in_different_messages_differ() {
+        let comparisons = [
+            ("biased", compare_broadcasts(64, |_, _, _, _| {})),
+            ("other senders", compare_broadcasts(128, |_, index, route, _| route.sender = index)),
+            ("other times", compare_broadcasts(128, |_, index, route, _| route.unix_millis = index as u64)),
+            ("same receiver", compare_broadcasts(128, |_, _, route, _| route.receiver = 0)),
+            ("partial copies", compare_broadcasts(128, |view_index, _, _, bytes| bytes[0] += view_index as u8)),
+        ];
+        for (name, Comparison { differences, .. }) in comparisons {
+            assert!(differences.len() == 1 && differences[0].ends_with("from uniform"), "{name}: {differences:?}");
+        }
+    }
+
+    #[test]
+    fn broadcast_copy_with_another_length_differs() {
+        let comparison = compare_broadcasts(128, |view_index, index, _, bytes| {
+            bytes.extend(((view_index, index) == (2, 9)).then_some(0))
+        });
+        assert_eq!(comparison.difference_count, 17);
+    }
+
     #[test]
     fn view_that_ends_early_differs() {
-        let entry = Entry { field: "test".into(), value: Value::Null, bytes: Vec::new() };
+        let entry = Entry { field: "test".into(), value: Value::Null, bytes: Vec::new(), route: None };
         assert_eq!(
             Comparison::from_views([1, 2].map(|count| vec![entry.clone(); count].into_iter()).into()).difference_count,
             1

@@ -19,7 +19,7 @@ use qpost_runtime::Environment;
 use qpost_server::{Observer, ServerEvent, ServerStatus};
 use serde_json::{Value, json};
 
-use super::comparison::Entry;
+use super::comparison::{Entry, Route};
 use super::scenario::{Mail, Scenario};
 use super::shuffle::ShuffleRecord;
 use crate::disk::count_stored_bytes;
@@ -39,10 +39,12 @@ struct Run {
 
 impl Run {
     fn add_entry(&self, field: &str, value: Value, bytes: Vec<u8>) {
+        self.send_entry(Entry { field: field.to_owned(), value, bytes, route: None });
+    }
+
+    fn send_entry(&self, entry: Entry) {
         if let Some(entries) = &*self.entries.lock() {
-            entries
-                .send(Entry { field: field.to_owned(), value, bytes })
-                .expect("the comparison reads every view to its end");
+            entries.send(entry).expect("the comparison reads every view to its end");
         }
     }
 }
@@ -68,7 +70,8 @@ impl Recorder {
             let ((value, bytes), unix_millis) = (get_content(), self.environment.clock.get_unix_millis());
             let value =
                 json!({"server": self.server, "receiver": receiver, "unix_millis": unix_millis, "value": value});
-            self.run.add_entry(field, value, bytes);
+            let route = (receiver != self.server).then_some(Route { sender: self.server, receiver, unix_millis });
+            self.run.send_entry(Entry { field: field.to_owned(), value, bytes, route });
         }
     }
 
