@@ -27,6 +27,12 @@ The runs proceed side by side, through bounded queues, so no view is stored.
 
 None of these was a leak.
 
+## Broadcasts counted as independent samples
+
+Seed 1 failed with digests 0.160 from uniform, against a limit of 0.156, because 884 bytes (chi-squared 132 with 127 degrees of
+freedom) were counted once per colluding receiver and other view, as 8,353 samples. Uniform bytes with those multiplicities
+failed 3,205 of 10,000 trials, and none with each broadcast counted once, which the comparison now does with unchanged constants.
+
 ## The missing shuffle
 
 With every cell published and private reads, a build without a shuffle gives equal views. It only loses the second defense. So the
