@@ -249,18 +249,22 @@ fn a_gap_times_out_and_no_receipt_covers_it() {
 }
 
 #[test]
-fn a_message_without_a_receipt_expires_after_two_resends() {
+fn a_message_without_a_receipt_is_suspended_after_two_resends() {
     let mut sender = Party::default();
     sender.queue_message("text");
-    for (round, state) in [(10, MessageState::Resending), (20, MessageState::Resending), (30, MessageState::Expired)] {
+    for (round, state) in [(10, MessageState::Resending), (20, MessageState::Resending), (30, MessageState::Delivered)]
+    {
         let cell = sender.take_payload(round).1;
         sender.record_result(&cell, round, CellResult::Delivered);
         sender.apply_retention(round - 1);
         assert_eq!(sender.list_states(), [MessageState::Delivered]);
         sender.apply_retention(round);
         assert_eq!(sender.list_states(), [state]);
+        assert_eq!(sender.conversation.outgoing.iter_progress().next().unwrap().1.is_suspended, round == 30);
     }
-    assert_eq!(sender.take_payload(31).0.floor, 1);
+    sender.apply_retention(99);
+    let (payload, cell) = sender.take_payload(100);
+    assert_eq!((payload.floor, cell), (1, Vec::new()));
 }
 
 #[test]

@@ -44,14 +44,29 @@ fn missed_message_delays_no_later_one_and_is_resent_when_the_recipient_answers()
 }
 
 #[test]
-fn message_to_a_recipient_that_has_answered_expires_and_both_sides_see_it() {
+fn both_sides_see_that_every_copy_of_a_message_is_missed_and_the_next_receipt_repairs_it() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     alice.receive_cell(&bob, &bob.send_message(&alice, "greeting", 0), None);
     alice.send_message(&bob, "missed", 1);
     pass_retention_periods(&alice, None, 3);
-    assert_eq!(alice.list_states(), [MessageState::Expired]);
+    assert!(run_call(alice.client.get_outbox_message(0)).delivery.is_unconfirmed);
     bob.receive_cell(&alice, &alice.send_message(&bob, "later", 4000), None);
     assert_eq!(run_call(bob.client.list_inbox(0))[0].missing_count, 1);
+
+    exchange_cells(&alice, &bob, 4001..4100);
+    assert!(alice.is_everything_read() && bob.list_texts() == ["later", "missed"]);
+}
+
+/// A recipient with many contacts can be offline in each of the sender's slots for any number of retention periods.
+#[test]
+fn read_message_does_not_expire_however_late_its_receipt_is() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "greeting", 0), None);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "text", 1), None);
+    pass_retention_periods(&alice, Some(&bob), 9);
+    assert_eq!(alice.list_states(), [MessageState::Delivered]);
+    assert_eq!(exchange_cells(&alice, &bob, 10_000..10_050), 1);
+    assert_eq!((alice.list_states(), bob.list_texts()), (vec![MessageState::Read], vec!["text".to_owned()]));
 }
 
 #[test]
