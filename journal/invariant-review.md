@@ -12,7 +12,7 @@ clients. A finding without a test was confirmed only by reading.
 | Ledger | L1 to L8 | The ledger, the chain, entry and the client | Other models |
 | Fixes | R1 to R5 | The fixes of the M and L findings, and the changes made beside them | Other models |
 | Protocol 2 | P1 to P13 | Layers, public windows, and the round with one decision | Other models |
-| Delivery | D1 to D8 | Confirmations, entry, receipts, samples, gateways, repair and detours | The reviewer, except for D7. No other model has read its fixes. |
+| Delivery | D1 to D8 | Confirmations, entry, receipts, samples, gateways, repair and detours | The reviewer, except for D7 and D8. No other model has read its fixes. |
 
 Every review found violations, and several were in the fix of an earlier one: M3, M4, L2, L3 and R3. Expect further flaws,
 above all in the newest parts.
@@ -28,7 +28,6 @@ A finding is open if it violates an invariant or a promise, and the design does 
 | O3 | 5 | A saved submission is dropped once 1,024 later epochs are open. An adversary must keep it from every commit for about 35 hours. Its sender resends it on returning. | A bound on the ledger's size that closes no epoch |
 | O4 | "Safe to go offline" | Two copies of a client that use the same round share its confirmation. The undelivered message is resent only for lack of a receipt. | The nonce in the confirmation |
 | O5 | 6, 7 | A correction and a robust attempt cost more than the attempt that failed, and unconvicted servers can force them in every round. Mail is delayed. | Unknown |
-| D8 | none | A message that was read can end as `expired`. A recipient with 33 to 64 contacts that is online for 10 rounds a day, and does not write back, sends no receipt in 21 days with probability 18%. With up to 32 contacts it is 0.2%. | Receipts that are as frequent as with few contacts, and still independent of other mail |
 
 These rows of the threat model's tables on privacy and loss are no open findings.
 
@@ -63,7 +62,7 @@ Their tests check the defense, and none runs the attack against whole servers.
 | D5 | low, 6 | Servers that claimed no recent upload were a decoder's first sources in all six passes, so six wrong shares failed a decoding. | Claims order only the first pass. |
 | D6 | medium, loss | With many contacts, a session request waited up to two cycles for its slot, and undecryptable messages expired first. | [Shared slots](receipts.md#when) give it one round in 40. |
 | D7 | low, 6 | Two Byzantine relays could delay a pull, move a healthy connection to a detour, and drop its records. The pair then stalled until the idle timeout. | The next pull replaces the connection. The relays can still cause that replacement. |
-| D8 | low | See above. | open |
+| D8 | low | A message that was read could end as `expired`. A recipient with 33 to 64 contacts that is online for 10 rounds a day, and does not write back, sends no receipt in 21 days with probability 18%. | [Silence expires no message](receipts.md#what-silence-shows). It is reported as unconfirmed, and the next answer confirms or resends it. |
 
 | checked without a finding | result |
 |---|---|

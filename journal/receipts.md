@@ -66,6 +66,23 @@ Equal timeouts made the resends of a burst form the same burst. Each pair now ha
 | The recipient reports unread cells | It cannot name their senders, and the report would show its backlog. |
 | **After R - j, and then R + 2j** | Three copies, as before. In the model of 5,000 online clients, all of a burst of 1,000 is read within 8 days by a recipient that is online for 4 hours a day, although its senders are all online in the same round of each hour. Without jitter, 397 are. |
 
+## What silence shows
+
+A message to a recipient that had answered before became `expired` after three silent retention periods. With one slot per contact,
+that was often false. By calculation, a recipient that is online for 10 rounds a day misses all of a contact's slots for 21 days
+with probability 18% if it has 33 contacts, and 97% if it has 5,000.
+
+| option | result |
+|---|---|
+| Give unused slots to due receipts | A receipt's time shows other contacts' mail again. |
+| Shorter cycles | No rate exceeds 1 / n, so 5,000 contacts still leave 96%. |
+| The recipient states its cycle, and the sender waits longer | It reveals the number of contacts, and no timeout covers unknown online times. |
+| **Treat every silent recipient like one that has never answered** | No false state, and one rule fewer. No slot moves. |
+
+The sender is told at the same time as before that the message is unconfirmed, and may have expired unread. The recipient still counts
+its expired cells, and sees the gap. Its next answer confirms the message or has it resent, so three missed copies are no longer a loss.
+Receipts are no more frequent than before, so such a recipient still polls up to three copies.
+
 ## What is left
 
 These figures are calculated, not measured, for rounds of 60 s.

@@ -25,7 +25,7 @@ pub enum MessageState {
     Delivered,
     /// The recipient's client has sent a receipt.
     Read,
-    /// A recipient that has answered before sent nothing for three retention periods. The message is not sent again.
+    /// Release 0.1.0 stopped resending the message for lack of a receipt. No message enters this state any more.
     Expired,
 }
 
@@ -87,8 +87,8 @@ pub struct Delivery {
     pub saved_part_count: usize,
     /// Whether the message is not sent, because its recipient is revoked, replaced or blocked.
     pub is_held: bool,
-    /// Whether the message has been sent three times to a recipient that has never answered. It is confirmed or sent
-    /// again when the recipient does.
+    /// Whether the message has been sent three times without an answer. It may have been read, or have expired unread.
+    /// It is confirmed or sent again when the recipient answers.
     pub is_unconfirmed: bool,
 }
 
@@ -311,8 +311,6 @@ pub enum Event {
     Delivered { id: u64 },
     /// The recipient has sent a receipt for the message.
     Receipted { id: u64 },
-    /// The message is not sent again.
-    Expired { id: u64 },
     /// A message is in the inbox.
     Read { from: ClientId, text: String, missing_count: u64 },
     /// The status has counted further expired or undecryptable cells.

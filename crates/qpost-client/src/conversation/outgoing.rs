@@ -287,24 +287,20 @@ impl Outgoing {
 
     /// Resends each completely submitted message whose timeout has ended in `round`.
     ///
-    /// After the last resend, a message expires if the peer `has_answered`. Any other peer sends no receipts, and may
-    /// well have read the message, which is therefore suspended and keeps its state.
-    pub fn apply_retention(&mut self, round: Round, timeouts: ResendTimeouts, has_answered: bool) -> Vec<Transition> {
+    /// After the last resend, a message is suspended and keeps its state. Silence does not show that it has expired: a
+    /// peer that has read it may not have accepted the sender, or may have been offline in each of the sender's slots.
+    pub fn apply_retention(&mut self, round: Round, timeouts: ResendTimeouts) -> Vec<Transition> {
         let mut transitions = Vec::new();
-        self.messages.retain(|_, message| {
+        for message in self.messages.values_mut() {
             let timeout_rounds = timeouts.get_timeout_rounds(message.retention_resend_count);
             if message.find_retention_start().is_none_or(|start| start.saturating_add(timeout_rounds) > round) {
-                return true;
+                continue;
             }
             message.retention_resend_count += 1;
-            let is_expired = message.is_suspended() && has_answered;
-            if is_expired {
-                transitions.push(message.create_transition(MessageState::Expired));
-            } else if !message.is_suspended() || message.get_stage() < Some(Stage::Saved) {
+            if !message.is_suspended() || message.get_stage() < Some(Stage::Saved) {
                 transitions.push(message.requeue_all_fragments());
             }
-            !is_expired
-        });
+        }
         transitions
     }
 

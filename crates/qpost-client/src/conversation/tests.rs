@@ -58,8 +58,7 @@ impl Party {
     }
 
     fn apply_retention(&mut self, last_expired_round: Round) {
-        let transitions =
-            self.conversation.outgoing.apply_retention(last_expired_round, ResendTimeouts::default(), true);
+        let transitions = self.conversation.outgoing.apply_retention(last_expired_round, ResendTimeouts::default());
         self.apply_transitions(transitions);
     }
 

@@ -172,15 +172,14 @@ impl Transaction<'_> {
         self.apply_transitions(own_id, transitions.unwrap_or_default())
     }
 
-    /// Resends or expires the messages that have no receipt, and whose timeout has ended in `round`.
+    /// Resends or suspends the messages that have no receipt, and whose timeout has ended in `round`.
     pub fn apply_retention(&mut self, identity: &Identity, round: Round, retention_rounds: u64) -> Result<()> {
         let min_timeout_rounds = ResendTimeouts::get_min_timeout_rounds(retention_rounds);
         let Some(last_due_round) = round.checked_sub(min_timeout_rounds) else { return Ok(()) };
         for id in self.list_due_peers(Task::CheckRetention, last_due_round)? {
             let timeouts = ResendTimeouts::derive_for_peer(&identity.seed, id, retention_rounds);
-            let transitions = self.update_peer(id, |_, peer| {
-                Ok(peer.conversation.outgoing.apply_retention(round, timeouts, peer.state.has_answered))
-            })?;
+            let transitions =
+                self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.apply_retention(round, timeouts)))?;
             self.apply_transitions(identity.get_id(), transitions.unwrap_or_default())?;
         }
         Ok(())
@@ -207,7 +206,7 @@ impl Transaction<'_> {
                 MessageState::Saved => Event::Saved { id, submissions },
                 MessageState::Delivered => Event::Delivered { id },
                 MessageState::Read => Event::Receipted { id },
-                MessageState::Expired => Event::Expired { id },
+                MessageState::Expired => continue,
             });
         }
         Ok(())

@@ -9,7 +9,7 @@ const STATES = {
   held: ["Held, not sent", "The recipient is revoked or blocked."],
   saved: ["Saved", "Some servers have it. Stay online until it is delivered."],
   delivered: ["Delivered", "It is in the recipient's mailbox."],
-  unconfirmed: ["Delivered, never confirmed", "The recipient is away, or has not accepted you."],
+  unconfirmed: ["Delivered, never confirmed", "It may have expired unread. Any answer confirms or resends it."],
   read: ["On their device", "The recipient's device has fetched it. You are not told whether anybody has opened it."],
   expired: ["Expired, never confirmed", "It is not sent again. Send it anew if it still matters."],
 };

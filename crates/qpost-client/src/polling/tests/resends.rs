@@ -25,7 +25,7 @@ fn every_message_of_a_burst_of_1000_is_read_after_one_resend() {
             let seed = IdentitySeed(Secret::from_bytes([0; 32]).derive_secret("sender", &sender));
             let timeouts = ResendTimeouts::derive_for_peer(&seed, ClientId(0), RETENTION_ROUNDS);
             let conversation = &mut conversations[sender];
-            conversation.outgoing.apply_retention(round, timeouts, false);
+            conversation.outgoing.apply_retention(round, timeouts);
             let Ok(payload) = conversation.take_payload(round, |_| Ok::<_, Infallible>("x".to_owned()));
             conversation.record_result(&payload.list_fragment_indices(), round, CellResult::Delivered);
             !payload.fragments.is_empty()

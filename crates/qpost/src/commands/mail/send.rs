@@ -103,7 +103,7 @@ fn read_message_text(client: &LocalClient, args: &SendArgs) -> Result<String> {
     read_text(io::stdin())
 }
 
-/// Returns `None` once `message` has reached `awaited_state`, and an error if it never will.
+/// Returns `None` once `message` has reached `awaited_state`, and an error if the client has stopped sending it.
 fn describe_pending(
     client: &LocalClient,
     message: &OutboxMessage,
@@ -116,6 +116,7 @@ fn describe_pending(
         | (AwaitedState::Saved | AwaitedState::Delivered, MessageState::Delivered)
         | (AwaitedState::Saved, MessageState::Saved) => Ok(None),
         (_, MessageState::Expired) => bail!("message {id} has expired{details}"),
+        _ if message.delivery.is_unconfirmed => bail!("message {id} has no receipt after three sends{details}"),
         _ if message.delivery.is_held => bail!("message {id} is not sent{details}"),
         (_, MessageState::Delivered) if !client.get_contact(message.to_id)?.has_answered => {
             Ok(Some(format!("message {id} is delivered, and gets a receipt once its recipient accepts you or replies")))
