@@ -39,7 +39,7 @@ fn derive_backup_key(identity: &Identity) -> Secret {
 
 /// Returns a backup of one snapshot of the store. It does not block the round loop.
 pub(crate) fn create_backup(context: &Context) -> Result<Vec<u8>> {
-    let environment = &context.environment;
+    let environment = &context.get_download_environment();
     let mut records = context.store.read(|records| records.export_records())?;
     records.extend(context.store.export_request_state()?);
     let mut content = Content { public_files: Default::default(), records };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use qpost_runtime::Environment;
+use qpost_runtime::{Environment, WriteBackDisk};
 
 use crate::directory::Directory;
 use crate::error::Result;
@@ -20,6 +20,8 @@ use crate::{ClientStatus, NetworkStatus, Observer};
 /// What all parts of one client share.
 pub(crate) struct Context {
     pub environment: Environment,
+    /// The disk of the epoch and the directory. Repeated downloads would show when it is full, which depends on mail.
+    pub download_disk: Arc<WriteBackDisk>,
     pub identity: Arc<Identity>,
     pub store: Store,
     pub observer: Arc<dyn Observer>,
@@ -37,8 +39,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn get_download_environment(&self) -> Environment {
+        Environment { disk: self.download_disk.clone(), ..self.environment.clone() }
+    }
+
     pub fn open_directory(&self) -> Result<Directory> {
-        Directory::open(&self.environment, self.identity.network)
+        Directory::open(&self.get_download_environment(), self.identity.network)
     }
 
     pub fn update_status(&self, function: impl FnOnce(&mut NetworkStatus)) {
@@ -123,6 +129,7 @@ impl Client {
             context: Arc::new(Context {
                 #[cfg(feature = "lab")]
                 interceptor: Default::default(),
+                download_disk: Arc::new(WriteBackDisk::new(environment.disk.clone())),
                 environment,
                 identity,
                 store,

@@ -48,6 +48,8 @@ use worker::Job;
 
 /// The replies per mailbox that wait for the worker. It gets no further one, and polls those cells again.
 const MAX_QUEUED_REPLIES: usize = 64;
+/// The rounds without an error of the store after which its problem ends. A waiting cell is polled in every second round.
+const RECOVERY_ROUNDS: usize = 3;
 
 /// What has a problem. The status shows the first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -229,6 +231,8 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
         }
     };
     let worker_task = async {
+        // The cells that were taken since the latest error.
+        let mut cell_count = 0;
         while let Some(job) = job_receiver.recv().await {
             if matches!(job, Job::OpenMailbox { .. } | Job::OpenPolls { .. }) {
                 queued_reply_count.fetch_sub(1, Ordering::Relaxed);
@@ -237,10 +241,16 @@ pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = 
                 Ok(Some((response, mail))) => {
                     // After the deadline, the following `FinishCell` requeues the mail.
                     let _ = response.send(mail);
-                    sessions[0].report_problem(ProblemSource::Store, None);
+                    cell_count += 1;
+                    if cell_count == RECOVERY_ROUNDS * sessions.len() {
+                        sessions[0].report_problem(ProblemSource::Store, None);
+                    }
                 }
                 Ok(None) => {}
-                Err(error) => sessions[0].report_storage_error(ProblemSource::Store, error)?,
+                Err(error) => {
+                    cell_count = 0;
+                    sessions[0].report_storage_error(ProblemSource::Store, error)?;
+                }
             }
         }
         context.run_blocking(|context| Worker::run_job(context, Job::Flush)).await

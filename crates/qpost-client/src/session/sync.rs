@@ -28,7 +28,7 @@ use crate::identity::{BOOTSTRAP_FILE, EPOCH_FILE, read_record_file, write_record
 const MAX_REFUSED_DELAY: Duration = Duration::from_secs(1);
 /// The same while no server answers.
 const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(15);
-/// The longest delay between downloads that cannot be stored.
+/// The longest delay between attempts to read a file.
 const MAX_STORAGE_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A download of the directory is stored after this many admissions (1.1 MB), so that short sessions complete it.
 const MAX_UNSTORED_ADMISSIONS: usize = 4096;
@@ -70,7 +70,8 @@ async fn follow_statuses(
     views: watch::Sender<Option<Arc<View>>>,
     statuses: &mut watch::Receiver<Option<PublicStatus>>,
 ) -> Result<()> {
-    let read_epoch = |Context { environment, identity, .. }: &Context| -> Result<_> {
+    let read_epoch = |context: &Context| -> Result<_> {
+        let (environment, identity) = (&context.get_download_environment(), &context.identity);
         let record = read_record_file(environment, EPOCH_FILE)?;
         let EpochRecord { verifier, epoch } =
             record.unwrap_or_else(|| EpochRecord { verifier: ChainVerifier::new(identity.checkpoint), epoch: None });
@@ -104,7 +105,10 @@ async fn follow_statuses(
             });
             session.shared.checked_revoked_count.store(checked_count, Ordering::Relaxed);
         }
-        session.report_problem(ProblemSource::PublicFiles, None);
+        match session.context.run_blocking(|context| context.download_disk.flush_files()).await {
+            Ok(()) => session.report_problem(ProblemSource::PublicFiles, None),
+            Err(error) => session.report_storage_error(ProblemSource::PublicFiles, error.into())?,
+        }
         if statuses.changed().await.is_err() {
             return Ok(());
         }
@@ -194,7 +198,8 @@ impl Synchronizer<'_> {
     /// Stores what is new in `proof`, and publishes its epoch. The inner error is the server's fault.
     async fn accept_proof(&mut self, proof: Box<EpochProof>) -> Result<Result<(), String>> {
         let (current, known_verifier) = (self.get_view(), self.verifier.clone());
-        let store_proof = move |Context { environment, identity, .. }: &Context| -> Result<_> {
+        let store_proof = move |context: &Context| -> Result<_> {
+            let (environment, identity) = (&context.get_download_environment(), &context.identity);
             let verifier =
                 match verify_proof(identity, &known_verifier, current.as_ref().map(|view| &view.epoch), &proof) {
                     Ok(verifier) => verifier,
@@ -275,7 +280,11 @@ impl Synchronizer<'_> {
         let has_all_revocations =
             download_revocations(self.session, view, &admissions, &mut revoked, target_revoked_count).await;
         if revoked.len() != old_revoked_count {
-            context.run_blocking(move |context| Directory::replace(&context.environment, &admissions, revoked)).await?;
+            context
+                .run_blocking(move |context| {
+                    Directory::replace(&context.get_download_environment(), &admissions, revoked)
+                })
+                .await?;
         }
         Ok(has_all_revocations)
     }
@@ -305,8 +314,9 @@ impl Synchronizer<'_> {
     }
 
     async fn store_admissions(&self, admissions: Vec<ClientAdmission>) -> Result<()> {
-        let append_admissions =
-            |context: &Context| context.open_directory()?.append_admissions(&context.environment, admissions);
+        let append_admissions = |context: &Context| {
+            context.open_directory()?.append_admissions(&context.get_download_environment(), admissions)
+        };
         self.session.context.run_blocking(append_admissions).await
     }
 

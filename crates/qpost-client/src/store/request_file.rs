@@ -1,8 +1,15 @@
-//! The file of the state that shapes requests. It is outside the database, so that no write waits for a commit of mail.
+//! The file of the state that shapes requests. It is outside the database, so that no write waits for a commit of mail,
+//! and it is overwritten in place, so that no write needs free space.
+//!
+//! Each half has a length, the encrypted state, and padding. Both get every state, one after the other. A torn write thus
+//! leaves one intact, and damage to one does not restore an older state, which would allow a round to be used twice.
 
+use parking_lot::Mutex;
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_protocol::keys::Secret;
 use qpost_runtime::Environment;
+use rand::Rng as _;
+use zeroize::Zeroizing;
 
 use crate::cipher::{decrypt_bytes, encrypt_bytes};
 use crate::error::{ClientError, Result};
@@ -10,29 +17,84 @@ use crate::session::RequestState;
 
 pub const REQUEST_FILE: &str = "requests.state";
 const FILE_VERSION: u8 = 1;
+/// The bytes of each half per mailbox. The largest part of its state, 256 ranges of rounds, takes 2 KB.
+const MAILBOX_BYTES: usize = 8192;
 
 pub struct RequestFile {
     environment: Environment,
     key: Secret,
+    /// It keeps a read from overlapping a write.
+    lock: Mutex<()>,
 }
 
 impl RequestFile {
     pub fn new(environment: Environment, key: Secret) -> Self {
-        Self { environment, key }
+        Self { environment, key, lock: Mutex::default() }
     }
 
     /// Returns `None` if the file is absent.
     pub fn read_state(&self) -> Result<Option<RequestState>> {
+        let _guard = self.lock.lock();
         let Some(bytes) = self.environment.disk.read_file(REQUEST_FILE)? else { return Ok(None) };
-        let record = decrypt_bytes(&self.key, &[], &bytes).ok_or(DecodeError::ChecksumMismatch);
-        let state = record.and_then(|record| decode_record(FILE_VERSION, &record));
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        let record = self.decrypt_half(first).or_else(|| self.decrypt_half(second));
+        let state = record.ok_or(DecodeError::ChecksumMismatch).and_then(|record| decode_record(FILE_VERSION, &record));
         state.map(Some).map_err(|cause| ClientError::Damaged { name: REQUEST_FILE, cause })
     }
 
-    /// Stores `state` atomically and durably.
+    /// Stores `state` atomically and durably. Allocates the file if it is absent or too short.
     pub fn write_state(&self, state: &RequestState) -> Result<()> {
-        let mut rng = self.environment.entropy.create_rng();
+        let (_guard, disk, mut rng) = (self.lock.lock(), &self.environment.disk, self.environment.entropy.create_rng());
         let ciphertext = encrypt_bytes(&self.key, &[], &encode_record(FILE_VERSION, state), &mut rng);
-        Ok(self.environment.disk.replace_file(REQUEST_FILE, &ciphertext)?)
+        let content = [&(ciphertext.len() as u32).to_le_bytes()[..], &ciphertext].concat();
+        let stored = disk.read_file(REQUEST_FILE)?.unwrap_or_default();
+        let half_length = stored.len() / 2;
+        if half_length < content.len() {
+            let min_length = (2 * content.len()).max(state.mailboxes.len() * MAILBOX_BYTES);
+            let mut half = vec![0; min_length.next_multiple_of(MAILBOX_BYTES)];
+            // A file system may allocate no blocks for zeros.
+            rng.fill_bytes(&mut half);
+            half[..content.len()].copy_from_slice(&content);
+            return Ok(disk.replace_file(REQUEST_FILE, &half.repeat(2))?);
+        }
+        // The only intact half is never overwritten first.
+        let is_second_intact = self.decrypt_half(&stored[half_length..]).is_some();
+        let file = disk.open_file(REQUEST_FILE)?;
+        for offset in if is_second_intact { [0, half_length] } else { [half_length, 0] } {
+            file.write_at(offset as u64, &content)?;
+            file.sync()?;
+        }
+        Ok(())
+    }
+
+    fn decrypt_half(&self, half: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        let (&length, rest) = half.split_first_chunk()?;
+        decrypt_bytes(&self.key, &[], rest.get(..u32::from_le_bytes(length) as usize)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qpost_runtime::{Disk, MemoryDisk};
+
+    use super::*;
+
+    #[test]
+    fn latest_state_survives_a_full_disk_a_power_loss_and_damage_to_either_half() {
+        let disk = MemoryDisk::new();
+        let file = RequestFile::new(Environment::from_disk(Arc::new(disk.clone())), Secret::from_bytes([1; 32]));
+        let damage_file =
+            |offset: usize| disk.open_file(REQUEST_FILE).unwrap().write_at(offset as u64, b"damage").unwrap();
+        for (clock_offset_millis, offset) in (1..).zip([0, MAILBOX_BYTES, MAILBOX_BYTES + 30, 30]) {
+            file.write_state(&RequestState { clock_offset_millis, ..RequestState::default() }).unwrap();
+            disk.set_capacity(Some(0));
+            disk.lose_unsynced_writes();
+            damage_file(offset);
+            assert_eq!(file.read_state().unwrap().unwrap().clock_offset_millis, clock_offset_millis);
+        }
+        damage_file(MAILBOX_BYTES);
+        assert!(matches!(file.read_state(), Err(ClientError::Damaged { name: REQUEST_FILE, .. })));
     }
 }

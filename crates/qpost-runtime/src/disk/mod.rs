@@ -3,12 +3,14 @@
 mod directory;
 mod memory;
 mod pages;
+mod write_back;
 
 use std::io;
 use std::sync::Arc;
 
 pub use directory::DirectoryDisk;
 pub use memory::MemoryDisk;
+pub use write_back::WriteBackDisk;
 
 /// A set of named files. Every operation blocks, and is durable when it returns.
 ///
@@ -115,6 +117,7 @@ mod tests {
     #[test]
     fn memory_disk_follows_the_contract() {
         check_contract(&MemoryDisk::new());
+        check_contract(&WriteBackDisk::new(Arc::new(MemoryDisk::new())));
     }
 
     #[test]

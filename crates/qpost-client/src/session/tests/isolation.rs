@@ -149,3 +149,40 @@ fn stalled_worker_is_reported_and_no_dummy_confirms_its_cell_after_a_crash() {
     network.run_rounds(7.0);
     assert_eq!(network.list_texts(0), ["text"]);
 }
+
+#[test]
+fn traffic_on_a_full_disk_is_that_of_an_idle_client_and_no_mail_is_lost() {
+    let text = "x".repeat(20_000);
+    let observe_client = |has_mail: bool, free_bytes: Option<u64>| {
+        let (mut network, case) = (create_network().0, format!("has_mail is {has_mail}, free_bytes is {free_bytes:?}"));
+        let disk = network.simulation.get_disk(network.clients[1].host);
+        disk.set_capacity(free_bytes.map(|free_bytes| disk.get_used_bytes() + free_bytes));
+        let (received_count, mut sent_count) = (3 * usize::from(has_mail), 0);
+        (0..received_count).for_each(|_| network.queue_message(0, 1, &text));
+        while has_mail && network.call_client(1, async |client| client.queue_message("client0", &text).await).is_ok() {
+            sent_count += 1;
+        }
+        network.run_rounds(10.0);
+        network.start_epoch();
+        network.add_client();
+        network.run_rounds(10.0);
+        network.servers.lock().revoked.insert(ClientId(2));
+        for _ in 0..20 {
+            network.run_rounds(0.3);
+            let problem = network.get_status(1).network.unwrap().problem.unwrap_or_default();
+            assert!(free_bytes != Some(0) || problem.contains("is full"), "{case}, problem is {problem:?}");
+        }
+        disk.set_capacity(None);
+        network.run_rounds(2.0);
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(100.0);
+        assert_eq!([network.list_texts(1).len(), network.list_texts(0).len()], [received_count, sent_count], "{case}");
+        assert_eq!(network.get_status(1).network.unwrap().problem, None, "{case}");
+        (list_frames(&network), case)
+    };
+    let idle = observe_client(false, None).0;
+    for (has_mail, free_bytes) in [(false, 0), (true, 0), (true, 8192), (true, 150_000)] {
+        let (frames, case) = observe_client(has_mail, Some(free_bytes));
+        assert_same_frames(&frames, &idle, &case);
+    }
+}
