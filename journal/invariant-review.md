@@ -23,8 +23,8 @@ A finding is open if it violates an invariant or a promise, and the design does 
 
 | | invariant | finding | what would close it |
 |---|---|---|---|
-| O1 | 1, 3 | **The sending time can depend on mail.** One worker builds requests and processes all replies, and a gateway chooses when a reply arrives. If both take over 4.8 s, the request is late. Colluding senders can bring a mailbox close to overflowing, so that honest mail decides whether the client derives a tag key for every client. No device has been measured. | Building requests without waiting for any work on mail |
-| O2 | 1, 3 | On a full disk, the first skipped round depends on the stored mail. | Reserved space for the state that shapes requests |
+| O1 | 1, 3 | [Fixed in the client](request-isolation.md): no request waits for work on mail. The hardware is still shared, so a request is late if a commit of mail delays the fsyncs of another file by nearly 4.8 s. No device has been measured. | A reservation of the round long before its request, which a restart does not lose |
+| O2 | 1, 3 | [Fixed while the client runs](request-isolation.md): a full disk changes no request. It still shows if the client restarts before there is space, and repeats a download, or if a copy-on-write file system refuses an overwrite. | Reserved space for the epoch and the directory. For copy-on-write, unknown. |
 | O3 | 5 | A saved submission is dropped once 1,024 later epochs are open. An adversary must keep it from every commit for about 35 hours. Its sender resends it on returning. | A bound on the ledger's size that closes no epoch |
 | O4 | "Safe to go offline" | Two copies of a client that use the same round share its confirmation. The undelivered message is resent only for lack of a receipt. | The nonce in the confirmation |
 | O5 | 6, 7 | A correction and a robust attempt cost more than the attempt that failed, and unconvicted servers can force them in every round. Mail is delayed. | Unknown |
