@@ -64,3 +64,33 @@ has stalled for 3 rounds now needs a consensus quorum of peers.
   open epoch's own rounds. That needs a last round, so a member refuses submissions once its ledger is 60 rounds old.
 - Closing used to tell the sender to resend. Now 10 seals do, in any epoch, while the submission stays pending. If both
   copies are delivered, the recipient drops the second.
+
+## Limiting the rate of new epochs
+
+The size limits close the oldest epoch, and Byzantine servers could reach them at will. In a test in which one of 10 servers reports a lost
+key every 2 rounds and nobody releases, a pending submission was dropped by round 2,136 of a retention period of 43,200.
+
+| option | result |
+|---|---|
+| Start no epoch at the limit | Rejected on paper. Byzantine servers would stop key rotation for a month, and churn would strand all mail. |
+| A rate per commit, the unit in which epochs close | Rejected on paper. The bound is exact, but stalled commits would lengthen an epoch beyond the 13% of departures that its shares survive. |
+| A minimum lifetime once many epochs are open | Rejected on paper. One bad client keeps them all open, and no burst would be left for a real failure. |
+| **A token bucket over the open epochs: 64, and one per 48 minutes** | At most 964 start in 30 days, and the submission stays pending. It needs no new state. |
+
+The bucket delays only the renewals that servers can cause: for a changed membership or code, or a failing committee. It never delays
+`epoch_rounds`, a change of t, an order, or the replacement of an epoch that honest members alone could not use. An epoch that takes the last
+token includes the inactive members. Otherwise a Byzantine leader could omit 126 honest servers from it for 48 minutes, and stop all polls.
+
+The limit on bytes needed a second change. With 500 servers, 5,000 clients and a rejection in every round, 964 epochs and their outcomes
+take about 114 MB by calculation, and 95 MB are allowed. Overdue rejections only prevent replays, so at that limit they now join the
+delivered submissions. That leaves 87 MB, and a test checks that no epoch closes.
+
+The price: once Byzantine servers have emptied the bucket, an epoch outlasts a mass failure by up to 48 minutes instead of 2 rounds. If t
+key holders withhold and over 13% more are gone, the submissions of that time wait for them, or for their senders to resend.
+
+Both size limits remain, because a snapshot must fit its frame. They can still close an epoch before a retention period has passed, if all
+later ones stay open too, and:
+
+- the period has over 1,024 scheduled epochs, or is longer than 32 days;
+- over 60 epochs in it start for orders, changes of t or mass departures; or
+- the network is about a tenth larger than 500 servers and 5,000 clients.

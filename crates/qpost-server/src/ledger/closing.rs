@@ -21,7 +21,7 @@ use super::state::LedgerState;
 pub const MAX_LEDGER_LAG_ROUNDS: Round = 60;
 /// The fewest commits, also under a shorter retention, after which absent servers count as gone for good.
 pub(super) const MIN_ABSENCE_SEALS: u64 = 1440;
-/// Bounds the size of the state. It exceeds the 720 epochs of a default retention period.
+/// Bounds the size of the state. It exceeds the 964 epochs that the rate limit allows in a default retention period.
 const MAX_EARLIER_EPOCHS: usize = 1024;
 /// The newest superseded epochs, which stay open whatever their size.
 pub(super) const MIN_EARLIER_EPOCHS: usize = 32;
@@ -142,13 +142,26 @@ impl LedgerState {
         self.limit_open_epochs((MAX_SNAPSHOT_BYTES - RESERVED_SNAPSHOT_BYTES).saturating_sub(directory_bytes));
     }
 
-    /// Closes the oldest epochs until the superseded ones and all outcomes take at most `max_bytes` of a snapshot.
+    /// Moves the rejections that no confirmation reports any more to `delivered`, and returns whether there were any.
+    /// They only prevent replays, and one bad client could double the size of each round's outcomes with them.
+    fn merge_overdue_outcomes(&mut self) -> bool {
+        let (end_round, mut overdue) = (self.get_overdue_end_round(), self.rejected.clone());
+        overdue.retain_rounds(|round| round < end_round);
+        self.rejected.retain_rounds(|round| round >= end_round);
+        self.delivered = self.delivered.union(&overdue);
+        !overdue.is_empty()
+    }
+
+    /// Makes the superseded epochs and all outcomes take at most `max_bytes` of a snapshot. Only if merging the outcomes
+    /// does not suffice, it closes the oldest epochs.
     pub(super) fn limit_open_epochs(&mut self, max_bytes: usize) {
         while self.earlier_epochs.len() > MIN_EARLIER_EPOCHS
             && encode(&(&self.earlier_epochs, &self.delivered, &self.rejected)).len() > max_bytes
         {
-            self.earlier_epochs.remove(0);
-            self.remove_obsolete_outcomes();
+            if !(self.is_upgraded() && self.merge_overdue_outcomes()) {
+                self.earlier_epochs.remove(0);
+                self.remove_obsolete_outcomes();
+            }
         }
     }
 }

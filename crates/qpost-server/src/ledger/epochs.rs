@@ -5,7 +5,7 @@ use std::sync::Arc;
 use qpost_protocol::epoch::{Epoch, KeyHolder};
 use qpost_protocol::keys::Signed;
 use qpost_protocol::parameters::{Parameters, get_input_lanes, get_product_quorum};
-use qpost_protocol::{Digest, Round, ServerSet};
+use qpost_protocol::{Digest, Round, ServerId, ServerSet};
 
 use super::closing::OpenEpoch;
 use super::members::Member;
@@ -14,6 +14,10 @@ use super::state::LedgerState;
 /// The rounds after the start of an epoch in which the previous epoch still accepts submissions.
 /// It is also the shortest lifetime of an epoch.
 pub const EPOCH_OVERLAP_ROUNDS: Round = 2;
+/// The superseded epochs that may accumulate without a delay.
+const EPOCH_BURST: u64 = 64;
+/// The time per further superseded epoch that stays open. The default retention period has 900 of these intervals.
+const EPOCH_INTERVAL_MILLIS: u64 = 48 * 60 * 1000;
 
 pub fn build_epoch<'a>(
     number: u64,
@@ -55,8 +59,8 @@ impl LedgerState {
             && self.epoch.assign_committees().count_most_members(is_gone) > tolerated_count
     }
 
-    /// Returns whether the current epoch is too old, differs from the active membership by 10%, or
-    /// does not reflect an order.
+    /// Returns whether the current epoch differs from the active membership by 10%, has an old code, or has a committee
+    /// that cannot save. Byzantine servers can cause each of these, so they are subject to the rate limit.
     fn is_epoch_outdated(&self) -> bool {
         let epoch = &self.epoch;
         let excluded = self.exclusions.get_excluded();
@@ -66,23 +70,60 @@ impl LedgerState {
             .count();
         let gone_count = epoch.holders.len() - usable_count;
         let unused_count = self.get_active_members().len() - usable_count;
-        self.round - epoch.first_round >= self.get_parameters().epoch_rounds
-            || 10 * gone_count.max(unused_count) >= epoch.holders.len()
-            || epoch.threshold != self.threshold
+        10 * gone_count.max(unused_count) >= epoch.holders.len()
             || epoch.code_lanes != self.codes.polled_lanes
-            || epoch.parameters != self.parameters
-            || epoch.holders.iter().any(|holder| self.revoked_servers.contains(holder.id))
             || self.has_failing_committee()
     }
 
-    /// Starts a new epoch among the active members if the current one is outdated.
+    /// Returns whether the current epoch is too old, does not reflect the threshold or an order, or is unusable even if
+    /// every member is honest.
+    fn is_renewal_required(&self) -> bool {
+        let epoch = &self.epoch;
+        let member_count = epoch.holders.iter().filter(|holder| self.members.contains_key(&holder.id)).count();
+        let is_unusable = member_count < epoch.get_input_quorum()
+            || (epoch.code_lanes != self.codes.polled_lanes
+                && self.is_upgraded()
+                && !epoch.get_code().is_usable(self.members.len(), self.threshold));
+        self.round - epoch.first_round >= self.get_parameters().epoch_rounds
+            || epoch.threshold != self.threshold
+            || epoch.parameters != self.parameters
+            || epoch.holders.iter().any(|holder| self.revoked_servers.contains(holder.id))
+            || (is_unusable && self.is_epoch_outdated())
+    }
+
+    fn get_epoch_interval_rounds(&self) -> Round {
+        EPOCH_INTERVAL_MILLIS.div_ceil(self.get_parameters().round_millis)
+    }
+
+    /// Returns whether the rate limit allows `new_count` further epochs in this round. It is a token bucket in which only
+    /// open epochs count, so it binds only while they are not released. Release 0.1.0 has no limit.
+    fn has_epoch_tokens(&self, new_count: u64) -> bool {
+        let interval_rounds = self.get_epoch_interval_rounds();
+        let is_within_rate = |(open, epoch_count): (&OpenEpoch, u64)| {
+            epoch_count <= EPOCH_BURST + (self.round - open.end_round) / interval_rounds
+        };
+        !self.is_upgraded() || self.earlier_epochs.iter().rev().zip(new_count + 1..).all(is_within_rate)
+    }
+
+    /// Returns the key holders of a new epoch, which are the active members. An epoch that takes the last token cannot be
+    /// replaced soon, so it also has the inactive ones: a Byzantine leader may have omitted them from the latest commit.
+    fn select_key_holders(&self) -> Vec<ServerId> {
+        if self.has_epoch_tokens(2) || self.epoch.parameters != self.parameters {
+            return self.get_active_members();
+        }
+        self.get_member_set().difference(&self.exclusions.get_excluded()).iter().collect()
+    }
+
+    /// Starts a new epoch if that is required, or if the current one is outdated and the rate limit allows it.
     pub(super) fn renew_epoch(&mut self) {
         let has_enough_holders = self.get_active_members().len() >= get_product_quorum(self.threshold, 1);
-        let is_overlap_over = self.round - self.epoch.first_round >= EPOCH_OVERLAP_ROUNDS;
-        if !(has_enough_holders && is_overlap_over && self.is_epoch_outdated()) {
+        let age_rounds = self.round - self.epoch.first_round;
+        let is_within_rate = || age_rounds >= self.get_epoch_interval_rounds() || self.has_epoch_tokens(1);
+        let is_due = || self.is_renewal_required() || (is_within_rate() && self.is_epoch_outdated());
+        if !(has_enough_holders && age_rounds >= EPOCH_OVERLAP_ROUNDS && is_due()) {
             return;
         }
-        let holders = self.get_active_members().into_iter().filter_map(|id| self.members.get(&id));
+        let holders = self.select_key_holders().into_iter().filter_map(|id| self.members.get(&id));
         let (number, sharing) = (self.epoch.number + 1, (self.threshold, self.codes.polled_lanes, self.is_upgraded()));
         let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.coin);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));

@@ -89,7 +89,7 @@ pub struct LedgerState {
     pub mailbox_first_row: u64,
     /// The committed submissions of the open epochs' rounds, and of the rounds that are not overdue.
     pub delivered: SubmissionSet,
-    /// The invalid and the voided submissions of the same rounds.
+    /// The invalid and the voided submissions of the same rounds. At the size limit, the overdue ones move to `delivered`.
     pub rejected: SubmissionSet,
     /// The rounds of the latest commits, or seals of 0.1.0, oldest first.
     pub recent_seal_rounds: Vec<Round>,

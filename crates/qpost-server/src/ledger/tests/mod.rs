@@ -3,6 +3,7 @@
 mod chain;
 mod closing;
 mod confirmations;
+mod epochs;
 mod fuzz_targets;
 mod grants;
 mod properties;
