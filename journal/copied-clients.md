@@ -26,6 +26,24 @@ The digest covers all that a server holds, since a leader cannot compute another
 allow that, but colluding clients could choose nonces that cancel a difference. So a submission that 10 to 90% of the holders have
 now costs a correction even if the manifest omits it. A client could already force one with a wrong share.
 
+## Confirmations
+
+A confirmation names a round, not a cell. If two copies use one committee, at most one is saved, and the other resends. With different
+committees both are saved, one cell is committed, and both copies showed `delivered`.
+
+| option | verdict |
+|---|---|
+| The nonce in the confirmation | Exact, but every server must agree on it: 40 KB more in each block. |
+| Distrust a round in which any member refuses | One Byzantine member could keep a client from ever seeing `delivered`. |
+| Distrust the rounds after a committee's refusal | Only the slower copy is refused, and a restored client would repeat its mail in each of those rounds. |
+| The round's gateway tells both copies, and both resend that round's mail | Chosen. The gateway does not depend on the committee, and a round without a conflict costs no byte. |
+
+Both copies now warn of the other and hold their mail after 6 such rounds, where only the slower one did. A Byzantine gateway can forge
+the notice. That repeats one cell, which its recipient drops, so a fifth of the servers can take about a fifth of a client's sending rate.
+
+The notice is missing if the gateway withholds it or fails, if the copies reach different gateways or use different epochs, or if a copy
+crashes or cannot write before it records the notice. Copies with different committees can then still share a confirmation.
+
 ## The clock
 
 The median of any 7 answers let 4 members set a client's clock by delaying the others. The offset now moves only as far as a majority

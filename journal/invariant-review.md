@@ -26,7 +26,7 @@ A finding is open if it violates an invariant or a promise, and the design does 
 | O1 | 1, 3 | [Fixed in the client](request-isolation.md): no request waits for work on mail. The hardware is still shared, so a request is late if a commit of mail delays the fsyncs of another file by nearly 4.8 s. No device has been measured. | A reservation of the round long before its request, which a restart does not lose |
 | O2 | 1, 3 | [Fixed while the client runs](request-isolation.md): a full disk changes no request. It still shows if the client restarts before there is space, and repeats a download, or if a copy-on-write file system refuses an overwrite. | Reserved space for the epoch and the directory. For copy-on-write, unknown. |
 | O3 | 5 | Closed for the default parameters, up to 500 servers and 5,000 clients: a [rate limit](closing-epochs.md#limiting-the-rate-of-new-epochs) keeps Byzantine servers from starting enough epochs to drop a saved submission. The ledger's size limits can still drop one early with more scheduled epochs per retention period, over 60 forced ones, or a larger network. Its sender resends it on returning. No other model has read the fix. | Snapshots and work per round that do not grow with the open epochs |
-| O4 | "Safe to go offline" | Two copies of a client that use the same round share its confirmation. The undelivered message is resent only for lack of a receipt. | The nonce in the confirmation |
+| O4 | "Safe to go offline" | Two copies of a client that use the same round share its confirmation. Their gateway now [tells both](copied-clients.md#confirmations), and they resend. A false `delivered` remains possible if they use different committees and that notice is missing: the gateway is Byzantine, fails or differs, or the client fails before it records the notice. The message is then resent only for lack of a receipt. No other model has read the fix. | The nonce in the confirmation |
 | O5 | 6, 7 | A correction and a robust attempt cost more than the attempt that failed, and unconvicted servers can force them in every round. Mail is delayed. | Unknown |
 
 These rows of the threat model's tables on privacy and loss are no open findings.

@@ -82,6 +82,8 @@ pub enum BuilderJob {
     },
     RecordSaved(SubmissionId),
     RecordUnsaved(SubmissionId),
+    /// It only passes through the builder, so that the worker gets it before the gateway's replies.
+    RecordConflict(SubmissionId),
     VerifyMailbox {
         id: SubmissionId,
         reply: MailboxReply,
@@ -138,6 +140,7 @@ impl Builder {
             }
             BuilderJob::RecordSaved(id) => self.state.get_mailbox(id.client).is_admitted = true,
             BuilderJob::RecordUnsaved(id) => self.remove_submission(id),
+            BuilderJob::RecordConflict(id) => return Ok(Some(Job::RecordConflict(id))),
             BuilderJob::VerifyMailbox { id, reply } => return Ok(self.verify_mailbox(context, id, &reply)),
             BuilderJob::VerifyPolls { id, reply } => return Ok(self.verify_polls(context, id, reply)),
             BuilderJob::Flush => context.store.request_file.write_state(&self.state)?,

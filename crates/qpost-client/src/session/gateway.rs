@@ -20,8 +20,8 @@ use super::view::View;
 
 /// The fraction of a round after which the next candidate is tried beside those that have not connected.
 const CANDIDATE_DELAY: f64 = 0.125;
-/// One reply for the polls, and up to two for the mailbox.
-const MAX_REPLIES: usize = 3;
+/// One notice of a conflict, one reply for the polls, and up to two for the mailbox.
+const MAX_REPLIES: usize = 4;
 
 /// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the builder.
 /// Dropping it closes the connection.
@@ -141,7 +141,8 @@ impl Exchange {
                     jobs.send(BuilderJob::VerifyMailbox { id, reply }).ok()?;
                 }
                 Response::Refused(Refusal::OverQuota) => {
-                    session.health.lock().record_conflict(id.round, ConflictSource::Gateway)
+                    session.health.lock().record_conflict(id.round, ConflictSource::Gateway);
+                    jobs.send(BuilderJob::RecordConflict(id)).ok()?;
                 }
                 Response::Refused(refusal) => tracing::debug!(%refusal, "fetch refused"),
                 _ => {}

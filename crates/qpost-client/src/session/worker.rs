@@ -66,6 +66,9 @@ pub enum Job {
         status: Option<PublicStatus>,
     },
     RecordStatus(PublicStatus),
+    /// A gateway states that another copy of the client has used the round. A confirmation names only the round, and may
+    /// thus be for that copy's cell, so the mail is resent.
+    RecordConflict(SubmissionId),
     OpenMailbox {
         fetch: Arc<Fetch>,
         format: MailboxFormat,
@@ -145,6 +148,7 @@ impl Worker {
                 }
                 self.reader.retry_deferred_cells(context, records, &view, id.round)?;
             }
+            Job::RecordConflict(id) => self.resolve_submission(records, id, CellResult::Failed)?,
             Job::RecordStatus(status) => self.reader.record_status(status),
             Job::OpenMailbox { fetch, format, sums } => {
                 let reading = sums.map(|sums| MailboxReading { sums, rows: format.first_row..format.version });

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
 use qpost_protocol::{ClientId, ServerId};
+use qpost_runtime::Disk;
 use qpost_server::Observer;
 
 use crate::cluster::{Cluster, ClusterOptions};
@@ -97,4 +98,27 @@ fn member_that_mixes_two_sharings_gets_no_nonzero_syndrome() {
         let reshares = Vec::from_iter(steps.iter().filter(|step| !step.starts_with("input_")));
         assert!(reshares.windows(2).all(|pair| pair[0] != pair[1]), "{context}");
     }
+}
+
+#[test]
+fn neither_copy_trusts_a_confirmation_until_the_other_stops() {
+    let mut cluster = Cluster::start_network(1, SERVER_COUNT.into(), ParameterChanges::default());
+    cluster.run_rounds(3);
+    let host = cluster.simulation.add_host("copy");
+    let [original, copy] = [cluster.clients[0].0, host].map(|host| cluster.simulation.get_disk(host));
+    for name in original.list_files("").unwrap() {
+        copy.replace_file(&name, &original.read_file(&name).unwrap().unwrap()).unwrap();
+    }
+    cluster.install_client(host);
+    cluster.run_rounds(1);
+    let copies = [0, cluster.clients.len() - 1];
+    copies.into_iter().for_each(|client| cluster.send_text(client, 1));
+    cluster.run_rounds(5);
+    assert_eq!(copies.map(|client| cluster.clients[client].1.lock().delivered_count), [0, 0]);
+
+    cluster.stop_client(copies[1]);
+    cluster.run_rounds(14);
+    assert_eq!(cluster.clients[1].1.lock().read_texts.iter().filter(|text| *text == "text 0").count(), 1);
+    let delivered_count = cluster.clients[0].1.lock().delivered_count;
+    assert_eq!(delivered_count, 1);
 }

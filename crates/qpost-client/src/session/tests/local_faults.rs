@@ -174,6 +174,23 @@ fn a_second_copy_says_so_and_keeps_its_mail_until_the_first_stops() {
 }
 
 #[test]
+fn the_confirmation_of_a_round_that_another_copy_has_used_delivers_no_message() {
+    let mut network = Network::new(2);
+    network.add_faults(&[(0, Fault::OtherCopy)]);
+    network.queue_message(0, 1, "text");
+    for _ in 0..60 {
+        network.run_rounds(0.1);
+        let is_published = !network.servers.lock().list_cell_rounds(0, 1).is_empty();
+        assert!(is_published || network.list_states(0) != [MessageState::Delivered]);
+    }
+    assert_eq!(network.servers.lock().list_cell_rounds(0, 1), [1]);
+    assert_eq!(
+        (network.list_texts(1), network.list_states(0)),
+        (vec!["text".to_owned()], vec![MessageState::Delivered])
+    );
+}
+
+#[test]
 fn a_slow_link_downloads_a_large_directory_once() {
     let mut network = Network::with_parameters(1, Parameters::derive_defaults(10, 2000, Duration::from_secs(60), 0));
     let admissions = create_clients(1024).1;

@@ -44,6 +44,8 @@ pub enum Fault {
     /// The gateway sends shares only to the members that suffice to save a submission.
     SkipMembers,
     DropPollReplies,
+    /// Another copy of each client uses the same gateway and another committee, and its dummy is the committed cell.
+    OtherCopy,
     /// The gateway alters both replies.
     CorruptReplies,
     /// One server authenticates wrong shares of both replies.
@@ -300,6 +302,9 @@ impl Servers {
             Request::Fetch { epoch, round, upload } => {
                 assert!(list_gateways(&self.epochs[epoch as usize], SubmissionId { round, client }).contains(&server));
                 assert!(upload.is_well_formed(&self.epochs[epoch as usize], SubmissionId { round, client }));
+                if self.faults.get(&round) == Some(&Fault::OtherCopy) {
+                    let _ = outlet.send(Response::Refused(Refusal::OverQuota));
+                }
                 if self.faults.get(&round) != Some(&Fault::DropFetches) {
                     let fetch = Fetch { epoch, upload, gateway: server, outlet: outlet.clone() };
                     self.fetches.push((SubmissionId { round, client }, fetch));
@@ -390,7 +395,7 @@ impl Servers {
             let cell = self.reconstruct_cell(id, &self.epochs[epoch as usize], &shares);
             let cell = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::LoseSubmissions));
             self.outcomes.insert(id, if cell.is_some() { Outcome::Delivered } else { Outcome::Lost });
-            let Some(cell) = cell else { continue };
+            let Some(cell) = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::OtherCopy)) else { continue };
             let column = (id.client.0 as usize + 5 * row as usize) % COLUMN_COUNT;
             bodies[column] = cell[..BODY_ELEMENTS].to_vec();
             if cell[CellLayout::FLAG_INDEX] != Fp::ONE {

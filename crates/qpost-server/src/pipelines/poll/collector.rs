@@ -17,6 +17,8 @@ const MAX_KINDS_PER_SERVER: usize = 3;
 #[derive(Default)]
 pub struct RelayedRound {
     pub fetches: BTreeMap<ClientId, Arc<RelayedFetch>>,
+    /// The clients that have sent a second fetch.
+    pub conflicting_clients: BTreeSet<ClientId>,
     pub is_forwarded: bool,
     kinds: BTreeMap<ServerId, BTreeSet<ReplyKind>>,
     pending: BTreeMap<(ClientId, ReplyKind), PendingReply>,

@@ -100,7 +100,11 @@ impl Polls {
         if relayed.is_forwarded {
             return Err(Refusal::WrongRound);
         }
-        if relayed.fetches.contains_key(&id.client) {
+        if let Some(earlier) = relayed.fetches.get(&id.client) {
+            // The commit may hold the submission of either copy of the client, so both must distrust its confirmation.
+            if relayed.conflicting_clients.insert(id.client) {
+                _ = earlier.responses.try_send(Response::Refused(Refusal::OverQuota));
+            }
             return Err(Refusal::OverQuota);
         }
         relayed
