@@ -1,13 +1,12 @@
 //! The connection between the multi-party computation and the mesh.
 
 use qpost_mpc::{Channel, Event, Step};
-use qpost_net::TrafficTotals;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use super::Attempt;
 use super::inbox::MessageKind;
+use crate::transport::TrafficSample;
 
 /// The part of its rate above which a link counts as busy.
 const CONGESTED_UTILIZATION: f64 = 0.25;
@@ -22,7 +21,7 @@ pub struct AttemptChannel<'a> {
     absent: Vec<ServerId>,
     seen_attempt_change_count: Option<u64>,
     /// The time and the socket bytes of the last test for congestion.
-    traffic_sample: (Instant, TrafficTotals),
+    traffic_sample: TrafficSample,
 }
 
 impl<'a> AttemptChannel<'a> {
@@ -34,7 +33,7 @@ impl<'a> AttemptChannel<'a> {
             present: participants,
             absent: Vec::new(),
             seen_attempt_change_count: None,
-            traffic_sample: (Instant::now(), attempt.context.traffic.get_totals()),
+            traffic_sample: TrafficSample::new(&attempt.context.traffic),
         }
     }
 
@@ -69,10 +68,9 @@ impl Channel for AttemptChannel<'_> {
     }
 
     fn is_congested(&mut self) -> bool {
-        let (context, totals) = (self.attempt.context, self.attempt.context.traffic.get_totals());
-        let (time, previous) = std::mem::replace(&mut self.traffic_sample, (Instant::now(), totals));
-        let byte_count = (totals.bytes_sent - previous.bytes_sent).max(totals.bytes_received - previous.bytes_received);
-        byte_count as f64 > CONGESTED_UTILIZATION * context.link_bytes_per_second as f64 * time.elapsed().as_secs_f64()
+        let context = self.attempt.context;
+        self.traffic_sample
+            .has_exceeded_rate(&context.traffic, CONGESTED_UTILIZATION * context.link_bytes_per_second as f64)
     }
 
     async fn receive(&mut self) -> Event {

@@ -21,13 +21,15 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Publisher;
 use crate::ledger::{CommittedRound, LedgerState};
-use crate::transport::{RoundQuota, Topic};
+use crate::transport::{RoundQuota, Topic, TrafficSample};
 use crate::{Phase, ServerError};
 
 /// The elements that all senders together may have stored. Each member gets an equal part.
 const INBOX_BUDGET_ELEMENTS: usize = 128 << 20;
 /// The requests that a holder answers per server and round.
 const MAX_REQUESTS_PER_ROUND: usize = 4;
+/// The part of its rate above which a link is saturated. Missing shares are then queued, and a request would add to them.
+const SATURATED_UTILIZATION: f64 = 0.75;
 
 #[derive(Serialize, Deserialize)]
 struct RowMessage {
@@ -172,6 +174,7 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
     let (first_row, quorum) = (state.rows.end - layout.get_row_count(), get_dealer_quorum(threshold, layout.degree));
     let (mut received, mut required_count) = (Arc::new(BTreeMap::new()), 0);
     let mut request_time = Instant::now() + context.timeouts.message;
+    let mut traffic_sample = TrafficSample::new(&context.traffic);
     while !store.has_rows(first_row.max(state.rows.start)..state.rows.end) {
         publisher.row_inbox.take_shares(stage, code, Arc::make_mut(&mut received));
         let mut rng = context.environment.entropy.create_rng();
@@ -193,6 +196,11 @@ async fn receive_rows(publisher: &Publisher, state: &LedgerState, code: Code) ->
             || Instant::now() >= request_time
         {
             (request_time, required_count) = (Instant::now() + context.timeouts.message, 0);
+            if traffic_sample
+                .has_exceeded_rate(&context.traffic, SATURATED_UTILIZATION * context.link_bytes_per_second as f64)
+            {
+                continue;
+            }
             let candidates = participants.intersection(&context.mesh.get_connected());
             // With `threshold` shares beyond the quorum, as many wrong ones are corrected.
             let request_count = quorum.saturating_sub(share_senders.len()) + threshold;
