@@ -90,7 +90,8 @@ impl Leader {
             session.inbox.recent_senders.difference(&receivers).is_subset(&find_unavailable_servers(session));
         (is_complete
             && plan.get_preferred_quorum(&available).is_met_by(&dealers)
-            && has_quorum(session, plan, &receivers))
+            && has_quorum(session, plan, &receivers)
+            && !self.lacks_margin(session, plan, &receivers))
         .then_some(Selection { dealers, receivers })
     }
 
@@ -130,6 +131,11 @@ impl Leader {
             return is_due.then_some(selection);
         }
         let quorum_time = *self.quorum_time.get_or_insert(wait.get_elapsed());
+        if self.lacks_margin(session, plan, &selection.receivers) {
+            // A reporter that is left out needs the reserves to deal. A server that has not reported may be overloaded.
+            let timeout = if self.left_out.is_empty() { timeouts.overdue } else { 2 * timeouts.overdue };
+            return (wait.get_elapsed() >= quorum_time + timeout).then_some(selection);
+        }
         let slack = awaited.len().saturating_sub(session.config.quorum) / SLACK_DIVISOR;
         let late_count = awaited.difference(&selection.receivers).len();
         let is_nearly_complete =
@@ -137,6 +143,16 @@ impl Leader {
         // The spread of the servers grows with the duration of the layer.
         let straggler_timeout = timeouts.straggler.max((quorum_time / 2).min(timeouts.overdue / 2));
         (is_nearly_complete || wait.get_elapsed() >= quorum_time + straggler_timeout).then_some(selection)
+    }
+
+    /// Returns whether `threshold` of `receivers` could fail the attempt by going silent, a failure suggests that they
+    /// will, and further servers can keep up.
+    fn lacks_margin<C: Channel>(&self, session: &Session<C>, plan: &Plan, receivers: &ServerSet) -> bool {
+        let SessionConfig { quorum, threshold, has_recent_failure, is_robust, .. } = session.config;
+        let timely = session.latest_receivers.union(&self.reporters).difference(&find_unavailable_servers(session));
+        // With the second count, the honest receivers alone pass the check.
+        let required_count = (quorum + threshold).max(3 * threshold + plan.get_degree() + 2);
+        (has_recent_failure || is_robust) && receivers.len() < required_count.min(timely.len())
     }
 
     /// Relays the missing dealings of the reporters that `selection` leaves out. Returns whether to wait for that.
@@ -193,15 +209,8 @@ fn has_quorum<C: Channel>(session: &Session<C>, plan: &Plan, receivers: &ServerS
         let available = servers.difference(&find_unavailable_servers(session));
         available.intersection(receivers).len() >= available.len().min(count)
     };
-    let SessionConfig { quorum, threshold, has_recent_failure, is_robust, .. } = session.config;
-    // With the second count, the honest receivers alone pass the check.
-    let quorum = if has_recent_failure || is_robust {
-        (quorum + threshold).max(3 * threshold + plan.get_degree() + 2)
-    } else {
-        quorum
-    };
     receivers.len() >= plan.min_receiver_count
-        && includes_quorum(&session.config.participants, quorum)
+        && includes_quorum(&session.config.participants, session.config.quorum)
         && includes_quorum(&session.required_holders.0, session.required_holders.1)
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// The rounds for which a server calls itself lagging after it paused, or was late for most layers of an attempt. It is then
 /// given less work, so it cannot tell earlier whether it has recovered.
 const LAGGING_ROUNDS: Round = 8;
-/// The rounds after a failed attempt in which all pipelines allow for servers that go silent. Polls often have no time for
+/// The rounds after a check has timed out in which all pipelines allow for servers that go silent. Polls often have no time for
 /// a retry.
 const RECENT_FAILURE_ROUNDS: Round = 4;
 
@@ -58,7 +58,7 @@ pub struct AttemptHistory {
     traces: Mutex<BTreeMap<Pipeline, Vec<AttemptTrace>>>,
     /// The latest round in which this server paused, or was late for most layers of an attempt.
     lagging_round: Mutex<Option<Round>>,
-    /// The latest round in which an attempt failed after its manifest.
+    /// The latest round in which the check of a layer timed out.
     failure_round: Mutex<Option<Round>>,
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no
     /// connection, and would otherwise delay every attempt until the idle timeout.

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qpost_mpc::MpcError;
+use qpost_mpc::{MpcError, Step};
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::timeout;
 
@@ -165,6 +165,8 @@ impl<'a> Attempt<'a> {
             *failure_count = 0;
         } else if self.trace.lock().leader.is_some() {
             *failure_count = failure_count.saturating_add(1);
+        }
+        if let Err(AttemptError::Computation(MpcError::Timeout { step: Step::DegreeCheck, .. })) = result {
             self.driver.history.record_failure(self.context.get_round());
         }
         result

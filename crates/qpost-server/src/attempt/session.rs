@@ -41,7 +41,8 @@ impl Attempt<'_> {
             lagging_servers: links.find_lagging_servers(),
             spare_dealer_count: get_spare_count(manifest.participants.len()),
             dealer_rotation: (self.id.round as u32).wrapping_add(self.id.index.into()),
-            has_recent_failure: self.driver.history.has_recent_failure(self.id.round),
+            has_recent_failure: *self.driver.failure_count.lock() > 0
+                || self.driver.history.has_recent_failure(self.id.round),
             is_robust: manifest.is_robust,
             keys: Arc::new(SessionKeys { signing_key: self.context.identity.seed.get_signing_key(), verifying_keys }),
             label: hash_value("attempt", &(state.network, self.driver.topic as u8, self.id, manifest)),
