@@ -130,7 +130,7 @@ impl<C: Channel> Session<C> {
     }
 
     /// Makes the following layers wait for `count` receivers among `candidates`, in addition to the session's quorum.
-    pub(crate) fn require_holders(&mut self, candidates: ServerSet, count: usize) {
+    pub fn require_holders(&mut self, candidates: ServerSet, count: usize) {
         self.required_holders = (candidates, count);
     }
 

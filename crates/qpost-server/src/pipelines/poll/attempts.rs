@@ -91,6 +91,7 @@ async fn prepare_scan(
         }
     })?;
     let mut session = attempt.start_session(&manifest);
+    session.require_holders(selection.holders.clone(), quorums.replier_count);
     let selectors = async {
         if fetches.is_empty() {
             return Ok(None);

@@ -87,6 +87,8 @@ fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetche
 pub struct Quorums {
     /// The servers that must hold a fetch in order to check and answer it.
     pub holder_count: usize,
+    /// The holders that each layer waits for: the reply quorum of a wide fetch, and spares for those that lack rows.
+    pub replier_count: usize,
     /// The servers that must take part, with or without fetches.
     pub participant_count: usize,
 }
@@ -97,7 +99,8 @@ impl Quorums {
         let holder_count =
             get_dealer_quorum(state.threshold, scheme.get_input_degree()).max(scheme.get_reply_quorum(true));
         let endorser_count = (state.members.len() + state.threshold) / 2 + 1;
-        Self { holder_count, participant_count: holder_count.max(endorser_count) }
+        let replier_count = scheme.get_reply_quorum(false) + state.threshold / 4;
+        Self { holder_count, replier_count, participant_count: holder_count.max(endorser_count) }
     }
 }
 
