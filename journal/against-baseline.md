@@ -1,12 +1,116 @@
-# Against the first version: half the bytes, a third more CPU, later reads
+# Against 0.1.0 and the first version
 
 ## Problem
+
+0.2.0 publishes every cell and polls public columns, so that nothing that servers see depends on the mail. Its optimizations were
+measured one at a time. This entry measures the sum of both against the two earlier versions, with every message checked.
+
+At saturated load, the busiest server moves 4% more bytes than in 0.1.0, and 62% fewer than in the first version. The median
+server uses 17% less CPU than in 0.1.0. **Reading is slower: the p99 rose from 4 rounds to 11.**
+
+## Method
+
+- `baseline`, the first version, is `bbc9ce5`. 0.1.0 is `d43b960`. The candidate is `65b5772`. Later commits are not measured,
+  such as `aa63282`, which builds requests apart from the work on mail, and `90bfb88`, which changes the pacing.
+- Each comparison alternated two release builds, three runs each, on its own virtual machine (32 AMD EPYC cores, 126 GiB), over
+  loopback. No run was discarded or repeated.
+- 100 servers, 1,000 clients, all online, threshold 20. Rounds last 8 s. Each run has 2 warm-up rounds and 8 measured ones, which
+  is the length of one batch of preparations. It then drains.
+- The load is saturated: 8,000 messages. That is the **most favorable load for the candidate's bytes**, because the older builds
+  move fewer at a lower load, and it does not. It is the least favorable for its read latency.
+- Recipients are skewed: the busiest gets 44 messages, the median one 4, and the busiest tenth 44% of all. Each build generated the
+  workload, and its SHA-256 began with `72393b4a5924c45c` in all 12 runs.
+- There is no churn and the dropbox starts empty, so the figures include no repair and no scan of a full window.
+
+```sh
+cargo build --release -p qpost-lab
+lab=target/release/qpost-lab
+$lab workload --servers 100 --clients 1000 --rounds 8 --seed 41 --absent-fraction 0 --load saturated --output W
+# baseline has no pacing, and runs without --upload-mbit-per-second
+$lab run --workload W --dir D --round-seconds 8 --max-drain-rounds 24 --upload-mbit-per-second 1000 --history H --report R
+```
+
+## Runs
+
+Bytes and CPU are per measured round. A server's bytes are those sent or received at its sockets, whichever is larger; a client's are
+the sum. A pair is the median and the maximum. *Host wait* is the time that the 32 virtual CPUs together waited for physical ones.
+
+| run | build | server MB | client KB, max | server CPU s | peak RSS MB | deadline to commit, s | rounds to read: p50, p99, max | drain rounds | host wait, s | checker |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.1.0 | 10.66, 10.67 | 55.5 | 0.68, 0.70 | 63.7 | 1.38, 1.43 | 2, 4, 4 | 1 | 6 | passes |
+| 2 | candidate | 10.65, 11.06 | 61.3 | 0.57, 0.59 | 58.7 | 1.01, 1.15 | 3, 11, 15 | 13 | 20 | passes |
+| 3 | 0.1.0 | 10.67, 10.69 | 55.5 | 0.68, 0.71 | 63.3 | 1.38, 1.63 | 2, 4, 4 | 1 | 6 | passes |
+| 4 | candidate | 10.67, 11.07 | 61.3 | 0.57, 0.59 | 59.5 | 1.02, 1.09 | 3, 11, 15 | 13 | 8 | passes |
+| 5 | 0.1.0 | 10.64, 10.66 | 55.5 | 0.69, 0.71 | 63.0 | 1.40, 1.49 | 2, 4, 4 | 1 | 4 | passes |
+| 6 | candidate | 10.68, 11.07 | 61.3 | 0.57, 0.59 | 59.2 | 1.02, 1.08 | 3, 10, 15 | 12 | 6 | passes |
+| 7 | baseline | 28.97, 28.99 | 69.8 | 0.61, 0.64 | 93.8 | 2.20, 2.38 | 2, 8, 15 | 13 | 10 | passes |
+| 8 | candidate | 10.66, 11.05 | 61.3 | 0.53, 0.55 | 59.1 | 0.94, 1.11 | 3, 11, 18 | 16 | 869 | **fails** |
+| 9 | baseline | 14.88, 15.66 | 69.6 | 0.60, 0.66 | 117.3 | 24.48, 28.09 | 14, 28, 30 | 24 | 3,842 | **fails** |
+| 10 | candidate | 10.70, 11.12 | 61.3 | 0.63, 0.66 | 60.1 | 1.62, 1.74 | 3, 11, 14 | 11 | 977 | passes |
+| 11 | baseline | 28.87, 28.89 | 69.8 | 0.65, 0.69 | 93.1 | 2.96, 3.24 | 2, 7, 13 | 10 | 454 | passes |
+| 12 | candidate | 10.69, 11.11 | 61.3 | 0.60, 0.62 | 59.6 | 1.35, 1.47 | 3, 10, 22 | 20 | 539 | passes |
+
+Except in run 9, all 8,000 messages were read, and all 8 measured rounds committed without an aborted attempt. The second machine's
+host was overloaded from run 8 on, so the times and CPU of runs 8 to 12 are unreliable. That probably caused both failures; their logs
+were not kept.
+
+- **Run 8** has 11 violations of `uniform_traffic`, such as clients without a traffic entry in round 24. Commits took under a second
+  in the drain until round 19. Then one took 6.9 s, and the progress lines of the last three rounds showed no further one.
+- **Run 9** committed 3 of its 8 measured rounds, so its bytes are too low. 299 messages were unread when the drain reached its limit,
+  which violates `no_loss`.
+
+## Medians and ranges
+
+| runs 1 to 6 | 0.1.0 | candidate | change |
+|---|---|---|---|
+| bytes, busiest server, MB | 10.67 (10.66 to 10.69) | 11.07 (11.06 to 11.07) | **+4%** |
+| bytes, median server, MB | 10.66 (10.64 to 10.67) | 10.67 (10.65 to 10.68) | within the range |
+| bytes per client, KB | 55.5 | 61.3 | **+10%** |
+| CPU, median server, s | 0.682 (0.681 to 0.686) | 0.567 (0.566 to 0.572) | -17% |
+| peak RSS, MB | 63.3 (63.0 to 63.7) | 59.2 (58.7 to 59.5) | -6% |
+| deadline to commit, median round, s | 1.38 (1.38 to 1.40) | 1.02 (1.01 to 1.02) | -26% |
+| rounds from queued to read, p50 | 2 | 3 | **+1** |
+| the same, p99 | 4 | 11 (10 to 11) | **+7** |
+
+| runs 7 to 12, with the failed ones | baseline | candidate | change |
+|---|---|---|---|
+| bytes, busiest server, MB | 28.89 (15.66 to 28.99) | 11.11 (11.05 to 11.12) | -62% |
+| bytes, median server, MB | 28.87 (14.88 to 28.97) | 10.69 (10.66 to 10.70) | -63% |
+| bytes per client, KB | 69.8 (69.6 to 69.8) | 61.3 | -12% |
+| CPU, median server, s | 0.61 (0.60 to 0.65) | 0.60 (0.53 to 0.63) | the ranges overlap |
+| peak RSS, MB | 93.8 (93.1 to 117.3) | 59.6 (59.1 to 60.1) | -36% |
+| deadline to commit, median round, s | 2.96 (2.20 to 24.48) | 1.35 (0.94 to 1.62) | -54% |
+| rounds from queued to read, p50 | 2 (2 to 14) | 3 | **+1** |
+| the same, p99 | 8 (7 to 28) | 11 (10 to 11) | **+3** |
+
+## Why reading is slower
+
+The candidate saved messages as early as 0.1.0 and committed sooner, so the delay is the recipient's. A fetch now reads 6 of 12
+[public columns](window-schedule.md), so a mailbox reads one cell of a column in 2 rounds. The 125 recipients with over 16 messages get
+half of all mail, and their cells often share a column.
+
+A model gave each message of this workload a random column, read it no earlier than 2 rounds after it was queued, and released it
+in one of two orders. Its figures are medians of 200 seeds.
+
+| | p50, p99, max | read by round 2 | by round 5 | by round 10 |
+|---|---|---|---|---|
+| Model: a message waits for its sender's earlier ones | 3, 9, 15 | 411 | 2,937 | 7,420 |
+| Model: it waits for all earlier cells of its mailbox | 3, 11, 15 | 245 | 2,374 | 6,558 |
+| Measured, the median of runs 2, 4 and 6 | 3, 11, 15 | 235 | 2,426 | 6,577 |
+
+So the columns explain a p99 of 9. The other 2 rounds fit a wait for the mailbox's earlier rows, which was not traced in the
+client. 7,934 of the 8,000 messages are the first from their sender to their recipient, so established conversations may differ.
+[read-latency.md](read-latency.md) has the price of reading more columns.
+
+## Before 0.1.0: half the first version's bytes, a third more CPU, later reads
+
+### Problem
 
 The first complete version sent 21 MB per server and round at 500 servers, against a target of 14 MB. The changes since
 then were measured one at a time, mostly on smaller networks and a shared machine. This entry measures their sum, with
 the cost of every feature added meanwhile.
 
-## Method
+### Method
 
 - `baseline` is `bbc9ce59eaceda8586986168d4e6f9f11d6c76c7`. The candidate is `5264451b0f53beb67c279d0ce6b229795e615f9e`.
   Later commits are not measured, such as `97d9c95` and `0b1169e`, which change when clients poll.
@@ -28,7 +132,7 @@ Without a drain, the last messages are unread when the run ends. The checker the
 and these runs do not show that every message arrives. It reported no other violation. Every measured round committed,
 and no server reported an aborted attempt.
 
-## Runs
+### Runs
 
 Bytes and CPU are per round. A server's bytes are those sent or received, whichever is larger; a client's are the sum.
 A pair is the median and the maximum over servers. Deadline to commit has the two rounds, shorter first.
@@ -56,7 +160,7 @@ A pair is the median and the maximum over servers. Deadline to commit has the tw
 
 The ranges of the two builds do not overlap in any row.
 
-## Bytes by step
+### Bytes by step
 
 Mean KB of payload that a server sends per round, as the median of three runs. Other steps are below 100 KB in all builds.
 The middle column is the [earlier comparison](#the-earlier-comparison).
@@ -86,7 +190,7 @@ The middle column is the [earlier comparison](#the-earlier-comparison).
 [sliced-reshares.md](sliced-reshares.md), [merged-reshares.md](merged-reshares.md) and [client-bytes.md](client-bytes.md)
 describe the savings. Poll replies remain the largest step, at 15% of the bytes. They also vary: 1,422, 1,881 and 1,450 KB.
 
-## The regressions
+### The regressions
 
 These runs were not profiled or traced, so the causes below are hypotheses.
 
@@ -101,7 +205,7 @@ These runs were not profiled or traced, so the causes below are hypotheses.
   [submission sent without the gateway](client-bytes.md#each-changes-own-gain). `addresses`, `results` and `poll_digits`
   were 41 to 46% above their medians, as if a late warm-up round had finished inside the measured interval.
 
-## The earlier comparison
+### The earlier comparison
 
 `86f8933776ebcefd027893d95599656445edadbb` was compared in the same way, on another machine of the same type. Figures are
 the median of three runs, and their range.
