@@ -78,7 +78,7 @@ async fn prepare_scan(
             &attempt.state.codes,
         ))
     };
-    let are_sufficient = |reports: &_| !lacks_holders(reports, quorums.holder_count, attempt.state.threshold);
+    let are_sufficient = |reports: &_| !lacks_holders(reports, quorums.replier_count, attempt.state.threshold);
     let manifest = attempt.agree_on_manifest(&report, are_sufficient, select_inputs).await?;
     let selection = manifest.inputs.selections.get(&FETCH_GROUP);
     let selection = selection.ok_or(manifest.describe_refusal(ManifestFault::MissingGroup(FETCH_GROUP)))?;
