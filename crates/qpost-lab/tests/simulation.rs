@@ -98,6 +98,32 @@ fn polls_do_not_stall_while_rows_expire() {
     }
 }
 
+/// After the outage, the stamp of the first message precedes its sender's run, so it waits for the cells of its commit.
+#[test]
+fn returning_recipient_reads_a_message_without_waiting_for_later_commits() {
+    for sender_count in [2, 11] {
+        let mut lines = Vec::from(
+            [
+                r#"{"type":"header","servers":10,"clients":12,"rounds":13}"#,
+                r#"{"type":"client_offline","client":0,"round":0}"#,
+                r#"{"type":"send","from":1,"to":0,"bytes":10,"round":1}"#,
+            ]
+            .map(String::from),
+        );
+        lines.extend((0..10).map(|id| format!(r#"{{"type":"server_kill","server":{id},"round":1,"offset":0.99}}"#)));
+        lines.extend((0..10).map(|id| format!(r#"{{"type":"server_restart","server":{id},"disk":"keep","round":4}}"#)));
+        for round in 5..11 {
+            let format_send = |from| format!(r#"{{"type":"send","from":{from},"to":0,"bytes":10,"round":{round}}}"#);
+            lines.extend((1..=sender_count).map(format_send));
+        }
+        lines.push(r#"{"type":"client_online","client":0,"round":12}"#.into());
+        let history = simulate_lines(&lines).assemble_history();
+        check_history(&history).require_success().unwrap();
+        let first_read = history.entries.iter().find(|entry| matches!(entry, Entry::Read { from: 1, .. })).unwrap();
+        assert!(first_read.get_round() <= 15, "sender_count is {sender_count}: {first_read:?}");
+    }
+}
+
 /// A server holds no fetches until an epoch has its key, so the manifest of a poll attempt that it leads omits it.
 /// One join among 12 servers starts no early epoch.
 #[test]

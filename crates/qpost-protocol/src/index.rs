@@ -88,6 +88,13 @@ pub struct IndexEntry {
 }
 
 impl IndexEntry {
+    /// Returns whether the cell's commit is that of one of `rounds`.
+    pub fn is_committed_in(&self, rounds: &RangeInclusive<Round>) -> bool {
+        decode_stamp(self.stamp, rounds).is_some()
+    }
+}
+
+impl IndexEntry {
     /// Returns the entry of `body`, which is stored in `row`. Panics unless it has [`BODY_ELEMENTS`] elements.
     pub fn from_body(row: u64, body: &[Fp]) -> Self {
         Self { row, tag: body[TAG_INDEX], stamp: body[STAMP_INDEX] }

@@ -185,6 +185,27 @@ impl Backlog {
         std::array::from_fn(|index| self.choose_poll(first_column + index, round, header.window, code, unanswered))
     }
 
+    /// Replaces dummies in `polls` with the index pages of later cells that may be in the commit of a polled one. After
+    /// an absence, only their stamps show that the polled cell need not wait for them.
+    pub fn add_stamp_polls(&self, polls: &mut [Option<Poll>; FETCH_CELLS], header: FetchHeader, code: Code) {
+        if self.has_gaps() {
+            return;
+        }
+        let (window, mut pages) = (header.window.get_rows(), BTreeSet::new());
+        for poll in polls.iter().flatten() {
+            let Poll::Cell(Position { row, .. }) = *poll else { continue };
+            let later_rows = (row + 1).max(window.start)..self.find_next_version(row).min(window.end);
+            for (position, _) in self.iter_cells(later_rows).take(FETCH_CELLS) {
+                let page = get_page_rows(code, position.row);
+                pages.insert((page.start.max(window.start), page.end.min(window.end)));
+            }
+        }
+        let dummies = header.get_columns().zip(polls).filter(|(_, poll)| poll.is_none());
+        for ((column, poll), (start, end)) in dummies.zip(pages) {
+            *poll = Some(Poll::Page { column, rows: start..end });
+        }
+    }
+
     /// Returns the failures that count against `cell`. In a small backlog, the first ones are probably a gateway's, and
     /// the later cells of its sender wait for it.
     fn count_failures(&self, cell: &PendingCell) -> u32 {
@@ -304,10 +325,19 @@ impl Backlog {
         self.gaps.retain(|gap| gap.find_lowest_row(0).is_some());
     }
 
+    /// Returns whether the positions of some cells are known only to the index.
+    pub fn has_gaps(&self) -> bool {
+        !self.gaps.is_empty()
+    }
+
+    /// Returns an upper bound of the end of the commit that has `row`.
+    fn find_next_version(&self, row: u64) -> u64 {
+        self.versions.iter().copied().find(|&version| version > row).unwrap_or(u64::MAX)
+    }
+
     /// Returns the highest of `rows` that has an unread cell, and may be in the same commit as the first.
     pub fn find_highest_row(&self, rows: Range<u64>) -> Option<u64> {
-        let commit_end = self.versions.iter().find(|&&version| version > rows.start);
-        let end = commit_end.map_or(rows.end, |&version| version.min(rows.end));
+        let end = self.find_next_version(rows.start).min(rows.end);
         self.iter_cells(rows.start..end).map(|(position, _)| position.row).max()
     }
 

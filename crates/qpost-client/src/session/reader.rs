@@ -107,7 +107,8 @@ impl Reader {
         // A mailbox polls a column again only once its previous poll of it is answered or lost.
         let others = self.unanswered.iter().filter(|(other, _)| other.client != mailbox);
         let unanswered = Vec::from_iter(others.flat_map(|(_, polls)| polls.iter().flatten()));
-        let polls = self.backlog.choose_polls(round, header, view.epoch.get_code(), &unanswered);
+        let mut polls = self.backlog.choose_polls(round, header, view.epoch.get_code(), &unanswered);
+        self.backlog.add_stamp_polls(&mut polls, header, view.epoch.get_code());
         self.unanswered.insert(id, polls.clone());
         Ok(PollChoice {
             polls,
@@ -143,7 +144,8 @@ impl Reader {
             return Ok(());
         }
         for cell in cells {
-            let verdict = self.receive_cell(context, records, Arrival { round, row: cell.position.row }, &cell.body)?;
+            let arrival = Arrival { round, row: cell.position.row };
+            let verdict = self.receive_cell(context, records, arrival, &cell.body, &[])?;
             if verdict != CellVerdict::UnknownSender || round.abs_diff(cell.round) > DEFERRAL_ROUNDS {
                 records.remove(DEFERRED_CELLS, cell.get_key())?;
             }
@@ -183,15 +185,26 @@ impl Reader {
         else {
             return Ok(());
         };
+        let mut index_entries = Vec::new();
+        for (poll, result) in polls.iter().zip(&results) {
+            match (poll, result) {
+                (Some(Poll::Cell(position)), Some(Polled::Cell(body))) => {
+                    index_entries.push(IndexEntry::from_body(position.row, body));
+                }
+                (_, Some(Polled::IndexPage(entries))) => index_entries.extend_from_slice(entries),
+                _ => {}
+            }
+        }
         for (poll, result) in polls.iter().cloned().zip(results) {
             match (poll, result) {
                 (None, _) => {}
                 (Some(Poll::Cell(position)), Some(Polled::Cell(body))) if self.backlog.is_pending(position) => {
                     let cell = DeferredCell { position, round: id.round, body: body.into() };
-                    self.store_cell(context, records, cell, is_repeated)?;
+                    self.store_cell(context, records, cell, &index_entries, is_repeated)?;
                 }
                 _ if is_repeated => {}
                 (Some(Poll::Cell(position)), _) => self.backlog.record_failure(position, None),
+                (Some(Poll::Page { .. }), _) if !self.backlog.has_gaps() => {}
                 (Some(Poll::Page { column, rows }), result) => {
                     let entries = if let Some(Polled::IndexPage(entries)) = result { entries } else { Vec::new() };
                     self.search_page(context, view, id.round, (column, rows), &entries)?;
@@ -230,10 +243,11 @@ impl Reader {
         context: &Context,
         records: &mut Transaction,
         cell: DeferredCell,
+        index_entries: &[IndexEntry],
         is_repeated: bool,
     ) -> Result<()> {
         let arrival = Arrival { round: cell.round, row: cell.position.row };
-        match self.receive_cell(context, records, arrival, &cell.body)? {
+        match self.receive_cell(context, records, arrival, &cell.body, index_entries)? {
             CellVerdict::Accepted => self.backlog.remove_cell(cell.position),
             CellVerdict::Invalid if is_repeated => {}
             CellVerdict::Invalid => self.backlog.record_failure(cell.position, Some(&cell.body)),
@@ -252,6 +266,7 @@ impl Reader {
         records: &mut Transaction,
         arrival: Arrival,
         body: &[Fp],
+        index_entries: &[IndexEntry],
     ) -> Result<CellVerdict> {
         let Some(cell) = self.secret.decrypt_body(body) else { return Ok(CellVerdict::Invalid) };
         if cell.is_dummy() {
@@ -266,7 +281,8 @@ impl Reader {
         let Some(frame) = self.secret.authenticate_cell(cell, &sender) else { return Ok(CellVerdict::Invalid) };
         let row = match &frame {
             Frame::Message(message) => {
-                self.find_last_predecessor_row(context, sender.id, message.order.run_round.into(), arrival, body)?
+                let run_round = message.order.run_round.into();
+                self.find_last_predecessor_row(context, sender.id, run_round, arrival, body, index_entries)?
             }
             _ => arrival.row,
         };
@@ -277,7 +293,7 @@ impl Reader {
     /// Returns the last row that must be read before a cell of `sender` may skip its predecessors.
     ///
     /// The shuffle orders the cells of one commit at random. Later rows thus matter if the commit can hold many cells of
-    /// `sender`, or one from before a restore in `run_round`.
+    /// `sender`, or one from before a restore in `run_round`. A later stamp in `index_entries` bounds the commit.
     fn find_last_predecessor_row(
         &self,
         context: &Context,
@@ -285,6 +301,7 @@ impl Reader {
         run_round: Round,
         Arrival { round, row }: Arrival,
         body: &[Fp],
+        index_entries: &[IndexEntry],
     ) -> Result<u64> {
         let rounds = body.get(STAMP_INDEX).and_then(|&stamp| decode_stamp(stamp, &(0..=round + REPLY_ROUNDS)));
         let (Some(rounds), directory) = (rounds, context.open_directory()?) else { return Ok(row) };
@@ -292,8 +309,13 @@ impl Reader {
             return Ok(row);
         }
         // The factor allows for the empty slots of a shuffle.
-        let max_commit_rows = 2 * directory.get_length().div_ceil(COLUMN_COUNT) * rounds.count();
-        Ok(self.backlog.find_highest_row(row..row.saturating_add(max_commit_rows as u64)).unwrap_or(row))
+        let max_commit_rows = 2 * directory.get_length().div_ceil(COLUMN_COUNT) * rounds.clone().count();
+        // A stamp that a server has altered is random, and so almost never names one of these rounds.
+        let later_rounds = rounds.end() + 1..=round + REPLY_ROUNDS;
+        let later_entries =
+            index_entries.iter().filter(|entry| entry.row > row && entry.is_committed_in(&later_rounds));
+        let end_row = later_entries.map(|entry| entry.row).fold(row.saturating_add(max_commit_rows as u64), u64::min);
+        Ok(self.backlog.find_highest_row(row..end_row).unwrap_or(row))
     }
 
     fn read_messages(&self, context: &Context, records: &mut Transaction, view: &View, round: Round) -> Result<()> {

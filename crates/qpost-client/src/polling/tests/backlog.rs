@@ -154,3 +154,15 @@ fn cell_waits_for_no_cell_of_a_later_commit() {
     backlog.add_cells([99, 100, 150].map(|row| Position { row, ..POSITION }));
     assert_eq!([3..200, 3..50, 100..200].map(|rows| backlog.find_highest_row(rows)), [Some(99), Some(3), Some(150)]);
 }
+
+#[test]
+fn dummy_reads_the_stamps_only_if_a_later_cell_may_be_in_the_commit_of_a_polled_one() {
+    let (header, code) = (FetchHeader { window: (0..120).into(), ..FetchHeader::default() }, Code::from_lanes(1));
+    for (later_row, expected) in [(99, Some(Poll::Page { column: 0, rows: 0..120 })), (100, None)] {
+        let mut backlog = create_backlog();
+        backlog.add_cells([Position { row: later_row, ..POSITION }]);
+        let mut polls = backlog.choose_polls(0, header, code, &[]);
+        backlog.add_stamp_polls(&mut polls, header, code);
+        assert!(polls == [expected, None, None, None, None, Some(Poll::Cell(POSITION))], "later_row is {later_row}");
+    }
+}
