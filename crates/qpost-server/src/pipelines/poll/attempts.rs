@@ -78,7 +78,8 @@ async fn prepare_scan(
             &attempt.state.codes,
         ))
     };
-    let are_sufficient = |reports: &_| !lacks_holders(reports, quorums.replier_count, attempt.state.threshold);
+    let awaited_holder_count = quorums.replier_count.max(quorums.holder_count);
+    let are_sufficient = |reports: &_| !lacks_holders(reports, awaited_holder_count, attempt.state.threshold);
     let manifest = attempt.agree_on_manifest(&report, are_sufficient, select_inputs).await?;
     let selection = manifest.inputs.selections.get(&FETCH_GROUP);
     let selection = selection.ok_or(manifest.describe_refusal(ManifestFault::MissingGroup(FETCH_GROUP)))?;
