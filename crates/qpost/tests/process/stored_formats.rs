@@ -8,6 +8,8 @@ use tempfile::TempDir;
 
 use crate::support::{KillOnDrop, create_command, list_strings, query_json, run_qpost, run_successfully, wait_until};
 
+const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+
 fn copy_stored_directories(release: &str) -> TempDir {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release).join(".");
     let directory = TempDir::new().expect("a temporary directory");
@@ -16,21 +18,29 @@ fn copy_stored_directories(release: &str) -> TempDir {
 }
 
 #[test]
-fn client_of_0_1_0_has_its_inbox_and_outbox() {
-    let directory = copy_stored_directories("0.1.0");
+fn client_of_each_release_has_its_inbox_and_outbox() {
+    RELEASES.into_iter().for_each(assert_stored_client);
+}
+
+fn assert_stored_client(release: &str) {
+    let directory = copy_stored_directories(release);
     let query_client = |command: &str| -> Value {
         let mut command = create_command(directory.path(), &format!("{command} --dir client --json"));
         serde_json::from_str(&run_successfully(command.env("QPOST_PASSPHRASE", "stored format test"))).expect("JSON")
     };
     let inbox = query_client("inbox");
     assert_eq!(list_strings(&inbox, "from"), ["client0"]);
-    assert_eq!(list_strings(&inbox, "text"), ["Stored by release 0.1.0: ✓"]);
+    assert_eq!(list_strings(&inbox, "text"), [format!("Stored by release {release}: ✓")]);
     assert_eq!(list_strings(&query_client("outbox"), "state"), ["delivered", "queued"]);
 }
 
 #[test]
-fn server_of_0_1_0_has_its_ledger_keys_and_dropbox() {
-    let directory = copy_stored_directories("0.1.0");
+fn server_of_each_release_has_its_ledger_keys_and_dropbox() {
+    RELEASES.into_iter().for_each(assert_stored_server);
+}
+
+fn assert_stored_server(release: &str) {
+    let directory = copy_stored_directories(release);
     let mut command = create_command(directory.path(), "server run --dir server --listen 127.0.0.1:0");
     let _server = KillOnDrop(command.stderr(Stdio::null()).spawn().expect("the server starts"));
     let mut status = Value::Null;
@@ -44,8 +54,12 @@ fn server_of_0_1_0_has_its_ledger_keys_and_dropbox() {
 }
 
 #[test]
-fn organizer_of_0_1_0_has_its_registry() {
-    let directory = copy_stored_directories("0.1.0");
+fn organizer_of_each_release_has_its_registry() {
+    RELEASES.into_iter().for_each(assert_stored_organizer);
+}
+
+fn assert_stored_organizer(release: &str) {
+    let directory = copy_stored_directories(release);
     let listing = run_qpost(directory.path(), "network list --dir organizer");
     assert!(listing.contains("operator9") && listing.contains("client1"), "{listing}");
 }
