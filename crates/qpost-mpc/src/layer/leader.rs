@@ -124,17 +124,18 @@ impl Leader {
         if !session.config.is_robust && left_out.len() > max_left_out_count {
             return None;
         }
+        let has_stalled = 3 * wait.get_stalled_time() >= 2 * timeouts.overdue;
         if !has_quorum(session, plan, &selection.receivers) {
             // Later steps may need fewer servers than the session's quorum.
-            let is_due = selection.receivers.len() >= plan.min_receiver_count
-                && 3 * wait.get_stalled_time() >= 2 * timeouts.overdue;
-            return is_due.then_some(selection);
+            return (selection.receivers.len() >= plan.min_receiver_count && has_stalled).then_some(selection);
         }
         let quorum_time = *self.quorum_time.get_or_insert(wait.get_elapsed());
         if self.lacks_margin(session, plan, &selection.receivers) {
             // A reporter that is left out needs the reserves to deal. A server that has not reported may be overloaded.
             let timeout = if self.left_out.is_empty() { timeouts.overdue } else { 2 * timeouts.overdue };
-            return (wait.get_elapsed() >= quorum_time + timeout).then_some(selection);
+            // A robust attempt may need every honest server.
+            let has_timed_out = !session.config.is_robust && wait.get_elapsed() >= quorum_time + timeout;
+            return (has_stalled || has_timed_out).then_some(selection);
         }
         let slack = awaited.len().saturating_sub(session.config.quorum) / SLACK_DIVISOR;
         let late_count = awaited.difference(&selection.receivers).len();
