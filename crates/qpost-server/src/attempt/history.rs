@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use qpost_mpc::{MpcError, Step};
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 /// The rounds for which a server calls itself lagging after it paused, or was late for most layers of an attempt. It is then
 /// given less work, so it cannot tell earlier whether it has recovered.
 const LAGGING_ROUNDS: Round = 8;
-/// The rounds after a check has timed out in which all pipelines allow for servers that go silent. Polls often have no time for
+/// The rounds after a lack of receivers in which all pipelines allow for servers that go silent. Polls often have no time for
 /// a retry.
 const RECENT_FAILURE_ROUNDS: Round = 4;
 
@@ -58,7 +59,7 @@ pub struct AttemptHistory {
     traces: Mutex<BTreeMap<Pipeline, Vec<AttemptTrace>>>,
     /// The latest round in which this server paused, or was late for most layers of an attempt.
     lagging_round: Mutex<Option<Round>>,
-    /// The latest round in which the check of a layer timed out.
+    /// The latest round in which an attempt failed for lack of receivers.
     failure_round: Mutex<Option<Round>>,
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no
     /// connection, and would otherwise delay every attempt until the idle timeout.
@@ -80,8 +81,11 @@ impl AttemptHistory {
         traces.push(trace);
     }
 
-    pub(super) fn record_failure(&self, round: Round) {
-        *self.failure_round.lock() = Some(round);
+    /// Records the failure if more receivers could have prevented it: some left the attempt, or withheld their checks.
+    pub(super) fn record_failure(&self, round: Round, error: &MpcError) {
+        if matches!(error, MpcError::QuorumLost { .. } | MpcError::Timeout { step: Step::DegreeCheck, .. }) {
+            *self.failure_round.lock() = Some(round);
+        }
     }
 
     pub(super) fn has_recent_failure(&self, round: Round) -> bool {
@@ -94,5 +98,26 @@ impl AttemptHistory {
 
     pub(super) fn is_lagging(&self, round: Round) -> bool {
         self.lagging_round.lock().is_some_and(|lagging_round| round <= lagging_round + LAGGING_ROUNDS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lack_of_receivers_is_a_recent_failure() {
+        let (required, available) = (28, 27);
+        for (error, expected) in [
+            (MpcError::Timeout { step: Step::DegreeCheck, required, available }, true),
+            (MpcError::QuorumLost { step: Step::DegreeCheck, required, available }, true),
+            (MpcError::QuorumLost { step: Step::InputShares, required, available }, true),
+            (MpcError::Timeout { step: Step::FirstStage, required, available }, false),
+        ] {
+            let history = AttemptHistory::default();
+            history.record_failure(10, &error);
+            assert_eq!(history.has_recent_failure(9 + RECENT_FAILURE_ROUNDS), expected, "{error}");
+            assert!(!history.has_recent_failure(10 + RECENT_FAILURE_ROUNDS), "{error}");
+        }
     }
 }

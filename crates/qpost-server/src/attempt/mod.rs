@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qpost_mpc::{MpcError, Step};
+use qpost_mpc::MpcError;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::timeout;
 
@@ -166,8 +166,8 @@ impl<'a> Attempt<'a> {
         } else if self.trace.lock().leader.is_some() {
             *failure_count = failure_count.saturating_add(1);
         }
-        if let Err(AttemptError::Computation(MpcError::Timeout { step: Step::DegreeCheck, .. })) = result {
-            self.driver.history.record_failure(self.context.get_round());
+        if let Err(AttemptError::Computation(error)) = &result {
+            self.driver.history.record_failure(self.context.get_round(), error);
         }
         result
     }
