@@ -83,3 +83,16 @@ qpost's figures also pay for work that Clarion's prototype does not do, accordin
 
 For a few reliable operators with fast links, Clarion's shuffle is far cheaper. qpost spends more in total so that each
 server fits a home connection.
+
+## 0.2.0, on the same machines
+
+The sections above measure 0.1.0. Clarion then ran in `messaging` mode on idle machines of the [500-server runs](real-links.md), with 3 cores each.
+qpost now publishes all 5,000 cells, so both have full load.
+
+| parties | busiest server, MB | total CPU s, three runs |
+|---|---|---|
+| 3 | 83.7 | 7.9, 8.3, 8.9 |
+| 8 | 273.3 | 52.8, 54.6, 61.0 |
+
+With steady repair, qpost's busiest established server moves about 2.7 times fewer bytes than Clarion's with 3 parties. A newcomer moves more than that
+Clarion server while it repairs. All qpost servers together use about 300 times the CPU time.

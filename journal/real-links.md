@@ -20,7 +20,7 @@ not recorded as a fault, so the longer history breaks `UniformTraffic` in its ro
 needed a correction. Preparing permutations took another 17 to 30 s of each round, and repair with cold caches 3 to 9 MB.
 Long scans now use idle time, permutations come from a pool, and a [busy link](layers.md#what-went-wrong-on-the-way) adds no traffic.
 
-## Open: pairs that cannot connect
+## Pairs that cannot connect
 
 The simulator had passed this case at 100 servers, with pairs that never connect. The real runs cut 1,250 established connections silently.
 
@@ -35,9 +35,41 @@ The simulator had passed this case at 100 servers, with pairs that never connect
 
 That network recovered by itself: it committed 138 s after the faults ended, and from the next round on after 16 to 18 s.
 
-Untried: close a connection as soon as its records arrive only by pulls, choose no slow server as a relay, and keep attempts ordinary
-until failures have lasted longer than the idle timeout. A robust attempt exceeds a round at this size, so Byzantine servers that force one
-delay every commit.
+The cause was in the transport. A cut connection blocks its writer, and pulls served only records that had been written, so they could never fill the gap.
+A stalled connection now continues on a *detour* through other servers. In the simulator, with 60 servers and 150 cut pairs, the commit went from 100 s to 11 s.
+
+## Changes measured at this size
+
+On f55480d, with one change at a time, and a few rounds each:
+
+| variant | commit, s |
+|---|---|
+| Unchanged | 15.5 |
+| 3% spare dealers | 0.2 to 0.5 more, with 5% fewer dealt bytes |
+| No pulls | 15.0 to 15.3 |
+| No lighter work for slow servers | 14.9 |
+| Every attempt robust | 35 |
+| The same, with a product check in every layer | 48 |
+| 1% of the pairs cut | 19.9, 16.5 |
+| The same, and 20% stalling | 33.5, 28.2 |
+
+No ordinary variant gains a second. Counting a server whose process pauses as lagging took the stalled case from 17 s to 12 s in the simulator.
+
+In the CPU profile of a machine, the kernel had 45%, of which context switches had 14%. Allocating and wiping memory had 13%. A server sent 82,000 packets
+per round. The targets for CPU and packets therefore need fewer all-to-all exchanges, and not faster arithmetic. The [roofline](roofline.md) of this design is 16.6 MB on
+the mean server, which already exceeds the target for the busiest one.
+
+## Runs with steady repair and all faults
+
+One workload has 15 rounds of churn, then 20% killed, their return two rounds later, and finally 1,250 cut pairs while 20% stop for 1.5 s of every 3.
+
+| build | churn | 20% die | down | return | cut and stalling | verdict |
+|---|---|---|---|---|---|---|
+| 90bfb88, with a longer outage | 13.1 to 14.6 | 16.0 | 13.5 to 15.9 | 18.3, 16.7 | 28.1, 22.8 | Stopped with 15,164 of 15,493 read |
+| A later build | 12.4 to 14.3 | | | | | Stopped after two machines were lost |
+
+In the first run, nothing was read for four rounds after the return. Queried reports were decoded as the wrong type (a14cc7e), and returned servers
+without the epoch's key counted as receivers of polls (a3791d2).
 
 ## Polls without fetches
 
@@ -73,4 +105,4 @@ Too few of those held fetches, and most manifests selected none. The leader now 
 | 4bf1757 | Simulated: 5 of 25 servers alter or omit every message | Read within 5 rounds |
 | 4bf1757 | Simulated: 2 or 4 of 20 servers alter one step, for each step | Every promise holds. Reading took 6 rounds for `poll reply`, and 6 or 9 for `poll forward`. |
 
-The ignored test `corrupting_any_step_keeps_the_promises` allows 5 rounds, so it failed on those two steps. See [read-latency.md](read-latency.md).
+The ignored test `corrupting_any_step_keeps_the_promises` allows 5 rounds, so it failed on those two steps. It passed on a later build. See [read-latency.md](read-latency.md).

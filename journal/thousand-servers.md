@@ -1,6 +1,6 @@
 # 1,000 servers and 50,000 clients: rounds of 60 s do not hold
 
-## The run
+## The run of 0.1.0
 
 Commit 5264451, on 125 virtual machines of 8 cores with eight servers each, 400 Mbit/s per machine and 100 ms round trips.
 The clients ran on 25 more. The load was typical, with half a day of rows stored. [An earlier run](round-latency.md) with half
@@ -69,3 +69,23 @@ Two things grew badly.
 The first download still has 14 MB, or three hours of a client's traffic. Of an admission's 278 bytes a client uses 47, and the rest let it verify the organizer's
 signature. If servers certified the short form instead, more than t of them could replace a contact's key and read its mail. The organizer could sign the
 hashes of the pages, which would make it 2.4 MB, but its key is offline and it does not see the keys of clients that join later. That is not built.
+
+## The run of 0.2.0
+
+A build near 3ac0218 ran on 200 machines of 5 cores and 25 client machines, with 100 ms round trips, 1% loss and an MTU of 60,000. It was stopped after
+about four minutes, before any server was killed, and has no checker verdict.
+
+| | measured | target |
+|---|---|---|
+| Deadline to commit | 31, 37 and about 58 s | 40 s |
+| Polls | **All failed** | |
+| Bytes per server and round | About 190 to 215 MB. `qpost plan` predicts a mean of 184 MB, and the roofline is 146 MB. | 150 MB |
+| CPU per server and round | 12 to 18 s | |
+| Memory | About 750 MB | |
+
+Two causes were found.
+
+- The pacer exceeded the link's rate to send 77 MB of selectors in time, which caused losses. Since 90bfb88, it keeps to the rate for a backlog of up to half a round.
+- Congested connections were taken for broken ones, moved to detours, and closed. Since 94cfa74, a socket is abandoned only after a stall of 15 s.
+
+**The run was not repeated with these fixes**, so other causes may remain.
