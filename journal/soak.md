@@ -14,9 +14,25 @@ The margin of 20% misses a leak below about 20 KB per server and round.
 
 ## Runs
 
-All ran on loopback, on 32 AMD EPYC cores that builds kept at load averages of 20 to 400. **None had packet loss**, because the kernel has no netem.
+### One hour with packet loss
 
-### One hour
+`90bfb88` on six machines, with 10 ms round trips and 1% loss: 15 servers under churn, 30 clients, and 900 rounds of 4 s. All rounds committed, all 1,346
+messages were read, and every promise held.
+
+| figure | rounds 300 to 359 | rounds 840 to 899 |
+|---|---|---|
+| Resident set of the median server, MB | 35.8 | 36.2 |
+| Its descriptors | 66 | 65 |
+| Its ledger, KB | 106 | 106 |
+| Largest disk at the nearest earlier peak, MB | 24.6 | 24.6 |
+| Deadline to commit, median, s | 0.82 | 0.95 |
+| Resident set of a client process, MB | 32.6 | 34.5 |
+
+The client processes again grew slowly. The clients' disk figure stayed at 86 KB.
+
+The other runs used loopback without loss, on 32 AMD EPYC cores that builds kept at load averages of 20 to 400.
+
+### One hour on loopback
 
 `b5c3e89`, dev profile: 15 servers, 30 clients, 900 rounds of 4 s, and a retention of 100 rounds. 45 servers were killed and replaced, and three
 founders stalled for 0.2 s in every 3. All rounds committed, all 1,505 messages were read, and every promise held. It preceded the `soak` command,
