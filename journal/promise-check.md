@@ -240,3 +240,18 @@ blocks the next round's polls.
 **Late senders.** The long black-box run with seed 31 broke `SavedIsFinal`. A sender returned 44 rounds after its message was saved, and showed it as
 `resending`, because a mailbox reply confirms only the last 32 rounds. The client still sends that second copy, but the message now stays `saved`.
 Seed 31 and three others pass. The rule is unchanged.
+
+## The check of 0.2.0 on separate machines
+
+A model that wrote none of the system derived a workload and its own checker from the brief and the manual. 40 servers ran on one machine each, with 200 clients,
+44 rounds of 20 s, 100 ms round trips and 1% loss. Four servers had 5 Mbit/s, and four were Byzantine throughout. The other faults were churn, wiped and stale disks,
+stalls, partitions, and a power loss on all servers.
+
+| build | read, of 1,143 | verdict | cause |
+|---|---|---|---|
+| 90bfb88 | 992 | Failed | Repeated requests for rows saturated the slow links, and the wait for a margin of receivers had no bound. Commits took up to 69 s. |
+| About 9bff030 | 1,141 | Failed | The polls of 3 of the last 8 rounds lost their quorum. Only a timeout counted as a recent failure, so later leaders waited for no margin. The two messages were read when the run was resumed. |
+| 250bf43 | 1,143 | Passed this checker and the lab's | |
+
+The last run allowed 12 rounds to drain instead of 6, and its outside faults came 15 s later. Its messages were delivered within 3 rounds. Commits took about 9 s, and up to 37 s
+under faults. **Polls still failed for everybody in 2 of its last 12 rounds.** The margin lapses 4 rounds after a failure, which probably lets Byzantine receivers cause the next one.
