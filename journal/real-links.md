@@ -67,9 +67,13 @@ One workload has 15 rounds of churn, then 20% killed, their return two rounds la
 |---|---|---|---|---|---|---|
 | 90bfb88, with a longer outage | 13.1 to 14.6 | 16.0 | 13.5 to 15.9 | 18.3, 16.7 | 28.1, 22.8 | Stopped with 15,164 of 15,493 read |
 | A later build | 12.4 to 14.3 | | | | | Stopped after two machines were lost |
+| 2d995f5, which lost one machine in round 11 | up to 14.3 | 17.8 | up to 18.9 | up to 15.3 | 31.5, 20.5 | Stopped with 14,006 of 14,008 read |
 
 In the first run, nothing was read for four rounds after the return. Queried reports were decoded as the wrong type (a14cc7e), and returned servers
 without the epoch's key counted as receivers of polls (a3791d2).
+
+The last run's only violation is `NoLoss` for two long texts of one sender, which had queued about 19 cells from round 10 on. Its drain had only five rounds.
+Reads dropped to 69 in one stalled round, from about 180.
 
 ## Polls without fetches
 
