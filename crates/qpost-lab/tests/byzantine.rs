@@ -233,6 +233,12 @@ fn delivery_continues_although_a_fifth_of_the_servers_each_wrong_one_receiver_an
 }
 
 #[test]
+fn delivery_continues_although_a_server_corrupts_one_layer_for_twenty_rounds() {
+    let scenario = Scenario::new(10, 1, &["first_stage"], CorruptionMode::LastElement);
+    assert_delivery(&Scenario { round_count: 20, ..scenario });
+}
+
+#[test]
 fn byzantine_server_is_excluded_again_after_its_exclusion_expires() {
     // Dealers take turns, so a server that corrupts only one layer does not deviate in every round.
     let steps = ["input", "first_stage", "second_stage", "addresses", "mailboxes"];
