@@ -5,9 +5,11 @@
 mod answers;
 mod bad_clients;
 mod chain;
+mod clocks;
 mod closing;
 mod cluster;
 mod committees;
+mod conversations;
 mod copied_clients;
 mod crafted_client;
 mod disk;
@@ -21,5 +23,6 @@ mod publication;
 mod replies;
 mod resize;
 mod restart;
+mod stalls;
 mod timeline;
 mod traffic;

@@ -1,0 +1,1 @@
+//! A server's wrong clock has no effect once it is corrected.

@@ -1,0 +1,1 @@
+//! Saved mail is decrypted and shown in order after outages, cancellations and restarts.

@@ -1,0 +1,1 @@
+//! Rounds resume after a stall, and deliver its backlog.

@@ -1,0 +1,1 @@
+//! An order or import of the organizer does what its command printed.

@@ -1,0 +1,1 @@
+//! `send` queues the whole text, or fails.
