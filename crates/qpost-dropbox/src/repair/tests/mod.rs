@@ -92,10 +92,15 @@ fn requests_that_miss_the_cache_get_only_the_decoding_rate() {
     let mut cluster = Cluster::start(16, 60, 600);
     let encoding = Encoding::Striped(cluster.get_code());
     let bytes_before = cluster.sum_payload_bytes_sent();
-    for chunk in 0..100 {
-        let request = Request { encoding, query: Query::RepairedShare(Span::from_rows(6 * chunk..6 * chunk + 6)) };
-        cluster.get_mesh(ServerId(0)).send(ServerId(0), TOPIC, encode_request(chunk, &request));
-    }
+    let mesh = cluster.get_mesh(ServerId(0));
+    // A frame to the sender itself is delivered inline, and its arrival time is virtual only inside the host's runtime.
+    let send_requests = |_| async move {
+        for chunk in 0..100 {
+            let request = Request { encoding, query: Query::RepairedShare(Span::from_rows(6 * chunk..6 * chunk + 6)) };
+            mesh.send(ServerId(0), TOPIC, encode_request(chunk, &request));
+        }
+    };
+    cluster.simulation.run_task(get_host(ServerId(0)), Duration::from_secs(1), send_requests).unwrap();
     cluster.run_rounds(1);
     let chunk_count = (cluster.sum_payload_bytes_sent() - bytes_before) / (6 * cluster.get_row_bytes());
     assert!((30..=90).contains(&chunk_count), "{chunk_count} chunks");
