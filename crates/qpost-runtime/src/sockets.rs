@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Once;
 use std::time::Duration;
 
@@ -151,10 +152,21 @@ impl Sockets for TcpSockets {
     }
 }
 
+/// Keeps the last quarter of the file descriptors for files and outbound connections. A new descriptor is always the
+/// lowest unused one.
+fn check_inbound_descriptor(stream: &TcpStream) -> io::Result<()> {
+    let descriptor_limit = rlimit::Resource::NOFILE.get_soft()?;
+    if u64::from(stream.as_raw_fd().unsigned_abs()) < descriptor_limit / 4 * 3 {
+        return Ok(());
+    }
+    Err(io::Error::other(format!("three quarters of the limit of {descriptor_limit} file descriptors are in use")))
+}
+
 impl Listener for TcpListener {
     fn accept_stream(&mut self) -> BoxFuture<'_, io::Result<(Stream, SocketAddr)>> {
         Box::pin(async move {
             let (stream, source) = self.accept().await?;
+            check_inbound_descriptor(&stream)?;
             Ok((split_stream(stream)?, source))
         })
     }

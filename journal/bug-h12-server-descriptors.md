@@ -1,0 +1,13 @@
+# H12: idle connections stopped a server as a disk failure
+
+**Found by** a model: with a limit of 4,096 descriptors, 4,300 idle connections made the server's file operations fail.
+
+**Cause.** The table of handshakes had a fixed capacity, whatever the limit.
+
+**Fix.** The TCP listener closes an accepted connection whose descriptor lies in the last quarter of the limit, and returns an error, on which
+the mesh evicts stalled handshakes. The kernel assigns the lowest unused descriptor, so inbound connections of any kind, authenticated or
+not, leave that quarter to files and outbound connections.
+
+**Test.** `inbound_connections_leave_descriptors_for_files`.
+
+**Cost.** Inbound connections get three quarters of the descriptors.
