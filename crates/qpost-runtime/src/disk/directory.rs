@@ -9,6 +9,10 @@ use std::sync::Arc;
 use super::{Disk, File, create_lock_error, validate_name};
 use crate::add_context;
 
+/// The directory of `fsck` at each mount point, which only root can read.
+const RECOVERY_DIRECTORY: &str = "lost+found";
+const TEMPORARY_SUFFIX_BYTES: usize = 6;
+
 /// A [`Disk`] whose files and new directories only their owner can access.
 pub struct DirectoryDisk {
     root: PathBuf,
@@ -26,18 +30,17 @@ impl DirectoryDisk {
         validate_name(name).map(|()| self.root.join(name))
     }
 
-    /// Appends the names that start with `prefix` under `directory`, which is empty or ends with a slash.
+    /// Appends the names that start with `prefix` under `directory`, which is empty or ends with a slash. They include
+    /// hidden files, but not the content of hidden directories.
     fn collect_names(&self, directory: &str, prefix: &str, names: &mut Vec<String>) -> io::Result<()> {
         for entry in ignore_absence(fs::read_dir(self.root.join(directory)))?.into_iter().flatten() {
             let entry = entry?;
             let Ok(component) = entry.file_name().into_string() else { continue };
-            let name = format!("{directory}{component}");
-            if validate_name(&name).is_err() {
-                continue;
-            }
-            if entry.file_type()?.is_dir() {
+            let (name, file_type) = (format!("{directory}{component}"), entry.file_type()?);
+            if file_type.is_dir() || (file_type.is_symlink() && entry.path().is_dir()) {
+                let is_listed = validate_name(&name).is_ok() && component != RECOVERY_DIRECTORY;
                 let subdirectory = name + "/";
-                if subdirectory.starts_with(prefix) || prefix.starts_with(&subdirectory) {
+                if is_listed && (subdirectory.starts_with(prefix) || prefix.starts_with(&subdirectory)) {
                     self.collect_names(&subdirectory, prefix, names)?;
                 }
             } else if name.starts_with(prefix) {
@@ -45,6 +48,12 @@ impl DirectoryDisk {
             }
         }
         Ok(())
+    }
+
+    fn list_names(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        run_operation("list", &self.root, |_| self.collect_names("", prefix, &mut names))?;
+        Ok(names)
     }
 }
 
@@ -80,6 +89,14 @@ fn create_directory(path: &Path) -> io::Result<()> {
 /// Returns the start of the names of temporary files that replace `path`.
 fn get_temporary_prefix(path: &Path) -> String {
     format!(".{}~", path.file_name().unwrap_or_default().display())
+}
+
+fn is_temporary_path(path: &Path) -> bool {
+    let file_name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_random = |suffix: &str| {
+        suffix.len() == TEMPORARY_SUFFIX_BYTES && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
+    };
+    file_name.starts_with('.') && file_name.rsplit_once('~').is_some_and(|(_, suffix)| is_random(suffix))
 }
 
 fn remove_path(path: &Path) -> io::Result<()> {
@@ -128,7 +145,10 @@ impl Disk for DirectoryDisk {
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
         run_operation("write", &self.get_path(name)?, |path| {
             create_directory(get_parent(path))?;
-            let mut temporary = tempfile::NamedTempFile::with_prefix_in(get_temporary_prefix(path), get_parent(path))?;
+            let mut temporary = tempfile::Builder::new()
+                .prefix(&get_temporary_prefix(path))
+                .rand_bytes(TEMPORARY_SUFFIX_BYTES)
+                .tempfile_in(get_parent(path))?;
             temporary.write_all(content)?;
             temporary.as_file().sync_all()?;
             temporary.persist(path)?;
@@ -155,10 +175,15 @@ impl Disk for DirectoryDisk {
     }
 
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        run_operation("list", &self.root, |_| self.collect_names("", prefix, &mut names))?;
+        let mut names = self.list_names(prefix)?;
+        names.retain(|name| validate_name(name).is_ok());
         names.sort_unstable();
         Ok(names)
+    }
+
+    fn erase_temporary_files(&self) -> io::Result<()> {
+        let paths = self.list_names("")?.into_iter().map(|name| self.root.join(name));
+        paths.filter(|path| is_temporary_path(path)).try_for_each(|path| run_operation("erase", &path, erase_path))
     }
 }
 

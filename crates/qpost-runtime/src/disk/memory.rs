@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -31,6 +32,10 @@ struct Content {
     unsynced: Vec<Change>,
     /// Alive while the handle that holds the lock is.
     lock_owner: Weak<()>,
+    /// A read that includes this offset fails.
+    unreadable_offset: Option<usize>,
+    /// Whether `current` has writes that no sync will make durable.
+    has_failed_writeback: bool,
 }
 
 #[derive(Clone)]
@@ -49,6 +54,13 @@ impl Change {
 }
 
 impl Content {
+    fn check_readable(&self, offsets: Range<usize>) -> io::Result<()> {
+        match self.unreadable_offset.filter(|offset| offsets.contains(offset)) {
+            Some(offset) => Err(io::Error::other(format!("the sector at offset {offset} is unreadable"))),
+            None => Ok(()),
+        }
+    }
+
     /// Applies each unsynced resize and sector write for which `is_kept` returns true, and discards the others.
     fn lose_power(&mut self, is_kept: &mut impl FnMut() -> bool) {
         let changes = std::mem::take(&mut self.unsynced);
@@ -128,6 +140,19 @@ impl MemoryDisk {
         self.0.lock().capacity = capacity;
     }
 
+    /// Simulates a bad sector: reads of the existing file `name` that include `offset` fail, until it is replaced.
+    pub fn set_unreadable_offset(&self, name: &str, offset: usize) {
+        self.0.lock().files[name].lock().unreadable_offset = Some(offset);
+    }
+
+    /// Simulates a failed fsync on Linux: the unsynced writes stay readable, but no later sync makes them durable.
+    pub fn fail_writeback(&self) {
+        for content in self.0.lock().files.values() {
+            let mut content = content.lock();
+            content.has_failed_writeback |= !std::mem::take(&mut content.unsynced).is_empty();
+        }
+    }
+
     /// Returns the total length of all files.
     pub fn get_used_bytes(&self) -> u64 {
         self.0.lock().get_used_bytes()
@@ -149,7 +174,8 @@ impl Disk for MemoryDisk {
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         validate_name(name)?;
-        Ok(self.0.lock().files.get(name).map(|content| content.lock().current.to_vec()))
+        let read_content = |content: &Content| content.check_readable(0..usize::MAX).map(|()| content.current.to_vec());
+        self.0.lock().files.get(name).map(|content| read_content(&content.lock())).transpose()
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
@@ -207,7 +233,9 @@ impl MemoryFile {
 
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        Ok(self.content.lock().current.read_at(offset as usize, output).ok_or(io::ErrorKind::UnexpectedEof)?)
+        let (content, offset) = (self.content.lock(), offset as usize);
+        content.check_readable(offset..offset.saturating_add(output.len()))?;
+        Ok(content.current.read_at(offset, output).ok_or(io::ErrorKind::UnexpectedEof)?)
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
@@ -228,8 +256,12 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         self.modify_content(0, |content| {
+            if content.has_failed_writeback {
+                content.unsynced.iter().for_each(|change| change.apply_to(&mut content.durable));
+            } else {
+                content.durable.clone_from(&content.current);
+            }
             content.unsynced.clear();
-            content.durable.clone_from(&content.current);
         })
     }
 

@@ -12,6 +12,10 @@ pub use directory::DirectoryDisk;
 pub use memory::MemoryDisk;
 pub use write_back::WriteBackDisk;
 
+/// The unit in which the operating system reads and writes a file.
+pub const DISK_PAGE_BYTES: usize = 4096;
+const REWRITE_BYTES: usize = 16 * DISK_PAGE_BYTES;
+
 /// A set of named files. Every operation blocks, and is durable when it returns.
 ///
 /// A name has one or more components, separated by `/`. No component is empty or starts with a dot.
@@ -34,6 +38,12 @@ pub trait Disk: Send + Sync {
 
     /// Returns the sorted names that start with `prefix`.
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>>;
+
+    /// Erases the copies that crashes during [`Self::replace_file`] have left, on a disk that makes such copies. The
+    /// caller must exclude all other writers.
+    fn erase_temporary_files(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// An open file. Every operation blocks.
@@ -52,6 +62,18 @@ pub trait File: Send + Sync {
 
     /// Makes all earlier writes and length changes durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// Makes the whole content durable by writing it again. After a failed sync, even that of another process, Linux
+    /// returns the unwritten pages to readers, and a later [`Self::sync`] skips them.
+    fn rewrite_content(&self) -> io::Result<()> {
+        let (length, mut buffer) = (self.get_length()?, vec![0; REWRITE_BYTES]);
+        for offset in (0..length).step_by(REWRITE_BYTES) {
+            let chunk = &mut buffer[..(length - offset).min(REWRITE_BYTES as u64) as usize];
+            self.read_at(offset, chunk)?;
+            self.write_at(offset, chunk)?;
+        }
+        self.sync()
+    }
 
     /// Takes an exclusive advisory lock until this handle is dropped. The error has kind
     /// [`io::ErrorKind::WouldBlock`] if another handle holds it.
@@ -132,5 +154,29 @@ mod tests {
         for name in ["", "a/c", "a/c/d", "opened"] {
             assert_eq!(root.join(name).metadata().unwrap().permissions().mode() & 0o077, 0, "{name}");
         }
+    }
+
+    #[test]
+    fn listing_follows_links_to_directories_and_omits_lost_and_found() {
+        let [root, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        std::os::unix::fs::symlink(target.path(), root.path().join("linked")).unwrap();
+        let disk = DirectoryDisk::open(root.path()).unwrap();
+        disk.replace_file("linked/a/b", b"").unwrap();
+        disk.replace_file("linked/lost+found/c", b"").unwrap();
+        assert_eq!(disk.list_files("linked/").unwrap(), ["linked/a/b"]);
+    }
+
+    #[test]
+    fn temporary_files_of_a_crash_are_overwritten_and_other_files_stay() {
+        let root = tempfile::tempdir().unwrap();
+        let disk = DirectoryDisk::open(root.path()).unwrap();
+        disk.replace_file("keys/link", b"secret").unwrap();
+        std::fs::hard_link(root.path().join("keys/link"), root.path().join("keys/.key~aB3dE9")).unwrap();
+        let other_paths = [".profile~", ".notes~1", "key~aB3dE9"].map(|name| root.path().join(name));
+        other_paths.iter().for_each(|path| std::fs::write(path, b"kept").unwrap());
+        disk.erase_temporary_files().unwrap();
+        assert_eq!(disk.read_file("keys/link").unwrap().unwrap(), [0; 6]);
+        assert_eq!(std::fs::read_dir(root.path().join("keys")).unwrap().count(), 1);
+        assert!(other_paths.iter().all(|path| std::fs::read(path).unwrap() == b"kept"));
     }
 }
