@@ -67,13 +67,13 @@ pub struct Log {
 
 impl Log {
     /// Opens or creates the log `name`, and truncates it after the record at `last_extent`. The kept
-    /// records are fsynced, since a killed process may have left them in the page cache only.
+    /// records are written again, since a kill or a failed fsync may have left them in the page cache only.
     pub fn open_log(disk: &dyn Disk, name: &str, last_extent: Option<Extent>) -> io::Result<Self> {
         let file = disk.open_file(name)?;
         let length = last_extent.map_or(0, |extent| extent.get_end());
         if file.get_length()? > 0 {
             file.set_length(length)?;
-            file.sync()?;
+            file.rewrite_content()?;
         }
         Ok(Self { file, length })
     }
@@ -147,5 +147,15 @@ mod tests {
             let expected = records.into_iter().filter(|(extent, _)| extent.offset as usize + extent.length <= index);
             prop_assert_eq!(parse_records::<Vec<u8>>(&content).unwrap(), expected.collect::<Vec<_>>());
         }
+    }
+
+    #[test]
+    fn records_of_a_failed_writeback_are_durable_once_the_log_is_open() {
+        let disk = MemoryDisk::new();
+        let extent = Log::open_log(&disk, "log", None).unwrap().append_unsynced_record(&7u64).unwrap();
+        disk.fail_writeback();
+        Log::open_log(&disk, "log", Some(extent)).unwrap();
+        disk.lose_unsynced_writes();
+        assert_eq!(parse_records(&disk.read_file("log").unwrap().unwrap()).unwrap(), [(extent, 7u64)]);
     }
 }

@@ -11,7 +11,7 @@ use qpost_runtime::{Disk, Environment};
 
 use crate::log::{Extent, FORMAT_VERSION, Log, decode_intact, parse_records};
 use crate::voter::Batch;
-use crate::wal::{Recovery, WAL_NAME, WriteAheadLog};
+use crate::wal::{Recovery, WAL_LENGTH_NAME, WAL_NAME, WriteAheadLog};
 use crate::wire::{Content, Decision};
 use crate::{Application, Error};
 
@@ -148,6 +148,8 @@ pub async fn restore_application(
     }
     let next_height = application.get_height() + 1;
     let recovery = read_decoded(environment, WAL_NAME, |content| Recovery::parse_log(content, next_height)).await?;
+    let recovery =
+        read_decoded(environment, WAL_LENGTH_NAME, |record| recovery.check_length(record, next_height)).await?;
     let open = move |disk: &dyn Disk| Ok((WriteAheadLog::open_log(disk, &recovery)?, recovery));
     let (wal, recovery) = run_operation(environment, "open the write-ahead log", open).await?;
     let files = Files { disk: environment.disk.clone(), wal, segments };

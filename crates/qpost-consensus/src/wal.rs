@@ -1,17 +1,22 @@
 //! The write-ahead log, which holds every vote that this server has sent at its latest height.
 //!
 //! A marker, which is an empty batch, is appended after each batch has been fsynced. A crash can tear only the last
-//! batch and the marker before it. An intact record beyond those proves that an fsynced record is damaged.
+//! batch and the marker before it. An intact record beyond those proves that an fsynced record is damaged. A second
+//! file has the fsynced length of the log, which reveals damage that leaves no such record.
 
 use std::io;
+use std::sync::Arc;
 
-use qpost_protocol::codec::DecodeError;
-use qpost_runtime::Disk;
+use qpost_protocol::codec::{DecodeError, encode_record};
+use qpost_runtime::{Disk, File};
 
-use crate::log::{Extent, Log, parse_records, scan_records};
+use crate::log::{Extent, FORMAT_VERSION, Log, decode_intact, parse_records, scan_records};
 use crate::voter::Batch;
 
 pub const WAL_NAME: &str = "consensus/wal";
+pub const WAL_LENGTH_NAME: &str = "consensus/wal-length";
+/// The height of the log and its fsynced length. They have a fixed size, so that each record overwrites the last.
+type LengthRecord = [[u8; 8]; 2];
 /// An upper bound of a marker with its length prefix. A batch with a vote or a block is longer.
 const MAX_MARKER_BYTES: usize = 29;
 
@@ -40,10 +45,26 @@ impl Recovery {
         // The file stays as it is, so that the next start detects the damage too.
         Ok(Self { batches: Vec::new(), damaged_height, kept_extent: Some(Extent { offset: 0, length: content.len() }) })
     }
+
+    /// Marks the log as damaged if it ends before the position in `length_record`, the content of [`WAL_LENGTH_NAME`].
+    pub fn check_length(self, length_record: &[u8], next_height: u64) -> Result<Self, DecodeError> {
+        if length_record.is_empty() {
+            return Ok(self);
+        }
+        let length_record = decode_intact::<LengthRecord>(length_record)?;
+        let [height, length] = length_record.map_or([next_height, 1], |record| record.map(u64::from_le_bytes));
+        let intact_end =
+            self.batches.last().zip(self.kept_extent).map(|(batch, extent)| (batch.height, extent.get_end()));
+        if height < next_height || intact_end >= Some((height, length)) {
+            return Ok(self);
+        }
+        Ok(Self { batches: Vec::new(), damaged_height: self.damaged_height.max(Some(height)), ..self })
+    }
 }
 
 pub struct WriteAheadLog {
     log: Log,
+    length_file: Arc<dyn File>,
     /// The height of the batches in `log`.
     height: u64,
 }
@@ -51,7 +72,19 @@ pub struct WriteAheadLog {
 impl WriteAheadLog {
     pub fn open_log(disk: &dyn Disk, recovery: &Recovery) -> io::Result<Self> {
         let height = recovery.batches.last().map_or(0, |batch| batch.height);
-        Ok(Self { log: Log::open_log(disk, WAL_NAME, recovery.kept_extent)?, height })
+        let log = Log::open_log(disk, WAL_NAME, recovery.kept_extent)?;
+        let wal = Self { log, length_file: disk.open_file(WAL_LENGTH_NAME)?, height };
+        // The replay sends the votes of a last batch whose length a crash has left unrecorded.
+        if let Some(extent) = recovery.kept_extent.filter(|_| recovery.damaged_height.is_none()) {
+            wal.record_length(extent)?;
+        }
+        Ok(wal)
+    }
+
+    fn record_length(&self, last_extent: Extent) -> io::Result<()> {
+        let record: LengthRecord = [self.height, last_extent.get_end()].map(u64::to_le_bytes);
+        self.length_file.write_at(0, &encode_record(FORMAT_VERSION, &record))?;
+        self.length_file.sync()
     }
 
     /// Makes `batch` durable. The first batch of a height replaces those of earlier heights.
@@ -60,7 +93,8 @@ impl WriteAheadLog {
             self.log.clear_records()?;
             self.height = batch.height;
         }
-        self.log.append_record(batch)?;
+        let extent = self.log.append_record(batch)?;
+        self.record_length(extent)?;
         self.log.append_unsynced_record(&Batch { height: batch.height, ..Batch::default() }).map(drop)
     }
 }
@@ -106,6 +140,27 @@ mod tests {
             for content in [&original[..index], &reordered] {
                 let recovery = Recovery::parse_log(content, HEIGHT).unwrap();
                 assert!(recovery.damaged_height.is_none() && !recovery.batches.is_empty(), "byte {index}");
+            }
+        }
+    }
+
+    #[test]
+    fn zeroed_or_truncated_end_of_an_fsynced_batch_is_detected() {
+        let disk = MemoryDisk::new();
+        let mut log = WriteAheadLog::open_log(&disk, &Recovery::parse_log(&[], HEIGHT).unwrap()).unwrap();
+        let batch = Batch { height: HEIGHT, inputs: vec![Input::Start; 64], votes: Vec::new() };
+        (0..2).for_each(|_| log.append_batch(&batch).unwrap());
+        let [original, record] = [WAL_NAME, WAL_LENGTH_NAME].map(|name| disk.read_file(name).unwrap().unwrap());
+        let synced_bytes = parse_records::<Batch>(&original).unwrap()[2].0.get_end() as usize;
+        for length in 0..=original.len() {
+            for content in [original[..length].to_vec(), [&original[..length], &[0; 512]].concat()] {
+                let find_damaged_height = |next_height| {
+                    let recovery = Recovery::parse_log(&content, next_height).unwrap();
+                    recovery.check_length(&record, next_height).unwrap().damaged_height
+                };
+                let is_damaged = !content.starts_with(&original[..synced_bytes]);
+                assert_eq!(find_damaged_height(HEIGHT), is_damaged.then_some(HEIGHT), "length {length}");
+                assert_eq!(find_damaged_height(HEIGHT + 1), None, "length {length}");
             }
         }
     }

@@ -201,7 +201,7 @@ fn damaged_file_is_replaced_from_peers() {
     cluster.decide_blocks(SNAPSHOT_INTERVAL + 8);
     let original = cluster.simulation.get_disk(get_host(0)).copy_contents();
     let names = original.list_files("consensus/").unwrap();
-    assert_eq!(names.len(), 4);
+    assert_eq!(names.len(), 5);
     for name in names {
         let (disk, mut content) = (original.copy_contents(), original.read_file(&name).unwrap().unwrap());
         let index = content.len() / 2;

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use qpost_field::Fp;
 use qpost_runtime::Disk;
 
+use super::adjacent::save_adjacent_rows;
 use super::geometry::Geometry;
 use super::index::Index;
-use super::segment::{Segment, list_segments, split_rows};
+use super::segment::{Segment, decode_row, list_segments, remove_segments_before, split_rows};
 use crate::DropboxError;
 
 /// This server's shares of the dropbox rows in one code.
@@ -54,7 +55,7 @@ impl CodeStore {
         let Self { disk, geometry, index, has_files, .. } = self;
         let (mut has_files, row_elements) = (has_files.lock(), geometry.get_row_elements());
         let mut updated_index = index.lock().clone();
-        let (mut segments, mut written_rows) = (BTreeMap::new(), Vec::new());
+        let (mut segments, mut writes) = (BTreeMap::new(), Vec::new());
         for (first_row, elements) in ranges {
             if !elements.len().is_multiple_of(row_elements) {
                 return Err(DropboxError::InvalidRowLength { found: elements.len(), expected: row_elements });
@@ -62,18 +63,22 @@ impl CodeStore {
             let rows = first_row..first_row.saturating_add((elements.len() / row_elements) as u64);
             let gaps = updated_index.find_retained_gaps(rows).into_iter();
             for (segment_index, part) in gaps.flat_map(|gap| split_rows(gap, geometry.get_segment_rows())) {
-                *has_files = true;
-                let segment = match segments.entry(segment_index) {
-                    Entry::Occupied(entry) => entry.into_mut(),
-                    Entry::Vacant(entry) => entry.insert(Segment::open(&**disk, *geometry, segment_index)?),
-                };
                 let [start, end] = [part.start, part.end].map(|row| (row - first_row) as usize * row_elements);
-                segment.write_rows(part.start, &elements[start..end])?;
-                written_rows.push(part);
+                writes.push((segment_index, part, &elements[start..end]));
             }
         }
-        if written_rows.is_empty() {
+        if writes.is_empty() {
             return Ok(());
+        }
+        *has_files = true;
+        let written_rows = Vec::from_iter(writes.iter().map(|(_, part, _)| part.clone()));
+        save_adjacent_rows(&**disk, *geometry, &updated_index, &written_rows)?;
+        for (segment_index, part, elements) in writes {
+            let segment = match segments.entry(segment_index) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(Segment::open(&**disk, *geometry, segment_index)?),
+            };
+            segment.write_rows(part.start, elements)?;
         }
         // The index lists a row only after the row is durable.
         segments.values().try_for_each(Segment::sync)?;
@@ -109,10 +114,8 @@ impl CodeStore {
                 Some((_, segment)) => (segment, None),
                 None => (Segment::open(&*self.disk, self.geometry, segment_index)?, None),
             };
-            // The mask changes no stored element, and reduces `Fp::new` to a few vector instructions.
-            let decode_word = |&word: &[u8; 4]| Fp::new(u32::from_le_bytes(word) & Fp::MODULUS);
             segment.visit_slots(part, |row, content| match content {
-                Some(content) => elements.extend(content.as_chunks::<4>().0.iter().map(decode_word)),
+                Some(content) => elements.extend(decode_row(content)),
                 None => _ = corrupt_row.get_or_insert(row),
             });
             if let Some(row) = corrupt_row {
@@ -159,13 +162,30 @@ impl CodeStore {
         let first_segment = first_row / geometry.get_segment_rows();
         if *has_files && first_segment > previous_first_row / geometry.get_segment_rows() {
             *self.open_segment.lock() = None;
-            for (segment_index, _) in
-                list_segments(&**disk, *geometry)?.into_iter().filter(|(_, rows)| rows.end <= first_row)
-            {
-                disk.remove_file(&geometry.get_segment_name(segment_index))?;
-            }
+            remove_segments_before(&**disk, *geometry, first_row)?;
         }
         index.lock().first_row = first_row;
+        Ok(())
+    }
+
+    /// Durably deletes the rows from `first_row` on, so that other rows can take their numbers. A call that a crash has
+    /// interrupted must be repeated.
+    pub fn remove_rows_from(&self, first_row: u64) -> Result<(), DropboxError> {
+        let Self { disk, geometry, index, has_files, .. } = self;
+        let has_files = has_files.lock();
+        if !*has_files || first_row == u64::MAX {
+            return Ok(());
+        }
+        index.lock().held_rows.remove(first_row..u64::MAX);
+        let updated_index = index.lock().clone();
+        updated_index.save(&**disk, *geometry)?;
+        // Neither the copy of adjacent rows nor a rebuilt index may bring a row back.
+        save_adjacent_rows(&**disk, *geometry, &updated_index, &[])?;
+        for (segment_index, rows) in list_segments(&**disk, *geometry)? {
+            if rows.end > first_row {
+                Segment::open(&**disk, *geometry, segment_index)?.truncate_slots(first_row.max(rows.start))?;
+            }
+        }
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! This server's shares of the dropbox rows, on disk.
 
+mod adjacent;
 mod code_store;
 mod geometry;
 mod index;
@@ -16,9 +17,11 @@ use qpost_field::Fp;
 use qpost_protocol::code::Code;
 use qpost_runtime::{Disk, Environment};
 
+use self::adjacent::restore_adjacent_rows;
 pub use self::code_store::CodeStore;
 use self::geometry::Geometry;
 use self::index::Index;
+use self::segment::remove_segments_before;
 pub(crate) use self::segment::split_rows;
 use crate::{DropboxError, Encoding};
 
@@ -38,6 +41,7 @@ impl Dropbox {
         let names = disk.list_files("dropbox/")?;
         let geometries = names.iter().filter_map(|name| Geometry::from_file_name(name, founding_column_count));
         for geometry in BTreeSet::from_iter(geometries) {
+            restore_adjacent_rows(&*disk, geometry)?;
             let index = Index::load(&*disk, geometry)?;
             stores.insert(geometry, Arc::new(CodeStore::new(disk.clone(), geometry, Some(index))));
         }
@@ -93,6 +97,20 @@ impl Dropbox {
     pub fn remove_rows_before(&self, first_row: u64) -> Result<(), DropboxError> {
         let stores = self.list_stores(|geometry| matches!(geometry, Geometry::Striped(_)));
         stores.iter().try_for_each(|store| store.remove_rows_before(first_row))
+    }
+
+    /// Applies [`CodeStore::remove_rows_from`] to every striped code.
+    pub fn remove_rows_from(&self, first_row: u64) -> Result<(), DropboxError> {
+        let stores = self.list_stores(|geometry| matches!(geometry, Geometry::Striped(_)));
+        stores.iter().try_for_each(|store| store.remove_rows_from(first_row))
+    }
+
+    /// Deletes the segments of striped codes that end before `first_row`, from a dropbox on `disk` that is not open.
+    pub fn remove_expired_segments(disk: &dyn Disk, first_row: u64) -> Result<(), DropboxError> {
+        let names = disk.list_files("dropbox/")?;
+        let geometries = BTreeSet::from_iter(names.iter().filter_map(|name| Geometry::from_file_name(name, 0)));
+        let mut geometries = geometries.into_iter().filter(|geometry| matches!(geometry, Geometry::Striped(_)));
+        Ok(geometries.try_for_each(|geometry| remove_segments_before(disk, geometry, first_row))?)
     }
 
     /// Deletes the shares in every encoding but `kept_encodings`. It touches the disk only if there are any.

@@ -40,6 +40,12 @@ impl Segment {
         self.file.write_at(self.get_slot_offset(first_row), &slots)
     }
 
+    /// Durably removes the slots from `first_row` on.
+    pub fn truncate_slots(&self, first_row: u64) -> io::Result<()> {
+        self.file.set_length(self.get_slot_offset(first_row).min(self.file.get_length()?))?;
+        self.sync()
+    }
+
     /// Makes all written rows durable.
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync()
@@ -72,6 +78,18 @@ pub(super) fn list_segments(disk: &dyn Disk, geometry: Geometry) -> io::Result<V
         (index < u64::MAX / segment_rows).then(|| (index, index * segment_rows..(index + 1) * segment_rows))
     };
     Ok(disk.list_files(&prefix)?.iter().filter_map(parse_name).collect())
+}
+
+/// Deletes the segments that have no slot from `first_row` on.
+pub(super) fn remove_segments_before(disk: &dyn Disk, geometry: Geometry, first_row: u64) -> io::Result<()> {
+    let mut segments = list_segments(disk, geometry)?.into_iter().filter(|(_, rows)| rows.end <= first_row);
+    segments.try_for_each(|(segment_index, _)| disk.remove_file(&geometry.get_segment_name(segment_index)))
+}
+
+/// Iterates over the elements of a row's `content`.
+pub(super) fn decode_row(content: &[u8]) -> impl Iterator<Item = Fp> {
+    // The mask changes no stored element, and reduces `Fp::new` to a few vector instructions.
+    content.as_chunks::<4>().0.iter().map(|&word| Fp::new(u32::from_le_bytes(word) & Fp::MODULUS))
 }
 
 /// Splits `rows` at the multiples of `part_rows`, and pairs each part with its first row divided by `part_rows`.

@@ -178,3 +178,41 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn rows_survive_a_power_loss_that_garbles_the_pages_of_an_adjacent_write() {
+    const PAGE_BYTES: u64 = 4096;
+    // At 72 lanes a page has over 5 slots.
+    for code in [1, 72].map(Code::from_lanes) {
+        let (disk, geometry) = (MemoryDisk::new(), Geometry::Striped(code));
+        let (elements, slot_bytes) = (code.get_row_elements(), geometry.get_slot_bytes() as u64);
+        let rows = Prf::new(&[2; 32], b"rows").take_elements(20 * elements);
+        let store = open_codes(&disk).unwrap().open_code(code);
+        store.write_ranges([(0, &rows[..]), (22, &rows[..])]).unwrap();
+        let index = disk.read_file(&geometry.get_index_name()).unwrap().unwrap();
+
+        store.write_rows(20, &rows[..2 * elements]).unwrap();
+        let (start, end) = (20 * slot_bytes / PAGE_BYTES * PAGE_BYTES, (22 * slot_bytes).next_multiple_of(PAGE_BYTES));
+        let segment = disk.open_file(&geometry.get_segment_name(0)).unwrap();
+        segment.write_at(start, &vec![0xa5; (end - start) as usize]).unwrap();
+        disk.replace_file(&geometry.get_index_name(), &index).unwrap();
+
+        let store = open_codes(&disk).unwrap().open_code(code);
+        assert!(store.read_rows(0..20).unwrap() == rows && store.read_rows(22..42).unwrap() == rows);
+    }
+}
+
+#[test]
+fn rows_that_are_removed_from_the_end_stay_absent_until_they_are_written_again() {
+    let disk = MemoryDisk::new();
+    let dropbox = open_dropbox(&disk);
+    [240..251, 251..260].into_iter().for_each(|rows| write_range(&dropbox, rows).unwrap());
+    open_codes(&disk).unwrap().remove_rows_from(250).unwrap();
+    disk.lose_unsynced_writes();
+    assert_eq!(open_dropbox(&disk).count_missing_rows(240..260), 10);
+    disk.remove_file(&GEOMETRY.get_index_name()).unwrap();
+    let dropbox = open_dropbox(&disk);
+    assert_eq!(dropbox.count_missing_rows(250..260), 10);
+    dropbox.write_rows(250, &generate_row(7)).unwrap();
+    assert!(dropbox.read_rows(249..251).unwrap() == [generate_row(249), generate_row(7)].concat());
+}

@@ -155,6 +155,7 @@ fn load_database(environment: &Environment) -> Result<(Database, Shares), Server
     catch_corruption(|| {
         let mut database = open_database(environment, DATABASE_FILE, CACHE_BYTES)?;
         database.check_integrity().map_err(redb::Error::from)?;
+        environment.disk.open_file(DATABASE_FILE)?.rewrite_content()?;
         write_batch(&database, &WriteBatch::default())?;
         let shares = read_shares(&database)?;
         Ok((database, shares))
@@ -237,5 +238,15 @@ mod tests {
         assert!(open_store(&disk).err().is_none_or(|error| error.is_disk_failure()));
         disk.set_capacity(None);
         assert!(open_store(&disk).unwrap().find_share(SubmissionId { round: 999, client: ClientId(3) }).is_some());
+    }
+
+    #[test]
+    fn shares_of_a_failed_writeback_are_durable_once_the_store_is_open() {
+        let (disk, content) = (MemoryDisk::new(), create_database().read_file(DATABASE_FILE).unwrap().unwrap());
+        disk.open_file(DATABASE_FILE).unwrap().write_at(0, &content).unwrap();
+        disk.fail_writeback();
+        assert_eq!(open_store(&disk).unwrap().list_shares().len(), 1000);
+        disk.lose_unsynced_writes();
+        assert_eq!(open_store(&disk).unwrap().list_shares().len(), 1000);
     }
 }
