@@ -40,7 +40,11 @@ impl Identity {
     pub fn read_identity(environment: &Environment) -> Result<Self, ServerError> {
         let disk = &*environment.disk;
         let identity: Self = read_record(disk, IDENTITY_FILE, IDENTITY_VERSION)?.ok_or(ServerError::NotInitialized)?;
-        let delegation: Option<Delegation> = read_record(disk, DELEGATION_FILE, DELEGATION_VERSION)?;
+        let delegation: Option<Delegation> =
+            read_record(disk, DELEGATION_FILE, DELEGATION_VERSION).unwrap_or_else(|error| {
+                tracing::warn!(%error, "continuing without {DELEGATION_FILE}, which only a new or moved server needs");
+                None
+            });
         // An interrupted change of the address leaves the delegation of an admission that was never stored.
         let delegation = delegation.filter(|delegation| delegation.is_authentic(identity.network, &identity.admission));
         Ok(Self { delegation, ..identity })

@@ -28,3 +28,4 @@ pub use membership::REACHABILITY_ACTION;
 pub use monitoring::{ContactSummary, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};
 pub use server::{ServerOptions, run_server};
+pub use storage::PROBE_BYTES;

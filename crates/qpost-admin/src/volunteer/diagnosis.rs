@@ -70,7 +70,9 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
     };
     let available_disk_bytes = fs4::available_space(directory).ok();
     findings.extend(available_disk_bytes.and_then(find_disk_finding));
-    let entries = walkdir::WalkDir::new(directory).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+    findings.sort_by_key(|finding| !finding.is_blocking);
+    let entries =
+        walkdir::WalkDir::new(directory).follow_links(true).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
     Ok(ServerDiagnosis {
         id: admission.get_id(),
         operator: admission.grant.value.name.clone(),

@@ -2,7 +2,7 @@
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
 use qpost_protocol::wire::Refusal;
-use qpost_server::{ContactSummary, REACHABILITY_ACTION, ServerStatus};
+use qpost_server::{ContactSummary, PROBE_BYTES, REACHABILITY_ACTION, ServerStatus};
 use serde::Serialize;
 
 /// The rounds without a status, or without a commit, after which the absence is reported.
@@ -173,6 +173,13 @@ pub(super) fn create_stopped_finding() -> Finding {
 
 pub(super) fn find_disk_finding(available_bytes: u64) -> Option<Finding> {
     let condition = format!("only {} of the disk is free", indicatif::DecimalBytes(available_bytes));
+    // A server cannot write its status to a full disk.
+    if available_bytes < PROBE_BYTES as u64 {
+        return Some(create_problem(
+            format!("the disk is full: {condition}"),
+            "free space; the server resumes by itself",
+        ));
+    }
     (available_bytes < LOW_DISK_BYTES).then(|| create_note(condition, "free space; a full disk suspends the server"))
 }
 
@@ -251,5 +258,11 @@ mod tests {
         let contacts = ContactSummary { answered_count: 1, ..contacts };
         assert_finding(&list_joining_findings(&contacts), true, "starting or joining");
         assert_finding(&list_joining_findings(&ContactSummary { other_versions: vec![77], ..contacts }), true, "77");
+    }
+
+    #[test]
+    fn full_disk_is_a_problem_without_a_status() {
+        assert_finding(find_disk_finding(0).as_slice(), true, "the disk is full");
+        assert_finding(find_disk_finding(PROBE_BYTES as u64).as_slice(), false, "of the disk is free");
     }
 }

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use self::outage::{Outage, report_outage};
 use self::routing::Router;
 use self::tasks::start_tasks;
-use crate::identity::{Identity, parse_port};
+use crate::identity::{IDENTITY_FILE, Identity, parse_port};
 use crate::inbound::{InboundQueue, serve_connections_in_standby};
 use crate::ledger::LedgerView;
 use crate::membership::{Membership, Presence, check_first_start, leave_network};
@@ -166,6 +166,10 @@ impl Process {
     async fn supervise_tasks(&self, tasks: &mut Tasks) -> Result<Infallible, ServerError> {
         let mut backoff = RestartBackoff::new();
         loop {
+            let disk = self.environment.disk.clone();
+            if let Err(error) = self.environment.run_blocking(move || disk.erase_temporary_files()).await {
+                tracing::warn!(%error, "cannot erase the temporary files of a crash");
+            }
             let (environment, disk_users) = track_disk_users(&self.environment);
             let (error, instance) = match start_tasks(self, environment, tasks).await {
                 Ok(instance) => (wait_for_failure(tasks).await, Some(instance)),
@@ -183,8 +187,8 @@ impl Process {
             let recover = async {
                 tokio::select! {
                     biased;
-                    () = wait_for_disk(&self.environment, disk_users, &mut backoff) => Ok(()),
-                    () = report_outage(outage.as_ref(), &*self.observer, &self.environment.clock) => Ok(()),
+                    () = wait_for_disk(&self.environment, disk_users, IDENTITY_FILE, &mut backoff) => Ok(()),
+                    () = report_outage(outage.as_ref(), &*self.observer, &self.environment) => Ok(()),
                 }
             };
             self.run_in_standby(outage.as_ref().map(Outage::get_view), recover).await?;

@@ -1,9 +1,11 @@
-//! The status of a server whose disk is full or failing.
+//! What a server does while its disk is full or failing.
 
 use std::sync::Arc;
 
+use qpost_dropbox::Dropbox;
 use qpost_protocol::schedule::STATUS_TIME;
-use qpost_runtime::Clock;
+use qpost_runtime::Environment;
+use tokio::time::Instant;
 
 use crate::ledger::LedgerView;
 use crate::monitoring::{Monitoring, build_status};
@@ -13,6 +15,7 @@ use crate::{Observer, ServerError, ServerStatus};
 pub struct Outage {
     view: Arc<LedgerView>,
     status: ServerStatus,
+    start_time: Instant,
 }
 
 impl Outage {
@@ -20,7 +23,22 @@ impl Outage {
         let waiting_reason = Some(format!("the disk is full or failing: {error}"));
         let status =
             ServerStatus { is_caught_up: false, connected_count: 1, waiting_reason, ..build_status(monitoring) };
-        Self { view, status: ServerStatus { disk_failure: Some(error.to_string()), ..status } }
+        let status = ServerStatus { disk_failure: Some(error.to_string()), ..status };
+        Self { view, status, start_time: Instant::now() }
+    }
+
+    /// Frees the rows whose retention has ended. It counts rounds on the monotonic clock, which is never ahead.
+    async fn remove_expired_rows(&self, environment: &Environment) {
+        let state = &self.view.state;
+        let elapsed_rounds = self.start_time.elapsed().div_duration_f64(state.get_parameters().get_round_duration());
+        let (disk, first_row) = (
+            environment.disk.clone(),
+            state.find_first_pollable_row(state.round.saturating_add(elapsed_rounds as u64)),
+        );
+        if let Err(error) = environment.run_blocking(move || Dropbox::remove_expired_segments(&*disk, first_row)).await
+        {
+            tracing::warn!(%error, "cannot delete expired rows");
+        }
     }
 
     pub fn get_view(&self) -> Arc<LedgerView> {
@@ -28,14 +46,15 @@ impl Outage {
     }
 }
 
-/// Reports the status of `outage` once per round. It never returns.
-pub async fn report_outage(outage: Option<&Outage>, observer: &dyn Observer, clock: &Clock) {
-    let Some(Outage { view, status }) = outage else { return std::future::pending().await };
-    let parameters = view.state.get_parameters();
+/// Reports the status of `outage` and deletes expired rows, once per round. It never returns.
+pub async fn report_outage(outage: Option<&Outage>, observer: &dyn Observer, environment: &Environment) {
+    let Some(outage @ Outage { view, status, .. }) = outage else { return std::future::pending().await };
+    let (parameters, clock) = (view.state.get_parameters(), &environment.clock);
     loop {
         let unix_millis = clock.get_unix_millis();
         let round = parameters.get_round_at(unix_millis);
         observer.observe_status(&ServerStatus { unix_millis, round, ..status.clone() });
+        outage.remove_expired_rows(environment).await;
         clock.sleep_until(parameters.get_round_time(round + 1, STATUS_TIME)).await;
     }
 }

@@ -1,6 +1,7 @@
 //! Files that hold one versioned, checksummed record each, and the handling of damaged files.
 
 mod recovery;
+mod tracking;
 
 use std::io;
 
@@ -10,14 +11,15 @@ use qpost_runtime::Disk;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::recovery::{RestartBackoff, track_disk_users, wait_for_disk};
+pub use self::recovery::{RestartBackoff, wait_for_disk};
+pub use self::tracking::track_disk_users;
 use crate::ServerError;
 
 /// Holds the latest damaged copy of each file, for diagnosis.
 const DAMAGED_DIRECTORY: &str = "damaged/";
 const PROBE_FILE: &str = "space-probe";
 /// The free space with which a server resumes after a disk failure.
-const PROBE_BYTES: usize = 4 << 20;
+pub const PROBE_BYTES: usize = 4 << 20;
 
 /// Replaces the file `name` atomically and durably with a record in format `version`.
 pub fn write_record<T: Serialize>(disk: &dyn Disk, name: &str, version: u8, value: &T) -> Result<(), ServerError> {
@@ -40,10 +42,11 @@ pub fn get_position_name(directory: &str, position: ChainPosition) -> String {
     format!("{directory}{:020}-{:020}", position.generation, position.index)
 }
 
-/// Checks that the disk accepts writes and has some free space.
+/// Checks that the disk accepts writes and reads, and has some free space.
 pub fn probe_disk(disk: &dyn Disk) -> io::Result<()> {
     disk.remove_file(PROBE_FILE)?;
     disk.replace_file(PROBE_FILE, &vec![1; PROBE_BYTES])?;
+    disk.read_file(PROBE_FILE)?;
     disk.remove_file(PROBE_FILE)
 }
 

@@ -69,6 +69,49 @@ fn server_recovers_from_damage_to_each_kind_of_file() {
 }
 
 #[test]
+fn server_recovers_from_a_bad_sector_in_each_file() {
+    let mut cluster = Cluster::start_network(5, 10, ParameterChanges::default());
+    cluster.send_text(0, 1);
+    cluster.run_rounds(2);
+    cluster.crash_servers(0..1);
+    let disk = cluster.simulation.get_disk(cluster.servers[0].host);
+    for name in cluster.list_files(0, "").iter().filter(|&name| name != IDENTITY_FILE) {
+        disk.set_unreadable_offset(name, 0);
+    }
+    cluster.restart_server(0);
+    cluster.wait_until_serving(0, 20);
+    cluster.wait_for_status(0, 10, |status| status.missing_row_count == 0);
+    cluster.assert_all_read(6);
+}
+
+#[test]
+fn member_runs_with_a_damaged_or_unreadable_delegation() {
+    let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
+    cluster.crash_servers(0..2);
+    let disks = [0, 1].map(|server| cluster.simulation.get_disk(cluster.servers[server].host));
+    disks.iter().for_each(|disk| disk.replace_file("delegation.bin", b"damaged").unwrap());
+    disks[1].set_unreadable_offset("delegation.bin", 0);
+    (0..2).for_each(|server| cluster.restart_server(server));
+    (0..2).for_each(|server| cluster.wait_until_serving(server, 6));
+}
+
+#[test]
+fn server_with_a_full_disk_deletes_expired_rows_and_resumes() {
+    // The first segment has 256 rows, or 14 MB.
+    let changes =
+        ParameterChanges { storage_budget_bytes: Some(1 << 30), retention_rounds: Some(12), ..Default::default() };
+    let options = ClusterOptions { client_count: 2, has_jitter: true, row_count: 260 };
+    let mut cluster = Cluster::start_with_options(7, 10, changes, options);
+    cluster.wait_until_serving(0, 4);
+    let disk = cluster.simulation.get_disk(cluster.servers[0].host);
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    cluster.wait_for_status(0, 3, is_disk_reported);
+    cluster.run_rounds(2);
+    assert!(disk.get_used_bytes() > 14_000_000, "rows within retention were deleted");
+    cluster.wait_for_status(0, 20, |status| status.is_caught_up && status.missing_row_count == 0);
+}
+
+#[test]
 fn storage_budget_refuses_submissions_until_retention_frees_rows() {
     // A row takes 54 KB, and the genesis declares 30.
     let changes =
