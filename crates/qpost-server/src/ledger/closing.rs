@@ -81,11 +81,15 @@ impl OpenEpoch {
 }
 
 impl LedgerState {
+    /// Iterates over the number of each open epoch and the possible rounds of its submissions, oldest first.
+    pub fn iter_open_rounds(&self) -> impl DoubleEndedIterator<Item = (u64, RangeInclusive<Round>)> {
+        let earlier = self.earlier_epochs.iter().map(|open| (open.epoch.number, open.get_submission_rounds()));
+        earlier.chain([(self.epoch.number, get_first_submission_round(&self.epoch)..=Round::MAX)])
+    }
+
     /// Returns whether `epoch` is open, and may have submissions of `round`.
     pub(super) fn is_round_open(&self, epoch: u64, round: Round) -> bool {
-        let has_round = |open: &OpenEpoch| open.epoch.number == epoch && open.get_submission_rounds().contains(&round);
-        (epoch == self.epoch.number && round >= get_first_submission_round(&self.epoch))
-            || self.earlier_epochs.iter().any(has_round)
+        self.iter_open_rounds().rev().any(|(number, rounds)| number == epoch && rounds.contains(&round))
     }
 
     /// Returns the first round whose submissions fewer than [`RESEND_COMMITS`] commits could have included.
