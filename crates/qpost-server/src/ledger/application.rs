@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qpost_consensus::{Application, Store, Validators, Verdict};
+use qpost_consensus::{Application, MAX_BLOCK_BYTES, Store, Validators, Verdict};
 use qpost_protocol::certificate::{Certificate, Header};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::ThresholdBound;
@@ -13,7 +13,7 @@ use qpost_runtime::{Clock, Environment};
 use tokio::sync::watch;
 
 use super::ChainStore;
-use super::block::{Block, MAX_BLOCK_TRANSACTIONS, Transaction};
+use super::block::{Block, MAX_BLOCK_TRANSACTIONS};
 use super::proposals::{PooledTransaction, Proposals};
 use super::snapshot::DecidedBlock;
 use super::state::LedgerState;
@@ -106,7 +106,7 @@ impl Application for LedgerApplication {
     fn has_work(&self) -> bool {
         let (view, proposals) = (self.get_view(), self.proposals.lock());
         let state = &view.state;
-        !state.is_upgraded()
+        !state.is_activated()
             || state.is_statement_overdue(self.get_block_round(state))
             || proposals.find_ready_action(state).is_some()
             || state.exclusions.has_expired_entry(self.get_block_round(state))
@@ -120,14 +120,19 @@ impl Application for LedgerApplication {
     fn build_block(&mut self) -> Vec<u8> {
         let (state, proposals) = (&self.get_view().state, self.proposals.lock());
         let (round, action) = (self.get_block_round(state), proposals.find_ready_action(state).cloned());
-        if !state.is_upgraded() {
-            return encode(&Block { round, action: None, transactions: vec![Transaction::Upgrade] });
+        if !state.is_activated() {
+            return encode(&state.build_activation_block(round));
         }
         let mut block = Block { round, action, transactions: Vec::new() };
+        // The varint of the transaction count grows by at most one byte.
+        let mut block_bytes = encode(&block).len() + 1;
         if let Ok(mut next_state) = state.start_block(&block) {
             for pooled @ PooledTransaction { transaction, .. } in proposals.iter_transactions() {
-                let has_room = block.transactions.len() < MAX_BLOCK_TRANSACTIONS;
+                let transaction_bytes = encode(transaction).len();
+                let has_room = block.transactions.len() < MAX_BLOCK_TRANSACTIONS
+                    && block_bytes + transaction_bytes <= MAX_BLOCK_BYTES;
                 if has_room && pooled.is_valid(&next_state, round) {
+                    block_bytes += transaction_bytes;
                     next_state.apply_transaction(transaction);
                     block.transactions.push(transaction.clone());
                 }
@@ -143,7 +148,10 @@ impl Application for LedgerApplication {
         let is_held = (evaluation.block.action.as_ref().zip(evaluation.action_digest))
             .is_none_or(|(action, digest)| self.proposals.lock().has_holder_quorum(state, action, &digest));
         let value_id = evaluation.header.compute_value_id();
-        let is_endorsed = is_timely && is_held && evaluation.state.is_upgraded();
+        // No other new block applies under the rules of an earlier release.
+        let has_current_rules =
+            state.is_activated() || bytes == encode(&state.build_activation_block(evaluation.block.round));
+        let is_endorsed = is_timely && is_held && has_current_rules;
         self.last_evaluation = Some(evaluation);
         Verdict::Valid { value_id, is_endorsed }
     }

@@ -54,6 +54,8 @@ pub enum Transaction {
     Upgrade,
     /// Adds the server in an operator's slot, and removes the slot's earlier server or address.
     AssignSlot(Box<(ServerAdmission, Delegation)>, Signed<KeyAnnouncement>),
+    /// Ends the rules of 0.2.0. Like `Upgrade`, it needs no signature.
+    Activate,
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.

@@ -1,5 +1,6 @@
 //! The replicated record of the membership, the epochs, and each round's commit.
 
+mod activation;
 mod admission_list;
 mod application;
 mod block;

@@ -36,7 +36,7 @@ enum TransactionKey {
 impl TransactionKey {
     fn from_transaction(transaction: &Transaction) -> Self {
         match transaction {
-            Transaction::Upgrade => Self::Upgrade,
+            Transaction::Upgrade | Transaction::Activate => Self::Upgrade,
             Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
             Transaction::AssignSlot(slot, _) => Self::JoinServer(slot.0.get_id()),
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),

@@ -57,6 +57,9 @@ impl LedgerState {
     pub(super) fn revoke_client(&mut self, id: ClientId, order: &Signed<Order>) {
         if self.revoked_clients.insert(id) {
             Arc::make_mut(&mut self.client_revocations).push(order.clone());
+            if self.is_activated() {
+                Arc::make_mut(&mut self.activation.revocation_rounds).entry(id).or_insert(self.round);
+            }
         }
     }
 

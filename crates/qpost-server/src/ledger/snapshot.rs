@@ -13,10 +13,13 @@ use qpost_protocol::keys::{NetworkId, Signed};
 use serde::{Deserialize, Serialize};
 
 use super::ChainStore;
+use super::activation::Activation;
 use super::state::LedgerState;
 use super::upgrade::Extension;
 
-const SNAPSHOT_VERSION: u8 = 9;
+const SNAPSHOT_VERSION: u8 = 10;
+/// The version of 0.2.0, which has no activation.
+const EXTENDED_SNAPSHOT_VERSION: u8 = 9;
 /// The version of 0.1.0, which has no extension.
 const RELEASED_SNAPSHOT_VERSION: u8 = 8;
 
@@ -96,20 +99,26 @@ impl History {
 
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let history = (&self.base, self.base.directory.get_admissions(), &self.proof, &self.blocks);
-        encode_record(SNAPSHOT_VERSION, &(history, self.base.find_extension()))
+        encode_record(SNAPSHOT_VERSION, &(history, self.base.find_extension(), self.base.find_activation()))
     }
 
     pub fn decode_snapshot(snapshot: &[u8], network: NetworkId) -> Result<Self, SnapshotError> {
-        let (history, extension): (_, Option<Extension>) = match decode_record(SNAPSHOT_VERSION, snapshot) {
-            Err(DecodeError::UnsupportedVersion { found: RELEASED_SNAPSHOT_VERSION, .. }) => {
-                (decode_record(RELEASED_SNAPSHOT_VERSION, snapshot)?, None)
-            }
-            result => result?,
-        };
+        let ((history, extension), activation): ((_, Option<Extension>), Option<Activation>) =
+            match decode_record(SNAPSHOT_VERSION, snapshot) {
+                Err(DecodeError::UnsupportedVersion { found: RELEASED_SNAPSHOT_VERSION, .. }) => {
+                    ((decode_record(RELEASED_SNAPSHOT_VERSION, snapshot)?, None), None)
+                }
+                Err(DecodeError::UnsupportedVersion { found: EXTENDED_SNAPSHOT_VERSION, .. }) => {
+                    (decode_record(EXTENDED_SNAPSHOT_VERSION, snapshot)?, None)
+                }
+                result => result?,
+            };
         let (mut base, clients, proof, blocks): (LedgerState, Vec<ClientAdmission>, _, _) = history;
         // The hash does not cover an extension that is not marked as upgraded.
         base.extension = extension.unwrap_or_default();
         base.extension = base.find_extension().cloned().unwrap_or_default();
+        base.activation = activation.unwrap_or_default();
+        base.activation = base.find_activation().cloned().unwrap_or_default();
         base.directory = Arc::new(clients.into_iter().collect());
         (base.network == network).then(|| Self { base: Arc::new(base), proof, blocks }).ok_or(SnapshotError::Unproven)
     }

@@ -17,6 +17,7 @@ use qpost_protocol::parameters::{
 use qpost_protocol::{ClientSet, Digest, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
+use super::activation::Activation;
 use super::block::{Action, ActionKind, RoundResult, Seal};
 use super::chain::ChainState;
 use super::closing::OpenEpoch;
@@ -99,9 +100,12 @@ pub struct LedgerState {
     pub row_checkpoints: VecDeque<(Round, u64)>,
     pub codes: DropboxCodes,
     pub reencoding: Reencoding,
-    /// Every field that 0.1.0 lacks. Snapshots carry it separately.
+    /// The fields that 0.2.0 added. Snapshots carry it separately.
     #[serde(skip)]
     pub extension: Extension,
+    /// Every field that 0.2.0 lacks. Snapshots carry it separately.
+    #[serde(skip)]
+    pub activation: Activation,
 }
 
 impl LedgerState {
@@ -150,6 +154,7 @@ impl LedgerState {
             codes: DropboxCodes::from_lanes(code_lanes),
             reencoding: Reencoding::default(),
             extension: Extension::default(),
+            activation: Activation::default(),
         };
         if genesis.parameters.value.founding_column_count == COLUMN_COUNT {
             state.apply_upgrade();
@@ -159,7 +164,9 @@ impl LedgerState {
 
     pub fn compute_digest(&self) -> Digest {
         let digest = hash_value("ledger state", &(self, self.directory.get_digest()));
-        self.find_extension().map_or(digest, |extension| hash_value("extended ledger state", &(digest, extension)))
+        let digest =
+            self.find_extension().map_or(digest, |extension| hash_value("extended ledger state", &(digest, extension)));
+        self.find_activation().map_or(digest, |activation| hash_value("activated ledger state", &(digest, activation)))
     }
 
     pub fn get_parameters(&self) -> &Parameters {

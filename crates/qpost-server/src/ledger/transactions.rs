@@ -67,7 +67,7 @@ impl LedgerState {
                 self.chain.get_signers().verify_certificate(self.network, certificate).is_ok()
             }
             Transaction::ApplyOrder(order) => order.is_authentic(self.network),
-            Transaction::Upgrade => true,
+            Transaction::Upgrade | Transaction::Activate => true,
         };
         require_condition(is_authentic, Refusal::Rejected)
     }
@@ -77,6 +77,7 @@ impl LedgerState {
         let is_recent = |signed_round: Round| signed_round.abs_diff(round) <= ANNOUNCEMENT_ROUNDS;
         match transaction {
             Transaction::Upgrade => require_condition(!self.is_upgraded(), Refusal::Rejected),
+            Transaction::Activate => require_condition(self.is_upgraded() && !self.is_activated(), Refusal::Rejected),
             Transaction::JoinServer(server, announcement) => {
                 self.check_server_admission(server, None, round)?;
                 let is_new = !self.members.contains_key(&server.get_id());
@@ -248,6 +249,7 @@ impl LedgerState {
     pub(super) fn apply_transaction(&mut self, transaction: &Transaction) {
         match transaction {
             Transaction::Upgrade => self.apply_upgrade(),
+            Transaction::Activate => self.apply_activation(),
             Transaction::JoinServer(server, announcement) => {
                 self.add_member(server);
                 self.record_announcement(&announcement.value);

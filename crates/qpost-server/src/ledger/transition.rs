@@ -130,6 +130,9 @@ impl LedgerState {
         // An excluded member is not silent: it stays in the membership, and in its disputes.
         self.record_participation(&action.participants.union(&self.exclusions.get_excluded()));
         self.committed_threshold = self.threshold;
+        if self.is_activated() {
+            self.activation.committed_revoked_count = self.revoked_clients.len() as u32;
+        }
         self.advance_reencoding();
         self.adapt_codes();
         self.committed = Some(CommittedRound {

@@ -1,4 +1,4 @@
-//! The upgrade of a ledger that 0.1.0 started, and the state that later releases added.
+//! The upgrade of a ledger that 0.1.0 started, and the state that 0.2.0 added.
 //!
 //! The blocks of 0.1.0 are replayed, and the hashes of their states are signed. So they keep the rules of 0.1.0, and
 //! the first block that this release proposes after them starts with [`Transaction::Upgrade`](super::Transaction).
@@ -56,7 +56,7 @@ pub struct Extension {
 }
 
 impl LedgerState {
-    /// Returns whether the rules of this release apply, and not those of 0.1.0.
+    /// Returns whether the rules of 0.1.0 have ended.
     pub fn is_upgraded(&self) -> bool {
         self.extension.is_upgraded
     }

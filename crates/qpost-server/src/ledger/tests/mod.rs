@@ -84,15 +84,20 @@ pub fn create_genesis_state(server_count: u16) -> LedgerState {
 fn create_released_state(server_count: u16) -> LedgerState {
     let parameters =
         Parameters { founding_column_count: 32, founding_code_lanes: 1, ..create_parameters(server_count) };
-    create_state_with_parameters(server_count, parameters)
+    LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters))
 }
 
+/// Returns an activated state at height 0.
 fn create_state_with_parameters(server_count: u16, parameters: Parameters) -> LedgerState {
+    let mut state = LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters));
+    state.apply_activation();
+    state
+}
+
+fn create_genesis(server_count: u16, parameters: Parameters) -> Genesis {
     let servers = (0..server_count).map(|id| create_admission(id, &format!("operator{id}"))).collect();
     let signers = sign_root(ChainPosition::default(), parameters.min_threshold, &create_set(0..server_count));
-    let genesis =
-        Genesis { parameters: sign_value(ORGANIZER, parameters), servers, signers, clients: Vec::new(), row_count: 0 };
-    LedgerState::from_genesis(get_network(), &genesis)
+    Genesis { parameters: sign_value(ORGANIZER, parameters), servers, signers, clients: Vec::new(), row_count: 0 }
 }
 
 fn create_announcement(id: u16, round: Round) -> Signed<KeyAnnouncement> {

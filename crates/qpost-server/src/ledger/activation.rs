@@ -1,0 +1,65 @@
+//! The activation of the rules of protocol 3, and the state that they add.
+//!
+//! The blocks of 0.1.0 and 0.2.0 are replayed to signed hashes, so they keep their rules. The first block that this
+//! release proposes holds [`Transaction::Activate`]. That includes a new network, whose genesis is like one of 0.2.0.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qpost_protocol::keys::VerifyingKey;
+use qpost_protocol::{ClientId, Round};
+use serde::{Deserialize, Serialize};
+
+use super::block::{Block, Transaction};
+use super::state::LedgerState;
+
+/// The state that 0.2.0 lacks. Until the activation it has its default value, and is neither hashed nor stored.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Activation {
+    is_activated: bool,
+    /// The epoch number and the round at which the next selection from a backlog starts.
+    pub backlog_cursor: (u64, Round),
+    /// The round of each client's revocation, or that of the activation if the revocation precedes it.
+    pub revocation_rounds: Arc<BTreeMap<ClientId, Round>>,
+    /// The number of revoked clients at the latest commit.
+    pub committed_revoked_count: u32,
+    /// Whether the current epoch precedes the latest restart.
+    pub is_epoch_number_stale: bool,
+    /// The online keys that were issued before this time are revoked.
+    pub online_key_cutoff_unix_millis: u64,
+    /// The time at which each online key that has had an order applied was issued.
+    pub online_key_times: BTreeMap<VerifyingKey, u64>,
+}
+
+impl LedgerState {
+    /// Returns whether the rules of protocol 3 apply. It implies [`Self::is_upgraded`].
+    pub fn is_activated(&self) -> bool {
+        self.activation.is_activated
+    }
+
+    /// Returns the state of protocol 3 if it is a part of the replicated state.
+    pub(super) fn find_activation(&self) -> Option<&Activation> {
+        self.is_activated().then_some(&self.activation)
+    }
+
+    /// Returns the block of `round` that activates this state, and first upgrades one of 0.1.0.
+    pub(super) fn build_activation_block(&self, round: Round) -> Block {
+        let upgrade = (!self.is_upgraded()).then_some(Transaction::Upgrade);
+        Block { round, action: None, transactions: upgrade.into_iter().chain([Transaction::Activate]).collect() }
+    }
+
+    /// Converts a state of 0.1.0 or 0.2.0. It leaves an activated state unchanged.
+    pub(super) fn apply_activation(&mut self) {
+        if self.is_activated() {
+            return;
+        }
+        if !self.is_upgraded() {
+            self.apply_upgrade();
+        }
+        self.activation = Activation {
+            is_activated: true,
+            revocation_rounds: Arc::new(self.revoked_clients.iter().map(|id| (id, self.round)).collect()),
+            ..Activation::default()
+        };
+    }
+}
