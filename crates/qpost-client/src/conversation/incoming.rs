@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use qpost_protocol::Round;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Fragment, MessageHeader, MessageId, Payload, Receipt};
+use super::{
+    FLOOR_UPDATE_FRAGMENT_COUNT, Fragment, MessageHeader, MessageId, Payload, Receipt, TOMBSTONE_FRAGMENT_COUNT,
+};
 
 /// The rounds for which a receipt waits for a reply that can carry it.
 const RECEIPT_DELAY_ROUNDS: u64 = 4;
@@ -29,7 +31,7 @@ pub struct Watermark {
     pub retention_rounds: u64,
     /// The lowest dropbox row in which a cell for this client is still to be polled.
     pub lowest_pending_row: Option<u64>,
-    /// The same, without the cells that wait for an index search or did not decrypt.
+    /// The same, without the cells that wait for an index search, are outside the window or did not decrypt.
     pub lowest_scheduled_row: Option<u64>,
 }
 
@@ -39,6 +41,8 @@ pub enum Step {
     Read { header: MessageHeader, receipt: Receipt, missing_count: u64 },
     /// Delete the fragments, because the rest of the message will not arrive.
     Discard(MessageHeader),
+    /// Delete the fragments, because the sender has cancelled the message, and append the receipt to the history.
+    Cancel(Receipt),
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -62,7 +66,8 @@ impl BufferedMessage {
 struct Floor {
     sequence: u64,
     submission_round: Round,
-    /// The row of the first cell that stated `sequence`. Cells below the floor were published before it.
+    /// The row of the first cell that stated `sequence`. The sender raises its floor only past messages whose
+    /// outcome it knows, so those were committed before that cell, or are overdue.
     row: u64,
 }
 
@@ -77,6 +82,17 @@ pub struct Incoming {
     duplicate_receipt: Option<Receipt>,
     receipt_due_round: Option<Round>,
     next_receipt_round: Round,
+    /// The highest identifier that has been read.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    highest_id: MessageId,
+    /// The messages that were missing before a tombstone. The next message reports them.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    unreported_missing_count: u64,
+}
+
+/// Returns 0 at the end of a record of release 0.1.0 or 0.2.0, in which [`Incoming`] is last.
+fn deserialize_appended_field<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(deserializer).unwrap_or(0))
 }
 
 impl Incoming {
@@ -107,7 +123,9 @@ impl Incoming {
             self.floor = Floor { sequence: payload.floor, submission_round: payload.round, row };
         }
         let (mut new_fragments, mut duplicate_run) = (Vec::new(), None);
-        for fragment in &payload.fragments {
+        for fragment in
+            payload.fragments.iter().filter(|fragment| fragment.header.fragment_count != FLOOR_UPDATE_FRAGMENT_COUNT)
+        {
             if let Some(receipt) = find_in_history(fragment.header.id)? {
                 // The peer lacks the receipt. If it was restored, it does not know the latest message either.
                 // The cell's first unbroken run is confirmed, because the latest receipt covers only the last run.
@@ -122,9 +140,13 @@ impl Incoming {
         Ok(new_fragments)
     }
 
-    /// Returns whether `fragment` is new.
+    /// Returns whether `fragment` is a new part of a text.
     fn buffer_fragment(&mut self, fragment: &Fragment, submission_round: Round, arrival: Arrival) -> bool {
-        let (header, key) = (&fragment.header, (fragment.header.sequence, fragment.header.id));
+        // A restored sender renumbers a message that has already arrived if it cancels a predecessor.
+        let mut later_keys = self.buffered.range((fragment.header.sequence, 0)..).map(|(&key, _)| key);
+        let key = later_keys.find(|key| key.1 == fragment.header.id);
+        let key = key.unwrap_or((fragment.header.sequence, fragment.header.id));
+        let header = &MessageHeader { sequence: key.0, ..fragment.header };
         let is_awaited = header.sequence == self.next_sequence && self.buffered.len() == MAX_BUFFERED_MESSAGES;
         if self.buffered.len() >= MAX_BUFFERED_MESSAGES && !is_awaited && !self.buffered.contains_key(&key) {
             return false;
@@ -132,6 +154,12 @@ impl Incoming {
         let new_message =
             BufferedMessage { header: *header, fragment_mask: 0, submission_round, last_arrival_round: arrival.round };
         let message = self.buffered.entry(key).or_insert(new_message);
+        if header.fragment_count == TOMBSTONE_FRAGMENT_COUNT {
+            if !message.is_complete() {
+                (message.header, message.fragment_mask) = (*header, 0);
+            }
+            return false;
+        }
         if (MessageHeader { previous_id: header.previous_id, ..message.header }) != *header {
             return false;
         }
@@ -203,11 +231,18 @@ impl Incoming {
 
     fn read_message(&mut self, header: MessageHeader, first_sequence: u64, missing_count: u64, round: Round) -> Step {
         self.buffered.remove(&(header.sequence, header.id));
-        self.next_sequence = header.sequence.saturating_add(1);
+        // The number falls after a restore of the sender, but not for a late message.
+        let min_sequence = if header.id < self.highest_id { self.next_sequence } else { 0 };
+        self.next_sequence = header.sequence.saturating_add(1).max(min_sequence);
+        self.highest_id = self.highest_id.max(header.id);
         let receipt = Receipt { id: header.id, first_sequence };
         self.latest_receipt = Some(receipt);
         self.schedule_receipts(round);
-        Step::Read { header, receipt, missing_count }
+        self.unreported_missing_count = self.unreported_missing_count.saturating_add(missing_count);
+        if header.fragment_count == TOMBSTONE_FRAGMENT_COUNT {
+            return Step::Cancel(receipt);
+        }
+        Step::Read { header, receipt, missing_count: std::mem::take(&mut self.unreported_missing_count) }
     }
 
     fn schedule_receipts(&mut self, round: Round) {

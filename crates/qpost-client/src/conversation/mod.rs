@@ -7,6 +7,7 @@ mod incoming;
 mod olm;
 mod outgoing;
 mod ratchet;
+mod receiving_chain;
 mod resend_timeouts;
 #[cfg(test)]
 mod tests;
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub use incoming::{Arrival, Incoming, Step, Watermark};
-pub use outgoing::{CellResult, FragmentIndex, Outgoing, Progress, Transition};
+pub use outgoing::{CellResult, ERASED_OUTBOX_ID, FragmentIndex, Outgoing, Progress, Transition};
 pub use ratchet::{Frame, Ratchet, RatchetMessage, SendOrder};
 pub use resend_timeouts::ResendTimeouts;
 
@@ -29,6 +30,12 @@ pub use resend_timeouts::ResendTimeouts;
 pub type MessageId = u64;
 
 const MAX_FRAGMENTS: usize = MAX_TEXT_BYTES.div_ceil(CELL_TEXT_BYTES);
+/// The `fragment_count` of a tombstone, which replaces a cancelled message that may have left the device. The recipient
+/// reads whichever of the two is complete first, and drops the other as a repeat.
+const TOMBSTONE_FRAGMENT_COUNT: u8 = 0;
+/// The `fragment_count` of a floor update, which replaces a saved message that is erased and may be lost. The recipient
+/// ignores it, and takes only the floor from its cell.
+const FLOOR_UPDATE_FRAGMENT_COUNT: u8 = u8::MAX;
 /// Olm derives its IV from the message key, which a restored copy repeats. A random prefix makes the first block unique.
 const RANDOM_PREFIX_BYTES: usize = 15;
 /// Olm pads this to 4,192 bytes, the most that an envelope holds.
@@ -48,7 +55,7 @@ pub fn count_fragments(byte_count: usize) -> usize {
 /// What every fragment of a message repeats.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MessageHeader {
-    /// Counts from 0 in each direction of a pair. The number of a cancelled message is skipped.
+    /// Counts from 0 in each direction of a pair. Release 0.2.0 skips the number of a cancelled message.
     pub sequence: u64,
     pub id: MessageId,
     pub previous_id: Option<MessageId>,
@@ -111,8 +118,9 @@ impl Payload {
         let byte_count: usize =
             self.fragments.iter().map(|fragment| fragment.bytes.len() + FRAGMENT_OVERHEAD_BYTES).sum();
         byte_count <= CELL_CAPACITY_BYTES
-            && self.fragments.iter().all(|Fragment { header, index, .. }| {
-                *index < header.fragment_count && usize::from(header.fragment_count) <= MAX_FRAGMENTS
+            && self.fragments.iter().all(|Fragment { header, index, bytes }| match header.fragment_count {
+                TOMBSTONE_FRAGMENT_COUNT | FLOOR_UPDATE_FRAGMENT_COUNT => *index == 0 && bytes.is_empty(),
+                count => *index < count && usize::from(count) <= MAX_FRAGMENTS,
             })
     }
 }

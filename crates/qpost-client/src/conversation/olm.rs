@@ -1,6 +1,6 @@
 //! One Double Ratchet session, started from a shared root key and the responder's prekey.
 //!
-//! Each sending chain, and the receiving chain that follows it, is one session of `vodozemac`. The root key passes from
+//! Each sending chain is one session of `vodozemac`, and each receiving chain a [`ReceivingChain`]. The root key passes from
 //! one to the next here, as the Olm specification defines it, because the library would draw each ratchet key from the
 //! operating system, and a seeded simulation would not repeat. See journal/end-to-end.md.
 
@@ -15,12 +15,15 @@ use vodozemac::olm::{Message, OlmMessage, Session, SessionConfig, SessionKeys};
 use vodozemac::{Curve25519PublicKey, Curve25519SecretKey};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
+use super::receiving_chain::ReceivingChain;
+
 /// An X25519 public key.
 pub type PublicKey = [u8; 32];
 
-/// As in the library's own sessions.
-const MAX_RECEIVING_CHAINS: usize = 5;
-/// Holds a session with the library's 40 skipped message keys.
+/// A chain holds only the keys of unread messages. A new one takes an exchange of cells in both directions.
+const MAX_RECEIVING_CHAINS: usize = 256;
+/// The most skipped message keys of a session. The oldest are erased first.
+pub const MAX_SKIPPED_KEYS: usize = 1 << 14;
 const MAX_PICKLE_BYTES: usize = 16 << 10;
 
 /// A failed operation leaves the session unchanged.
@@ -41,7 +44,7 @@ enum SendingChain {
     },
 }
 
-/// A serialized session of the library. Only the library interprets it.
+/// A serialized session of the library, or a serialized [`ReceivingChain`].
 #[derive(Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 struct Pickle(Vec<u8>);
 
@@ -139,27 +142,45 @@ impl OlmSession {
 
     pub fn decrypt(&mut self, bytes: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
         let message = Message::from_bytes(bytes).ok()?;
-        let (remote_key, message) = (message.ratchet_key().to_bytes(), OlmMessage::Normal(message));
-        let Some((_, pickle)) = self.receiving_chains.iter_mut().find(|(key, _)| *key == remote_key) else {
-            return self.start_receiving_chain(remote_key, &message);
+        let remote_key = message.ratchet_key().to_bytes();
+        let plaintext = match self.receiving_chains.iter_mut().find(|(key, _)| *key == remote_key) {
+            None => self.start_receiving_chain(remote_key, &message)?,
+            Some((_, pickle)) => {
+                let mut chain = ReceivingChain::from_bytes(&pickle.0)?;
+                let plaintext = chain.decrypt_message(&message)?;
+                *pickle = Pickle(chain.to_bytes());
+                plaintext
+            }
         };
-        let mut session = pickle.to_session()?;
-        let plaintext = Zeroizing::new(session.decrypt(&message).ok()?);
-        *pickle = Pickle::from_session(&session)?;
+        self.limit_skipped_keys();
         Some(plaintext)
     }
 
-    fn start_receiving_chain(&mut self, remote_key: PublicKey, message: &OlmMessage) -> Option<Zeroizing<Vec<u8>>> {
+    pub fn count_skipped_keys(&self) -> usize {
+        let chains = self.receiving_chains.iter().filter_map(|(_, pickle)| ReceivingChain::from_bytes(&pickle.0));
+        chains.map(|chain| chain.skipped_keys.len()).sum()
+    }
+
+    fn limit_skipped_keys(&mut self) {
+        let mut excess_count = self.count_skipped_keys().saturating_sub(MAX_SKIPPED_KEYS);
+        for (_, pickle) in &mut self.receiving_chains {
+            if excess_count > 0
+                && let Some(mut chain) = ReceivingChain::from_bytes(&pickle.0)
+            {
+                excess_count -= std::iter::from_fn(|| chain.skipped_keys.pop_first()).take(excess_count).count();
+                *pickle = Pickle(chain.to_bytes());
+            }
+        }
+    }
+
+    fn start_receiving_chain(&mut self, remote_key: PublicKey, message: &Message) -> Option<Zeroizing<Vec<u8>>> {
         // The peer takes a new ratchet key only after it has received this side's.
         let SendingChain::Active(pickle) = &self.sending_chain else { return None };
-        let mut session = pickle.to_session()?;
-        let state = session.active_sending_state()?;
+        let state = pickle.to_session()?.active_sending_state()?;
         let keys = advance_root_key(&state.root_key, &state.ratchet_key, remote_key)?;
-        let plaintext = Zeroizing::new(session.decrypt(message).ok()?);
-        // This step overwrites the library's copy of the root key, which together with the next ratchet key would
-        // yield every key of the next sending chain. Its random output is never sent.
-        session.encrypt([]).ok()?;
-        self.receiving_chains.push((remote_key, Pickle::from_session(&session)?));
+        let mut chain = ReceivingChain::new(Secret::from_bytes(keys[1]));
+        let plaintext = chain.decrypt_message(message)?;
+        self.receiving_chains.push((remote_key, Pickle(chain.to_bytes())));
         self.receiving_chains.drain(..self.receiving_chains.len().saturating_sub(MAX_RECEIVING_CHAINS));
         self.sending_chain = SendingChain::Pending { root_key: Secret::from_bytes(keys[0]), remote_key };
         Some(plaintext)
@@ -198,20 +219,20 @@ mod tests {
     }
 
     #[test]
-    fn converses_with_a_session_of_the_library_and_keeps_five_chains() {
+    fn converses_with_a_session_of_the_library_and_keeps_the_latest_chains() {
         let rng = &mut Rng::seed_from_u64(1);
         let (mut session, mut peer, mut delayed) = (initiate_session(rng), create_library_responder(), Vec::new());
-        for _ in 0..7 {
+        for _ in 0..MAX_RECEIVING_CHAINS + 2 {
             assert_eq!(decrypt_with_library(&mut peer, &session.encrypt(b"question", rng).unwrap()), b"question");
             delayed.push(encrypt_with_library(&mut peer, "delayed"));
-            // With the delayed one, as many as the library keeps keys for, which gives the longest pickle.
-            (0..39).for_each(|_| drop(encrypt_with_library(&mut peer, "lost")));
+            // With the delayed one, more than the library keeps keys for.
+            (0..40).for_each(|_| drop(encrypt_with_library(&mut peer, "lost")));
             let answer = encrypt_with_library(&mut peer, "answer");
             assert_eq!(*session.decrypt(&answer).unwrap(), b"answer");
             assert!(session.decrypt(&answer).is_none());
         }
         let results = Vec::from_iter(delayed.iter().map(|bytes| session.decrypt(bytes).is_some()));
-        assert_eq!(results, [false, false, true, true, true, true, true]);
+        assert_eq!(results, [&[false; 2][..], &[true; MAX_RECEIVING_CHAINS]].concat());
     }
 
     #[test]
@@ -235,5 +256,26 @@ mod tests {
             encode(&session).len()
         };
         assert!((1..20).all(|seed| measure_session(seed) == measure_session(0)));
+    }
+
+    #[test]
+    fn released_chain_keeps_its_skipped_keys_and_crosses_a_long_gap() {
+        let (mut sender, rng) = (initiate_session(&mut Rng::seed_from_u64(1)), &mut Rng::seed_from_u64(2));
+        let mut responder = create_library_responder();
+        let [skipped, read] = [b"0", b"1"].map(|text| sender.encrypt(text, rng).unwrap());
+        decrypt_with_library(&mut responder, &read);
+        let mut session =
+            OlmSession::respond(&Secret::from_bytes(ROOT_KEY), &Secret::from_bytes(PREKEY), &read).unwrap().0;
+        session.receiving_chains[0].1 = Pickle::from_session(&responder).unwrap();
+
+        let SendingChain::Active(pickle) = &sender.sending_chain else { panic!("the sender has received nothing") };
+        let mut sender = pickle.to_session().unwrap();
+        let messages = Vec::from_iter(
+            (0..30_000).map(|_| sender.next_message_key().unwrap().encrypt_truncated_mac(b"later").to_bytes()),
+        );
+        assert!([&messages[9999], &messages[0], &skipped].iter().all(|bytes| session.decrypt(bytes).is_some()));
+        assert!(session.decrypt(&read).is_none());
+        assert!([19_999, 29_999].iter().all(|&index| session.decrypt(&messages[index]).is_some()));
+        assert_eq!(session.count_skipped_keys(), MAX_SKIPPED_KEYS);
     }
 }

@@ -8,13 +8,15 @@ use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CELL_CAPACITY_BYTES, FRAGMENT_OVERHEAD_BYTES, Fragment, MessageHeader, MessageId, Receipt, ResendTimeouts,
-    count_fragments,
+    CELL_CAPACITY_BYTES, FLOOR_UPDATE_FRAGMENT_COUNT, FRAGMENT_OVERHEAD_BYTES, Fragment, MessageHeader, MessageId,
+    Receipt, ResendTimeouts, TOMBSTONE_FRAGMENT_COUNT, count_fragments,
 };
 use crate::MessageState;
 
 /// The number of times that a message is resent for lack of a receipt, while its recipient sends nothing.
 const MAX_RETENTION_RESENDS: u8 = 2;
+/// The outbox identifier of a message that the user has erased, but for which the recipient may wait. It has no text.
+pub const ERASED_OUTBOX_ID: u64 = u64::MAX;
 
 /// A message's sequence number and the index of one of its fragments.
 pub type FragmentIndex = (u64, u8);
@@ -74,9 +76,24 @@ impl Message {
         self.retention_resend_count > MAX_RETENTION_RESENDS
     }
 
-    /// Queues the fragments in `indices` again.
+    fn is_erased(&self) -> bool {
+        self.outbox_id == ERASED_OUTBOX_ID
+    }
+
+    fn is_tombstone(&self) -> bool {
+        self.header.fragment_count == TOMBSTONE_FRAGMENT_COUNT
+    }
+
+    fn is_floor_update(&self) -> bool {
+        self.header.fragment_count == FLOOR_UPDATE_FRAGMENT_COUNT
+    }
+
+    /// Queues the fragments in `indices` again. An erased message cannot be resent, and becomes a floor update.
     fn requeue_fragments(&mut self, indices: Range<usize>) -> Transition {
         self.cells[indices].fill(None);
+        if self.is_erased() && !self.is_tombstone() {
+            (self.header.fragment_count, self.cells) = (FLOOR_UPDATE_FRAGMENT_COUNT, vec![None]);
+        }
         self.retention_resend_count = self.retention_resend_count.min(MAX_RETENTION_RESENDS);
         self.create_transition(MessageState::Resending)
     }
@@ -142,38 +159,92 @@ impl Outgoing {
 
     /// Returns whether a message has been queued, and not cancelled.
     pub fn has_written(&self) -> bool {
-        self.last_id.is_some()
+        self.skip_last_messages(Message::is_tombstone).1.is_some()
     }
 
-    /// Stops sending the message with `outbox_id`. If it was never saved, it also leaves the chain, so that the recipient
-    /// does not wait for it. A successor that was submitted with the old predecessor is sent again.
-    pub fn remove_message(&mut self, outbox_id: u64) -> Vec<Transition> {
-        let removed = self.messages.extract_if(.., |_, message| message.outbox_id == outbox_id).next();
-        let Some((sequence, Message { header, .. })) = removed
-            .filter(|(_, message)| message.get_stage() < Some(Stage::Saved) && message.retention_resend_count == 0)
-        else {
-            return Vec::new();
-        };
-        if self.last_id == Some(header.id) {
-            self.last_id = header.previous_id;
+    /// Returns the next sequence number and the last identifier without the last messages for which `is_skipped` holds.
+    fn skip_last_messages(&self, is_skipped: fn(&Message) -> bool) -> (u64, Option<MessageId>) {
+        let (mut end_sequence, mut last_id) = (self.next_sequence, self.last_id);
+        for message in self.messages.values().rev() {
+            if !is_skipped(message) || last_id != Some(message.header.id) {
+                break;
+            }
+            (end_sequence, last_id) = (message.header.sequence, message.header.previous_id);
         }
-        let successor = self.messages.range_mut(sequence..).map(|(_, message)| message).next();
-        let Some(successor) = successor.filter(|message| message.header.previous_id == Some(header.id)) else {
-            return Vec::new();
+        (end_sequence, last_id)
+    }
+
+    /// Returns the sequence number from which nothing is sent. A replacement matters only once it has a successor.
+    fn find_end_sequence(&self) -> u64 {
+        self.skip_last_messages(|message| message.is_tombstone() || message.is_floor_update()).0
+    }
+
+    fn iter_queued_messages(&self) -> impl Iterator<Item = &Message> {
+        let messages = self.messages.range(..self.find_end_sequence()).map(|(_, message)| message);
+        messages.filter(|message| message.cells.contains(&None))
+    }
+
+    /// Returns the erased messages without an outcome for which a successor waits at the recipient.
+    pub fn count_unresolved_erasures(&self) -> u64 {
+        let last_sequence = self.find_end_sequence().saturating_sub(1);
+        let messages = self.messages.range(..last_sequence).map(|(_, message)| message);
+        messages.filter(|message| message.is_erased() && message.get_stage() < Some(Stage::Delivered)).count() as u64
+    }
+
+    /// Stops sending the message with `outbox_id`. `is_resending` is its state, and `was_saved` states that it was saved
+    /// before that.
+    ///
+    /// If it cannot arrive, its successors take its sequence number. Otherwise it stays in the chain, because it can be
+    /// committed after them.
+    pub fn remove_message(&mut self, outbox_id: u64, is_resending: bool, was_saved: bool) {
+        let Some((&sequence, _)) = self.messages.iter().rfind(|(_, message)| message.outbox_id == outbox_id) else {
+            return;
         };
-        successor.header.previous_id = header.previous_id;
-        Vec::from_iter(successor.get_stage().map(|_| successor.requeue_fragments(0..1)))
+        let has_submitted_successor =
+            self.messages.range(sequence + 1..).any(|(_, message)| message.iter_rounds().next().is_some());
+        let Some(mut message) = self.messages.remove(&sequence) else { return };
+        if message.get_stage().is_none() && !is_resending && !has_submitted_successor {
+            return self.unlink_message(message.header);
+        }
+        message.outbox_id = ERASED_OUTBOX_ID;
+        if message.get_stage() < Some(Stage::Saved) {
+            let was_saved = was_saved || message.retention_resend_count > 0;
+            let fragment_count = if was_saved { FLOOR_UPDATE_FRAGMENT_COUNT } else { TOMBSTONE_FRAGMENT_COUNT };
+            (message.header.fragment_count, message.cells) = (fragment_count, vec![None]);
+        }
+        self.messages.insert(sequence, message);
+        self.remove_resolved_erasures();
+    }
+
+    fn unlink_message(&mut self, header: MessageHeader) {
+        let replace_id = |id: Option<MessageId>| if id == Some(header.id) { header.previous_id } else { id };
+        for (sequence, mut successor) in self.messages.split_off(&header.sequence) {
+            successor.header.previous_id = replace_id(successor.header.previous_id);
+            successor.header.sequence = sequence - 1;
+            self.messages.insert(sequence - 1, successor);
+        }
+        (self.last_id, self.next_sequence) = (replace_id(self.last_id), self.next_sequence - 1);
+    }
+
+    /// Removes the delivered erased messages that no other message needs. A receipt that names one confirms its
+    /// predecessors, and a tombstone is resent with its successors.
+    fn remove_resolved_erasures(&mut self) {
+        let first_sequence = self.messages.iter().find(|(_, message)| !message.is_erased()).map(|(&key, _)| key);
+        let is_resolved = |_: &u64, message: &mut Message| {
+            message.get_stage() == Some(Stage::Delivered) && (first_sequence.is_none() || !message.is_tombstone())
+        };
+        self.messages.extract_if(..first_sequence.unwrap_or(u64::MAX), is_resolved).for_each(drop);
     }
 
     /// Returns the lowest sequence number for which the recipient should wait.
     pub fn get_floor(&self) -> u64 {
-        let first = self.messages.values().find(|message| !message.is_suspended());
+        let first = self.messages.values().find(|message| !message.is_suspended() && !message.is_floor_update());
         first.map_or(self.next_sequence, |message| message.header.sequence)
     }
 
     /// Iterates over the outbox identifier and the progress of each message.
     pub fn iter_progress(&self) -> impl Iterator<Item = (u64, Progress)> {
-        self.messages.values().map(|message| {
+        self.messages.values().filter(|message| !message.is_erased()).map(|message| {
             let saved_count = message.cells.iter().flatten().filter(|(stage, _)| *stage >= Stage::Saved).count();
             let (is_queued, is_suspended) = (message.cells.contains(&None), message.is_suspended());
             (message.outbox_id, Progress { saved_count, is_queued, is_suspended })
@@ -183,8 +254,8 @@ impl Outgoing {
     /// Returns the number of cells that the queued fragments fill. `get_byte_count` takes an outbox identifier.
     pub fn count_queued_cells<E>(&self, get_byte_count: impl Fn(u64) -> Result<usize, E>) -> Result<u64, E> {
         let (mut cell_count, mut free_bytes) = (0, 0);
-        for message in self.messages.values().filter(|message| message.cells.contains(&None)) {
-            let byte_count = get_byte_count(message.outbox_id)?;
+        for message in self.iter_queued_messages() {
+            let byte_count = if message.is_erased() { 0 } else { get_byte_count(message.outbox_id)? };
             for index in (0..message.cells.len()).filter(|&index| message.cells[index].is_none()) {
                 let required_bytes = get_fragment_range(byte_count, index).len() + FRAGMENT_OVERHEAD_BYTES;
                 if required_bytes > free_bytes {
@@ -198,12 +269,12 @@ impl Outgoing {
 
     /// Returns the outbox identifier of the first message that has a queued fragment.
     pub fn find_queued_message(&self) -> Option<u64> {
-        self.messages.values().find(|message| message.cells.contains(&None)).map(|message| message.outbox_id)
+        self.iter_queued_messages().next().map(|message| message.outbox_id)
     }
 
     /// Returns the outbox identifier of the message of a fragment, if that was last submitted in `round`.
     pub fn find_submitted_message(&self, (sequence, index): FragmentIndex, round: Round) -> Option<u64> {
-        let message = self.messages.get(&sequence)?;
+        let message = self.messages.get(&sequence).filter(|message| !message.is_erased())?;
         (message.cells.get(usize::from(index))?.as_ref()?.1 == round).then_some(message.outbox_id)
     }
 
@@ -219,8 +290,10 @@ impl Outgoing {
         read_text: impl Fn(u64) -> Result<String, E>,
     ) -> Result<Vec<Fragment>, E> {
         let (mut fragments, mut free_bytes) = (Vec::new(), CELL_CAPACITY_BYTES);
-        for message in self.messages.values_mut().filter(|message| message.cells.contains(&None)) {
-            let text = read_text(message.outbox_id)?;
+        let end_sequence = self.find_end_sequence();
+        for (_, message) in self.messages.range_mut(..end_sequence).filter(|(_, message)| message.cells.contains(&None))
+        {
+            let text = if message.is_erased() { String::new() } else { read_text(message.outbox_id)? };
             for (index, cell) in message.cells.iter_mut().enumerate().filter(|(_, cell)| cell.is_none()) {
                 let bytes = &text.as_bytes()[get_fragment_range(text.len(), index)];
                 let Some(remaining_bytes) = free_bytes.checked_sub(bytes.len() + FRAGMENT_OVERHEAD_BYTES) else {
@@ -254,11 +327,13 @@ impl Outgoing {
                 return vec![message.requeue_fragments(index..index + 1)];
             }
         };
-        [(Stage::Saved, MessageState::Saved), (Stage::Delivered, MessageState::Delivered)]
+        let transitions = [(Stage::Saved, MessageState::Saved), (Stage::Delivered, MessageState::Delivered)]
             .into_iter()
             .filter(|&(stage, _)| old_stage < Some(stage) && Some(stage) <= message.get_stage())
             .map(|(_, state)| message.create_transition(state))
-            .collect()
+            .collect();
+        self.remove_resolved_erasures();
+        transitions
     }
 
     /// Removes the messages that `receipts` cover. Resends each delivered one that the peer has skipped, unless it has

@@ -15,13 +15,13 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::Payload;
-use super::olm::{OlmSession, PublicKey, derive_public_key};
+use super::olm::{MAX_SKIPPED_KEYS, OlmSession, PublicKey, derive_public_key};
 
 const MAX_SESSIONS: usize = 4;
 const MAX_RETIRED_IDS: usize = 8 * MAX_SESSIONS;
 /// The least distance between two session requests to one peer.
 const REQUEST_INTERVAL_ROUNDS: u64 = 16;
-/// The messages per session to a peer that has never answered. The library skips at most 2,000 keys of a chain.
+/// The messages per session to a peer that has never answered. It bounds the keys that a restored recipient skips.
 const UNANSWERED_SESSION_MESSAGES: u32 = 1024;
 
 /// Names one end of a session. The initiator's is even, and the responder's is the next odd number.
@@ -41,7 +41,8 @@ pub enum Frame {
 /// decrypts. That must be the one from before the restore, because the sender can no longer resend it.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct SendOrder {
-    /// The round of the first message to this peer since the sender opened its store.
+    /// The round of the first message to this peer since the sender opened its store, raised where necessary so
+    /// that runs increase whatever the clock does.
     pub run_round: u32,
     /// Counts the sender's messages to this peer, across sessions and runs.
     pub serial: u32,
@@ -106,15 +107,27 @@ fn derive_static_prekey(pair_key: &Secret) -> Secret {
 }
 
 impl Ratchet {
-    /// Returns the successor of the latest message that was decrypted or has failed.
+    /// Returns the successor of the last message in send order that was decrypted or has failed.
     pub fn get_expected_order(&self) -> SendOrder {
         self.expected_order
+    }
+
+    /// Returns whether skipping `key_count` keys leaves half of the capacity for the gaps that cannot be avoided.
+    pub fn can_skip_keys(&self, key_count: u32) -> bool {
+        let skipped_count: usize = self.sessions.iter().map(|(_, session)| session.count_skipped_keys()).sum();
+        key_count <= UNANSWERED_SESSION_MESSAGES && skipped_count + key_count as usize <= MAX_SKIPPED_KEYS / 2
+    }
+
+    /// Returns a value that changes whenever a cell of the peer may have changed the sending chain.
+    pub fn get_sending_context(&mut self) -> impl Serialize + use<> {
+        (self.expected_order, self.find_sending_session().map(|(id, _)| *id))
     }
 
     /// Records that the message of `round` is sent by the run `run_id`, which is new at each opening of the store.
     pub fn record_run(&mut self, run_id: u64, round: Round) {
         if std::mem::replace(&mut self.run_id, run_id) != run_id {
-            self.next_order.run_round = round as u32;
+            let min_round = self.next_order.run_round.saturating_add((self.next_order.serial > 0).into());
+            self.next_order.run_round = min_round.max(round as u32);
         }
     }
 
@@ -137,7 +150,11 @@ impl Ratchet {
 
     /// Returns the plaintext of `message`, and erases its key. `pair_key` is that of the incoming direction.
     pub fn decrypt_message(&mut self, message: &RatchetMessage, pair_key: &Secret) -> Option<Zeroizing<Vec<u8>>> {
-        self.expected_order = message.order.get_successor();
+        // Only the peer's newest message selects the sending session, because the peer may have dropped an older one.
+        let mut is_newest = message.order.to_sort_key() >= self.expected_order.to_sort_key();
+        if is_newest {
+            self.expected_order = message.order.get_successor();
+        }
         let root_key = derive_root_key(pair_key, message.session_id);
         let respond = |prekey: &Secret| OlmSession::respond(&root_key, prekey, &message.ciphertext);
         let own_id = message.session_id ^ 1;
@@ -146,17 +163,19 @@ impl Ratchet {
                 // A restored sender repeats erased keys. Those of the first chain follow from the static prekey.
                 return respond(&derive_static_prekey(pair_key)).map(|(_, plaintext)| plaintext);
             };
-            self.sessions[index..].rotate_left(1);
+            self.sessions[index..].rotate_left(is_newest.into());
             return Some(plaintext);
         }
         let (session, plaintext) = match self.prekey.as_ref().and_then(respond) {
             Some(output) => {
-                (self.prekey, self.failed_ids) = (None, Vec::new());
+                (self.prekey, self.failed_ids, is_newest) = (None, Vec::new(), true);
                 output
             }
             None => respond(&derive_static_prekey(pair_key))?,
         };
-        push_bounded(&mut self.sessions, (own_id, session), MAX_SESSIONS);
+        if is_newest {
+            push_bounded(&mut self.sessions, (own_id, session), MAX_SESSIONS);
+        }
         Some(plaintext)
     }
 

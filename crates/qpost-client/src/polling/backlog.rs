@@ -93,6 +93,9 @@ pub struct Backlog {
     /// The latest verified row counts. Each is the end of a commit.
     #[serde(skip)]
     pub(super) versions: BTreeSet<u64>,
+    /// The row below which the ordinary window does not read.
+    #[serde(skip)]
+    pub first_window_row: u64,
 }
 
 fn get_first_position(row: u64) -> Position {
@@ -103,6 +106,11 @@ impl Backlog {
     /// Makes `mailbox` known, so that the cells of other mailboxes do not count as all cells before its first reply.
     pub fn add_mailbox(&mut self, mailbox: ClientId) {
         self.snapshots.entry(mailbox).or_default();
+    }
+
+    /// Undoes [`Self::add_mailbox`] unless `mailbox` has had a reply, because the ledger has not admitted it.
+    pub fn remove_unread_mailbox(&mut self, mailbox: ClientId) {
+        self.snapshots.retain(|&id, snapshot| id != mailbox || snapshot.rows.end > 0);
     }
 
     #[cfg(feature = "lab")]
@@ -157,9 +165,9 @@ impl Backlog {
         unread_rows.chain(cell_row).chain(self.find_lowest_gap_row()).min()
     }
 
-    /// Returns the lowest row that has a known cell for which no reply has arrived.
+    /// Returns the lowest row of the ordinary window that has a known cell for which no reply has arrived.
     pub fn find_lowest_scheduled_row(&self) -> Option<u64> {
-        let mut cells = self.iter_cells(self.extent.first_row..u64::MAX);
+        let mut cells = self.iter_cells(self.extent.first_row.max(self.first_window_row)..u64::MAX);
         cells.find(|(_, cell)| cell.failure_count == 0).map(|(position, _)| position.row)
     }
 

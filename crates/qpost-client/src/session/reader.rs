@@ -87,7 +87,6 @@ impl Reader {
     }
 
     /// Returns the polls of the fetch `id`.
-    #[cfg_attr(not(feature = "lab"), expect(unused_variables, reason = "only the lab's hook uses `context`"))]
     pub fn choose_polls(
         &mut self,
         context: &Context,
@@ -101,7 +100,8 @@ impl Reader {
         let header = context.weaken_header(header, &self.backlog);
 
         self.migrate_rows(records, view)?;
-        self.backlog.add_mailbox(mailbox);
+        context.identity.iter_admissions().for_each(|admission| self.backlog.add_mailbox(admission.get_id()));
+        self.remove_refused_mailboxes(context)?;
         self.expire_cells(view, round, plan);
         self.unanswered.retain(|other, _| other.round.abs_diff(round) <= 1);
         // A mailbox polls a column again only once its previous poll of it is answered or lost.
@@ -117,10 +117,26 @@ impl Reader {
         })
     }
 
+    /// Stops waiting for the mailboxes that the complete directory lacks. Nobody can address them.
+    fn remove_refused_mailboxes(&mut self, context: &Context) -> Result<()> {
+        let mailboxes = Vec::from_iter(context.identity.iter_admissions().skip(1).map(|admission| admission.get_id()));
+        if mailboxes.is_empty() || self.status.is_none() {
+            return Ok(());
+        }
+        let directory = context.open_directory()?;
+        if directory.get_length() >= self.get_directory_length() {
+            let admitted_ids = directory.list_ids();
+            let refused_ids = mailboxes.into_iter().filter(|&id| !admitted_ids.contains(id));
+            refused_ids.for_each(|id| self.backlog.remove_unread_mailbox(id));
+        }
+        Ok(())
+    }
+
     /// Removes the cells that have left retention, and computes the forecast for the others.
     fn expire_cells(&mut self, view: &View, round: Round, FetchPlan { rows, oldest_owed_row, .. }: FetchPlan) {
         let (parameters, retention_rounds) = (view.get_parameters(), self.get_retention_rounds(view));
         self.backlog.record_extent(Extent { first_row: rows.start, row_count: rows.end, retention_rounds });
+        self.backlog.first_window_row = oldest_owed_row;
         self.forecast = Some(ReadingForecast {
             retention_seconds: retention_rounds.saturating_mul(parameters.round_millis) / 1000,
             expiry_unix_millis: self
@@ -292,7 +308,7 @@ impl Reader {
 
     /// Returns the last row that must be read before a cell of `sender` may skip its predecessors.
     ///
-    /// The shuffle orders the cells of one commit at random. Later rows thus matter if the commit can hold many cells of
+    /// The shuffle orders the cells of one commit at random. Later rows thus matter if the commit can hold several cells of
     /// `sender`, or one from before a restore in `run_round`. A later stamp in `index_entries` bounds the commit.
     fn find_last_predecessor_row(
         &self,
@@ -305,7 +321,10 @@ impl Reader {
     ) -> Result<u64> {
         let rounds = body.get(STAMP_INDEX).and_then(|&stamp| decode_stamp(stamp, &(0..=round + REPLY_ROUNDS)));
         let (Some(rounds), directory) = (rounds, context.open_directory()?) else { return Ok(row) };
-        if *rounds.start() >= run_round && directory.list_extra_mailboxes(sender)?.is_empty() {
+        if rounds.start() == rounds.end()
+            && *rounds.start() >= run_round
+            && directory.list_extra_mailboxes(sender)?.is_empty()
+        {
             return Ok(row);
         }
         // The factor allows for the empty slots of a shuffle.

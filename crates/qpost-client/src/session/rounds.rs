@@ -25,7 +25,7 @@ use super::view::View;
 use super::worker::Job;
 use super::{ProblemSource, Session};
 use crate::Event;
-use crate::advice::{SLOW_DEVICE, describe_clock_error};
+use crate::advice::{SLOW_DEVICE, describe_clock_error, describe_missing_acknowledgements};
 use crate::polling::REPLY_ROUNDS;
 
 /// The consecutive unanswered submissions after which a connection is presumed dead.
@@ -72,6 +72,8 @@ struct RoundLoop {
     status_acknowledgements: Option<AcknowledgementSet>,
     /// The latest agreed status in this session, and its round.
     latest_status: Option<(Round, PublicStatus)>,
+    /// The servers' time minus the device's according to that status, if it is too large to be corrected.
+    clock_error_millis: Option<i64>,
     /// The time at which shares were last sent.
     upload_start: Instant,
     /// The connection of each recent fetch.
@@ -115,6 +117,7 @@ pub async fn run_rounds(
         unreported_saved_round: None,
         status_acknowledgements: None,
         latest_status: None,
+        clock_error_millis: None,
         upload_start: Instant::now(),
         gateways,
         meter,
@@ -281,12 +284,22 @@ impl RoundLoop {
         matches!(round.checked_sub(status_round), Some(0 | 1)).then_some(status)
     }
 
-    /// Returns whether the cell of `round` may be real: the client knows of every revocation, and no other copy forks its
-    /// conversations.
+    /// Returns whether the cell of `round` may be real: the client knows of every revocation, its clock shows the servers'
+    /// round, and no other copy forks its conversations.
     fn may_send_mail(&self, round: Round) -> bool {
         let checked_count = self.session.shared.checked_revoked_count.load(Ordering::Relaxed);
         self.find_recent_status(round).is_some_and(|status| status.revoked_count <= checked_count)
+            && self.clock_error_millis.is_none()
             && !self.session.health.lock().has_other_copy(round)
+    }
+
+    /// Returns whether `round` may be the servers' round. A reserved round cannot be used again, so a fast clock must not
+    /// reserve future ones.
+    fn may_reserve_round(&self, round: Round) -> bool {
+        match self.find_recent_status(round) {
+            Some(_) => self.clock_error_millis.is_none_or(i64::is_positive),
+            None => self.count_members(ConnectionState::Connected) > 0,
+        }
     }
 
     /// Requests the committee's status unless a recent one is known.
@@ -323,6 +336,7 @@ impl RoundLoop {
         }
         let status = acknowledgements.find_status()?;
         self.latest_status = Some((acknowledgements.round, status));
+        self.clock_error_millis = acknowledgements.find_clock_error();
         Some(status)
     }
 
@@ -339,6 +353,16 @@ impl RoundLoop {
         self.connect_committee(round);
         self.connect_gateway(round);
         if self.get_round_fraction(round) + ClientTimeline::PREPARATION_DURATION > ClientTimeline::LAST_SEND_TIME {
+            return BTreeMap::new();
+        }
+        if !self.may_reserve_round(round) {
+            (self.choice, self.latest_status) = ((self.choice + 1) % COMMITTEE_CHOICES, None);
+            self.statuses.send_replace(None);
+            if self.clock_error_millis.take().is_none() {
+                let problem = describe_missing_acknowledgements(0, self.view.epoch.get_committee_sizes().save_count);
+                self.session.set_problem(Some(problem));
+                self.session.context.update_status(|status| status.connected_count = 0);
+            }
             return BTreeMap::new();
         }
         let send_time = Instant::now()

@@ -6,6 +6,7 @@ use serde::de::DeserializeOwned;
 
 use super::erasure::Erasable;
 use super::key_file::KeyKind;
+use super::sending::REQUEUED_MESSAGES;
 use super::timeline::{MessageReference, TimelineEntry};
 use super::{DRAFTS, FRAGMENTS, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
 use crate::MessageState;
@@ -13,16 +14,16 @@ use crate::error::{ClientError, Result};
 
 impl Transaction<'_> {
     /// Erases the draft and the messages with `peer` before `end_position`, and returns the number of messages.
-    pub fn delete_conversation(&mut self, own_id: ClientId, peer: ClientId, end_position: u64) -> Result<u64> {
+    pub fn delete_conversation(&mut self, _own_id: ClientId, peer: ClientId, end_position: u64) -> Result<u64> {
         let entries = self.list_last_entries(peer, 0..end_position, usize::MAX)?;
         self.mark_read(peer, end_position)?;
         self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
-        self.erase_messages(own_id, peer, &entries)?;
+        self.erase_messages(peer, &entries)?;
         Ok(entries.len() as u64)
     }
 
     /// Erases message `id` unless it is saved. Returns whether each of its fragments may have been submitted.
-    pub fn cancel_message(&mut self, own_id: ClientId, id: u64) -> Result<bool> {
+    pub fn cancel_message(&mut self, _own_id: ClientId, id: u64) -> Result<bool> {
         let record = self.get_outbox_record(id)?;
         if !record.state.is_unsent() {
             return Err(ClientError::NotCancellable { id, state: record.state });
@@ -31,18 +32,20 @@ impl Transaction<'_> {
         let is_queued = outgoing.iter_progress().any(|(outbox_id, progress)| outbox_id == id && progress.is_queued);
         let mut entries = self.list_last_entries(record.to_id, 0..u64::MAX, usize::MAX)?;
         entries.retain(|entry| entry.reference == MessageReference::Outbox(id));
-        self.erase_messages(own_id, record.to_id, &entries)?;
+        self.erase_messages(record.to_id, &entries)?;
         Ok(record.state == MessageState::Resending || !is_queued)
     }
 
     /// Removes `entries`, of which the latest is first, and erases the key of their texts.
-    fn erase_messages(&mut self, own_id: ClientId, id: ClientId, entries: &[TimelineEntry]) -> Result<()> {
+    fn erase_messages(&mut self, id: ClientId, entries: &[TimelineEntry]) -> Result<()> {
         self.update_peer(id, |records, peer| {
             for entry in entries {
                 match entry.reference {
                     MessageReference::Inbox(index) => records.remove_from_inbox(index)?,
                     MessageReference::Outbox(outbox_id) => {
-                        records.apply_transitions(own_id, peer.conversation.outgoing.remove_message(outbox_id))?;
+                        let is_resending = records.get_outbox_record(outbox_id)?.state == MessageState::Resending;
+                        let was_saved = records.get(REQUEUED_MESSAGES, (outbox_id, 0, 0))?.is_some();
+                        peer.conversation.outgoing.remove_message(outbox_id, is_resending, was_saved);
                         records.remove_from_outbox(outbox_id)?;
                     }
                 }
@@ -57,6 +60,7 @@ impl Transaction<'_> {
     /// Erases the text key of `peer`, and keeps its remaining messages, fragments and draft under the next.
     fn rotate_text_key(&mut self, peer: ClientId) -> Result<()> {
         let peer_key = u64::from(peer.0);
+        self.remove_sent_frames(peer, u64::MAX)?;
         self.rotate_key(peer, KeyKind::Text)?;
         for fragment in self.list_erasable(FRAGMENTS, (peer_key, 0, 0)..=(peer_key, u64::MAX, u64::MAX))? {
             self.insert_text(FRAGMENTS, (peer_key, fragment.header.id, fragment.index.into()), peer, &fragment)?;

@@ -20,6 +20,7 @@ pub struct QueueSize {
     /// Without those of held messages.
     pub cell_count: u64,
     pub held_message_count: u64,
+    /// With the erased messages for whose outcome a later message waits.
     pub saved_message_count: u64,
 }
 
@@ -77,6 +78,12 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             } else {
                 let get_byte_count = |id| self.get_outbox_record(id).map(|record| record.byte_count);
                 size.cell_count += outgoing.count_queued_cells(get_byte_count)?;
+            }
+        }
+        for id in self.list_due_peers(Task::ResolveErasures, u64::MAX)? {
+            let peer = self.get_peer(id)?;
+            if !peer.is_held(directory)? {
+                size.saved_message_count += peer.conversation.outgoing.count_unresolved_erasures();
             }
         }
         Ok(size)

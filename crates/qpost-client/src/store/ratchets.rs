@@ -1,17 +1,39 @@
 //! The stored ratchets, and the cells that wait to be decrypted in their sender's order.
 
 use qpost_protocol::codec::hash_value;
-use qpost_protocol::{ClientId, Round};
+use qpost_protocol::{ClientId, Digest, Round};
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
+use super::erasure::Erasable;
 use super::key_file::KeyKind;
-use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, RawKey, Records, SEEN_FRAMES, Transaction, WAITING_CELLS};
+use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, RawKey, Records, SEEN_FRAMES, Table, Transaction, WAITING_CELLS};
 use crate::Event;
-use crate::conversation::{Arrival, Frame, Payload, Ratchet, RatchetMessage, SendOrder, Watermark};
+use crate::conversation::{Arrival, FragmentIndex, Frame, Payload, Ratchet, RatchetMessage, Watermark};
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
+
+/// By peer and first fragment, under the peer's text key, until the frame is delivered.
+pub(super) const SENT_FRAMES: Table<Erasable<SentFrame>> = Table::new(70);
+/// The most rounds between two submissions of one frame. More can be a clock correction, and a frame states its round.
+const MAX_RETRY_INTERVAL_ROUNDS: u64 = 32;
+
+/// A ratchet message without a confirmed delivery. A retry repeats it in a new envelope, and so uses no message key.
+#[derive(Serialize, Deserialize)]
+pub struct SentFrame {
+    /// Of the payload without its round, and of the ratchet's sending context.
+    digest: Digest,
+    /// The round of the latest submission.
+    round: Round,
+    message: RatchetMessage,
+}
+
+/// A frame without fragments sorts last.
+fn get_sent_frame_key(peer: ClientId, fragments: &[FragmentIndex]) -> Key {
+    let (sequence, index) = fragments.first().copied().unwrap_or((u64::MAX - 1, 0));
+    (peer.0.into(), sequence, index.into())
+}
 
 /// An authenticated cell that the ratchet has not decrypted yet.
 #[derive(Serialize, Deserialize)]
@@ -27,13 +49,20 @@ impl WaitingCell {
         (self.sender.0.into(), self.message.order.to_sort_key(), self.digest)
     }
 
-    /// Returns whether the earlier cells of its sender have been fetched, or never will be.
+    /// Returns whether `ratchet` may decrypt the cell. It keeps the keys that this skips, so a cell waits for earlier rows
+    /// only if those keys are too many, or if its sender may have been restored, which forks the chain of messages.
     ///
-    /// A new run that continues with `expected_serial` has an earlier cell only after a restore. That is rare, so it
-    /// waits only for the polls that are about to be sent.
-    fn is_released(&self, expected_serial: u32, watermark: Watermark) -> bool {
-        let is_continuation = self.message.order.serial == expected_serial;
-        let lowest_row = if is_continuation { watermark.lowest_scheduled_row } else { watermark.lowest_pending_row };
+    /// A new run that repeats no serial follows a restore only rarely, so it waits only for the polls that are about to
+    /// be sent.
+    fn is_released(&self, ratchet: &Ratchet, watermark: Watermark) -> bool {
+        let (order, expected) = (self.message.order, ratchet.get_expected_order());
+        let lowest_row = match order.serial.checked_sub(expected.serial) {
+            _ if order.to_sort_key() <= expected.to_sort_key() => None,
+            Some(gap) if gap == 0 || ratchet.can_skip_keys(gap) => {
+                watermark.lowest_scheduled_row.filter(|_| order.run_round != expected.run_round)
+            }
+            _ => watermark.lowest_pending_row,
+        };
         lowest_row.is_none_or(|row| row > self.arrival.row)
             || watermark.round.saturating_sub(self.arrival.round) > watermark.retention_rounds
     }
@@ -63,10 +92,42 @@ impl Transaction<'_> {
         payload: Payload,
     ) -> Result<Frame> {
         let mut ratchet = self.load_ratchet(recipient.id)?;
-        ratchet.record_run(self.run_id, payload.round);
-        let message = ratchet.encrypt_payload(payload, &secret.derive_outgoing_key(recipient), &mut self.rng);
-        self.store_ratchet(recipient.id, &ratchet)?;
-        Ok(Frame::Message(message))
+        let (key, round) = (get_sent_frame_key(recipient.id, &payload.list_fragment_indices()), payload.round);
+        let content = (ratchet.get_sending_context(), payload.floor, &payload.receipts, &payload.fragments);
+        let digest = hash_value("sent frame", &content);
+        let is_retry = |frame: &SentFrame| {
+            frame.digest == digest && round.checked_sub(frame.round).is_some_and(|age| age <= MAX_RETRY_INTERVAL_ROUNDS)
+        };
+        let previous_frame = match self.get_erasable(SENT_FRAMES, key) {
+            // A restored store lacks the key, and a new frame can always replace this one.
+            Err(ClientError::Damaged { .. }) => None,
+            result => result?.filter(is_retry),
+        };
+        self.remove_sent_frames(recipient.id, payload.floor)?;
+        let message = match previous_frame {
+            Some(frame) => frame.message,
+            None => {
+                ratchet.record_run(self.run_id, round);
+                let message = ratchet.encrypt_payload(payload, &secret.derive_outgoing_key(recipient), &mut self.rng);
+                self.store_ratchet(recipient.id, &ratchet)?;
+                message
+            }
+        };
+        let frame = SentFrame { digest, round, message };
+        self.insert_text(SENT_FRAMES, key, recipient.id, &frame)?;
+        Ok(Frame::Message(frame.message))
+    }
+
+    /// Removes the frame that carried `fragments`. The recipient would drop a resend of it as a replay, without a receipt.
+    pub(super) fn remove_sent_frame(&mut self, peer: ClientId, fragments: &[FragmentIndex]) -> Result<()> {
+        self.remove(SENT_FRAMES, get_sent_frame_key(peer, fragments))
+    }
+
+    /// Removes the frames to `peer` whose first fragment precedes `end_sequence`. `u64::MAX` removes all.
+    pub(super) fn remove_sent_frames(&mut self, peer: ClientId, end_sequence: u64) -> Result<()> {
+        let [start, end] = [0, end_sequence].map(|sequence| SENT_FRAMES.to_raw_key((peer.0.into(), sequence, 0)));
+        self.is_modified = true;
+        self.raw.retain_in(start..end, |_, _| false).map_err(ClientError::from_database)
     }
 
     /// Schedules the session request for `peer`, if it is accepted and its ratchet has one.
@@ -142,9 +203,7 @@ impl Transaction<'_> {
         }
     }
 
-    /// Decrypts every waiting cell whose predecessors are decrypted or unavailable.
-    ///
-    /// The ratchet keeps the keys of only 40 skipped messages, and a backlog is fetched in random order.
+    /// Decrypts every waiting cell that is released.
     pub fn decrypt_cells(&mut self, secret: &MessageSecret, watermark: Watermark) -> Result<()> {
         let mut start_key = *ALL_KEYS.start();
         while let Some(cell) = self.list_values(WAITING_CELLS, start_key..=*ALL_KEYS.end(), 1)?.pop() {
@@ -158,7 +217,7 @@ impl Transaction<'_> {
 
     fn decrypt_cells_from(&mut self, secret: &MessageSecret, sender: &Contact, watermark: Watermark) -> Result<()> {
         let (mut ratchet, mut pair_key) = (self.load_ratchet(sender.id)?, None);
-        while let Some(cell) = self.find_next_cell(sender.id, ratchet.get_expected_order(), watermark)? {
+        while let Some(cell) = self.find_next_cell(sender.id, &ratchet, watermark)? {
             self.remove(WAITING_CELLS, cell.get_key())?;
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
             match ratchet.decrypt_message(&cell.message, pair_key) {
@@ -178,19 +237,8 @@ impl Transaction<'_> {
         pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &ratchet))
     }
 
-    fn find_next_cell(
-        &self,
-        sender: ClientId,
-        expected: SendOrder,
-        watermark: Watermark,
-    ) -> Result<Option<WaitingCell>> {
-        let find_first = |first_key: u64, last_key: u64| {
-            let keys = (sender.0.into(), first_key, 0)..=(sender.0.into(), last_key, u64::MAX);
-            self.list_values(WAITING_CELLS, keys, 1).map(|mut cells| cells.pop())
-        };
-        match find_first(expected.to_sort_key(), expected.to_sort_key())? {
-            None => Ok(find_first(0, u64::MAX)?.filter(|cell| cell.is_released(expected.serial, watermark))),
-            cell => Ok(cell),
-        }
+    fn find_next_cell(&self, sender: ClientId, ratchet: &Ratchet, watermark: Watermark) -> Result<Option<WaitingCell>> {
+        let keys = (sender.0.into(), 0, 0)..=(sender.0.into(), u64::MAX, u64::MAX);
+        Ok(self.list_values(WAITING_CELLS, keys, 1)?.pop().filter(|cell| cell.is_released(ratchet, watermark)))
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use qpost_field::Elements;
+use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use qpost_protocol::position::Position;
 use qpost_protocol::{ClientId, Round};
 use redb::ReadableTable;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
 use super::{ALL_KEYS, DEFERRED_CELLS, FRAGMENTS, HISTORY, INBOX, Key, RawKey, Records, Transaction};
-use crate::conversation::{Arrival, MessageHeader, Payload, Step, Watermark};
+use crate::conversation::{Arrival, MessageHeader, Payload, Step, Watermark, count_fragments};
 use crate::directory::Contact;
 use crate::error::Result;
 use crate::polling::Backlog;
@@ -112,6 +113,12 @@ impl Transaction<'_> {
         let (header, receipt, missing_count) = match step {
             Step::Read { header, receipt, missing_count } => (header, receipt, missing_count),
             Step::Discard(header) => return self.take_text(sender.id, header).map(drop),
+            Step::Cancel(receipt) => {
+                for index in 0..count_fragments(MAX_TEXT_BYTES) as u64 {
+                    self.remove(FRAGMENTS, (sender.id.0.into(), receipt.id, index))?;
+                }
+                return self.insert(HISTORY, (sender.id.0.into(), receipt.id, 0), &receipt);
+            }
         };
         let text = self.take_text(sender.id, header)?;
         let index = self.update_counters(|counters| {

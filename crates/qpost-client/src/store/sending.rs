@@ -6,15 +6,18 @@ use serde::{Deserialize, Serialize};
 use super::task_index::Task;
 use super::timeline::MessageReference;
 use super::{
-    COUNTERS, DRAFTS, FRAGMENT_MAILBOXES, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SAVED_MESSAGES, SINGLE_KEY, Transaction,
+    COUNTERS, DRAFTS, FRAGMENT_MAILBOXES, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SAVED_MESSAGES, SINGLE_KEY, Table,
+    Transaction,
 };
-use crate::conversation::{CellResult, FragmentIndex, Frame, ResendTimeouts, Transition};
+use crate::conversation::{CellResult, ERASED_OUTBOX_ID, FragmentIndex, Frame, ResendTimeouts, Transition};
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
 use crate::identity::Identity;
 use crate::{Event, MessageState, OutboxRecord};
 
+/// By outbox identifier, for each message that was queued again after it had been saved.
+pub(super) const REQUEUED_MESSAGES: Table<()> = Table::new(72);
 /// Exceeds the cells that a client sends in one round.
 const TURNS_PER_ROUND: u64 = 1 << 16;
 
@@ -85,6 +88,7 @@ impl Transaction<'_> {
         })?;
         self.remove(OUTBOX, (id, 0, 0))?;
         self.remove(SAVED_MESSAGES, (id, 0, 0))?;
+        self.remove(REQUEUED_MESSAGES, (id, 0, 0))?;
         self.remove(FRAGMENT_MAILBOXES, (id, 0, 0))?;
         self.remove(OUTBOX_TEXTS, (id, 0, 0))
     }
@@ -156,6 +160,9 @@ impl Transaction<'_> {
             let is_failed = result == CellResult::Failed;
             return if is_failed { self.schedule_request(submitted_payload.peer, submission.round) } else { Ok(()) };
         }
+        if result == CellResult::Delivered {
+            self.remove_sent_frame(submitted_payload.peer, &submitted_payload.fragments)?;
+        }
         let transitions = self.update_peer(submitted_payload.peer, |records, peer| {
             for &(sequence, index) in &submitted_payload.fragments {
                 let Some(id) = peer.conversation.outgoing.find_submitted_message((sequence, index), submission.round)
@@ -187,6 +194,9 @@ impl Transaction<'_> {
 
     pub(super) fn apply_transitions(&mut self, own_id: ClientId, transitions: Vec<Transition>) -> Result<()> {
         for Transition { outbox_id: id, state, rounds } in transitions {
+            if id == ERASED_OUTBOX_ID {
+                continue;
+            }
             let mut message = self.get_outbox_record(id)?;
             let was_unsent = std::mem::replace(&mut message.state, state).is_unsent();
             self.insert(OUTBOX, (id, 0, 0), &message)?;
@@ -194,6 +204,9 @@ impl Transaction<'_> {
                 counters.unsent_count =
                     (counters.unsent_count + u64::from(state.is_unsent())).saturating_sub(was_unsent.into());
             })?;
+            if state.is_unsent() && !was_unsent {
+                self.insert(REQUEUED_MESSAGES, (id, 0, 0), &())?;
+            }
             match state {
                 MessageState::Saved => self.insert(SAVED_MESSAGES, (id, 0, 0), &())?,
                 _ => self.remove(SAVED_MESSAGES, (id, 0, 0))?,

@@ -42,6 +42,8 @@ pub enum Task {
     CheckRetention = 2,
     /// Always due.
     CheckGaps = 3,
+    /// Always due. The client must stay online until the outcome of an erased message is known.
+    ResolveErasures = 4,
 }
 
 /// The task under which release 0.1.0 indexed due receipts.
@@ -63,7 +65,7 @@ impl Peer {
     fn is_scheduled(&self, task: Task) -> bool {
         match task {
             Task::CheckRetention => self.conversation.outgoing.find_queued_message().is_none(),
-            Task::SendFragment | Task::CheckGaps => true,
+            Task::SendFragment | Task::CheckGaps | Task::ResolveErasures => true,
         }
     }
 
@@ -73,6 +75,7 @@ impl Peer {
             (Task::SendFragment, outgoing.find_queued_message()),
             (Task::CheckRetention, outgoing.find_oldest_round()),
             (Task::CheckGaps, incoming.is_blocked().then_some(0)),
+            (Task::ResolveErasures, (outgoing.count_unresolved_erasures() > 0).then_some(0)),
         ];
         tasks
             .into_iter()

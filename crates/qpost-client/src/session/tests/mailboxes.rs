@@ -63,3 +63,19 @@ fn a_mailbox_is_no_contact_and_another_invitation_cannot_add_one() {
     let mailboxes = BTreeSet::from_iter((0..100).map(|_| directory.choose_mailbox(ClientId(1), &mut rng).unwrap().0));
     assert_eq!(mailboxes, (1..=4).collect());
 }
+
+#[test]
+fn refused_mailbox_does_not_delay_the_message_after_a_lost_one() {
+    let mut network = Network::new(1);
+    network.servers.lock().refused.insert(ClientId(4));
+    network.start_client(create_editor);
+    network.run_rounds(3.0);
+    network.add_faults(&[(3, Fault::LoseSubmissions)]);
+    network.queue_message(0, 1, "lost");
+    network.run_rounds(1.0);
+    network.call_client(0, async |client| client.delete_conversation(ClientId(1), u64::MAX).await).unwrap();
+    network.queue_message(0, 1, "next");
+    network.run_rounds(8.0);
+    let inbox = network.call_client(1, async |client| client.list_inbox(0).await).unwrap();
+    assert_eq!(Vec::from_iter(inbox.iter().map(|message| (&*message.text, message.missing_count))), [("next", 1)]);
+}

@@ -84,7 +84,7 @@ fn mutated_payloads_of_a_peer_cause_no_panic() {
         let mut payload = sender.take_payload(round, |_| Ok::<_, ()>("text".to_owned())).unwrap();
         payload.receipts[0] = Some(crate::conversation::Receipt { id: round, first_sequence: 0 });
         sender.record_result(&payload.list_fragment_indices(), round, crate::conversation::CellResult::Saved);
-        sender.outgoing.remove_message(round);
+        sender.outgoing.remove_message(round, false, false);
         let mut bytes = qpost_protocol::codec::encode(&payload);
         mutate_bytes(&mut rng, &mut bytes);
         let Some((payload, _)) = Payload::decode_plaintext(&[&[0; 15], &bytes[..]].concat()) else { continue };

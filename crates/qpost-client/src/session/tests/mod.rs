@@ -1,5 +1,6 @@
 //! Whole clients on virtual time, against mock servers.
 
+mod clocks;
 mod fetches;
 mod isolation;
 mod local_faults;

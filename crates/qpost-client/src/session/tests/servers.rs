@@ -83,6 +83,8 @@ pub struct Servers {
     /// The admissions in one response.
     pub page_length: usize,
     pub revoked: ClientSet,
+    /// The mailboxes that servers do not admit.
+    pub refused: ClientSet,
     /// Whether a second or late submission of one client and round is refused. Otherwise it fails the test.
     pub expects_repeats: bool,
     /// The clients that servers report as revoked, under their own signatures, instead of `revoked`.
@@ -191,6 +193,7 @@ impl Servers {
         let kept_cells = Vec::new();
         let epochs = vec![create_epoch(0, parameters)];
         Self {
+            refused: ClientSet::default(),
             epochs,
             directory,
             revoked,
@@ -492,6 +495,7 @@ async fn serve_connection(
 ) {
     let client = match decode(&inbound.hello).unwrap() {
         Hello::Client(client) => client,
+        Hello::JoiningClient(admission) if servers.lock().refused.contains(admission.get_id()) => return,
         Hello::JoiningClient(admission) => {
             let (id, directory) = (admission.get_id(), &mut servers.lock().directory);
             if !directory.contains(&admission) {

@@ -144,3 +144,97 @@ fn saved_message_counts_as_undelivered_until_its_delivery_or_deletion() {
     alice.delete_conversation(&bob);
     assert_eq!(count_undelivered(), 0);
 }
+
+/// Returns the cell that `sender` submits in `round`, and a function that records its results.
+fn take_cell(sender: &Party, round: Round) -> (Cell, impl Fn(CellResult)) {
+    let directory = sender.client.context.open_directory().unwrap();
+    let (_, frame, payload) =
+        sender.update(|records| records.take_frame(&sender.secret, &directory, round, None)).unwrap();
+    let id = qpost_protocol::SubmissionId { round, client: sender.contact.id };
+    ((round, encode(&frame)), move |result| {
+        sender.update(|records| records.record_result(id.client, id, &payload, result))
+    })
+}
+
+#[test]
+fn deleted_saved_message_is_read_first_although_it_is_committed_last() {
+    let (alice, bob, report) = (Party::create(0), Party::create(1), "x".repeat(6000));
+    bob.receive_cell(&alice, &alice.send_message(&bob, &report, 0), None);
+    let ((_, late_frame), record_result) = take_cell(&alice, 1);
+    record_result(CellResult::Saved);
+    alice.delete_conversation(&bob);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "next", 2), None);
+    bob.receive_cell(&alice, &(3, late_frame), None);
+    assert!(list_inbox(&bob) == [(report, 0), ("next".to_owned(), 0)]);
+    assert_eq!(run_call(alice.client.get_status()).undelivered_message_count, 1);
+    record_result(CellResult::Delivered);
+    assert_eq!(run_call(alice.client.get_status()).undelivered_message_count, 0);
+}
+
+#[test]
+fn successor_reports_a_deleted_saved_message_that_the_servers_have_lost() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "lost");
+    let (_, record_result) = take_cell(&alice, 0);
+    record_result(CellResult::Saved);
+    alice.delete_conversation(&bob);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "next", 1), None);
+    alice.delete_conversation(&bob);
+    record_result(CellResult::Failed);
+    exchange_cells(&alice, &bob, 2..3);
+    assert_eq!(list_inbox(&bob), [("next".to_owned(), 1)]);
+    assert_eq!(run_call(alice.client.get_status()).undelivered_message_count, 0);
+}
+
+#[test]
+fn deleted_saved_message_does_not_wait_for_its_unsaved_predecessor() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "refused");
+    let (_, record_result) = take_cell(&alice, 0);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "saved", 1), None);
+    record_result(CellResult::Failed);
+    alice.delete_conversation(&bob);
+    let undelivered_count = run_call(alice.client.get_status()).undelivered_message_count;
+    exchange_cells(&alice, &bob, 2..3);
+    assert_eq!((list_inbox(&bob), undelivered_count), (vec![("saved".to_owned(), 0)], 1));
+}
+
+#[test]
+fn cancelled_message_is_never_shown_after_its_successor() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.queue_message(&bob, "first");
+    let (_, late_frame) = alice.submit_cell(0, CellResult::Failed).unwrap();
+    assert!(run_call(alice.client.cancel_message(0)));
+    assert_eq!(exchange_cells(&alice, &bob, 1..10), 0);
+    let alice = Party::open(alice.disk.copy_contents(), 7);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "second", 10), None);
+    bob.receive_cell(&alice, &(11, late_frame), None);
+    assert_eq!(list_inbox(&bob), [("second".to_owned(), 0)]);
+}
+
+#[test]
+fn receipt_that_names_a_cancelled_message_confirms_its_predecessor() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "first", 0), None);
+    alice.queue_message(&bob, "second");
+    bob.receive_cell(&alice, &alice.submit_cell(1, CellResult::Failed).unwrap(), None);
+    run_call(alice.client.cancel_message(1));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "reply", 2), None);
+    assert_eq!(alice.list_states(), [MessageState::Read]);
+}
+
+#[test]
+fn missing_count_omits_cancelled_and_read_messages() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    let (_, late_frame) = alice.send_message(&bob, "late", 0);
+    alice.delete_conversation(&bob);
+    ["cancelled", "cancelled", "second", "third"].iter().for_each(|text| alice.queue_message(&bob, text));
+    assert_eq!([1, 2].map(|id| run_call(alice.client.cancel_message(id))), [false; 2]);
+    exchange_cells(&alice, &bob, 1..2);
+    bob.receive_cell(&alice, &(2, late_frame), None);
+    alice.send_message(&bob, "lost", 3);
+    alice.delete_conversation(&bob);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "last", 4), None);
+    let expected = [("second", 1), ("third", 0), ("late", 0), ("last", 1)];
+    assert_eq!(list_inbox(&bob), expected.map(|(text, missing_count)| (text.to_owned(), missing_count)));
+}

@@ -253,3 +253,100 @@ proptest! {
         prop_assert!(fragments.all(|fragment| fragment.index < fragment.header.fragment_count));
     }
 }
+
+/// Returns two parties, of which the first sends in a chain that the static prekey does not decrypt.
+pub(super) fn create_answered_pair() -> (Party, Party) {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "answer", 0), None);
+    (alice, bob)
+}
+
+#[test]
+fn refused_submissions_use_one_key_and_an_earlier_cell_decrypts_after_them() {
+    let (alice, bob) = create_answered_pair();
+    let first_cell = alice.send_message(&bob, "first", 1);
+    alice.queue_message(&bob, "second");
+    let frames = (2..2100).map(|round| alice.submit_cell(round, CellResult::Failed).unwrap().1);
+    let frame_count = std::collections::BTreeSet::from_iter(frames).len();
+    bob.receive_cell(&alice, &alice.submit_cell(2100, CellResult::Delivered).unwrap(), None);
+    bob.receive_cell(&alice, &(2101, first_cell.1), None);
+    assert_eq!(bob.list_texts(), ["first", "second"]);
+    assert_eq!(frame_count, 1);
+}
+
+#[test]
+fn run_with_a_slow_clock_sorts_after_the_previous_run() {
+    let (alice, bob) = create_answered_pair();
+    let first_cell = alice.send_message(&bob, "first", 500);
+    let alice = Party::open(alice.disk.copy_contents(), 7);
+    alice.queue_message(&bob, "second");
+    (100..150).for_each(|round| drop(alice.submit_cell(round, CellResult::Failed)));
+    let second_cell = alice.submit_cell(501, CellResult::Delivered).unwrap();
+    bob.receive_cell(&alice, &second_cell, Some(500));
+    bob.receive_cell(&alice, &first_cell, None);
+    assert_eq!(bob.list_texts(), ["first", "second"]);
+    let sort_keys = [first_cell, second_cell].map(|cell| match decode(&cell.1) {
+        Ok(Frame::Message(message)) => message.order.to_sort_key(),
+        _ => panic!("the cell has no message"),
+    });
+    assert!(sort_keys.is_sorted());
+}
+
+#[test]
+fn cells_that_are_committed_in_reverse_order_all_decrypt() {
+    let (alice, bob) = create_answered_pair();
+    let cells = Vec::from_iter((0..100).map(|round| alice.send_message(&bob, &round.to_string(), round)));
+    for (row, (_, frame)) in (100..).zip(cells.into_iter().rev()) {
+        bob.receive_cell(&alice, &(row, frame), None);
+    }
+    assert_eq!(bob.list_texts(), Vec::from_iter((0..100).map(|round| round.to_string())));
+}
+
+#[test]
+fn cell_decrypts_after_twenty_later_exchanges() {
+    let (alice, bob) = create_answered_pair();
+    let late_cell = alice.send_message(&bob, "late", 1);
+    for round in 2..22 {
+        bob.receive_cell(&alice, &alice.send_message(&bob, "ping", round), None);
+        alice.receive_cell(&bob, &bob.send_message(&alice, "pong", round), None);
+    }
+    bob.receive_cell(&alice, &(22, late_cell.1), None);
+    assert_eq!(bob.list_texts().len(), 21);
+}
+
+#[test]
+fn unreadable_row_does_not_hold_the_cell_after_a_failed_one() {
+    let (mut alice, bob) = create_answered_pair();
+    for round in [10, 20] {
+        alice.queue_message(&bob, "first");
+        alice.submit_cell(round, CellResult::Failed);
+        if round == 20 {
+            alice = Party::open(alice.disk.copy_contents(), 7);
+        }
+        let (row, frame) = alice.send_message(&bob, "second", round + 1);
+        let watermark =
+            Watermark { round, retention_rounds: 1000, lowest_pending_row: Some(0), lowest_scheduled_row: None };
+        bob.update(|records| {
+            records.record_frame(&bob.secret, &alice.contact, decode(&frame).unwrap(), Arrival { round, row })?;
+            records.decrypt_cells(&bob.secret, watermark)?;
+            records.read_messages(watermark, |_| Ok(false))
+        });
+    }
+    assert_eq!(bob.list_texts(), ["first", "second", "first", "second"]);
+}
+
+fn restore_from_backup(backup: &[u8], seed: u64) -> Party {
+    let disk = MemoryDisk::new();
+    crate::restore_backup(&create_environment(&disk, seed), backup, crate::Passphrase::refuse_request).unwrap();
+    Party::open(disk, seed + 1)
+}
+
+#[test]
+fn sender_that_is_restored_after_a_refusal_encrypts_a_new_frame() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, "text");
+    alice.submit_cell(1, CellResult::Failed);
+    let alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
+    exchange_cells(&alice, &bob, 2..3);
+    assert_eq!(bob.list_texts(), ["text"]);
+}
