@@ -22,7 +22,9 @@ use zeroize::Zeroizing;
 
 pub use incoming::{Arrival, Incoming, Step, Watermark};
 pub use outgoing::{CellResult, ERASED_OUTBOX_ID, FragmentIndex, Outgoing, Progress, Transition};
-pub use ratchet::{Frame, Ratchet, RatchetMessage, SendOrder};
+#[cfg(test)]
+pub use ratchet::SendOrder;
+pub use ratchet::{Frame, Ratchet, RatchetMessage};
 pub use resend_timeouts::ResendTimeouts;
 
 /// Identifies a message within one direction of a pair. The low half is random. The high half is the Unix time in

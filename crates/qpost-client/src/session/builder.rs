@@ -65,6 +65,7 @@ pub struct Fetch {
     pub polls: [Option<Poll>; FETCH_CELLS],
 }
 
+#[allow(clippy::large_enum_variant, reason = "a round has few jobs")]
 pub enum BuilderJob {
     /// There is no response if the client has already planned the submission `id`.
     Plan {

@@ -36,6 +36,7 @@ pub struct WireState {
     pub(super) unresolved: BTreeMap<Round, Option<SubmittedPayload>>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a round has few jobs")]
 pub enum Job {
     ChoosePolls {
         view: Arc<View>,

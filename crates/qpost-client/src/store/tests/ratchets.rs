@@ -177,8 +177,16 @@ fn branches_that_decrypt_together_are_read_in_send_order() {
 fn a_seeded_exchange_repeats_exactly() {
     let run_exchange = || {
         let (alice, bob) = (Party::create(0), Party::create(1));
-        bob.receive_cell(&alice, &alice.send_message(&bob, "ping", 0), None);
-        bob.send_message(&alice, "pong", 1)
+        for (from, to) in [(&alice, &bob), (&bob, &alice)] {
+            from.update(|records| {
+                // A message's identifier has the device's time.
+                (records.unix_millis, records.local_unix_millis) = (0, 0);
+                let nonce = records.rng.random();
+                records.queue_message(to.contact.clone(), "text".to_owned(), nonce)
+            });
+        }
+        bob.receive_cell(&alice, &alice.submit_cell(0, CellResult::Delivered).unwrap(), None);
+        bob.submit_cell(1, CellResult::Delivered).unwrap()
     };
     assert_eq!(run_exchange(), run_exchange());
 }
