@@ -8,17 +8,16 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::Passphrase;
 use crate::cipher::{decrypt_bytes, encrypt_bytes};
 use crate::client::Context;
 use crate::error::{ClientError, Result};
-use crate::identity::{EPOCH_FILE, Identity, read_protected_identity, refuse_existing_client};
+use crate::identity::{Identity, RESTORE_MARKER_FILE, read_protected_identity, refuse_existing_client};
 use crate::passphrase::Protected;
-use crate::store::{ExportedRecord, Store};
-use crate::{BOOTSTRAP_FILE, DIRECTORY_FILE, Passphrase};
+use crate::public_files::{PUBLIC_FILES, export_public_files};
+use crate::store::{DATABASE_FILE, ExportedRecord, KEY_FILE, Store};
 
 const BACKUP_VERSION: u8 = 1;
-/// The files that hold only what every client knows.
-const PUBLIC_FILES: [&str; 3] = [DIRECTORY_FILE, EPOCH_FILE, BOOTSTRAP_FILE];
 
 #[derive(Serialize, Deserialize)]
 struct Backup {
@@ -42,10 +41,7 @@ pub(crate) fn create_backup(context: &Context) -> Result<Vec<u8>> {
     let environment = &context.get_download_environment();
     let mut records = context.store.read(|records| records.export_records())?;
     records.extend(context.store.export_request_state()?);
-    let mut content = Content { public_files: Default::default(), records };
-    for (name, file) in PUBLIC_FILES.iter().zip(&mut content.public_files) {
-        *file = environment.disk.read_file(name)?;
-    }
+    let content = Content { public_files: export_public_files(context), records };
     let (key, plaintext) = (derive_backup_key(&context.identity), Zeroizing::new(encode(&content)));
     drop(content);
     let ciphertext = encrypt_bytes(&key, &[], &plaintext, &mut environment.entropy.create_rng());
@@ -54,11 +50,13 @@ pub(crate) fn create_backup(context: &Context) -> Result<Vec<u8>> {
 
 /// Creates a client from the output of [`crate::Client::create_backup`], under the same passphrase and
 /// a new storage key. Refuses a directory that holds a client or a store. Blocks.
+///
+/// Returns the names of the contacts whose texts a backup of release 0.2.0 or earlier lacks.
 pub fn restore_backup(
     environment: &Environment,
     bytes: &[u8],
     get_passphrase: impl FnOnce() -> Result<Passphrase>,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     refuse_existing_client(environment)?;
     let to_error = |cause| ClientError::Damaged { name: "the backup", cause };
     let backup: Backup = decode_record(BACKUP_VERSION, bytes).map_err(to_error)?;
@@ -69,10 +67,18 @@ pub fn restore_backup(
     let Content { public_files, records } = plaintext.and_then(|plaintext| decode(&plaintext)).map_err(to_error)?;
 
     identity.storage_key = Secret::generate(&mut environment.entropy.create_rng());
-    Store::open(environment, &identity.storage_key, Arc::new(()))?.update(|store| store.import_records(records))?;
+    environment.disk.replace_file(RESTORE_MARKER_FILE, &[])?;
+    // An interrupted restore may have left these.
+    [DATABASE_FILE, KEY_FILE].iter().chain(&PUBLIC_FILES).try_for_each(|name| environment.disk.remove_file(name))?;
+    let incomplete_contacts = Store::open(environment, &identity.storage_key, Arc::new(()))?.update(|store| {
+        store.import_records(records)?;
+        store.delete_conversations_without_texts(identity.get_id())
+    })?;
     for (name, file) in PUBLIC_FILES.iter().zip(public_files) {
         file.map_or(Ok(()), |content| environment.disk.replace_file(name, &content))?;
     }
     // The identity is last, so that an interrupted restore leaves no client.
-    identity.write(environment, passphrase.as_ref())
+    identity.write(environment, passphrase.as_ref())?;
+    environment.disk.remove_file(RESTORE_MARKER_FILE)?;
+    Ok(incomplete_contacts)
 }

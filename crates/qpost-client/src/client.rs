@@ -1,18 +1,21 @@
 //! The handle through which a program uses a client.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use qpost_protocol::ClientId;
 use qpost_runtime::{Environment, WriteBackDisk};
 
 use crate::directory::Directory;
-use crate::error::Result;
-use crate::identity::Identity;
+use crate::error::{ClientError, Result};
+use crate::identity::{Identity, RESTORE_MARKER_FILE};
 use crate::passphrase::Passphrase;
 use crate::polling::ReadingProfile;
 use crate::session::{Builder, Worker, run_session};
 use crate::store::{
-    COUNTERS, FORECAST, PROXY_ADDRESS, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE,
+    COUNTERS, FORECAST, NEW_CLIENT_FILE, PROXY_ADDRESS, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store, Transaction,
+    UNKNOWN_PROXY, USAGE, has_file,
 };
 use crate::usage::UsageMeter;
 use crate::{ClientStatus, NetworkStatus, Observer};
@@ -34,6 +37,9 @@ pub(crate) struct Context {
     /// A copy of the stored profile for the builder, which must not wait for the database.
     pub reading_profile: Mutex<ReadingProfile>,
     pub usage_meter: UsageMeter,
+    /// By contact, the blocks, cancellations and deletions since the opening. Each withdraws a cell that is taken but
+    /// not built.
+    pub withdrawal_counts: Mutex<BTreeMap<ClientId, u64>>,
     #[cfg(feature = "lab")]
     pub interceptor: std::sync::OnceLock<Arc<dyn crate::lab::Interceptor>>,
 }
@@ -45,6 +51,10 @@ impl Context {
 
     pub fn open_directory(&self) -> Result<Directory> {
         Directory::open(&self.get_download_environment(), self.identity.network)
+    }
+
+    pub fn record_withdrawal(&self, peer: ClientId) {
+        *self.withdrawal_counts.lock().entry(peer).or_default() += 1;
     }
 
     pub fn update_status(&self, function: impl FnOnce(&mut NetworkStatus)) {
@@ -123,6 +133,9 @@ impl Client {
         observer: Arc<dyn Observer>,
     ) -> Result<Self> {
         let store = Store::open(&environment, &identity.storage_key, observer.clone())?;
+        if has_file(&*environment.disk, RESTORE_MARKER_FILE)? {
+            environment.disk.remove_file(RESTORE_MARKER_FILE)?;
+        }
         let reading_profile = store.read(|records| records.get_single(READING_PROFILE))?.into();
         let (network_status, worker, builder, usage_meter) = Default::default();
         Ok(Self {
@@ -139,6 +152,7 @@ impl Client {
                 builder,
                 reading_profile,
                 usage_meter,
+                withdrawal_counts: Mutex::default(),
             }),
         })
     }
@@ -151,13 +165,27 @@ impl Client {
 
     /// Stores the `host:port` of the SOCKS5 proxy that every later run uses, or removes it.
     pub async fn set_proxy_address(&self, address: Option<String>) -> Result<()> {
-        let store_address = move |Context { store, .. }: &Context| {
-            if store.read(|records| records.get_single(PROXY_ADDRESS))? == address {
+        let store_address = move |Context { store, environment, .. }: &Context| {
+            let stored = store
+                .read(|records| Ok((records.get_single(PROXY_ADDRESS)?, records.get(UNKNOWN_PROXY, SINGLE_KEY)?)))?;
+            if stored == (address.clone(), None) {
                 return Ok(());
             }
-            store.update(|records| records.insert(PROXY_ADDRESS, SINGLE_KEY, &address))
+            // A crash during the creation of the database may have left it.
+            environment.disk.remove_file(NEW_CLIENT_FILE)?;
+            store.update(|records| {
+                records.remove(UNKNOWN_PROXY, SINGLE_KEY)?;
+                records.insert(PROXY_ADDRESS, SINGLE_KEY, &address)
+            })
         };
         self.context.run_blocking(store_address).await
+    }
+
+    /// Fails if the store may have lost the user's proxy, until [`Client::set_proxy_address`] is called. A program with
+    /// real sockets calls it before [`Client::run`].
+    pub async fn check_proxy_setting(&self) -> Result<()> {
+        let read_marker = |context: &Context| context.store.read(|records| records.get(UNKNOWN_PROXY, SINGLE_KEY));
+        self.context.run_blocking(read_marker).await?.map_or(Ok(()), |()| Err(ClientError::UnknownProxy))
     }
 
     /// Returns a backup for [`crate::restore_backup`], which the client's passphrase protects, if it has one.
@@ -168,8 +196,16 @@ impl Client {
     /// Sets the profile of later fetches, and returns the status. [`ReadingProfile::DISCLOSURE`] says what that reveals.
     pub async fn set_reading_profile(&self, profile: ReadingProfile) -> Result<ClientStatus> {
         let store_profile = move |records: &mut Transaction| records.insert(READING_PROFILE, SINGLE_KEY, &profile);
-        self.context.run_blocking(move |context| context.store.update(store_profile)).await?;
-        *self.context.reading_profile.lock() = profile;
+        // The caller may drop this future, so the blocking call also updates the copy.
+        let update_profile = move |context: &Context| {
+            let result = context.store.update(store_profile);
+            *context.reading_profile.lock() = match result {
+                Ok(()) => profile,
+                Err(_) => context.store.read(|records| records.get_single(READING_PROFILE))?,
+            };
+            result
+        };
+        self.context.run_blocking(update_profile).await?;
         self.get_status().await
     }
 

@@ -22,7 +22,7 @@ use crate::mailboxes::{find_claimed_owner, is_mailbox_of};
 /// The file that holds the list of admitted clients. It is only ever replaced.
 pub const DIRECTORY_FILE: &str = "directory.bin";
 const RECENT_FILE: &str = "directory-recent.bin";
-const FILE_NAMES: [&str; 2] = [DIRECTORY_FILE, RECENT_FILE];
+pub(crate) const FILE_NAMES: [&str; 2] = [DIRECTORY_FILE, RECENT_FILE];
 /// The most admissions in [`RECENT_FILE`], and the most of a directory that does without it.
 const MAX_RECENT_ENTRIES: usize = 256;
 const FILE_VERSION: u8 = 1;
@@ -122,8 +122,10 @@ impl Directory {
     fn open_next_file(&mut self, environment: &Environment) -> Result<Index> {
         let name = FILE_NAMES[self.files.len()];
         let file = environment.disk.open_file(name)?;
-        if file.get_length()? < PREFIX_BYTES {
-            return Ok(Index::default());
+        match file.get_length()? {
+            0 => return Ok(Index::default()),
+            1..PREFIX_BYTES => return Err(ClientError::Damaged { name, cause: DecodeError::ChecksumMismatch }),
+            _ => {}
         }
         let mut prefix = [0; PREFIX_BYTES as usize];
         file.read_at(0, &mut prefix)?;
@@ -149,6 +151,18 @@ impl Directory {
     /// Replaces [`DIRECTORY_FILE`] atomically.
     pub fn replace(environment: &Environment, admissions: &[ClientAdmission], revoked: ClientSet) -> Result<()> {
         Ok(environment.disk.replace_file(DIRECTORY_FILE, &encode_file(admissions, revoked))?)
+    }
+
+    /// Empties a damaged directory. It keeps the revocations if they are readable.
+    pub fn discard_admissions(environment: &Environment, network: NetworkId) -> Result<()> {
+        let index = Self { files: Vec::new(), network, index: Index::default() }.open_next_file(environment);
+        environment.disk.remove_file(RECENT_FILE)?;
+        Self::replace(environment, &[], index.unwrap_or_default().revoked)
+    }
+
+    /// Returns the content of a [`DIRECTORY_FILE`] that also has the recent admissions.
+    pub fn encode_single_file(&self) -> Result<Vec<u8>> {
+        Ok(encode_file(&self.read_admissions()?, self.index.revoked.clone()))
     }
 
     pub fn get_length(&self) -> usize {

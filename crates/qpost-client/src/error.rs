@@ -32,11 +32,27 @@ pub enum ClientError {
     /// The passphrase has no characters.
     #[error("the passphrase is empty")]
     EmptyPassphrase,
-    /// The database is absent or empty, although its key file shows that it had messages.
-    #[error(
-        "messages.redb is missing or empty; restore a backup, or remove conversations.key to start with no messages"
-    )]
+    /// The database is absent, although its key file shows that it had messages.
+    #[error("messages.redb is missing; restore a backup, or remove conversations.key to start with no messages")]
     MissingDatabase,
+    /// A stored text is encrypted under a key that has been erased.
+    #[error(
+        "conversations.key no longer has the key of some texts in messages.redb, so the files are from different times \
+         or were damaged; restore a backup"
+    )]
+    MismatchedKeyFile,
+    /// The store may have lost the proxy that the user has set.
+    #[error(
+        "this client was restored or has lost its store, so it cannot tell whether you use a proxy; run it once with \
+         --socks5 ADDRESS, or with --no-proxy to let the servers see this device's IP address"
+    )]
+    UnknownProxy,
+    /// A commit has failed after it may have become durable.
+    #[error("{0}; it is unknown whether the change was stored, so check that before you repeat it")]
+    UnknownOutcome(Box<ClientError>),
+    /// A commit is durable, but a key that it has replaced is still on the disk.
+    #[error("the change is stored, but the old key is not erased yet, which the next write or start does: {0}")]
+    IncompleteErasure(Box<ClientError>),
     /// A signature of the invitation is invalid.
     #[error("the invitation is not signed by the organizer of its network")]
     InvalidInvitation,
@@ -98,7 +114,7 @@ pub enum ClientError {
     #[error("the outbox has no message with id {0}")]
     UnknownMessage(u64),
     /// A file or database record cannot be decoded.
-    #[error("cannot read {name}: {cause}")]
+    #[error("cannot read {name}: {cause}{}", crate::public_files::describe_remedy(name))]
     Damaged {
         /// The name of the file.
         name: &'static str,

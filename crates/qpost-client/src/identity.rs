@@ -14,7 +14,7 @@ use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
 use crate::mailboxes::derive_mailbox_keys;
 use crate::passphrase::{Passphrase, Protected};
-use crate::store::DATABASE_FILE;
+use crate::store::{DATABASE_FILE, NEW_CLIENT_FILE, has_file};
 
 /// The file that holds the client's private keys and admission.
 pub const IDENTITY_FILE: &str = "identity.key";
@@ -22,6 +22,8 @@ pub const IDENTITY_FILE: &str = "identity.key";
 pub const BOOTSTRAP_FILE: &str = "bootstrap.bin";
 /// The file that holds the accepted epoch, and the latest verified signer set.
 pub(crate) const EPOCH_FILE: &str = "epoch.bin";
+/// An empty file that marks the store beside it as the incomplete output of a restore.
+pub(crate) const RESTORE_MARKER_FILE: &str = "incomplete-restore";
 const MAX_BOOTSTRAP_SERVERS: usize = 16;
 const FILE_VERSION: u8 = 2;
 
@@ -92,9 +94,10 @@ pub fn init_client(environment: &Environment, invitation: &Invitation<ClientId>)
     init_protected_client(environment, invitation, || Ok(None))
 }
 
-/// Refuses a directory with an identity, or with a store, which only its own identity can decrypt.
+/// Refuses a directory with an identity, or with a complete store, which only its own identity can decrypt.
 pub(crate) fn refuse_existing_client(environment: &Environment) -> Result<()> {
-    if environment.disk.list_files("")?.iter().any(|name| name == IDENTITY_FILE || name == DATABASE_FILE) {
+    let disk = &*environment.disk;
+    if has_file(disk, IDENTITY_FILE)? || (has_file(disk, DATABASE_FILE)? && !has_file(disk, RESTORE_MARKER_FILE)?) {
         return Err(ClientError::AlreadyInitialized);
     }
     Ok(())
@@ -108,6 +111,9 @@ pub fn init_protected_client(
     choose_passphrase: impl FnOnce() -> Result<Option<Passphrase>>,
 ) -> Result<ClientAdmission> {
     refuse_existing_client(environment)?;
+    if has_file(&*environment.disk, RESTORE_MARKER_FILE)? {
+        return Err(ClientError::AlreadyInitialized);
+    }
     let network = invitation.network;
     let mut rng = environment.entropy.create_rng();
     let seed = IdentitySeed(Secret::generate(&mut rng));
@@ -128,7 +134,9 @@ pub fn init_protected_client(
     let storage_key = Secret::generate(&mut rng);
     let identity =
         Identity { network, seed, storage_key, admission, min_threshold, checkpoint, bootstrap, extra_admissions };
-    identity.write(environment, choose_passphrase()?.as_ref())?;
+    let passphrase = choose_passphrase()?;
+    environment.disk.replace_file(NEW_CLIENT_FILE, &[])?;
+    identity.write(environment, passphrase.as_ref())?;
     Ok(identity.admission)
 }
 

@@ -18,6 +18,7 @@ mod mail;
 mod mailboxes;
 mod passphrase;
 mod polling;
+mod public_files;
 mod receipt_schedule;
 mod report;
 mod session;

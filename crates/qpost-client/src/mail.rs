@@ -57,7 +57,11 @@ impl Client {
     /// because a submission has already left the device.
     pub async fn cancel_message(&self, id: u64) -> Result<bool> {
         let cancel_message = move |context: &Context| {
-            context.store.update(|records| records.cancel_message(context.identity.get_id(), id))
+            let (peer, may_arrive) = context.store.update(|records| {
+                Ok((records.get_recipient_id(id)?, records.cancel_message(context.identity.get_id(), id)?))
+            })?;
+            context.record_withdrawal(peer);
+            Ok(may_arrive)
         };
         self.context.run_blocking(cancel_message).await
     }
@@ -124,7 +128,10 @@ impl Client {
     /// None of them is sent again, but those that are saved still arrive.
     pub async fn delete_conversation(&self, peer: ClientId, end_position: u64) -> Result<u64> {
         let delete_messages = move |context: &Context| {
-            context.store.update(|records| records.delete_conversation(context.identity.get_id(), peer, end_position))
+            context
+                .store
+                .update(|records| records.delete_conversation(context.identity.get_id(), peer, end_position))
+                .inspect(|_| context.record_withdrawal(peer))
         };
         self.context.run_blocking(delete_messages).await
     }

@@ -192,6 +192,9 @@ impl Client {
         self.use_contacts(move |contacts| {
             let contact = contacts.get_contact(id)?;
             contacts.context.store.update(|records| records.set_blocked(&contact, is_blocked))?;
+            if is_blocked {
+                contacts.context.record_withdrawal(id);
+            }
             contacts.get_card(id)
         })
         .await

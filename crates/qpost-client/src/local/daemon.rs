@@ -61,6 +61,7 @@ pub async fn run_daemon(
     if socks5_address.is_some() || removes_proxy {
         client.set_proxy_address(socks5_address).await?;
     }
+    client.check_proxy_setting().await?;
 
     let listener = bind_listener(directory, port)
         .await

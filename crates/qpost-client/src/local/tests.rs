@@ -161,3 +161,28 @@ fn a_restart_uses_the_stored_proxy() {
     daemon.join().unwrap().unwrap();
     assert_eq!(run_briefly(DaemonOptions { removes_proxy: true, ..Default::default() }), None);
 }
+
+#[test]
+fn client_that_may_have_had_a_proxy_runs_only_with_an_explicit_choice() {
+    let start_and_stop_daemon = |directory: &TempDir, removes_proxy| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(run_daemon(directory.path(), DaemonOptions { removes_proxy, ..Default::default() }, async {}))
+    };
+    let (original, restored, copied) = (create_directory(), TempDir::new().unwrap(), TempDir::new().unwrap());
+    start_and_stop_daemon(&original, false).unwrap();
+    let backup = LocalClient::new(original.path()).create_backup().unwrap();
+    let environment = Environment::from_directory(restored.path()).unwrap();
+    crate::restore_backup(&environment, &backup, crate::Passphrase::refuse_request).unwrap();
+    std::fs::copy(original.path().join(IDENTITY_FILE), copied.path().join(IDENTITY_FILE)).unwrap();
+    for name in ["messages.redb", "conversations.key"] {
+        std::fs::remove_file(original.path().join(name)).unwrap();
+    }
+    for directory in [original, restored, copied] {
+        LocalClient::new(directory.path()).list_outbox().unwrap();
+        for _ in 0..2 {
+            assert!(start_and_stop_daemon(&directory, false).unwrap_err().to_string().contains("--no-proxy"));
+        }
+        start_and_stop_daemon(&directory, true).unwrap();
+        start_and_stop_daemon(&directory, false).unwrap();
+    }
+}

@@ -27,6 +27,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 
+use futures::FutureExt;
+use futures::future::FusedFuture;
 use parking_lot::Mutex;
 use qpost_net::{Connection, Credentials, NetError, Traffic};
 use qpost_protocol::ClientId;
@@ -42,6 +44,7 @@ pub use worker::{WireState, Worker};
 
 use crate::client::Context;
 use crate::error::{ClientError, Result};
+use crate::public_files::{discard_damaged_files, is_public_file};
 use crate::store::PROXY_ADDRESS;
 use builder::BuilderJob;
 use worker::Job;
@@ -108,7 +111,13 @@ impl Session {
 
     /// Reports `error` if it can end by itself, as a full disk does, and otherwise returns it.
     fn report_storage_error(&self, source: ProblemSource, error: ClientError) -> Result<()> {
-        let (ClientError::Io(_) | ClientError::Database(_)) = error else { return Err(error) };
+        let (ClientError::Io(_)
+        | ClientError::Database(_)
+        | ClientError::UnknownOutcome(_)
+        | ClientError::IncompleteErasure(_)) = error
+        else {
+            return Err(error);
+        };
         self.report_problem(source, Some(format!("{error}; the client keeps trying")));
         Ok(())
     }
@@ -182,6 +191,18 @@ fn create_sessions(context: &Arc<Context>) -> Result<Vec<Arc<Session>>> {
 /// Takes part in rounds until `shutdown` completes, and then stores the results that have arrived.
 pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -> Result<()> {
     let _guard = RunningGuard::acquire(context)?;
+    let mut shutdown = std::pin::pin!(shutdown.fuse());
+    context.run_blocking(discard_damaged_files).await?;
+    loop {
+        let result = run_tasks(context, &mut shutdown).await;
+        let is_repairable = matches!(result, Err(ClientError::Damaged { name, .. }) if is_public_file(name));
+        if !is_repairable || shutdown.is_terminated() || !context.run_blocking(discard_damaged_files).await? {
+            return result;
+        }
+    }
+}
+
+async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -> Result<()> {
     let (start_unix_millis, own_context) = (context.store.get_corrected_clock().get_unix_millis(), context.clone());
     let sessions = &context.run_blocking(move |_| create_sessions(&own_context)).await?;
     // Each round adds a bounded number of jobs, and waits until all earlier ones are done.

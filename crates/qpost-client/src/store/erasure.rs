@@ -1,7 +1,8 @@
 //! Records that are unreadable once they are erased, although `redb` keeps copies in its free pages.
 //!
 //! Each is encrypted under a key of its peer. A transaction that rotates the key writes under the next
-//! generation, which the old key gives. The old key is overwritten after the commit.
+//! generation, which the old key gives. The old key is overwritten after the commit, and
+//! open snapshots keep it in memory.
 
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
@@ -15,10 +16,14 @@ use zeroize::Zeroizing;
 
 use super::key_file::{ChainKey, KEY_FILE, KeyKind, Slot};
 use super::{
-    KEY_SLOTS, Key, RECORD_VERSION, RawKey, Records, SINGLE_KEY, SLOT_COUNT, Table, Transaction, decode_value,
+    ALL_KEYS, DRAFTS, FRAGMENTS, INBOX, KEY_SLOTS, Key, OUTBOX_TEXTS, RECORD_VERSION, RawKey, Records, SINGLE_KEY,
+    SLOT_COUNT, Table, Transaction, decode_value,
 };
 use crate::cipher::{decrypt_bytes, encrypt_bytes};
 use crate::error::{ClientError, Result};
+
+/// The tables whose records are encrypted again at each rotation of the text key.
+pub(super) const TEXT_TABLES: [u8; 4] = [DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, FRAGMENTS.0];
 
 /// An encrypted record of a `Value`.
 #[derive(Serialize, Deserialize)]
@@ -39,7 +44,7 @@ pub struct PeerKeys {
 }
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
-    /// Returns `None` also if the record's key has been erased.
+    /// See [`Self::list_erasable`].
     pub fn get_erasable<Value: DeserializeOwned>(
         &self,
         table: Table<Erasable<Value>>,
@@ -48,15 +53,19 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         Ok(self.list_erasable(table, key..=key)?.pop())
     }
 
-    /// Omits the records whose key has been erased, as happens to a snapshot during a deletion.
+    /// A record whose key has been erased is an error in [`TEXT_TABLES`], and is omitted from other tables.
     pub fn list_erasable<Value: DeserializeOwned>(
         &self,
         table: Table<Erasable<Value>>,
         keys: RangeInclusive<Key>,
     ) -> Result<Vec<Value>> {
-        let mut values = Vec::new();
+        let (mut values, is_text_table) = (Vec::new(), TEXT_TABLES.contains(&table.0));
         for erasable in self.list_values(table, keys, usize::MAX)? {
-            values.extend(self.decrypt_record(&erasable)?.map(|record| decode_value(&record)).transpose()?);
+            match self.decrypt_record(&erasable)? {
+                Some(record) => values.push(decode_value(&record)?),
+                None if is_text_table => return Err(ClientError::MismatchedKeyFile),
+                None => {}
+            }
         }
         Ok(values)
     }
@@ -72,10 +81,22 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
 
     /// Returns the key of `generation`, or the oldest that is not erased if that is later.
     fn get_key(&self, slot: Slot, generation: u64) -> Result<ChainKey> {
-        let cached_key = self.key_cache.borrow().get(&slot).cloned();
-        let key = cached_key.map_or_else(|| self.key_file.read_key(slot), Ok)?;
-        self.key_cache.borrow_mut().insert(slot, key.clone());
-        Ok(key.advance_to(generation))
+        Ok(self.key_file.read_cached_key(slot, &self.key_cache)?.advance_to(generation))
+    }
+
+    /// Returns the generation of each slot that is in use.
+    pub(super) fn list_key_generations(&self) -> Result<Vec<(Slot, u64)>> {
+        let list_slots = |PeerKeys { index, generations }| {
+            [KeyKind::Text, KeyKind::Ratchet].map(|kind| (Slot { index, kind }, generations[kind as usize]))
+        };
+        Ok(self.list_values(KEY_SLOTS, ALL_KEYS, usize::MAX)?.into_iter().flat_map(list_slots).collect())
+    }
+
+    fn has_texts(&self, peer: ClientId) -> Result<bool> {
+        let peer_key = u64::from(peer.0);
+        Ok(!self.list_last_entries(peer, 0..u64::MAX, 1)?.is_empty()
+            || self.get(DRAFTS, (peer_key, 0, 0))?.is_some()
+            || !self.list_values(FRAGMENTS, (peer_key, 0, 0)..=(peer_key, u64::MAX, u64::MAX), 1)?.is_empty())
     }
 }
 
@@ -116,13 +137,14 @@ impl Transaction<'_> {
         Ok(Erasable { peer, slot, generation, ciphertext, value_type: PhantomData })
     }
 
-    /// Makes every existing record of `peer` and `kind` unreadable at the commit. Replaces a damaged key.
+    /// Makes every existing record of `peer` and `kind` unreadable at the commit. Replaces a damaged key,
+    /// unless a text still needs it.
     pub(super) fn rotate_key(&mut self, peer: ClientId, kind: KeyKind) -> Result<()> {
         let mut keys = self.get_peer_keys(peer)?;
         let (slot, generation) = (Slot { index: keys.index, kind }, &mut keys.generations[kind as usize]);
         match self.get_key(slot, *generation) {
             Ok(key) => *generation = key.generation + 1,
-            Err(ClientError::Damaged { .. }) => {
+            Err(ClientError::Damaged { .. }) if kind == KeyKind::Ratchet || !self.has_texts(peer)? => {
                 *generation += 1;
                 self.key_file.create_key(slot, *generation, &mut self.rng)?;
             }

@@ -5,16 +5,18 @@ use qpost_protocol::codec::encode_record;
 use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
-use super::erasure::Erasable;
+use super::erasure::{Erasable, TEXT_TABLES};
 use super::key_file::KeyKind;
+use super::timeline::MessageReference;
 use super::{
-    DRAFTS, DUE_REQUESTS, FRAGMENTS, INBOX, KEY_SLOTS, OUTBOX_TEXTS, RATCHETS, RECORD_VERSION, RESTORED_REQUEST_STATE,
-    RawKey, Records, SINGLE_KEY, SLOT_COUNT, Store, Table, Transaction, decode_value,
+    DUE_REQUESTS, INBOX, KEY_SLOTS, LAST_COMMIT_ID, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RECORD_VERSION,
+    RESTORED_REQUEST_STATE, RawKey, Records, SINGLE_KEY, SLOT_COUNT, Store, Table, Transaction, UNKNOWN_PROXY,
+    decode_value,
 };
 use crate::error::{ClientError, Result};
 
-const OMITTED_TABLES: [u8; 5] = [RESTORED_REQUEST_STATE.0, RATCHETS.0, DUE_REQUESTS.0, KEY_SLOTS.0, SLOT_COUNT.0];
-const TEXT_TABLES: [u8; 4] = [DRAFTS.0, INBOX.0, OUTBOX_TEXTS.0, FRAGMENTS.0];
+const OMITTED_TABLES: &[u8] =
+    &[RESTORED_REQUEST_STATE.0, RATCHETS.0, DUE_REQUESTS.0, KEY_SLOTS.0, SLOT_COUNT.0, LAST_COMMIT_ID.0, 70, 71];
 
 #[derive(Serialize, Deserialize)]
 pub struct ExportedRecord {
@@ -32,8 +34,8 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             let (key, record) = (key.value(), record.value());
             if TEXT_TABLES.contains(&key.0) {
                 let erasable: Erasable<()> = decode_value(record)?;
-                let (peer, record) = (Some(erasable.peer), self.decrypt_record(&erasable)?);
-                exported.extend(record.map(|record| ExportedRecord { key, peer, record: record.to_vec() }));
+                let record = self.decrypt_record(&erasable)?.ok_or(ClientError::MismatchedKeyFile)?;
+                exported.push(ExportedRecord { key, peer: Some(erasable.peer), record: record.to_vec() });
             } else if !OMITTED_TABLES.contains(&key.0) {
                 exported.push(ExportedRecord { key, peer: None, record: record.to_vec() });
             }
@@ -56,6 +58,29 @@ impl Transaction<'_> {
             let Some(peer) = peer else { return self.insert_record(key, &record) };
             let erasable: Erasable<()> = self.encrypt_record(peer, KeyKind::Text, &record)?;
             self.insert(Table::new(key.0), (key.1, key.2, key.3), &erasable)
-        })
+        })?;
+        // The user may have set a proxy after the backup.
+        if self.get_single(PROXY_ADDRESS)?.is_none() {
+            self.insert(UNKNOWN_PROXY, SINGLE_KEY, &())?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the conversations whose messages were imported without their texts, and returns the contacts' names.
+    /// Up to release 0.2.0, a backup omitted all texts of a conversation in which a message was being cancelled.
+    pub fn delete_conversations_without_texts(&mut self, own_id: ClientId) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for peer in self.list_known_contacts()? {
+            let is_complete = match self.list_last_entries(peer, 0..u64::MAX, 1)?.pop().map(|entry| entry.reference) {
+                Some(MessageReference::Inbox(index)) => self.get(INBOX, (index, 0, 0))?.is_some(),
+                Some(MessageReference::Outbox(id)) => self.get(OUTBOX_TEXTS, (id, 0, 0))?.is_some(),
+                None => true,
+            };
+            if !is_complete {
+                self.delete_conversation(own_id, peer, u64::MAX)?;
+                names.push(self.get_peer(peer)?.contact.name);
+            }
+        }
+        Ok(names)
     }
 }

@@ -3,7 +3,8 @@
 //! The file has blocks of 32 slots, alternately of text keys and of ratchet keys, so that the frequent
 //! writes of the latter never touch a sector of the former.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
@@ -63,15 +64,47 @@ impl ChainKey {
     }
 }
 
+/// The keys of one transaction.
+pub type KeyCache = Mutex<BTreeMap<Slot, ChainKey>>;
+
 pub struct KeyFile {
     /// The lock keeps a read from overlapping a write.
     file: Mutex<Arc<dyn File>>,
     key: Secret,
+    /// The caches of the open snapshots.
+    caches: Mutex<Vec<Weak<KeyCache>>>,
 }
 
 impl KeyFile {
     pub fn new(file: Arc<dyn File>, key: Secret) -> Self {
-        Self { file: Mutex::new(file), key }
+        Self { file: Mutex::new(file), key, caches: Mutex::default() }
+    }
+
+    /// Refuses a file that ends before the text key of `last_index`, so that no write conceals its truncation.
+    pub fn check_length(&self, last_index: Option<u32>) -> Result<()> {
+        let Some(index) = last_index else { return Ok(()) };
+        if self.file.lock().get_length()? < (Slot { index, kind: KeyKind::Text }).get_offset() + SLOT_BYTES as u64 {
+            return Err(ClientError::Damaged { name: KEY_FILE, cause: DecodeError::ChecksumMismatch });
+        }
+        Ok(())
+    }
+
+    /// Returns a cache that receives each key before its erasure, for as long as the cache exists.
+    pub fn register_cache(&self) -> Arc<KeyCache> {
+        let (cache, mut caches) = (Arc::default(), self.caches.lock());
+        caches.retain(|cache| cache.strong_count() > 0);
+        caches.push(Arc::downgrade(&cache));
+        cache
+    }
+
+    /// Returns the key of `slot` from `cache`, after reading it if necessary.
+    pub fn read_cached_key(&self, slot: Slot, cache: &KeyCache) -> Result<ChainKey> {
+        if let Some(key) = cache.lock().get(&slot) {
+            return Ok(key.clone());
+        }
+        let key = self.read_key(slot)?;
+        // A concurrent erasure may have inserted an older key, which takes precedence.
+        Ok(cache.lock().entry(slot).or_insert(key).clone())
     }
 
     pub fn read_key(&self, slot: Slot) -> Result<ChainKey> {
@@ -93,7 +126,11 @@ impl KeyFile {
     /// Overwrites the key of `slot` if it is older than `generation`. Only a text key is synced at once.
     pub fn erase_older_keys(&self, slot: Slot, generation: u64, rng: &mut Rng) -> Result<()> {
         let file = self.file.lock();
-        self.write_slot(&**file, slot, &self.read_slot(&**file, slot)?.advance_to(generation), rng)?;
+        let key = self.read_slot(&**file, slot)?;
+        for cache in self.caches.lock().iter().filter_map(Weak::upgrade) {
+            cache.lock().entry(slot).or_insert_with(|| key.clone());
+        }
+        self.write_slot(&**file, slot, &key.advance_to(generation), rng)?;
         if slot.kind == KeyKind::Text {
             file.sync()?;
         }

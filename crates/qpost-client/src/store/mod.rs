@@ -1,6 +1,8 @@
 //! The durable state of a client: typed tables in one `redb` table, which keeps the file small.
 
 mod approvals;
+mod commit;
+mod creation;
 mod database;
 mod deletion;
 mod erasure;
@@ -18,13 +20,13 @@ mod task_index;
 mod tests;
 mod timeline;
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
+use parking_lot::Mutex;
 use qpost_protocol::codec::{decode_record, encode_record};
 use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, Round};
@@ -34,7 +36,9 @@ use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use creation::{NEW_CLIENT_FILE, has_file};
 pub use export::ExportedRecord;
+pub use key_file::KEY_FILE;
 pub use receiving::DeferredCell;
 pub use sending::{Counters, SubmittedPayload};
 
@@ -47,15 +51,13 @@ use crate::usage::UsageLog;
 use crate::{Event, InboxMessage, Observer, OutboxRecord};
 use database::{Access, DatabaseHandle};
 use erasure::{Erasable, PeerKeys};
-use key_file::{ChainKey, KEY_FILE, KeyFile, Slot};
+use key_file::{KeyCache, KeyFile, Slot};
 use ratchets::WaitingCell;
-use request_file::{REQUEST_FILE, RequestFile};
+use request_file::RequestFile;
 use task_index::{Peer, PeerState};
 use timeline::{StoredSummary, TimelineEntry};
 
 pub const DATABASE_FILE: &str = "messages.redb";
-/// The file length from which each commit also stores the allocator, so that recovery need not read the file.
-const QUICK_REPAIR_BYTES: u64 = 8 << 20;
 const RECORD_VERSION: u8 = 3;
 const RECORDS: TableDefinition<RawKey, &[u8]> = TableDefinition::new("records");
 
@@ -133,8 +135,12 @@ pub const ROUND_MILLIS: Table<u64> = Table::new(43);
 /// By outbox identifier, for each message in state `saved`.
 const SAVED_MESSAGES: Table<()> = Table::new(44);
 const SLOT_OWNERS: Table<Vec<ClientId>> = Table::new(50);
-/// The state from a backup. It counts only while [`REQUEST_FILE`] is absent.
+/// The state from a backup. It counts only while [`request_file::REQUEST_FILE`] is absent.
 const RESTORED_REQUEST_STATE: Table<RequestState> = Table::new(60);
+/// Present if the store may lack a proxy that the user has set: it is restored, or replaces a lost one.
+pub const UNKNOWN_PROXY: Table<()> = Table::new(22);
+/// Random, and new in each commit.
+const LAST_COMMIT_ID: Table<[u8; 16]> = Table::new(15);
 
 /// The tables, within one transaction.
 pub struct Records<Raw> {
@@ -148,7 +154,7 @@ pub struct Records<Raw> {
     events: Vec<Event>,
     rng: Rng,
     key_file: Arc<KeyFile>,
-    key_cache: RefCell<BTreeMap<Slot, ChainKey>>,
+    key_cache: Arc<KeyCache>,
     /// The generations before which keys are erased after the commit.
     rotated_keys: BTreeMap<Slot, u64>,
 }
@@ -161,7 +167,7 @@ fn decode_value<Value: DeserializeOwned>(record: &[u8]) -> Result<Value> {
 }
 
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
-    fn new(raw: Raw, store: &Store) -> Self {
+    fn new(raw: Raw, store: &Store, key_cache: Arc<KeyCache>) -> Self {
         Self {
             raw,
             unix_millis: store.get_corrected_clock().get_unix_millis(),
@@ -169,7 +175,7 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
             run_id: store.run_id,
             rng: store.environment.entropy.create_rng(),
             key_file: store.key_file.clone(),
-            key_cache: RefCell::default(),
+            key_cache,
             rotated_keys: BTreeMap::new(),
             is_modified: false,
             events: Vec::new(),
@@ -219,6 +225,8 @@ impl Transaction<'_> {
 pub struct Store {
     database: DatabaseHandle,
     key_file: Arc<KeyFile>,
+    /// The slots that may hold an older key than the database names. Its lock serializes the updates.
+    unerased_slots: Mutex<BTreeSet<Slot>>,
     pub request_file: RequestFile,
     environment: Environment,
     /// Random, and new at each opening.
@@ -231,28 +239,28 @@ pub struct Store {
 impl Store {
     /// Opens or creates the store, and locks it.
     pub fn open(environment: &Environment, key: &Secret, observer: Arc<dyn Observer>) -> Result<Self> {
-        let (file, key_file) = (environment.disk.open_file(DATABASE_FILE)?, environment.disk.open_file(KEY_FILE)?);
+        let (key_file, page_key) = (environment.disk.open_file(KEY_FILE)?, key.derive_secret("pages", &()));
+        // This lock covers the creation of the database file.
+        key_file.try_lock()?;
+        creation::prepare_database(environment, &page_key, &*key_file)?;
+        let file = environment.disk.open_file(DATABASE_FILE)?;
         file.try_lock()?;
-        if file.get_length()? == 0 {
-            // A new database would overwrite the keys of the old one.
-            if key_file.get_length()? > 0 {
-                return Err(ClientError::MissingDatabase);
-            }
-            // The schedules of the old one would skip the rows that it had read.
-            environment.disk.remove_file(REQUEST_FILE)?;
-        }
-        let database = DatabaseHandle::open(file, key.derive_secret("pages", &()), environment.entropy.clone())?;
+        let database = DatabaseHandle::open(file, page_key, environment.entropy.clone())?;
         let key_file = Arc::new(KeyFile::new(key_file, key.derive_secret("key file", &())));
         let run_id = environment.entropy.create_rng().random();
         let store = Self {
             database,
             key_file,
+            unerased_slots: Mutex::default(),
             request_file: RequestFile::new(environment.clone(), key.derive_secret("request file", &())),
             environment: environment.clone(),
             run_id,
             observer,
             clock_offset_millis: 0.into(),
         };
+        let generations = store.read(|records| records.list_key_generations())?;
+        store.key_file.check_length(generations.iter().map(|(slot, _)| slot.index).max())?;
+        store.resume_erasures(generations);
         // A damaged request file prevents a session, but not the reading of stored mail.
         let clock_offset_millis = match store.load_request_state() {
             Ok(Some(state)) => state.clock_offset_millis,
@@ -277,39 +285,30 @@ impl Store {
     /// Runs `function` on a snapshot, without blocking writers. An empty store gives the default.
     pub fn read<T: Default>(
         &self,
+        function: impl Fn(&Records<ReadOnlyTable<RawKey, &'static [u8]>>) -> Result<T>,
+    ) -> Result<T> {
+        match self.read_snapshot(&function) {
+            // After a failed write, `redb` also fails the reads in progress. The second attempt excludes writers.
+            Err(ClientError::Database(_)) => {
+                let _update_lock = self.unerased_slots.lock();
+                self.read_snapshot(&function)
+            }
+            result => result,
+        }
+    }
+
+    fn read_snapshot<T: Default>(
+        &self,
         function: impl FnOnce(&Records<ReadOnlyTable<RawKey, &'static [u8]>>) -> Result<T>,
     ) -> Result<T> {
+        // The cache precedes the snapshot, so it gets every key that a later commit erases.
+        let key_cache = self.key_file.register_cache();
         self.database.run_operation(Access::Read, |database| {
             match database.begin_read().map_err(ClientError::from_database)?.open_table(RECORDS) {
-                Ok(raw) => function(&Records::new(raw, self)),
+                Ok(raw) => function(&Records::new(raw, self, key_cache)),
                 Err(redb::TableError::TableDoesNotExist(_)) => Ok(T::default()),
                 Err(error) => Err(ClientError::from_database(error)),
             }
         })
-    }
-
-    /// Runs `function` atomically. If it modifies a record, commits durably and reports its events.
-    pub fn update<T>(&self, function: impl FnOnce(&mut Transaction) -> Result<T>) -> Result<T> {
-        let (output, events, rotated_keys, mut rng) = self.database.run_operation(Access::Write, |database| {
-            let mut transaction = database.begin_write().map_err(ClientError::from_database)?;
-            // The pages are synced before the header names them. Otherwise recovery cannot tell a damaged page from a
-            // torn commit, and discards a commit that was reported as durable.
-            transaction.set_two_phase_commit(true);
-            transaction.set_quick_repair(self.database.file.get_length()? >= QUICK_REPAIR_BYTES);
-            let (output, is_modified, events, rotated_keys, rng) = {
-                let mut records =
-                    Records::new(transaction.open_table(RECORDS).map_err(ClientError::from_database)?, self);
-                (function(&mut records)?, records.is_modified, records.events, records.rotated_keys, records.rng)
-            };
-            if is_modified {
-                transaction.commit().map_err(ClientError::from_database)?;
-            }
-            Ok((output, events, rotated_keys, rng))
-        })?;
-        events.into_iter().for_each(|event| self.observer.record_event(event));
-        for (slot, generation) in rotated_keys {
-            self.key_file.erase_older_keys(slot, generation, &mut rng)?;
-        }
-        Ok(output)
     }
 }

@@ -78,7 +78,7 @@ fn locate_page(index: u64) -> (u64, usize) {
     }
 }
 
-fn count_pages(file: &dyn File) -> io::Result<u64> {
+pub fn count_pages(file: &dyn File) -> io::Result<u64> {
     Ok(file.get_length()?.checked_sub(PAGE_BYTES as u64).map_or(0, |rest| 1 + rest / STORED_PAGE_BYTES as u64))
 }
 

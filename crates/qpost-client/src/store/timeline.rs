@@ -111,6 +111,10 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
         results.take(limit).collect()
     }
 
+    pub fn get_recipient_id(&self, outbox_id: u64) -> Result<ClientId> {
+        Ok(self.get_outbox_record(outbox_id)?.to_id)
+    }
+
     pub fn get_draft(&self, peer: ClientId) -> Result<String> {
         Ok(self.get_erasable(DRAFTS, (peer.0.into(), 0, 0))?.unwrap_or_default())
     }

@@ -51,7 +51,7 @@ pub enum ClientCommand {
         /// Connect to the servers only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050, also in later runs
         #[arg(long, value_name = "ADDRESS", value_parser = parse_proxy_address)]
         socks5: Option<String>,
-        /// Forget the proxy of an earlier run, so that the servers see this device's IP address
+        /// Connect directly, also in later runs, so that the servers see this device's IP address
         #[arg(long, conflicts_with = "socks5")]
         no_proxy: bool,
     },
@@ -147,8 +147,16 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
         ClientCommand::Backup { directory, file } => write_backup(&directory, &file),
         ClientCommand::Restore { directory, file } => {
             let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-            restore_backup(&Environment::from_directory(&directory)?, &bytes, read_passphrase)?;
-            print_line(format!("Restored. Start the client with: qpost client run --dir {}", directory.display()))
+            for name in restore_backup(&Environment::from_directory(&directory)?, &bytes, read_passphrase)? {
+                let name = escape_line(&name);
+                print_line(format!(
+                    "The backup lacks the conversation with {name}, which an earlier release omitted."
+                ))?;
+            }
+            print_line(format!(
+                "Restored. Start the client with either --socks5 ADDRESS or --no-proxy: qpost client run --dir {}",
+                directory.display()
+            ))
         }
         ClientCommand::Profile { directory, name, yes } => run_profile(&directory, name, yes),
         ClientCommand::Status { directory, json } => {
@@ -196,7 +204,9 @@ fn write_backup(directory: &Path, path: &Path) -> Result<()> {
     let describe_error = || format!("cannot write {}", path.display());
     let mut file =
         OpenOptions::new().write(true).create_new(true).mode(0o600).open(path).with_context(describe_error)?;
-    if let Err(error) = file.write_all(&bytes).and_then(|()| file.sync_all()) {
+    // The file's sync does not cover its directory entry.
+    let sync_directory = |()| fs::File::open(path.with_file_name("."))?.sync_all();
+    if let Err(error) = file.write_all(&bytes).and_then(|()| file.sync_all()).and_then(sync_directory) {
         fs::remove_file(path).with_context(describe_error)?;
         return Err(error).with_context(describe_error);
     }

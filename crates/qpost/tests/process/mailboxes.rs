@@ -14,7 +14,8 @@ fn a_restored_client_with_four_mailboxes_is_one_contact() {
     run_qpost(root, "client init --dir original --no-passphrase invitation");
     run_qpost(root, "client backup --dir original backup");
     run_qpost(root, "client restore --dir editor backup");
-    let _daemon = KillOnDrop(create_command(root, "client run --dir editor").stderr(Stdio::null()).spawn().unwrap());
+    let _daemon =
+        KillOnDrop(create_command(root, "client run --dir editor --no-proxy").stderr(Stdio::null()).spawn().unwrap());
     for client in [reporter, "--dir editor"] {
         wait_until("all mailboxes are admitted", || {
             query_json(root, &format!("client status {client}"))["directory_length"] == 6

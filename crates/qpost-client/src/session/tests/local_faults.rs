@@ -220,3 +220,22 @@ fn a_sender_that_returns_after_a_long_absence_resends_nothing() {
         (vec!["text".to_owned()], vec![MessageState::Delivered])
     );
 }
+
+#[test]
+fn damaged_public_files_are_downloaded_again() {
+    for (name, is_restarted) in
+        [(DIRECTORY_FILE, true), (DIRECTORY_FILE, false), ("epoch.bin", true), ("bootstrap.bin", true)]
+    {
+        let mut network = Network::new(2);
+        network.run_rounds(2.0);
+        network.queue_message(0, 1, "text");
+        let host = network.clients[0].host;
+        let file = network.simulation.get_environment(host).disk.open_file(name).unwrap();
+        file.write_at(5, b"damage").and_then(|()| file.sync()).unwrap();
+        if is_restarted {
+            network.simulation.restart_host(host);
+        }
+        network.run_rounds(12.0);
+        assert_eq!(network.list_texts(1), ["text"], "{name} is damaged");
+    }
+}

@@ -4,6 +4,7 @@ mod acceptance;
 mod backlog;
 mod disk_faults;
 mod files;
+mod integrity;
 mod migration;
 mod outbox;
 mod ratchets;

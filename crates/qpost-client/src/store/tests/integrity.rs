@@ -1,0 +1,229 @@
+//! Races, damage and failed writes never appear as absent data, or as a false result.
+
+use std::io;
+
+use parking_lot::Mutex;
+use qpost_runtime::{Disk, File};
+
+use super::*;
+use crate::{DIRECTORY_FILE, Passphrase, encode_directory, restore_backup};
+
+/// Returns Alice, who has the inbox message "kept" and the queued outbox message 0, and Bob.
+fn create_conversation() -> (Party, Party) {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "kept", 1), None);
+    alice.queue_message(&bob, "cancelled");
+    (alice, bob)
+}
+
+fn cancel_message(store: &Store) -> Result<bool> {
+    store.update(|records| records.cancel_message(ClientId(0), 0))
+}
+
+fn open_client(disk: &MemoryDisk) -> Result<Client> {
+    Client::open(create_environment(disk, 7), Arc::new(()))
+}
+
+fn restore_party(backup: &[u8]) -> Party {
+    let disk = MemoryDisk::new();
+    restore_backup(&create_environment(&disk, 7), backup, Passphrase::refuse_request).unwrap();
+    Party::open(disk, 8)
+}
+
+#[test]
+fn snapshot_keeps_its_texts_during_a_cancellation() {
+    let (alice, _) = create_conversation();
+    let store = &alice.client.context.store;
+    let expected_record_count = store.read(|records| records.export_records()).unwrap().len();
+    let counts = store.read(|records| {
+        std::thread::scope(|scope| scope.spawn(|| cancel_message(store)).join().unwrap())?;
+        Ok((records.list_inbox(0)?.len(), records.export_records()?.len()))
+    });
+    assert_eq!(counts.unwrap(), (1, expected_record_count));
+}
+
+#[test]
+fn database_that_is_older_than_its_key_file_is_reported() {
+    let (alice, _) = create_conversation();
+    let old_database = alice.disk.read_file(DATABASE_FILE).unwrap().unwrap();
+    cancel_message(&alice.client.context.store).unwrap();
+    let disk = alice.disk.copy_contents();
+    disk.replace_file(DATABASE_FILE, &old_database).unwrap();
+    let client = open_client(&disk).unwrap();
+    let inbox = client.context.store.read(|records| records.list_inbox(0).map(drop));
+    for result in [inbox, crate::backup::create_backup(&client.context).map(drop)] {
+        assert!(result.unwrap_err().to_string().contains(KEY_FILE));
+    }
+}
+
+#[test]
+fn truncated_database_is_reported_and_unchanged() {
+    for (party, length) in [(create_conversation().0, 512), (create_conversation().0, 4095), (Party::create(0), 0)] {
+        let disk = party.disk.copy_contents();
+        disk.open_file(DATABASE_FILE).unwrap().set_length(length).unwrap();
+        assert!(open_client(&disk).map(drop).unwrap_err().to_string().contains(DATABASE_FILE));
+        assert_eq!(disk.read_file(DATABASE_FILE).unwrap().unwrap().len() as u64, length);
+    }
+}
+
+#[test]
+fn cancellation_reports_a_damaged_key_file_and_does_not_write_it() {
+    for damaged in [Vec::new(), vec![7; 8192]] {
+        let disk = create_conversation().0.disk.copy_contents();
+        disk.replace_file(KEY_FILE, &damaged).unwrap();
+        let result = open_client(&disk).and_then(|client| cancel_message(&client.context.store));
+        assert!(result.unwrap_err().to_string().contains(KEY_FILE));
+        assert!(disk.read_file(KEY_FILE).unwrap().unwrap() == damaged);
+    }
+}
+
+#[test]
+fn complete_deletion_replaces_a_damaged_key() {
+    let (alice, bob) = create_conversation();
+    alice.disk.open_file(KEY_FILE).unwrap().write_at(0, b"damage").unwrap();
+    alice.delete_conversation(&bob);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "later", 2), None);
+    assert_eq!(alice.list_texts(), ["later"]);
+}
+
+#[test]
+fn backup_omits_a_damaged_directory() {
+    let (alice, _) = create_conversation();
+    let mut directory = encode_directory(std::slice::from_ref(&alice.client.context.identity.admission));
+    directory[10] ^= 1;
+    alice.disk.replace_file(DIRECTORY_FILE, &directory).unwrap();
+    let restored = restore_party(&run_call(alice.client.create_backup()));
+    assert_eq!(run_call(restored.client.get_status()).inbox_count, 1);
+}
+
+#[test]
+fn first_opening_and_restore_can_be_repeated_after_a_full_disk() {
+    let backup = run_call(create_conversation().0.client.create_backup());
+    let (new_disk, restored_disk) = (MemoryDisk::new(), MemoryDisk::new());
+    create_client(&create_environment(&new_disk, 1), 0);
+    let repeat_with_more_space = |disk: &MemoryDisk, operation: &dyn Fn() -> Result<()>| {
+        for capacity in (0..).step_by(6000) {
+            disk.set_capacity(Some(capacity));
+            let Err(error) = operation() else { return disk.set_capacity(None) };
+            assert!(error.to_string().contains("is full"), "capacity is {capacity}: {error}");
+        }
+    };
+    repeat_with_more_space(&new_disk, &|| open_client(&new_disk).map(drop));
+    repeat_with_more_space(&restored_disk, &|| {
+        restore_backup(&create_environment(&restored_disk, 7), &backup, Passphrase::refuse_request).map(drop)
+    });
+    assert_eq!(Party::open(restored_disk, 8).list_texts(), ["kept"]);
+}
+
+#[test]
+fn opening_completes_an_interrupted_erasure() {
+    let (alice, _) = create_conversation();
+    let old_key_file = alice.disk.read_file(KEY_FILE).unwrap().unwrap();
+    let old_record = alice.update(|records| records.get(OUTBOX_TEXTS, SINGLE_KEY)).unwrap();
+    cancel_message(&alice.client.context.store).unwrap();
+    let disk = alice.disk.copy_contents();
+    disk.replace_file(KEY_FILE, &old_key_file).unwrap();
+    let alice = Party::open(disk, 7);
+    assert!(alice.client.context.store.read(|records| records.decrypt_record(&old_record)).unwrap().is_none());
+    assert_eq!(alice.list_texts(), ["kept"]);
+}
+
+/// A file whose syncs succeed or fail as `sync_results` yields, and succeed after its end.
+struct FaultyFile {
+    file: Arc<dyn File>,
+    sync_results: Mutex<Box<dyn Iterator<Item = bool> + Send>>,
+}
+
+impl FaultyFile {
+    fn fail_syncs(&self, first_index: usize, count: usize) {
+        *self.sync_results.lock() = Box::new((0..first_index + count).map(move |index| index < first_index));
+    }
+}
+
+impl File for FaultyFile {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.file.read_at(offset, output)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.file.write_at(offset, data)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_length(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        match self.sync_results.lock().next() {
+            Some(false) => Err(io::ErrorKind::StorageFull.into()),
+            _ => self.file.sync(),
+        }
+    }
+
+    fn try_lock(&self) -> io::Result<()> {
+        self.file.try_lock()
+    }
+}
+
+/// Returns a copy of the store of `party`, and its database file.
+fn open_faulty_store(party: &Party) -> (Store, Arc<FaultyFile>) {
+    let (key, file) = (&party.client.context.identity.storage_key, party.disk.copy_contents().open_file(DATABASE_FILE));
+    let file = Arc::new(FaultyFile { file: file.unwrap(), sync_results: Mutex::new(Box::new(std::iter::empty())) });
+    let database = DatabaseHandle::open(file.clone(), key.derive_secret("pages", &()), Entropy::from_seed(1)).unwrap();
+    let store = Store::open(&create_environment(&party.disk.copy_contents(), 7), key, Arc::new(())).unwrap();
+    (Store { database, ..store }, file)
+}
+
+#[test]
+fn result_of_an_update_is_true_after_any_failed_sync() {
+    let (alice, _) = create_conversation();
+    let old_record = alice.update(|records| records.get(OUTBOX_TEXTS, SINGLE_KEY)).unwrap();
+    for (first_index, count) in (0..4).flat_map(|first_index| [(first_index, 1), (first_index, 1000)]) {
+        let (store, file) = open_faulty_store(&alice);
+        file.fail_syncs(first_index, count);
+        let result = cancel_message(&store).map_err(|error| error.to_string());
+        file.fail_syncs(0, 0);
+        let is_cancelled = store.update(|records| records.get(OUTBOX, SINGLE_KEY)).unwrap().is_none();
+        let is_unknown = count > 1 && result.as_ref().is_err_and(|error| error.contains("unknown"));
+        assert!(is_unknown || result.is_ok() == is_cancelled, "{count} syncs from {first_index} fail: {result:?}");
+        assert_eq!(store.read(|records| records.decrypt_record(&old_record)).unwrap().is_none(), is_cancelled);
+    }
+}
+
+#[test]
+fn read_succeeds_although_a_concurrent_write_fails() {
+    let (alice, bob) = create_conversation();
+    // The texts exceed the page cache.
+    (0..10).for_each(|_| alice.queue_message(&bob, &"x".repeat(60_000)));
+    let (store, file) = open_faulty_store(&alice);
+    let expected_record_count = store.read(|records| records.export_records()).unwrap().len();
+    let start_writer = std::sync::Once::new();
+    let records = store.read(|records| {
+        start_writer.call_once(|| {
+            file.fail_syncs(0, 1);
+            let commit_transaction = |database: &redb::Database| Ok(database.begin_write().unwrap().commit());
+            assert!(store.database.run_operation(Access::Write, commit_transaction).unwrap().is_err());
+        });
+        records.export_records()
+    });
+    assert_eq!(records.unwrap().len(), expected_record_count);
+}
+
+#[test]
+fn restore_reports_the_conversations_that_a_released_backup_omitted() {
+    let (alice, _) = create_conversation();
+    let mut records: Vec<(RawKey, Option<ClientId>, Vec<u8>)> =
+        decode(&encode(&alice.update(|records| records.export_records()))).unwrap();
+    records.retain(|(_, text_peer, _)| text_peer.is_none());
+    let restored = Party::create(0);
+    let names = restored.update(|store| {
+        store.import_records(decode(&encode(&records)).unwrap())?;
+        store.delete_conversations_without_texts(alice.contact.id)
+    });
+    assert_eq!(names, ["client1"]);
+    assert!(restored.list_states().is_empty());
+}
