@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tinyvec::ArrayVec;
 
-use crate::admission::Endpoint;
+use crate::admission::{Endpoint, Order, ServerAdmission};
 use crate::chain::SignerSet;
 use crate::keys::{Signable, Signed, VerifyingKey};
 use crate::parameters::Parameters;
@@ -12,6 +13,10 @@ use crate::{Digest, ServerId, ServerSet};
 
 /// The most ranges of missing rows in a [`ServerReport`].
 pub const MAX_REPORTED_RANGES: usize = 1024;
+/// The most ranges in [`RestartExtension::voided_rows`].
+pub const MAX_VOIDED_RANGES: usize = 3;
+/// The most records in a [`RestartLog`].
+pub const MAX_RESTART_RECORDS: usize = 16;
 
 /// The organizer's permission to ask servers for their [`ServerReport`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,4 +105,50 @@ pub struct Restart {
     pub are_mailboxes_reset: bool,
     /// The dropbox rows before this one leave retention.
     pub first_row: u64,
+}
+
+/// The part of a restart order that 0.2.0 lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartExtension {
+    /// The organizer's revocations that the surveyed state lacks. A block that no survivor has may have recorded them.
+    pub revocations: Vec<Signed<Order>>,
+    /// The former members among the survivors, which become members again.
+    pub returning_servers: Vec<ServerAdmission>,
+    /// The rows from [`Restart::first_row`] on that too few survivors hold, in ascending order. They become zeros.
+    pub voided_rows: Vec<Range<u64>>,
+}
+
+/// What a restart did to the dropbox. A restart that voided several ranges has one record for each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RestartRecord {
+    /// The generation of the chain that the restart began, or 0 for rows that an order of 0.2.0 voided.
+    pub generation: u64,
+    /// The restart discarded the rows before this one. It is 0 if the restart discarded none.
+    pub first_kept_row: u64,
+    /// The start of the rows that became zeros.
+    pub first_voided_row: u64,
+    /// The end of those rows. Both bounds are `row_count` if the restart voided none.
+    pub end_voided_row: u64,
+    /// The row count of the surveyed state. Later rows of earlier generations are lost, and their numbers are used again.
+    pub row_count: u64,
+}
+
+impl RestartRecord {
+    /// Returns the rows that became zeros.
+    pub fn get_voided_rows(&self) -> Range<u64> {
+        self.first_voided_row..self.end_voided_row
+    }
+}
+
+/// The latest records, oldest first.
+pub type RestartLog = ArrayVec<[RestartRecord; MAX_RESTART_RECORDS]>;
+
+impl Order {
+    /// Returns the restart that the order holds, if it is one.
+    pub fn get_restart(&self) -> Option<&Restart> {
+        match self {
+            Self::Restart(restart) => Some(restart),
+            _ => None,
+        }
+    }
 }

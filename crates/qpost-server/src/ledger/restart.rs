@@ -1,5 +1,6 @@
 //! The organizer's restart: the rules of the order, and the summary from which it is planned.
 
+use qpost_protocol::admission::Order;
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::restart::{LedgerSummary, Restart, StateId};
 use qpost_protocol::wire::Refusal;
@@ -79,12 +80,25 @@ impl LedgerState {
         self.extension.voided_rows.push(self.rows.end - layout.get_row_count()..self.rows.end);
     }
 
-    /// Returns the state after an authentic `restart` whose base is this state.
-    pub fn force_restart(&self, restart: &Restart) -> Result<Self, Refusal> {
-        let is_allowed = restart.base == Some(self.compute_id()) && self.is_restart_allowed(restart);
-        require_condition(is_allowed, Refusal::Rejected)?;
+    /// Returns whether `order` is an allowed restart whose base is `base`.
+    pub(super) fn is_restart_order_allowed(&self, order: &Order, base: Option<StateId>) -> bool {
+        order.get_restart().is_some_and(|restart| restart.base == base && self.is_restart_allowed(restart))
+    }
+
+    /// Applies an allowed restart order.
+    pub(super) fn apply_restart_order(&mut self, order: &Order) {
+        order.get_restart().into_iter().for_each(|restart| self.apply_restart(restart));
+    }
+
+    /// Returns the state after an authentic restart `order` whose base is this state.
+    pub fn force_restart_order(&self, order: &Order) -> Result<Self, Refusal> {
+        require_condition(self.is_restart_order_allowed(order, Some(self.compute_id())), Refusal::Rejected)?;
         let mut state = Self { height: (self.height + 1).next_multiple_of(RESTART_HEIGHT_STRIDE), ..self.clone() };
-        state.apply_restart(restart);
+        state.apply_restart_order(order);
         Ok(state)
+    }
+
+    pub fn force_restart(&self, restart: &Restart) -> Result<Self, Refusal> {
+        self.force_restart_order(&Order::Restart(restart.clone()))
     }
 }
