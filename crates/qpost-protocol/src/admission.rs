@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::{Checkpoint, SignerSet};
 use crate::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
 use crate::parameters::Parameters;
-use crate::restart::Restart;
+use crate::restart::{Restart, RestartExtension};
 use crate::revocation::{RevocationPermit, Target};
 use crate::{ClientId, Round, ServerId};
 
@@ -196,7 +196,7 @@ pub enum Order {
     /// Replaces the parameters. Only `min_threshold`, `threshold_serial`, `epoch_rounds`,
     /// `retention_rounds` and `storage_budget_bytes` may differ, `client_capacity` may rise, and `serial` must increase.
     SetParameters(Signed<Parameters>),
-    /// Restarts a network that has lost too many servers or shares.
+    /// Restarts a network that has lost too many servers or shares. Only 0.1.0 and 0.2.0 sign it.
     Restart(Restart),
     /// Removes a server permanently, or prevents it from joining.
     RevokeServerGrant(Target<ServerId>),
@@ -204,6 +204,14 @@ pub enum Order {
     RevokeClientGrant(Target<ClientId>, Option<Signed<RevocationPermit>>),
     /// Ends the permit of an online key.
     RevokeOnlineKey(VerifyingKey),
+    /// Restarts a network, and records what that discards. It also activates a ledger that has lost its quorum.
+    ExtendedRestart(Restart, Box<RestartExtension>),
+    /// Ends the permit of every online key that is not registered with this Unix time in milliseconds or a later one.
+    RevokeOnlineKeysBefore(u64),
+    /// States the Unix time in milliseconds at which the organizer issued an online key.
+    RegisterOnlineKey(VerifyingKey, u64),
+    /// Refuses every server whose grant has this invitation key.
+    RevokeOperatorKey(VerifyingKey),
 }
 
 impl Signable for Order {

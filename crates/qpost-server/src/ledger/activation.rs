@@ -3,10 +3,11 @@
 //! The blocks of 0.1.0 and 0.2.0 are replayed to signed hashes, so they keep their rules. The first block that this
 //! release proposes holds [`Transaction::Activate`]. That includes a new network, whose genesis is like one of 0.2.0.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qpost_protocol::keys::VerifyingKey;
+use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
@@ -23,11 +24,15 @@ pub struct Activation {
     pub revocation_rounds: Arc<BTreeMap<ClientId, Round>>,
     /// The number of revoked clients at the latest commit.
     pub committed_revoked_count: u32,
+    /// What the latest restarts have discarded, oldest first.
+    pub restarts: Vec<RestartRecord>,
+    /// The invitation keys of the revoked operator grants.
+    pub revoked_operator_keys: BTreeSet<VerifyingKey>,
     /// Whether the current epoch precedes the latest restart.
     pub is_epoch_number_stale: bool,
     /// The online keys that were issued before this time are revoked.
     pub online_key_cutoff_unix_millis: u64,
-    /// The time at which each online key that has had an order applied was issued.
+    /// The time at which each registered online key was issued.
     pub online_key_times: BTreeMap<VerifyingKey, u64>,
 }
 

@@ -124,7 +124,10 @@ impl LedgerState {
             return;
         }
         let holders = self.select_key_holders().into_iter().filter_map(|id| self.members.get(&id));
-        let (number, sharing) = (self.epoch.number + 1, (self.threshold, self.codes.polled_lanes, self.is_upgraded()));
+        // No epoch's number exceeds its first round, so this one exceeds those of the blocks that a restart has discarded.
+        let min_number = if std::mem::take(&mut self.activation.is_epoch_number_stale) { self.round } else { 0 };
+        let number = min_number.max(self.epoch.number + 1);
+        let sharing = (self.threshold, self.codes.polled_lanes, self.is_upgraded());
         let epoch = build_epoch(number, self.round, &self.parameters, sharing, holders, self.coin);
         let previous = std::mem::replace(&mut self.epoch, Arc::new(epoch));
         self.earlier_epochs.push(OpenEpoch::new(previous, self.round));

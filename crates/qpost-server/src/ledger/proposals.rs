@@ -50,7 +50,9 @@ impl TransactionKey {
             Transaction::ApplyOrder(order) => match &order.value {
                 Order::RevokeOnlineKey(key) => Self::RevokeOnlineKey(*key),
                 Order::SetParameters(parameters) => Self::SetParameters(parameters.value.serial),
-                Order::Restart(restart) => Self::Restart(restart.parameters.value.serial),
+                Order::Restart(restart) | Order::ExtendedRestart(restart, _) => {
+                    Self::Restart(restart.parameters.value.serial)
+                }
                 revocation => Self::Revoke(hash_value("pooled order", revocation)),
             },
         }

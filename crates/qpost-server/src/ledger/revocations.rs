@@ -42,6 +42,8 @@ impl LedgerState {
                 && self.extension.online_order_counts.get(&permit.key).map_or(0, |&count| count)
                     < permit.max_order_count
                 && !self.extension.revoked_targets.online_keys.contains(&permit.key)
+                && self.activation.online_key_times.get(&permit.key).map_or(0, |&unix_millis| unix_millis)
+                    >= self.activation.online_key_cutoff_unix_millis
         };
         require_condition(permit.is_none_or(is_valid), Refusal::PermitInvalid)
     }

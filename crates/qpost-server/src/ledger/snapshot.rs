@@ -126,11 +126,9 @@ impl History {
     /// Returns the state that the first block follows. It verifies a restart order, but no statement.
     pub fn build_initial_state(&self) -> Result<LedgerState, SnapshotError> {
         let BaseProof::Restart(order) = &self.proof else { return Ok((*self.base).clone()) };
-        match &order.value {
-            Order::Restart(restart) if order.is_signed_by(self.base.network, &self.base.network) => {
-                self.base.force_restart(restart).or(Err(SnapshotError::InvalidRestart))
-            }
-            _ => Err(SnapshotError::InvalidRestart),
+        match order.is_signed_by(self.base.network, &self.base.network) {
+            true => self.base.force_restart_order(&order.value).or(Err(SnapshotError::InvalidRestart)),
+            false => Err(SnapshotError::InvalidRestart),
         }
     }
 

@@ -139,6 +139,7 @@ impl LedgerState {
     ) -> Result<(), Refusal> {
         let (id, keys) = (server.get_id(), &server.keys.value);
         let is_revoked = self.revoked_servers.contains(id)
+            || self.activation.revoked_operator_keys.contains(&server.grant.value.invitation_key)
             || self.extension.revoked_targets.servers.contains(&(&server.grant.value).into());
         require_condition(!is_revoked, Refusal::Revoked)?;
         require_condition(keys.endpoint.address.len() <= MAX_NAME_BYTES, Refusal::Rejected)?;
@@ -183,9 +184,12 @@ impl LedgerState {
         match order {
             Order::RevokeServer(id) => self.revoked_servers.contains(*id),
             Order::RevokeClient(id) => self.revoked_clients.contains(*id),
-            Order::SetParameters(parameters) | Order::Restart(Restart { parameters, .. }) => {
-                parameters.value == self.parameters.value
-            }
+            Order::SetParameters(parameters)
+            | Order::Restart(Restart { parameters, .. })
+            | Order::ExtendedRestart(Restart { parameters, .. }, _) => parameters.value == self.parameters.value,
+            Order::RevokeOnlineKeysBefore(unix_millis) => *unix_millis <= self.activation.online_key_cutoff_unix_millis,
+            Order::RegisterOnlineKey(key, _) => self.activation.online_key_times.contains_key(key),
+            Order::RevokeOperatorKey(key) => self.activation.revoked_operator_keys.contains(key),
             _ => self.extension.revoked_targets.contains_target(order),
         }
     }
@@ -200,6 +204,10 @@ impl LedgerState {
                 self.are_parameters_allowed(&parameters.value, self.members.len(), code_lanes)
             }
             Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
+            Order::ExtendedRestart(..) => self.is_activated() && self.is_restart_order_allowed(order, None),
+            Order::RevokeOnlineKeysBefore(_) | Order::RegisterOnlineKey(..) | Order::RevokeOperatorKey(_) => {
+                self.is_activated()
+            }
             _ if !self.is_upgraded() => false,
             Order::RevokeServerGrant(target) => return self.check_server_revocation(target),
             Order::RevokeClientGrant(target, permit) => {
@@ -285,7 +293,7 @@ impl LedgerState {
         }
     }
 
-    fn apply_order(&mut self, order: &Signed<Order>) {
+    pub(super) fn apply_order(&mut self, order: &Signed<Order>) {
         match &order.value {
             Order::RevokeServer(id) => self.revoke_server(*id),
             Order::RevokeClient(id) => self.revoke_client(*id, order),
@@ -303,7 +311,10 @@ impl LedgerState {
                 self.apply_parameters(parameters);
                 self.threshold = self.threshold.max(operator_bound);
             }
-            Order::Restart(restart) => self.apply_restart(restart),
+            Order::Restart(_) | Order::ExtendedRestart(..) => self.apply_restart_order(&order.value),
+            Order::RevokeOnlineKeysBefore(unix_millis) => self.activation.online_key_cutoff_unix_millis = *unix_millis,
+            Order::RegisterOnlineKey(key, time) => _ = self.activation.online_key_times.insert(*key, *time),
+            Order::RevokeOperatorKey(key) => _ = self.activation.revoked_operator_keys.insert(*key),
         }
     }
 }
