@@ -9,3 +9,6 @@
 **Test.** `temporary_files_of_a_crash_are_overwritten_and_other_files_stay`.
 
 **Cost.** One listing of the directory per start.
+
+The finder's script kills the server at every fsync under `link-keys/`, also after its return, and thus at the erasure itself. Its
+replacement ends that fault before the return. It fails on 0.2.0, and passes now.

@@ -373,7 +373,10 @@ fn corrupting_any_step_keeps_the_promises() {
         )
     };
     list_scenarios(2).par_iter().for_each(|scenario| _ = assert_delivery(scenario));
-    list_scenarios(4).par_iter().for_each(|scenario| _ = assert_integrity(scenario));
+    list_scenarios(4).par_iter().for_each(|scenario| {
+        let violations = scenario.simulate().verdict.violations;
+        assert!(violations.is_empty(), "{scenario:?}: {violations:#?}");
+    });
 }
 
 #[test]

@@ -98,6 +98,21 @@ fn polls_do_not_stall_while_rows_expire() {
     }
 }
 
+/// The twelfth server raises k from 1 to 2.
+#[test]
+fn recipient_of_one_message_per_round_meets_every_deadline_during_a_reencoding() {
+    let header = r#"{"type":"header","servers":11,"clients":2,"rounds":15}"#.to_owned();
+    let join = r#"{"type":"server_join","server":11,"round":1,"offset":0.5}"#.to_owned();
+    let send = |round| format!(r#"{{"type":"send","from":0,"to":1,"bytes":10,"round":{round}}}"#);
+    let lines = Vec::from_iter([header, send(1), join].into_iter().chain((2..15).map(send)));
+    let workload = Workload::parse_bytes(lines.join("\n").as_bytes()).unwrap();
+    let (record, trace) = simulate_traced_workload(&workload, &SimulationOptions::default(), 2).unwrap();
+    let history = record.assemble_history();
+    check_history(&history).require_success().unwrap();
+    assert_timely_reads(&history, &trace, |_| FetchFault::default());
+    assert_eq!(trace.code_lanes, [1, 2].into());
+}
+
 /// After the outage, the stamp of the first message precedes its sender's run, so it waits for the cells of its commit.
 #[test]
 fn returning_recipient_reads_a_message_without_waiting_for_later_commits() {

@@ -37,7 +37,7 @@ pub enum Promise {
     Consistency,
     /// Every queued message is read, unless a permanent absence explains why not.
     NoLoss,
-    /// No message is read twice, and no delivered one is resent without cause.
+    /// No message is read twice, and no saved or delivered one is resent without cause.
     ExactlyOnce,
     /// The messages of a sender and recipient are read in send order.
     Order,
@@ -158,6 +158,7 @@ pub fn check_history(history: &History) -> Verdict {
     messages::check_latency(&conversations, &health, &mut verdict);
     reading::check_read_latency(history, &conversations, &health, &presence, &mut verdict);
     resends::check_resends(history, &conversations, &mut verdict);
+    resends::check_saved_resends(history, &health, &presence, &mut verdict);
     recovery::check_recovery(history, &health, &mut verdict);
     traffic::check_traffic(history, &presence, &health, &mut verdict);
     verdict

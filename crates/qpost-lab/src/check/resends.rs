@@ -1,8 +1,8 @@
-//! Checks that no sender puts a second copy of a delivered message into its recipient's mailbox.
+//! Checks that no sender puts a second copy of a saved or delivered message into its recipient's mailbox.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Conversations, Promise, Verdict};
+use super::{Conversations, Health, Presence, Promise, Verdict};
 use crate::history::{Entry, History};
 use crate::workload::Action;
 
@@ -27,6 +27,28 @@ pub(super) fn check_resends(history: &History, conversations: &Conversations, ve
             && forbidden_rounds.get(id).is_some_and(|rounds| rounds.contains(round))
         {
             verdict.add_violation(Promise::ExactlyOnce, format!("in round {round}, delivered message {id} was resent"));
+        }
+    }
+}
+
+/// Reports each resend between `saved` and `delivered`, unless a fault or an absence of the sender lies in between.
+pub(super) fn check_saved_resends(history: &History, health: &Health, presence: &Presence, verdict: &mut Verdict) {
+    let (mut senders, mut saved_rounds) = (BTreeMap::new(), BTreeMap::new());
+    for entry in &history.entries {
+        match *entry {
+            Entry::Queued { id, from, .. } => _ = senders.insert(id, from),
+            Entry::Saved { round, id } => _ = saved_rounds.insert(id, round),
+            Entry::Delivered { id, .. } => _ = senders.remove(&id),
+            Entry::Resend { round, id } => {
+                let Some((&sender, saved_round)) = senders.get(&id).zip(saved_rounds.remove(&id)) else { continue };
+                if saved_round < round && (saved_round..=round).all(|round| health.can_fetch(presence, sender, round)) {
+                    verdict.add_violation(
+                        Promise::ExactlyOnce,
+                        format!("in round {round}, saved message {id} was resent"),
+                    );
+                }
+            }
+            _ => {}
         }
     }
 }

@@ -483,3 +483,13 @@ fn resend_of_a_delivered_message_is_a_second_copy_until_half_of_retention_has_pa
         assert_eq!(list_broken_promises(&history), Vec::from_iter(is_violation.then_some(Promise::ExactlyOnce)));
     }
 }
+
+#[test]
+fn resend_of_a_saved_message_needs_a_fault() {
+    for (killed_count, expected) in [(0, vec![Promise::ExactlyOnce]), (5, vec![])] {
+        let mut history = build_late_history(4);
+        history.entries.insert(2, Entry::Resend { round: 3, id: 0 });
+        add_events(&mut history, 2.0, kill_servers(0..killed_count));
+        assert_eq!(list_broken_promises(&history), expected);
+    }
+}

@@ -1,6 +1,6 @@
 //! Records the column of each cell and the gateway of each fetch, which determine the round in which a message is read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -59,11 +59,14 @@ pub struct ReadTrace {
     pub cells: Vec<TracedCell>,
     /// In the order of their rounds.
     pub fetches: Vec<TracedFetch>,
+    /// The lanes of each code in which rows were published.
+    pub code_lanes: BTreeSet<usize>,
 }
 
 #[derive(Default)]
 struct Observations {
     row_decoder: RowDecoder,
+    code_lanes: BTreeSet<usize>,
     /// By the first row of a commit: the tags of its cells.
     tags: BTreeMap<u64, Vec<u32>>,
     /// The gateways and the header of each fetch.
@@ -86,6 +89,7 @@ impl Observer for Recorder {
 
     fn observe_rows(&self, code: Code, first_row: u64, shares: &[Fp]) {
         let mut observations = self.observations.lock();
+        observations.code_lanes.insert(code.get_lanes());
         if let Some(cells) = observations.row_decoder.add_shares(self.server, code, first_row, shares) {
             observations.tags.insert(first_row, cells.chunks(BODY_ELEMENTS).map(|body| body[0].value()).collect());
         }
@@ -119,6 +123,7 @@ pub fn simulate_traced_workload(
         let round = record.timeline.to_workload_round(id.round)?;
         Some(TracedFetch { round, client: id.client.0 as usize, gateways: gateways.clone(), header })
     });
-    let trace = ReadTrace { cells: cells.collect(), fetches: fetches.collect() };
+    let trace =
+        ReadTrace { cells: cells.collect(), fetches: fetches.collect(), code_lanes: observations.code_lanes.clone() };
     Ok((record, trace))
 }
