@@ -84,6 +84,7 @@ pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, AdminError> {
 /// Create it before changing other state, so that an unusable path fails the command first.
 pub struct OutputFile {
     temporary_file: NamedTempFile,
+    directory: File,
     path: PathBuf,
 }
 
@@ -102,14 +103,20 @@ impl OutputFile {
     /// Prepares to write `path`, whether or not it exists.
     pub(crate) fn create_replacement(path: &Path) -> Result<Self, AdminError> {
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        Ok(Self { temporary_file: NamedTempFile::new_in(parent).with_path("create", path)?, path: path.to_owned() })
+        let temporary_file = NamedTempFile::new_in(parent).with_path("create", path)?;
+        Ok(Self {
+            temporary_file,
+            directory: File::open(parent).with_path("open directory", parent)?,
+            path: path.to_owned(),
+        })
     }
 
-    /// Writes and fsyncs `content`, and gives the file its name.
+    /// Writes and fsyncs `content`, gives the file its name, and fsyncs its directory.
     pub fn commit_content(mut self, content: &str) -> Result<(), AdminError> {
         self.temporary_file.write_all(content.as_bytes()).with_path("write", &self.path)?;
         self.temporary_file.as_file().sync_all().with_path("write", &self.path)?;
-        self.temporary_file.persist(&self.path).map(drop).map_err(io::Error::from).with_path("write", &self.path)
+        self.temporary_file.persist(&self.path).map_err(io::Error::from).with_path("write", &self.path)?;
+        self.directory.sync_all().with_path("sync the directory of", &self.path)
     }
 }
 
@@ -136,5 +143,14 @@ mod tests {
         OutputFile::create(&path).unwrap().commit_content("content").unwrap();
         assert!(OutputFile::create(&path).is_err());
         assert_eq!(fs::read_to_string(&path).unwrap(), "content");
+    }
+
+    #[test]
+    fn commit_fails_if_the_directory_cannot_be_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let output = OutputFile::create(&directory.path().join("output.txt")).unwrap();
+        // The fsync of a pipe fails with EINVAL.
+        let output = OutputFile { directory: std::os::fd::OwnedFd::from(io::pipe().unwrap().0).into(), ..output };
+        assert!(output.commit_content("content").unwrap_err().to_string().contains("sync the directory"));
     }
 }

@@ -95,11 +95,30 @@ impl Token for RevocationKey {
 
 impl Token for MonitorCredential {
     const KIND: &'static str = "monitor-credential";
+    const VERSION: u8 = 3;
+
+    fn encode_current(&self) -> Vec<u8> {
+        encode_record(Self::VERSION, &(self, &self.anchor))
+    }
+
+    fn decode_current(record: &[u8]) -> Result<Self, DecodeError> {
+        decode_record(Self::VERSION, record).map(|(credential, anchor)| Self { anchor, ..credential })
+    }
 }
 
 impl Token for MembersFile {
     const KIND: &'static str = "members";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
+
+    /// Also decodes version 3, of 0.2.0.
+    fn decode_current(record: &[u8]) -> Result<Self, DecodeError> {
+        match record.first() {
+            Some(&version @ 3) => {
+                decode_record(version, record).map(|(proof, admissions)| Self { proof, admissions, anchor: None })
+            }
+            _ => decode_record(Self::VERSION, record),
+        }
+    }
 
     fn decode_released(record: &[u8]) -> Result<Self, DecodeError> {
         decode_record::<EpochProof>(RELEASED_VERSION, record).map(Self::from)
@@ -176,6 +195,12 @@ fn parse_token<T: Token>(text: &str) -> Result<T, String> {
     match values.pop_first() {
         Some((_, value)) if values.is_empty() => Ok(value),
         Some(_) => Err(format!("the text has several {} tokens; pass only the one that is meant for you", T::KIND)),
+        None if candidates.is_empty()
+            && remove_whitespace(text).to_lowercase().contains("content-transfer-encoding:base64") =>
+        {
+            Err("the email's text is encoded in base64; open it in a mail program, and copy the token from there"
+                .into())
+        }
         None => parse_exact_token(candidates.iter().flat_map(Candidate::iter_tokens).next().unwrap_or(text)),
     }
 }

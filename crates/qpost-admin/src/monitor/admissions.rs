@@ -7,6 +7,7 @@ use qpost_net::{Credentials, Traffic, connect};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::EpochProof;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::keys::Signed;
 use qpost_protocol::query::{AdmissionList, Query};
 use qpost_protocol::wire::{Hello, MAX_SNAPSHOT_BYTES};
 use qpost_runtime::Environment;
@@ -14,6 +15,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::credential::MonitorCredential;
+use super::membership::Membership;
 use super::query::{Answer, HealthQuery, run_health_query};
 use crate::error::AdminError;
 
@@ -30,11 +32,13 @@ pub struct MembersFile {
     pub proof: EpochProof,
     /// The organizer verifies its grants. The rest is the online machine's claim.
     pub admissions: AdmissionList,
+    /// The state from which `proof` starts. Its signature lets an older token or directory skip the elements before it.
+    pub anchor: Option<Signed<Membership>>,
 }
 
 impl From<EpochProof> for MembersFile {
     fn from(proof: EpochProof) -> Self {
-        Self { proof, admissions: AdmissionList::default() }
+        Self { proof, admissions: AdmissionList::default(), anchor: None }
     }
 }
 

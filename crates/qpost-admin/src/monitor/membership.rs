@@ -1,9 +1,13 @@
 //! The latest verified epoch, and the proof of it that a members file holds.
 
-use qpost_protocol::chain::{ChainError, ChainVerifier, Checkpoint, EpochProof, EpochStatement};
+use qpost_protocol::chain::{ChainError, ChainPosition, ChainVerifier, Checkpoint, EpochProof, EpochStatement};
+use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::{Epoch, ThresholdBound};
-use qpost_protocol::keys::NetworkId;
+use qpost_protocol::keys::{NetworkId, Signable, Signed};
 use serde::{Deserialize, Serialize};
+
+/// The chain elements of a members file end at this size. In base64, they take half of the size limit of a token.
+const MAX_PROOF_BYTES: usize = 24 << 20;
 
 /// What the organizer or a monitor has verified of the chain of signer sets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +18,10 @@ pub struct Membership {
     /// Leads to `epoch` from where the verifier was when it was deserialized.
     #[serde(skip)]
     proof: EpochProof,
+}
+
+impl Signable for Membership {
+    const DOMAIN: &'static str = "imported membership";
 }
 
 impl Membership {
@@ -44,9 +52,49 @@ impl Membership {
         })
     }
 
-    /// Returns the proof that brings the organizer from the credential's state to this one.
+    /// Returns the proof that brings the organizer from the credential's state to this one, or its first page.
     pub(crate) fn build_proof(&self) -> EpochProof {
+        self.build_page(MAX_PROOF_BYTES)
+    }
+
+    /// Returns the proof, or only the elements within `max_bytes` if further ones follow.
+    pub(super) fn build_page(&self, max_bytes: usize) -> EpochProof {
+        let mut byte_count = 0;
+        let excess_index = self.proof.elements.iter().position(|element| {
+            byte_count += encode(element).len();
+            byte_count > max_bytes
+        });
+        if let Some(index) = excess_index {
+            return EpochProof { elements: self.proof.elements[..index].to_vec(), certificate: None, epoch: None };
+        }
         EpochProof { epoch: self.get_epoch().cloned(), ..self.proof.clone() }
+    }
+
+    /// Returns a value that rises with each verified element and epoch.
+    pub(crate) fn get_progress(&self) -> (ChainPosition, Option<u64>) {
+        (self.verifier.get_next_position(), self.get_height())
+    }
+
+    /// Continues from `anchor` if it is ahead, and returns whether it was.
+    pub(crate) fn accept_anchor(
+        &mut self,
+        network: NetworkId,
+        anchor: Option<&Signed<Self>>,
+    ) -> Result<bool, ChainError> {
+        let Some(anchor) = anchor else { return Ok(false) };
+        if !anchor.is_signed_by(network, &network) {
+            return Err(ChainError::InvalidSignature);
+        }
+        let is_ahead = anchor.value.get_progress() > self.get_progress();
+        if is_ahead {
+            *self = anchor.value.clone_without_proof();
+        }
+        Ok(is_ahead)
+    }
+
+    /// Returns the state that deserialization gives.
+    pub(crate) fn clone_without_proof(&self) -> Self {
+        Self { verifier: self.verifier.clone(), epoch: self.epoch.clone(), proof: EpochProof::default() }
     }
 
     /// Verifies what is new in `proof`, and returns whether it has advanced the chain or the epoch.
@@ -60,7 +108,7 @@ impl Membership {
         }
         let bound = self.get_epoch().map(ThresholdBound::from_epoch).unwrap_or_default();
         let verifier = self.verifier.follow_proof(network, &proof, bound)?;
-        let old_progress = (self.verifier.get_next_position(), self.get_height());
+        let old_progress = self.get_progress();
         let mut next_position = self.verifier.get_next_position();
         for element in proof.elements {
             let position = element.get_signers().position;
@@ -76,11 +124,11 @@ impl Membership {
             self.epoch = Some((epoch, *statement));
         }
         self.verifier = verifier;
-        Ok(old_progress != (self.verifier.get_next_position(), self.get_height()))
+        Ok(old_progress != self.get_progress())
     }
 
     /// Returns whether the epoch belongs to the latest verified statement.
-    pub(crate) fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.verifier.get_statement().is_some_and(|statement| Some(statement.height) == self.get_height())
     }
 }

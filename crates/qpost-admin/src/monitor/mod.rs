@@ -83,7 +83,11 @@ impl Monitor {
     fn store_files(&self) -> Result<(), AdminError> {
         let membership = &self.credential.membership;
         if let Some(path) = self.members_path.as_ref().filter(|_| membership.is_complete()) {
-            let file = MembersFile { proof: membership.build_proof(), admissions: self.admissions.clone() };
+            let file = MembersFile {
+                proof: membership.build_proof(),
+                admissions: self.admissions.clone(),
+                anchor: self.credential.anchor.clone(),
+            };
             OutputFile::create_replacement(path)?.commit_content(&format!("{}\n", encode_token(&file)))?;
         }
         self.history_path.as_ref().map_or(Ok(()), |path| self.history.store_file(path, self.credential.network))

@@ -272,6 +272,59 @@ async fn members_file_bridges_a_complete_turnover() {
     assert_eq!(cluster.submit_revocation().await, Ok(()));
 }
 
+/// Runs the monitor of `credential` with the members file at `path`, and returns the epoch that it finds.
+async fn run_monitor(credential: &MonitorCredential, path: &std::path::Path) -> u64 {
+    let credential = crate::decode_token(&encode_token(credential)).unwrap();
+    Monitor::open(create_memory_environment(), credential, Some(path.into()))
+        .unwrap()
+        .query_health()
+        .await
+        .unwrap()
+        .epoch
+}
+
+#[tokio::test]
+async fn members_file_of_a_renewed_credential_updates_older_tokens_and_directories() {
+    let mut cluster = Cluster::create_cluster(20).await;
+    let (earlier, current) =
+        (cluster.prove_epochs(&[(3, 5..15)], 7), cluster.prove_epochs(&[(3, 5..15), (7, 10..20)], 7));
+    cluster.start_servers(10..20, &current, true);
+    cluster.servers.clear();
+    let (organizer, directory) = (&mut cluster.organizer, tempfile::tempdir().unwrap());
+    let (old_credential, old_registry) = (organizer.authorize_monitor(LIFETIME), organizer.get_registry().clone());
+    organizer.import_membership(earlier.into()).unwrap();
+    let path = directory.path().join("members.txt");
+    assert_eq!(run_monitor(&organizer.authorize_monitor(LIFETIME), &path).await, 7);
+    let file: MembersFile = crate::load_token(path.to_str().unwrap()).unwrap();
+    assert_eq!(file.proof.elements.len(), 1);
+
+    organizer.restore_registry(old_registry).unwrap();
+    organizer.import_membership(file.clone()).unwrap();
+    assert_eq!(organizer.get_registry().membership.get_epoch(), current.epoch.as_ref());
+    // A credential of 0.2.0 writes no anchor.
+    for file in [file.clone(), MembersFile { anchor: None, ..file.clone() }] {
+        std::fs::write(&path, encode_token(&file)).unwrap();
+        assert_eq!(run_monitor(&old_credential, &path).await, 7);
+    }
+    let mut forged = file;
+    forged.anchor.as_mut().unwrap().value = organizer.get_registry().membership.clone();
+    assert!(organizer.import_membership(forged).unwrap_err().to_string().contains("not authentic"));
+}
+
+#[tokio::test]
+async fn proof_above_the_size_limit_is_imported_in_pages() {
+    let mut cluster = Cluster::create_cluster(20).await;
+    let current = cluster.prove_epochs(&[(1, 2..12), (2, 4..14), (3, 6..16), (4, 8..18), (7, 9..19)], 7);
+    let (organizer, max_bytes) = (&mut cluster.organizer, 2 * encode(&current.elements[1]).len());
+    for is_last_page in [false, false, true] {
+        let mut membership = organizer.authorize_monitor(LIFETIME).membership;
+        membership.accept_proof(organizer.get_network(), current.clone()).unwrap();
+        organizer.import_membership(membership.build_page(max_bytes).into()).unwrap();
+        assert_eq!(organizer.get_registry().membership.is_complete(), is_last_page);
+    }
+    assert_eq!(organizer.get_registry().membership.get_epoch(), current.epoch.as_ref());
+}
+
 #[tokio::test]
 async fn altered_or_expired_order_is_refused_before_any_connection() {
     let mut cluster = Cluster::create_cluster(10).await;

@@ -89,9 +89,9 @@ impl Organizer {
         Ok(Self { environment: environment.clone(), signing_key: SigningKey::from_seed(&seed), seed, registry })
     }
 
-    /// Sets, replaces or removes the passphrase of the key.
+    /// Sets, replaces or removes the passphrase of the key, and overwrites the key's previous file.
     pub fn change_passphrase(&self, passphrase: Option<&Passphrase>) -> Result<(), AdminError> {
-        storage::write_key(&self.environment, &self.seed, passphrase)
+        storage::replace_key(&self.environment, &self.seed, passphrase)
     }
 
     /// Returns the organizer's public key.
@@ -102,6 +102,11 @@ impl Organizer {
     /// Returns the registry.
     pub fn get_registry(&self) -> &Registry {
         &self.registry
+    }
+
+    /// Stores `registry`, the state before an operation whose tokens could not be written.
+    pub fn restore_registry(&mut self, registry: Registry) -> Result<(), AdminError> {
+        self.update_registry(|current| Ok(std::mem::replace(current, registry))).map(drop)
     }
 
     /// Returns the genesis that [`Self::found_network`] signed.

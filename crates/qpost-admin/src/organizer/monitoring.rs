@@ -25,19 +25,25 @@ impl Organizer {
             permit: self.signing_key.sign_value(network, permit),
             secret,
             bootstrap: self.registry.list_known_endpoints(),
-            membership: self.registry.membership.clone(),
+            membership: self.registry.membership.clone_without_proof(),
+            anchor: Some(self.signing_key.sign_value(network, self.registry.membership.clone_without_proof())),
         }
     }
 
     /// Verifies `file`, confirms its servers, marks all other confirmed servers as absent, and records who has joined and
     /// which revocations are in effect. An old copy of the directory also learns what later copies have signed.
+    /// A file with only the first page of a long proof confirms no server, and leaves the membership incomplete.
     ///
     /// Returns the names whose invitations are void, because the ledger has given their identifiers to other names.
     pub fn import_membership(&mut self, file: MembersFile) -> Result<Vec<String>, AdminError> {
         let (network, epoch, seed) = (self.get_network(), file.proof.epoch.clone(), self.seed.clone());
         self.update_registry(|registry| {
-            (registry.membership.accept_proof(network, file.proof))
+            let has_advanced = (registry.membership.accept_anchor(network, file.anchor.as_ref()))
+                .and_then(|_| registry.membership.accept_proof(network, file.proof))
                 .map_err(|cause| AdminError::InvalidInput(format!("the members file is not authentic: {cause}")))?;
+            if has_advanced && epoch.is_none() {
+                return import_admissions(registry, network, &seed, &file.admissions);
+            }
             let epoch = epoch.filter(|epoch| registry.membership.get_epoch() == Some(epoch)).ok_or_else(|| {
                 AdminError::InvalidInput("the members file is older than one that was imported before".into())
             })?;

@@ -45,7 +45,15 @@ fn list_named_rows<'a>(sheet: &'a Sheet, invitees: &[Invitee]) -> Result<Vec<(St
         if let Some(first_line) = lines.insert(compute_name_key(&name), row.line) {
             return Err(create_error(format!("name {name:?} repeats line {first_line}")));
         }
-        index.find_name(&name).map_err(create_error)?;
+        let list_words = |name: &str| Vec::from_iter(name.split(' ').map(compute_name_key));
+        if let Some(other) = index.find_name(&name).map_err(create_error)?
+            && list_words(other) != list_words(&name)
+        {
+            return Err(create_error(format!(
+                "name {name:?} differs from the invited {other:?} only in spaces; use that spelling, or add a word or a \
+                 number that distinguishes them"
+            )));
+        }
         index.insert_name(&name);
         Ok((name, row))
     };

@@ -17,6 +17,7 @@ const WORKBOOK_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
 pub(super) struct Row {
     pub line: usize,
     cells: StringRecord,
+    has_unclosed_quote: bool,
 }
 
 /// The header and the non-empty rows of a CSV file that has a column of names.
@@ -35,6 +36,13 @@ fn find_line_number(text: &str, record: &StringRecord) -> usize {
         let rest = text.as_bytes().iter().skip(position.byte() as usize);
         position.line() as usize + rest.take_while(|&&byte| byte == b'\n').count()
     })
+}
+
+/// Returns whether a cell of `record` spans several lines without a closing quote at its end. The parser accepts that, and
+/// makes the following rows a part of the cell.
+fn has_unclosed_quote(text: &str, record: &StringRecord) -> bool {
+    let rest = record.position().and_then(|position| text.get(position.byte() as usize..)).unwrap_or(text);
+    record.iter().any(|cell| cell.contains('\n') && !rest.contains(&format!("\"{}\"", cell.replace('"', "\"\""))))
 }
 
 fn find_title(header: &StringRecord, title: &str) -> Option<usize> {
@@ -85,11 +93,18 @@ impl Sheet {
             let mut records = reader.records().filter_map(Result::ok);
             let (name_index, header) = records.find_map(|record| Some((find_title(&record, name_column)?, record)))?;
             let records = records.filter(|record| record.iter().any(|cell| !cell.trim().is_empty()));
-            let rows = records.map(|cells| Row { line: find_line_number(text, &cells), cells }).collect();
+            let rows = records
+                .map(|cells| Row {
+                    line: find_line_number(text, &cells),
+                    has_unclosed_quote: has_unclosed_quote(text, &cells),
+                    cells,
+                })
+                .collect();
             Some(Self { source: source.to_owned(), delimiter, header, name_index, rows })
         };
         let cause = match DELIMITERS.into_iter().filter_map(split_text).max_by_key(|sheet| sheet.header.len()) {
             None => format!("no header row has a column {name_column:?}; add one, or pass --column"),
+            Some(sheet) if has_unclosed_quote(text, &sheet.header) => "the header has an unclosed quote".into(),
             Some(sheet) if sheet.rows.is_empty() => "there are no names below the header".into(),
             Some(sheet) => return Ok(sheet),
         };
@@ -115,6 +130,8 @@ impl Sheet {
             )
         } else if cell.contains('\n') && index == self.name_index {
             "the name spans several lines; check for an unclosed quote".into()
+        } else if row.has_unclosed_quote {
+            "a cell has an unclosed quote, and so includes the following rows".into()
         } else if compute_name_key(cell) == compute_name_key(&self.header[index]) {
             "the row repeats the header".into()
         } else {

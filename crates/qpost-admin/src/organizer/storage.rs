@@ -15,6 +15,8 @@ use crate::monitor::Membership;
 
 /// The file that holds the organizer's private key.
 pub const ORGANIZER_KEY_FILE: &str = "organizer.key";
+/// The next content of [`ORGANIZER_KEY_FILE`], while that is being overwritten.
+pub(super) const PENDING_KEY_FILE: &str = "organizer.key.new";
 pub(super) const REGISTRY_FILE: &str = "registry.bin";
 pub(super) const GENESIS_FILE: &str = "genesis.bin";
 /// The version of all three files in 0.1.0.
@@ -92,10 +94,42 @@ pub(super) fn write_key(
     write_record(environment, ORGANIZER_KEY_FILE, KEY_VERSION, &key)
 }
 
+/// Overwrites the key file in place, because a rename would leave its old content in free blocks.
+pub(super) fn replace_key(
+    environment: &Environment,
+    seed: &Secret,
+    passphrase: Option<&Passphrase>,
+) -> Result<(), AdminError> {
+    let key = Protected::new(seed.expose_bytes(), passphrase, &mut environment.entropy.create_rng())?;
+    // A read-only key file must fail the command before the pending file makes the change final.
+    let file = environment.disk.open_file(ORGANIZER_KEY_FILE);
+    file.and_then(|file| file.set_length(file.get_length()?)).with_operation(format!("write {ORGANIZER_KEY_FILE}"))?;
+    environment.disk.erase_temporary_files().with_operation("erase the temporary copies of the key".to_owned())?;
+    write_record(environment, PENDING_KEY_FILE, KEY_VERSION, &key)?;
+    complete_key_replacement(environment)
+}
+
+/// Does the part of [`replace_key`] that a crash can interrupt.
+fn complete_key_replacement(environment: &Environment) -> Result<(), AdminError> {
+    let Some(mut record) = read_file(environment, PENDING_KEY_FILE)? else { return Ok(()) };
+    let mut overwrite_key = || {
+        let (file, length) = (environment.disk.open_file(ORGANIZER_KEY_FILE)?, record.len());
+        record.resize(length.max(file.get_length()? as usize), 0);
+        file.write_at(0, &record)?;
+        file.sync()?;
+        file.set_length(length as u64)?;
+        file.sync()?;
+        environment.disk.remove_file(PENDING_KEY_FILE)
+    };
+    overwrite_key()
+        .with_operation(format!("replace {ORGANIZER_KEY_FILE} by {PENDING_KEY_FILE}, which has the new passphrase"))
+}
+
 pub(super) fn read_key(
     environment: &Environment,
     get_passphrase: impl FnOnce() -> Result<Passphrase, ClientError>,
 ) -> Result<Secret, AdminError> {
+    complete_key_replacement(environment)?;
     let migrate_key = |seed: Secret| Protected::Plain(seed.expose_bytes().to_vec());
     let seed = read_record(environment, ORGANIZER_KEY_FILE, KEY_VERSION, migrate_key)?.decrypt(get_passphrase);
     let seed = seed.map_err(|error| match error {

@@ -259,3 +259,24 @@ fn fuzz_organizer_files_cause_no_panic() {
     });
     assert!((400..1400).contains(&opened_count), "opened_count is {opened_count}");
 }
+
+#[test]
+fn passphrase_change_overwrites_the_plaintext_key_also_after_a_crash() {
+    let organizer = Organizer::create(&create_memory_environment()).unwrap();
+    let (disk, create_passphrase) = (&organizer.environment.disk, || Passphrase::new("correct horse battery"));
+    let (old_file, plaintext) =
+        (disk.open_file(ORGANIZER_KEY_FILE).unwrap(), disk.read_file(ORGANIZER_KEY_FILE).unwrap().unwrap());
+    let has_plaintext = || {
+        let mut content = vec![0; plaintext.len()];
+        old_file.read_at(0, &mut content).unwrap();
+        content.windows(32).any(|window| window == organizer.seed.expose_bytes())
+    };
+    assert!(has_plaintext());
+    organizer.change_passphrase(Some(&create_passphrase().unwrap())).unwrap();
+    assert!(!has_plaintext());
+
+    disk.replace_file(storage::PENDING_KEY_FILE, &disk.read_file(ORGANIZER_KEY_FILE).unwrap().unwrap()).unwrap();
+    old_file.write_at(0, &plaintext).unwrap();
+    let reopened = Organizer::open_protected(&organizer.environment, create_passphrase).unwrap();
+    assert!(reopened.get_network() == organizer.get_network() && !has_plaintext());
+}

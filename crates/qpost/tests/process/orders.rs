@@ -1,1 +1,79 @@
-//! An order or import of the organizer does what its command printed.
+//! The organizer's offline commands.
+
+use std::fs;
+use std::path::Path;
+
+use tempfile::TempDir;
+
+use crate::support::{assert_failure, create_command, run_qpost};
+
+/// Returns a directory with the `organizer` of a founded network, whose servers never run.
+fn found_network() -> TempDir {
+    let directory = tempfile::tempdir().expect("the temporary directory is writable");
+    let (root, mut command) = (directory.path(), "network found --dir organizer --clients 10".to_owned());
+    run_qpost(root, "network create --dir organizer --no-passphrase");
+    for index in 0..10 {
+        let invitation = run_qpost(root, &format!("network invite-server --dir organizer --operator operator{index}"));
+        let init = format!(
+            "server init --dir server{index} --address 127.0.0.1:740{index} {}",
+            invitation.trim()
+        );
+        run_qpost(root, &init);
+        command += &format!(" server{index}/admission.txt");
+    }
+    run_qpost(root, &command);
+    directory
+}
+
+fn write_sheet(root: &Path, text: &str) -> &'static str {
+    fs::write(root.join("sheet.csv"), text).expect("the temporary directory is writable");
+    "network invite-clients --dir organizer --csv sheet.csv"
+}
+
+#[test]
+fn import_refuses_an_unclosed_quote_in_any_column() {
+    let directory = found_network();
+    for (text, expected) in [
+        ("name,notes\nAna,\"night\nBen,day\n", "line 2: a cell has an unclosed quote"),
+        ("name,notes\nAna,\"night\nBen,day\nCarla,\"day\"\n", "line 2: a cell has an unclosed quote"),
+        ("name,\"notes\nAna,\"night\"\nBen,day\n", "the header has an unclosed quote"),
+    ] {
+        assert_failure(directory.path(), write_sheet(directory.path(), text), expected);
+    }
+    let command = write_sheet(directory.path(), "name,notes\r\nAna,\"the \"\"night\"\"\r\ndesk\"\r\nBen,5\" disk\r\n");
+    assert_eq!(run_qpost(directory.path(), command).matches("qpost-client-invitation:").count(), 2);
+}
+
+#[test]
+fn import_refuses_a_name_that_differs_only_in_spaces() {
+    let directory = found_network();
+    let root = directory.path();
+    run_qpost(root, write_sheet(root, "name\nLi Na\n"));
+    assert_failure(
+        root,
+        write_sheet(root, "name\nLina\nOmar\n"),
+        "line 2: name \"Lina\" differs from the invited \"Li Na\"",
+    );
+    assert_eq!(
+        run_qpost(root, write_sheet(root, "name\nLI  NA\nOmar\n")).matches("qpost-client-invitation:").count(),
+        1
+    );
+}
+
+#[test]
+fn import_whose_output_fails_invites_nobody() {
+    let directory = found_network();
+    let root = directory.path();
+    let command = write_sheet(root, "name\nAna\nBen\n");
+    let full_device = fs::File::options().write(true).open("/dev/full").unwrap();
+    assert!(!create_command(root, command).stdout(full_device).output().unwrap().status.success());
+    assert_eq!(run_qpost(root, command).matches("qpost-client-invitation:").count(), 2);
+}
+
+#[test]
+fn refusal_of_an_email_names_its_base64_encoding() {
+    let directory = tempfile::tempdir().unwrap();
+    let email = "Subject: Invitation\r\nContent-Transfer-Encoding: BASE64\r\n\r\ncXBvc3QtY2xpZW50LWludml0YXRpb246\r\n";
+    fs::write(directory.path().join("invitation.eml"), email).unwrap();
+    assert_failure(directory.path(), "client init --dir client invitation.eml", "encoded in base64");
+}

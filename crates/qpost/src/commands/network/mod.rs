@@ -9,7 +9,7 @@ mod status;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use qpost_admin::{
     DirectoryLock, FoundingOptions, ORGANIZER_KEY_FILE, Organizer, OutputFile, ParameterChanges, RosterImport, Sheet,
     compute_default_capacity, encode_token, load_token, lock_directory, open_environment,
@@ -113,6 +113,12 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
                 ))?;
             }
             warn_of_operator_limit(&organizer);
+            if !organizer.get_registry().membership.is_complete() {
+                return print_line(
+                    "Imported only a part of the changes since the monitoring credential was signed. Sign a new one, run \
+                     `qpost network status` with it, and import the members file again.",
+                );
+            }
             print_line(format!("The network has {} current servers.", organizer.get_registry().list_endpoints().len()))
         }
         NetworkCommand::List { directory, json } => {
@@ -180,10 +186,18 @@ fn describe_import(import: RosterImport, kind: &str) -> (String, String) {
 fn write_signed(args: &SigningArgs, sign: impl FnOnce(&mut Organizer) -> Result<(String, String)>) -> Result<()> {
     let (mut organizer, _lock) = open_organizer(&args.directory.dir)?;
     let output = args.output.as_deref().map(OutputFile::create).transpose()?;
+    let old_registry = organizer.get_registry().clone();
     let (content, remark) = sign(&mut organizer)?;
-    match output {
-        Some(output) => output.commit_content(&format!("{}\n", content.trim_end()))?,
-        None => print_line(content.trim_end())?,
+    let result = match output {
+        Some(output) => output.commit_content(&format!("{}\n", content.trim_end())).map_err(Into::into),
+        None => print_line(content.trim_end()),
+    };
+    if let Err(error) = result {
+        if *organizer.get_registry() != old_registry {
+            let context = format!("the directory records the tokens, although they were not written ({error:#})");
+            organizer.restore_registry(old_registry).context(context)?;
+        }
+        return Err(error);
     }
     print_remark(remark);
     Ok(())
