@@ -119,6 +119,7 @@ pub enum Request {
 
 /// A server's response.
 #[derive(Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a response is encoded or consumed at once")]
 pub enum Response {
     /// Answers [`Request::Submit`].
     Acknowledgement {

@@ -19,6 +19,7 @@ use crate::input::Packing;
 use crate::keys::LinkKey;
 use crate::parameters::{MAILBOX_ELEMENTS, get_dealer_quorum, get_degree};
 use crate::poll::{FetchContext, FetchSecrets, FetchUpload};
+use crate::restart::RestartLog;
 
 /// The elements of the MAC that follows a padded share.
 const AUTHENTICATOR_ELEMENTS: usize = 2;
@@ -40,6 +41,8 @@ pub struct MailboxFormat {
     pub degree: usize,
     /// The secrets per row.
     pub lanes: usize,
+    /// What the organizer's restarts have discarded.
+    pub restarts: RestartLog,
 }
 
 impl MailboxFormat {

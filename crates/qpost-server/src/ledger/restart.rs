@@ -2,7 +2,7 @@
 
 use qpost_protocol::admission::Order;
 use qpost_protocol::chain::ChainPosition;
-use qpost_protocol::restart::{LedgerSummary, Restart, StateId};
+use qpost_protocol::restart::{LedgerSummary, MAX_RESTART_RECORDS, Restart, RestartLog, RestartRecord, StateId};
 use qpost_protocol::wire::Refusal;
 
 use super::chain::ChainState;
@@ -36,6 +36,17 @@ impl LedgerState {
                 .map(|committed| committed.mailbox_layout.degree)
                 .max(body_layout.map(|layout| layout.degree)),
         }
+    }
+
+    /// Returns the records that mailbox replies state.
+    pub fn build_restart_log(&self) -> RestartLog {
+        let records = Vec::from_iter(self.extension.voided_rows.iter().map(|rows| RestartRecord {
+            first_voided_row: rows.start,
+            end_voided_row: rows.end,
+            row_count: rows.end,
+            ..RestartRecord::default()
+        }));
+        records[records.len().saturating_sub(MAX_RESTART_RECORDS)..].iter().copied().collect()
     }
 
     /// Refuses a restart of a network that has made progress since the survey, or after which no

@@ -14,10 +14,7 @@ fn found_network() -> TempDir {
     run_qpost(root, "network create --dir organizer --no-passphrase");
     for index in 0..10 {
         let invitation = run_qpost(root, &format!("network invite-server --dir organizer --operator operator{index}"));
-        let init = format!(
-            "server init --dir server{index} --address 127.0.0.1:740{index} {}",
-            invitation.trim()
-        );
+        let init = format!("server init --dir server{index} --address 127.0.0.1:740{index} {}", invitation.trim());
         run_qpost(root, &init);
         command += &format!(" server{index}/admission.txt");
     }

@@ -67,6 +67,7 @@ impl<'a> OpenedFetch<'a> {
             confirmation,
             degree,
             lanes: 1,
+            restarts: Default::default(),
         };
         let shares = self.pad_shares(sums, |key, share| pad_mailbox_share(key, &self.context, format, share));
         let mut reply = MailboxReply::from_shares(self.epoch, &self.upload, format, &shares).unwrap();

@@ -28,6 +28,7 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         confirmation: Default::default(),
         degree: layout.degree,
         lanes: layout.lanes,
+        restarts: mailboxes.restarts,
     };
     let shares = opened.fetches.keys().map(|&client| {
         // A mailbox that was added after the commit is empty.

@@ -20,6 +20,7 @@ const MAX_UNCONDITIONAL_ELEMENTS: usize = 600;
 
 /// What a reply holds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a kind is a `Copy` key, and a round has few")]
 pub enum ReplyKind {
     /// The polled cells, with the threshold of the attempt.
     Polls(u16),

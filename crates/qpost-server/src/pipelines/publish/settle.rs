@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
 use qpost_mpc::MailboxShares;
+use qpost_protocol::restart::RestartLog;
 use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -25,6 +26,7 @@ pub struct CommittedMailboxes {
     pub first_row: u64,
     pub first_retained_row: u64,
     pub confirmations: Confirmations,
+    pub restarts: RestartLog,
     pub shares: MailboxShares,
 }
 
@@ -57,6 +59,7 @@ async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Opti
         first_row: state.mailbox_first_row,
         first_retained_row: state.extension.first_retained_row,
         confirmations: Confirmations::from_state(state),
+        restarts: state.build_restart_log(),
         shares,
     }))
 }
