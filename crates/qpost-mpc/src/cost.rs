@@ -21,6 +21,8 @@ const LAYER_BYTES_PER_PEER: usize = 70;
 pub struct Traffic {
     /// The bytes of shares in each step.
     pub share_bytes: BTreeMap<Step, usize>,
+    /// The bytes of shares in the longest message of each step.
+    pub message_bytes: BTreeMap<Step, usize>,
     /// The number of layers.
     pub layer_count: usize,
     /// The all-to-all exchanges outside layers.
@@ -47,8 +49,12 @@ pub fn predict_row_count(cell_count: usize, lanes: Lanes) -> usize {
 impl Traffic {
     /// Returns the empty prediction for `live_count` of `server_count` servers.
     pub fn new(server_count: usize, live_count: usize, threshold: usize) -> Self {
-        let lanes = Lanes::choose(server_count, live_count, threshold);
-        Self { share_bytes: BTreeMap::new(), layer_count: 0, opening_count: 0, live_count, threshold, lanes }
+        Self::from_lanes(live_count, threshold, Lanes::choose(server_count, live_count, threshold))
+    }
+
+    pub(crate) fn from_lanes(live_count: usize, threshold: usize, lanes: Lanes) -> Self {
+        let (share_bytes, message_bytes) = Default::default();
+        Self { share_bytes, message_bytes, layer_count: 0, opening_count: 0, live_count, threshold, lanes }
     }
 
     /// Returns the bytes of the layers that `share_bytes` omits.
@@ -60,7 +66,13 @@ impl Traffic {
         *self.share_bytes.entry(step).or_default() += byte_count;
     }
 
+    fn record_message(&mut self, step: Step, byte_count: usize) {
+        let max_bytes = self.message_bytes.entry(step).or_default();
+        *max_bytes = byte_count.max(*max_bytes);
+    }
+
     fn add_opening(&mut self, step: Step, share_count: usize) {
+        self.record_message(step, share_count * ELEMENT_BYTES);
         self.add_bytes(step, share_count * ELEMENT_BYTES * (self.live_count - 1));
     }
 
@@ -77,6 +89,7 @@ impl Traffic {
         let quorums = transpositions.iter().map(|each| each.source.degree + 1 + each.surplus_count);
         let pair_count = self.count_dealers(quorums.max().unwrap_or(0)) * (self.live_count - self.threshold - 1);
         let dealing_bytes = dense::get_byte_count(transpositions.iter().map(count_sharings).sum());
+        self.record_message(step, dealing_bytes);
         self.add_bytes(step, dealing_bytes * pair_count / self.live_count);
     }
 
@@ -115,7 +128,7 @@ impl Traffic {
     pub fn add_preparation(&mut self, cell_count: usize, batch_size: usize) {
         let (lanes, Grid { block_size, block_count }) =
             (self.lanes.product, Grid::choose(cell_count, self.lanes.product));
-        let mut batch = Self { share_bytes: BTreeMap::new(), ..*self };
+        let mut batch = Self::from_lanes(self.live_count, self.threshold, self.lanes);
         let (mut layer_count, mut sum_count, mut sum_lanes) = (0, 0, 1);
         for (size, count) in [(block_size, batch_size * block_count), (block_count, batch_size * block_size)] {
             let basis = Basis::choose(size);
@@ -138,20 +151,43 @@ impl Traffic {
         for (step, bytes) in batch.share_bytes {
             *self.share_bytes.entry(step).or_default() += bytes / batch_size;
         }
+        batch.message_bytes.into_iter().for_each(|(step, byte_count)| self.record_message(step, byte_count));
         self.layer_count += (layer_count + 1) / batch_size;
         self.opening_count += 1;
     }
 
     /// Adds the shuffle, the delivery and the rows of `cell_count` cells with `input_lanes` lanes.
     pub fn add_round(&mut self, cell_count: usize, client_capacity: usize, input_lanes: usize, code: Code) {
-        let (lanes, element_count) = (self.lanes, CellLayout::from_capacity(client_capacity).get_element_count());
-        let grid @ Grid { block_size, block_count } = Grid::choose(cell_count, lanes.product);
+        self.add_shuffle(
+            Grid::choose(cell_count, self.lanes.product),
+            cell_count,
+            client_capacity,
+            &[input_lanes],
+            code,
+        );
+    }
 
-        let (plane_count, input_degree) =
-            (grid.count_input_planes(cell_count), get_degree(self.threshold, input_lanes));
-        let source = Layout::new([plane_count, block_count, element_count], input_lanes, input_degree);
+    /// Like [`Self::add_round`] on `grid`, with one input group for each of `input_lanes`.
+    pub(crate) fn add_shuffle(
+        &mut self,
+        grid: Grid,
+        cell_count: usize,
+        client_capacity: usize,
+        input_lanes: &[usize],
+        code: Code,
+    ) {
+        let (lanes, element_count) = (self.lanes, CellLayout::from_capacity(client_capacity).get_element_count());
+        let (Grid { block_size, block_count }, plane_count) = (grid, grid.count_input_planes(cell_count));
+
         let matrices = self.describe_factor([block_size, block_count, block_size], lanes.product);
-        self.add_dealings(Step::Input, &[Transposition { source, ..matrices }, matrices]);
+        // Each group deals the sharings in which it has a cell, so a sharing has at most one group for each lane.
+        let mut input_lanes = input_lanes.to_vec();
+        input_lanes.sort_unstable();
+        let groups = input_lanes.into_iter().take(lanes.product).map(|lanes| Transposition {
+            source: Layout::new([plane_count, block_count, element_count], lanes, get_degree(self.threshold, lanes)),
+            ..matrices
+        });
+        self.add_dealings(Step::Input, &Vec::from_iter(groups.chain([matrices])));
 
         let stripe_count = grid.choose_stripe_count(lanes.product);
         let (striped_size, count_planes) = (stripe_count * block_size, |count: usize| count.div_ceil(stripe_count));
@@ -172,7 +208,9 @@ impl Traffic {
         let bodies = self.get_layout([BODY_ELEMENTS, block_size, block_count], lanes.body);
         let bodies = BodyLayout::from_tensor_layout(bodies);
         let receiver_count = bodies.count_first_senders(self.live_count, self.threshold) - self.threshold;
-        self.add_bytes(Step::Rows, dense::get_byte_count(bodies.get_message_elements(code)) * receiver_count);
+        let message_bytes = dense::get_byte_count(bodies.get_message_elements(code));
+        self.record_message(Step::Rows, message_bytes);
+        self.add_bytes(Step::Rows, message_bytes * receiver_count);
         (self.layer_count, self.opening_count) = (self.layer_count + 6, self.opening_count + 3);
     }
 

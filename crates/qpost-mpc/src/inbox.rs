@@ -12,7 +12,8 @@ pub(crate) const HEADER_BYTES: usize = 3 + TAG_BYTES;
 
 /// The furthest that a buffered message may be ahead of this server, in exchanges.
 const MAX_LOOKAHEAD: u16 = 64;
-/// The budget for messages of later exchanges, which is divided evenly among the participants.
+/// The budget for messages of later exchanges, which is divided evenly among the participants. Each may exceed its part
+/// by one message, since a single dealing can be longer.
 const MAX_BUFFERED_BYTES: usize = 1 << 30;
 /// The length up to which a report, a decision or digests of the current exchange may exceed that budget.
 const MAX_CONTROL_BYTES: usize = 64 << 10;
@@ -86,6 +87,8 @@ pub(crate) struct Inbox {
     departed: ServerSet,
     /// The participants that have sent any message, even a stale one, since the owner last cleared this set.
     pub recent_senders: ServerSet,
+    /// The participants of which a message was dropped for lack of budget.
+    pub over_budget_senders: ServerSet,
 }
 
 impl Inbox {
@@ -97,6 +100,7 @@ impl Inbox {
             buffered_bytes,
             departed: ServerSet::default(),
             recent_senders: participants.clone(),
+            over_budget_senders: ServerSet::default(),
         }
     }
 
@@ -129,7 +133,10 @@ impl Inbox {
         // The transport limits the length of shares.
         let is_exempt =
             lookahead == 0 && !is_repeated && (kind == Kind::Shares || message.body.len() <= MAX_CONTROL_BYTES);
-        let is_over_budget = !is_exempt && *buffered_bytes + payload.len() > budget;
+        let is_over_budget = !is_exempt && *buffered_bytes >= budget;
+        if is_over_budget && lookahead <= MAX_LOOKAHEAD {
+            self.over_budget_senders.insert(sender);
+        }
         if lookahead > MAX_LOOKAHEAD || is_over_budget || (is_repeated && !matches!(kind, Kind::Report | Kind::Relay)) {
             return false;
         }
@@ -200,6 +207,15 @@ mod tests {
         assert!(!inbox.insert_payload(ServerId(2), &create_payload(0, 1)), "stale");
         assert_eq!(inbox.take_message(Kind::Shares).unwrap().1.body.len(), budget);
         assert!(inbox.insert_payload(sender, &create_payload(2, 1)));
+    }
+
+    #[test]
+    fn one_early_dealing_may_exceed_the_budget() {
+        let mut inbox = Inbox::new(&(0..1024).map(ServerId).collect());
+        assert!(inbox.insert_payload(ServerId(1), &create_payload(1, 2 * MAX_BUFFERED_BYTES / 1024)));
+        assert!(inbox.over_budget_senders.is_empty());
+        assert!(!inbox.insert_payload(ServerId(1), &create_payload(2, 1)));
+        assert!(inbox.over_budget_senders.contains(ServerId(1)));
     }
 
     #[test]

@@ -51,6 +51,16 @@ impl Lanes {
         }
     }
 
+    /// Like [`Self::choose`], after two failed attempts. The lanes of products are the same.
+    ///
+    /// Byzantine servers can take part and then announce nothing. So the results get lanes with which 5% fewer servers
+    /// commit them.
+    pub fn choose_after_failures(member_count: usize, participant_count: usize, threshold: usize) -> Self {
+        let reduced_count = participant_count.min(member_count - member_count / 5 - member_count.div_ceil(20));
+        let Self { body, mailbox, .. } = Self::choose(member_count, reduced_count, threshold);
+        Self { body, mailbox, ..Self::choose(member_count, participant_count, threshold) }
+    }
+
     /// Returns the most dealers that a product or its check needs.
     pub fn get_product_quorum(self, threshold: usize) -> usize {
         get_product_quorum(threshold, self.check).max(2 * get_degree(threshold, self.product) + 1)

@@ -17,6 +17,7 @@ mod publish;
 mod quorum;
 mod session;
 mod shuffle;
+pub mod sizes;
 mod tensor;
 mod wait;
 

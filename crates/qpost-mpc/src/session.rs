@@ -129,6 +129,11 @@ impl<C: Channel> Session<C> {
         &self.trace
     }
 
+    /// Returns the participants of which a message was dropped because too many of their bytes were unread.
+    pub fn get_over_budget_senders(&self) -> &ServerSet {
+        &self.inbox.over_budget_senders
+    }
+
     /// Makes the following layers wait for `count` receivers among `candidates`, in addition to the session's quorum.
     pub fn require_holders(&mut self, candidates: ServerSet, count: usize) {
         self.required_holders = (candidates, count);

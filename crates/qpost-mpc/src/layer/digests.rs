@@ -25,7 +25,7 @@ use crate::wait::Wakeup;
 use crate::{Channel, Session, Step};
 
 /// The most dealings that one victim shows to all servers. Each costs it as much as dealing does.
-const MAX_PROOFS_PER_VICTIM: usize = 2;
+pub(crate) const MAX_PROOFS_PER_VICTIM: usize = 2;
 
 /// The decoded digests of one dealer.
 struct Polynomial {

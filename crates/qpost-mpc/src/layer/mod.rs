@@ -35,6 +35,7 @@ pub use self::broadcast::broadcast_digits;
 pub(crate) use self::broadcast::{count_packed_elements, distribute_elements, pack_digits, unpack_digits};
 use self::check::{check_dealings, describe_masks};
 pub(crate) use self::dealing::ELEMENT_BYTES;
+pub(crate) use self::digests::MAX_PROOFS_PER_VICTIM;
 pub(crate) use self::inputs::{ClientInputs, run_input_layer};
 pub use self::open::open;
 pub(crate) use self::open::{exchange_endorsements, open_all, open_privately};

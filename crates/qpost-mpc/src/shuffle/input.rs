@@ -40,8 +40,10 @@ pub struct InputGroup {
 
 /// The arrangement of one [`InputGroup`] in the grid.
 struct GroupLayout<'a> {
-    /// `[i, b; w]`.
+    /// `[index into tiles, b % block lanes; w]`.
     layout: Layout,
+    /// The ascending pairs of a plane and a tile of blocks in which the group has a slot. It deals no others.
+    tiles: Vec<(usize, usize)>,
     cell_layout: CellLayout,
     slots: &'a [Slot],
 }
@@ -51,18 +53,22 @@ impl GroupLayout<'_> {
     fn arrange_shares(&self, shares: &[&[Fp]]) -> Tensor {
         let mut source = Tensor::zeros(self.layout);
         for (share, slot) in shares.iter().zip(self.slots) {
-            share.iter().zip(0..).for_each(|(&value, tile)| source.get_plane_mut(tile, slot.plane)[slot.block] = value);
+            let (block_tile, lane) = (slot.block / self.layout.row_count, slot.block % self.layout.row_count);
+            let index = self.tiles.partition_point(|&pair| pair < (slot.plane, block_tile));
+            share.iter().zip(0..).for_each(|(&value, tile)| source.get_plane_mut(tile, index)[lane] = value);
         }
         source
     }
 
-    /// Adds the group's `result`, `[i, w; b]`, to `cells`, `[w, i; b]`. The digits of `wider_layout` that the group's
+    /// Adds the group's `result`, the transposition of `layout`, to `cells`, `[w, i; b]`. The digits of `wider_layout` that the group's
     /// epoch lacks stay zero.
     fn add_cells(&self, cells: &mut Tensor, wider_layout: CellLayout, result: &Tensor) {
-        let Layout { plane_count, row_count, .. } = cells.get_layout();
-        cells.add_tensor(&result.gather_rows(plane_count, row_count, |element, plane| {
-            Some((plane, self.cell_layout.find_narrow_index(wider_layout, element)?))
-        }));
+        for element in 0..wider_layout.get_element_count() {
+            let Some(row) = self.cell_layout.find_narrow_index(wider_layout, element) else { continue };
+            for (index, &(plane, tile)) in self.tiles.iter().enumerate() {
+                cells.get_plane_mut(tile, element)[plane] += result.get_share(0, index, row);
+            }
+        }
     }
 }
 
@@ -103,15 +109,13 @@ pub(super) async fn reshare_inputs<C: Channel>(
         let InputGroup { dealers, holders, submission_count: input_count, shares, refuted, nonces, .. } = group;
         let (cell_layout, degree) =
             (CellLayout::from_capacity(group.client_capacity), get_degree(group.threshold, group.lanes));
-        let layout = Layout::new([plane_count, grid.block_count, cell_layout.get_element_count()], group.lanes, degree);
+        let slots = free_slots.split_off(..input_count).unwrap_or_default();
+        let tiles = BTreeSet::from_iter(slots.iter().map(|slot| (slot.plane, slot.block / block_lanes)));
+        let layout = Layout::new([tiles.len(), block_lanes, cell_layout.get_element_count()], group.lanes, degree);
         let row_count = layout.get_tile_count();
         let sharings = ClientSharings { holders, degree, input_count, row_count, shares, refuted };
         inputs.push(ClientInputs { sharings, dealers, nonces });
-        layouts.push(GroupLayout {
-            layout,
-            cell_layout,
-            slots: free_slots.split_off(..input_count).unwrap_or_default(),
-        });
+        layouts.push(GroupLayout { layout, tiles: Vec::from_iter(tiles), cell_layout, slots });
     }
     let create_requests = |groups: &[Shared<Vec<&[Fp]>>]| {
         let sources = (groups.iter().zip(&layouts))

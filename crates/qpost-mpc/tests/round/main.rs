@@ -7,5 +7,6 @@ mod location;
 mod preparation;
 mod privacy;
 mod scale;
+mod sizes;
 mod validation;
 mod world;

@@ -10,9 +10,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::links::{LinkStatus, Links};
+use crate::transport::DropCounter;
 
 /// The unread bytes that all senders together may have queued. Each sender gets an equal part.
 const QUEUE_BUDGET_BYTES: usize = 1 << 30;
+/// The unread messages that a sender may have queued whatever their size, which the frame limits bound: those of one layer.
+const MIN_QUEUED_MESSAGES: usize = 4;
 /// The size limit of a report and of a manifest. Each takes about one bit per client and pending round.
 const MAX_REPORT_BYTES: usize = 8 << 20;
 /// What a queued message costs beyond its payload.
@@ -66,6 +69,8 @@ pub struct InboxState {
     active_attempt: Option<AttemptId>,
     computation_messages: VecDeque<(ServerId, Bytes)>,
     queued_bytes: BTreeMap<ServerId, usize>,
+    queued_counts: BTreeMap<ServerId, usize>,
+    drop_counter: DropCounter,
     /// Increases whenever a sender changes its attempt.
     pub attempt_change_count: u64,
 }
@@ -89,15 +94,20 @@ impl InboxState {
     pub fn pop_computation_message(&mut self) -> Option<(ServerId, Bytes)> {
         let (from, payload) = self.computation_messages.pop_front()?;
         *self.queued_bytes.entry(from).or_default() -= payload.len() + MESSAGE_OVERHEAD_BYTES;
+        *self.queued_counts.entry(from).or_default() -= 1;
         Some((from, payload))
     }
 
     fn push_computation_message(&mut self, from: ServerId, payload: Bytes) {
         let quota = QUEUE_BUDGET_BYTES / self.peers.len();
         let queued_bytes = self.queued_bytes.entry(from).or_default();
-        if *queued_bytes < quota {
+        let queued_count = self.queued_counts.entry(from).or_default();
+        if *queued_bytes < quota || *queued_count < MIN_QUEUED_MESSAGES {
+            *queued_count += 1;
             *queued_bytes += payload.len() + MESSAGE_OVERHEAD_BYTES;
             self.computation_messages.push_back((from, payload));
+        } else {
+            self.drop_counter.record_drop("computation", from, payload.len());
         }
     }
 }
@@ -126,7 +136,9 @@ impl AttemptInbox {
             state.attempt_change_count += 1;
         }
         match (kind, state.peers.get_mut(&from)) {
-            (MessageKind::Report | MessageKind::Manifest, _) if payload.len() > MAX_REPORT_BYTES => {}
+            (MessageKind::Report | MessageKind::Manifest, _) if payload.len() > MAX_REPORT_BYTES => {
+                state.drop_counter.record_drop("reports", from, payload.len());
+            }
             (MessageKind::Ready, Some(peer)) => peer.link = decode(&payload).ok(),
             (MessageKind::Report, Some(peer)) => peer.report = Some(payload),
             (MessageKind::Manifest, Some(peer)) => peer.manifest = Some(payload),
@@ -148,6 +160,7 @@ impl AttemptInbox {
         state.active_attempt = attempt;
         state.computation_messages.clear();
         state.queued_bytes.clear();
+        state.queued_counts.clear();
     }
 
     /// Returns whether this server is in an attempt.

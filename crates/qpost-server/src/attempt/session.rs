@@ -75,6 +75,10 @@ impl Drop for AttemptSession<'_> {
     fn drop(&mut self) {
         let (attempt, trace) = (self.attempt, self.session.get_trace());
         attempt.driver.evidence.add_accused(&self.session.get_evidence().accused);
+        let senders = self.session.get_over_budget_senders();
+        if !senders.is_empty() {
+            tracing::warn!(round = attempt.id.round, ?senders, "dropped early messages above the computation's quota");
+        }
         trace.iter().for_each(|wait| attempt.record_wait(wait.step.get_name(), wait.duration, &wait.late_servers));
         let layer_count = trace.iter().filter(|wait| wait.step == Step::DegreeCheck).count();
         let late_count = trace.iter().filter(|wait| wait.late_servers.contains(attempt.context.id)).count();

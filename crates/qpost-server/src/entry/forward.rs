@@ -4,22 +4,23 @@
 //! sends a holder its part. Pieces follow on request. Of older pending submissions, every member sends
 //! its pieces at each deadline, so key holders write nothing to disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::decode;
-use qpost_protocol::epoch::{Epoch, ServedClients};
-use qpost_protocol::submission::SubmissionUpload;
+use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch, ServedClients};
+use qpost_protocol::submission::{SubmissionUpload, get_part_length, get_piece_length};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
 use super::backoff::select_due_submissions;
+use super::priority::sort_by_priority;
 use super::store::SavedShare;
-use crate::inputs::encode_batch;
-use crate::ledger::LedgerView;
-use crate::transport::Topic;
+use crate::inputs::{SubmissionWindow, encode_batch};
+use crate::ledger::{LedgerState, LedgerView};
+use crate::transport::{Topic, get_batch_budget};
 
 /// The requests for pieces that a member answers per key holder and round: an early one, and one for each attempt.
 const MAX_PIECE_REQUESTS: usize = 5;
@@ -29,6 +30,8 @@ const MAX_PIECE_REQUESTS: usize = 5;
 pub(super) struct Batch {
     /// The current epoch in the member's ledger. It may yet accept shares of that and later ones.
     pub latest_epoch: u64,
+    /// The rounds of which the member lists every due submission, or `None` if it does so for all rounds.
+    window: Option<SubmissionWindow>,
     /// The clients of which the member holds pending submissions that are not due, and thus not listed.
     pub deferred_clients: ClientSet,
     groups: Vec<GroupHeader>,
@@ -50,6 +53,11 @@ pub(super) struct GroupHeader {
 }
 
 impl Batch {
+    /// Returns whether the member lists all its due submissions of `round` in `epoch`.
+    pub fn covers_round(&self, epoch: u64, round: Round) -> bool {
+        self.window.as_ref().is_none_or(|window| window.contains_round(epoch, round))
+    }
+
     /// Iterates over the groups and their elements, up to the first that is truncated.
     pub fn iter_groups(&self) -> impl Iterator<Item = (&GroupHeader, &[Fp])> {
         let mut rest = &self.elements[..];
@@ -119,56 +127,124 @@ impl<'a> HeldGroup<'a> {
     }
 }
 
+/// The [`Batch::window`] and the [`Batch::deferred_clients`].
+type Omissions = (Option<SubmissionWindow>, ClientSet);
+
+type ShareList = Vec<(SubmissionId, Arc<SavedShare>)>;
+
+/// Bounds on what one epoch's submissions add to the batch of any key holder.
+struct BatchCosts {
+    header_bytes: usize,
+    part_bytes: usize,
+    piece_bytes: usize,
+}
+
+impl BatchCosts {
+    fn new(epoch: &Epoch, id: SubmissionId) -> Self {
+        const FIXED_HEADER_BYTES: usize = 64;
+        let find_max_bytes = |get_length: fn(&Epoch, SubmissionId, usize) -> usize| {
+            (0..epoch.holders.len()).map(|index| get_length(epoch, id, index)).max().unwrap_or(0) * size_of::<Fp>()
+        };
+        let served_count = epoch.parameters.value.client_capacity.div_ceil(epoch.holders.len())
+            * epoch.get_committee_sizes().member_count;
+        Self {
+            header_bytes: FIXED_HEADER_BYTES + 2 * usize::from(COMMITTEE_CHOICES) * served_count.div_ceil(8),
+            part_bytes: find_max_bytes(get_part_length),
+            piece_bytes: find_max_bytes(get_piece_length),
+        }
+    }
+}
+
+/// Removes and returns those of `shares` for which a batch of `round` has no room. `get_bytes` selects the cost of each.
+fn split_off_excess(
+    state: &LedgerState,
+    round: Round,
+    shares: &mut ShareList,
+    get_bytes: impl Fn(u64, SubmissionId, &BatchCosts) -> usize,
+) -> ShareList {
+    sort_by_priority(shares, round, state.get_overdue_end_round());
+    let (mut costs_by_epoch, mut groups) = (BTreeMap::new(), BTreeSet::new());
+    let (budget, mut byte_count) = (get_batch_budget(state.get_parameters(), state.members.len()), 0);
+    let fitting = shares.iter().take_while(|&&(id, ref saved)| {
+        if let Some(epoch) = state.find_open_epoch(saved.epoch) {
+            let costs = costs_by_epoch.entry(saved.epoch).or_insert_with(|| BatchCosts::new(epoch, id));
+            byte_count += usize::from(groups.insert((saved.epoch, id.round))) * costs.header_bytes;
+            byte_count += get_bytes(saved.epoch, id, costs);
+        }
+        byte_count <= budget
+    });
+    shares.split_off(fitting.count())
+}
+
 fn encode_groups(
     view: &LedgerView,
-    deferred_clients: ClientSet,
+    (window, deferred_clients): Omissions,
     round: Round,
     groups: &[HeldGroup<'_>],
     holder: ServerId,
 ) -> Vec<u8> {
-    let mut batch = Batch { latest_epoch: view.state.epoch.number, deferred_clients, ..Batch::default() };
+    let mut batch = Batch { latest_epoch: view.state.epoch.number, window, deferred_clients, ..Batch::default() };
     groups.iter().for_each(|group| group.append_to_batch(&mut batch, holder));
     encode_batch(round, &batch)
+}
+
+/// Groups `shares` by epoch and round. `has_pieces` tells for each round whether its content is pieces or parts.
+fn group_shares<'a>(
+    entry: &Entry,
+    view: &'a LedgerView,
+    shares: ShareList,
+    has_pieces: impl Fn(Round) -> bool,
+) -> Vec<HeldGroup<'a>> {
+    let mut pending: BTreeMap<_, SavedShares> = BTreeMap::new();
+    for (id, saved) in shares {
+        pending.entry((saved.epoch, id.round)).or_default().insert(id.client, saved);
+    }
+    let groups = pending.iter().filter_map(|(&(number, round), shares)| {
+        Some(HeldGroup::new(entry, view, view.state.find_open_epoch(number)?, round, shares, has_pieces(round)))
+    });
+    groups.collect()
 }
 
 /// The latest batches of this member.
 #[derive(Default)]
 pub(super) struct SentBatches {
-    /// The round, the member's epoch, the due submissions and the deferred clients.
-    content: (Round, u64, Vec<SubmissionId>, ClientSet),
+    /// The round, the member's epoch, the due submissions and the omitted ones.
+    content: (Round, u64, Vec<SubmissionId>, Omissions),
     /// The key holders that have been connected since they were sent theirs.
     pub receivers: ServerSet,
 }
 
-/// Forwards the pending submissions of `round` and earlier to the key holders that do not have them yet.
+/// Forwards the pending submissions in the window of `round` to the key holders that do not have them yet.
 pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
-    let mut pending: BTreeMap<_, SavedShares> = BTreeMap::new();
     let mut shares = entry.store.list_shares();
     // Key holders must learn of a later round's share only if they may erase the link keys of its epoch.
     shares.retain(|(id, saved)| id.round <= round || saved.epoch < view.state.epoch.number);
     shares.retain(|(id, saved)| view.state.is_submission_pending(saved.epoch, *id));
-    let (due, deferred_clients) = select_due_submissions(shares, round);
-    let content =
-        (round, view.state.epoch.number, Vec::from_iter(due.iter().map(|&(id, _)| id)), deferred_clients.clone());
+    let window = view.state.get_submission_window(round);
+    let (shares, outside): (ShareList, ShareList) =
+        shares.into_iter().partition(|(id, saved)| id.round > round || window.contains_round(saved.epoch, id.round));
+    let (mut due, mut deferred_clients) = select_due_submissions(shares, round);
+    let excess = split_off_excess(&view.state, round, &mut due, |epoch, id, costs| match id.round < round {
+        true => costs.piece_bytes,
+        false => entry.relay.find_upload(epoch, id).map_or(0, |_| costs.part_bytes),
+    });
+    outside.iter().chain(&excess).for_each(|(id, _)| _ = deferred_clients.insert(id.client));
+    let window = if excess.is_empty() { (!outside.is_empty()).then_some(window) } else { Some(Default::default()) };
+    let omissions = (window, deferred_clients);
+    let content = (round, view.state.epoch.number, Vec::from_iter(due.iter().map(|&(id, _)| id)), omissions.clone());
     let mut receivers = entry.context.mesh.get_connected();
     let batches = SentBatches { content: content.clone(), receivers: receivers.clone() };
     let previous = std::mem::replace(&mut *entry.sent_batches.lock(), batches);
     if previous.content == content {
         receivers = receivers.difference(&previous.receivers);
     }
-    for (id, saved) in due {
-        pending.entry((saved.epoch, id.round)).or_default().insert(id.client, saved);
-    }
-    let groups = pending.iter().filter_map(|(&(number, group_round), shares)| {
-        Some(HeldGroup::new(entry, view, view.state.find_open_epoch(number)?, group_round, shares, group_round < round))
-    });
-    let groups: Vec<_> = groups.collect();
+    let groups = group_shares(entry, view, due, |group_round| group_round < round);
     for holder in receivers.iter() {
         entry.context.send_payload(
             holder,
             Topic::Forward,
             "forward",
-            encode_groups(view, deferred_clients.clone(), round, &groups, holder),
+            encode_groups(view, omissions.clone(), round, &groups, holder),
         );
     }
 }
@@ -179,17 +255,66 @@ pub fn answer_piece_request(entry: &Entry, holder: ServerId, message: &[u8]) {
         return;
     }
     let (Ok((round, requested)), view) = (decode::<PieceRequest>(message), entry.context.get_view()) else { return };
-    let groups = view.state.iter_open_epochs().filter_map(|epoch| {
+    let shares = view.state.iter_open_epochs().filter_map(|epoch| {
         let (served, capacity) = (requested.get(&epoch.number)?, epoch.parameters.value.client_capacity);
         let clients = view.get_committees(epoch).decode_clients(entry.context.id, served, capacity);
-        let find_share = |client| Some((client, entry.store.find_share(SubmissionId { round, client })?));
-        let shares = clients.into_iter().filter_map(find_share).filter(|(_, saved)| saved.epoch == epoch.number);
-        Some(HeldGroup::new(entry, &view, epoch, round, &shares.collect(), true))
+        let ids = clients.into_iter().map(|client| SubmissionId { round, client });
+        Some(
+            ids.filter_map(|id| Some((id, entry.store.find_share(id)?)))
+                .filter(|(_, saved)| saved.epoch == epoch.number),
+        )
     });
+    let mut shares = Vec::from_iter(shares.flatten());
+    split_off_excess(&view.state, round, &mut shares, |_, _, costs| costs.piece_bytes);
+    let groups = group_shares(entry, &view, shares, |_| true);
     entry.context.send_payload(
         holder,
         Topic::Pieces,
         "forward",
-        encode_groups(&view, ClientSet::default(), round, &Vec::from_iter(groups), holder),
+        encode_groups(&view, Omissions::default(), round, &groups, holder),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::keys::{LinkKey, Secret};
+    use qpost_protocol::submission::split_submission;
+    use qpost_runtime::Rng;
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::ledger::tests::create_genesis_state;
+
+    #[test]
+    fn backlog_of_an_epoch_with_one_lane_is_cut_to_the_batch_budget() {
+        let (mut state, mut rng) = (create_genesis_state(500), Rng::seed_from_u64(1));
+        state.parameters.value.client_capacity = 6250;
+        let epoch = Epoch { input_lanes: 1, parameters: state.parameters.clone(), ..(*state.epoch).clone() };
+        state.epoch = Arc::new(epoch.clone());
+        let (committees, member) = (epoch.assign_committees(), ServerId(0));
+        let clients =
+            committees.decode_clients(member, &committees.encode_clients(member, (0..6250).map(ClientId)), 6250);
+        let keys = Vec::from_iter((0..500).map(|_| LinkKey(Secret::generate(&mut rng))));
+        let cell = vec![Fp::ZERO; state.get_parameters().get_cell_layout().get_element_count()];
+        let id = SubmissionId { round: 0, client: clients[0] };
+        let share = split_submission(&epoch, id, &keys, &cell, &mut rng).encode_shares(&epoch, id, &[member]).remove(0);
+        let saved = Arc::new(SavedShare { epoch: 0, share });
+        let ids = (0..3).flat_map(|round| clients.iter().map(move |&client| SubmissionId { round, client }));
+        let mut shares = Vec::from_iter(ids.map(|id| (id, saved.clone())));
+
+        let excess = split_off_excess(&state, 3, &mut shares, |_, _, costs| costs.piece_bytes);
+        assert!(!excess.is_empty() && excess.iter().all(|(id, _)| id.round > 0));
+        let groups =
+            Vec::from_iter(shares.chunk_by(|left, right| left.0.round == right.0.round).map(|shares| HeldGroup {
+                epoch: &epoch,
+                round: shares[0].0.round,
+                saved: committees.encode_clients(member, shares.iter().map(|(id, _)| id.client)),
+                source: ContentSource::Shares(shares.to_vec()),
+            }));
+        for holder in (0..500).step_by(50).map(ServerId) {
+            let mut batch = Batch::default();
+            groups.iter().for_each(|group| group.append_to_batch(&mut batch, holder));
+            assert!(encode_batch(3, &batch).len() <= get_batch_budget(state.get_parameters(), 500));
+        }
+    }
 }

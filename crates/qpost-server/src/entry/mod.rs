@@ -5,6 +5,7 @@ mod budget;
 mod early;
 mod forward;
 mod listings;
+mod priority;
 mod reconstruct;
 mod relay;
 mod release;

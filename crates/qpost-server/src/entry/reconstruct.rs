@@ -14,8 +14,9 @@ use super::Entry;
 use super::budget::{SPARE_SUBSET_COUNT, SearchBudget, rotate_pieces, rotate_submissions};
 use super::forward::{Batch, PieceRequest};
 use super::listings::{Listings, Outcome};
-use crate::ledger::LedgerView;
-use crate::transport::Topic;
+use super::priority::sort_by_priority;
+use crate::ledger::{LedgerState, LedgerView};
+use crate::transport::{Topic, get_max_cell_count};
 
 /// How often a key holder looks for the pieces that it has requested, within `Timeouts::pieces`.
 const ANSWER_CHECK_COUNT: u32 = 48;
@@ -35,6 +36,16 @@ impl ReconstructedShares {
     fn add_share(&mut self, entry: &Entry, epoch: u64, id: SubmissionId, share: CellShare) {
         entry.verified_shares.insert_share(epoch, id, share.clone());
         self.held.entry(epoch).or_default().insert(id, share);
+    }
+
+    /// Keeps as many shares as one attempt of `round` shuffles. The others stay pending.
+    fn limit_shares(&mut self, state: &LedgerState, round: Round) {
+        let ids = self.held.iter().flat_map(|(&epoch, shares)| shares.keys().map(move |&id| (id, epoch)));
+        let (mut ids, max_count) = (Vec::from_iter(ids), get_max_cell_count(state));
+        if ids.len() > max_count {
+            sort_by_priority(&mut ids, round, state.get_overdue_end_round());
+            ids[max_count..].iter().for_each(|(id, epoch)| _ = self.held.entry(*epoch).or_default().remove(id));
+        }
     }
 }
 
@@ -111,11 +122,13 @@ fn open_batches(
     let batches = entry.forwarded_pieces.decode_batches(round);
     let senders: ServerSet = batches.iter().map(|&(member, _)| member).collect();
     let (mut reconstructed, mut missing) = (ReconstructedShares::default(), MissingShares::new());
-    for epoch in view.state.iter_open_epochs() {
+    let window = view.state.get_submission_window(round);
+    for epoch in view.state.iter_open_epochs().filter(|epoch| window.contains_epoch(epoch.number)) {
         let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { continue };
         reconstructed.held.entry(epoch.number).or_default();
         let sizes = epoch.get_committee_sizes();
         let mut submissions = Vec::from_iter(collect_submissions(view, (epoch, holder_index), round, &batches));
+        submissions.retain(|(id, _)| window.contains_round(epoch.number, id.round));
         let assignment = view.get_committees(epoch);
         rotate_submissions(&mut submissions, round);
         let (mut budget, mut refuted_clients) = (SearchBudget::default(), BTreeSet::new());
@@ -239,5 +252,26 @@ pub async fn reconstruct_forwarded_pieces(entry: &Entry, view: &LedgerView, roun
         let is_last = check_number == ANSWER_CHECK_COUNT;
         reconstruct_answers(entry, view, round, is_last, &mut reconstructed, &mut missing, &mut spare_subset_count);
     }
+    reconstructed.limit_shares(&view.state, round);
     reconstructed
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::create_genesis_state;
+
+    #[test]
+    fn attempt_takes_its_own_round_and_the_oldest_submissions_up_to_its_cap() {
+        let (mut state, mut reconstructed) = (create_genesis_state(10), ReconstructedShares::default());
+        state.parameters.value.client_capacity = 100;
+        for (round, client) in (1..=9).flat_map(|round| (0..100).map(move |client| (round, ClientId(client)))) {
+            let share = CellShare { nonce: Default::default(), elements: Vec::new() };
+            reconstructed.held.entry(round / 3).or_default().insert(SubmissionId { round, client }, share);
+        }
+        reconstructed.limit_shares(&state, 9);
+        let held = SubmissionSet::from_iter(reconstructed.held.values().flat_map(BTreeMap::keys).copied());
+        let counts = Vec::from_iter(held.iter_rounds().map(|(round, clients)| (round, clients.len())));
+        assert_eq!(counts, [(1, 100), (2, 100), (3, 12), (9, 100)]);
+    }
 }

@@ -62,7 +62,6 @@ fn find_undeliverable(
     let (epoch, mut undeliverable) = (&open.epoch, BTreeMap::<_, SubmissionSet>::new());
     let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { return undeliverable };
     let silent = find_silent_members(&view.state, open, batches);
-    let is_silent = |&&member: &&ServerId| silent.contains(member);
 
     let mut submissions = collect_submissions(view, (epoch, holder_index), round, batches);
     submissions.retain(|&id, _| {
@@ -75,6 +74,9 @@ fn find_undeliverable(
     }
     let mut rng = entry.context.environment.entropy.create_rng();
     for (id, received) in submissions.into_iter().sample(&mut rng, MAX_EXAMINED_SUBMISSIONS) {
+        let omitting = batches.iter().filter(|(_, batch)| !batch.covers_round(epoch.number, id.round));
+        let omitting = ServerSet::from_iter(omitting.map(|&(member, _)| member));
+        let is_silent = |&&member: &&ServerId| silent.contains(member) || omitting.contains(member);
         let link_key = epoch_key.get_link_key(&view.state, id.client);
         // Each committee is examined by itself, so that the Byzantine servers of all four do not add up.
         let is_undeliverable_by = |choice| {

@@ -36,11 +36,15 @@ impl VerifiedShares {
     /// Returns the shares that members would forward in `round`, with their epochs.
     pub fn list_due_shares(&self, state: &LedgerState, round: Round) -> Vec<(SubmissionId, (u64, CellShare))> {
         self.remove_final_shares(state);
-        let clients = self.0.lock();
+        let (clients, window) = (self.0.lock(), state.get_submission_window(round));
         let shares = clients.iter().flat_map(|(&client, shares)| {
             shares.iter().map(move |(&(round, epoch), share)| (SubmissionId { round, client }, (epoch, share.clone())))
         });
-        select_due_submissions(shares.filter(|(_, (epoch, _))| *epoch <= state.epoch.number).collect(), round).0
+        select_due_submissions(
+            shares.filter(|(id, (epoch, _))| window.contains_round(*epoch, id.round)).collect(),
+            round,
+        )
+        .0
     }
 
     /// An attempt's `state` can precede the epoch of a share.

@@ -9,25 +9,19 @@ use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The bytes that all senders together may have stored. Each sender gets an equal part.
-const BATCH_BUDGET_BYTES: usize = 512 << 20;
-
 /// Encodes what a server forwards to one other server at the deadline of `round`.
 pub fn encode_batch<T: Serialize>(round: Round, batch: &T) -> Vec<u8> {
     encode(&(round, batch))
 }
 
 /// The latest batch of each sender. A batch precedes its sender's entry into the attempt on the same
-/// connection, so a server that has seen the entry has the batch.
+/// connection, so a server that has seen the entry has the batch. The frame limits bound its size.
 #[derive(Default)]
 pub struct BatchInbox(Mutex<BTreeMap<ServerId, Bytes>>);
 
 impl BatchInbox {
     pub fn deliver_batch(&self, from: ServerId, batch: Bytes) {
-        let mut batches = self.0.lock();
-        if batch.len() <= BATCH_BUDGET_BYTES / (batches.len() + 1) {
-            batches.insert(from, batch);
-        }
+        self.0.lock().insert(from, batch);
     }
 
     /// Returns the number of servers that have sent a batch of `round`.

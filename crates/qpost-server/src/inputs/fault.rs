@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use qpost_protocol::{ServerId, SubmissionId};
+use qpost_protocol::{Round, ServerId, SubmissionId};
 
 /// A fault of a manifest. It names only public values.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +23,8 @@ pub enum ManifestFault {
     TooFewDealers { epoch: u64, dealer_count: usize, quorum: usize },
     #[error("it names a submission that is not pending: client {}, round {}", .0.client, .0.round)]
     NotPending(SubmissionId),
+    #[error("it names round {round} of epoch {epoch}, which is outside the attempt's window")]
+    OutsideWindow { epoch: u64, round: Round },
     #[error("it names this server as holder of submissions of epoch {0} that were not forwarded to it")]
     NotForwarded(u64),
     #[error("it names this server among {dealer_count} dealers of sharings with other nonces")]

@@ -5,9 +5,11 @@ mod comparison;
 mod fault;
 mod messages;
 mod selection;
+mod window;
 
 pub use self::batches::{BatchInbox, encode_batch};
 pub use self::comparison::{InputComparison, find_objection};
 pub use self::fault::ManifestFault;
 pub use self::messages::{Holdings, InputManifest, InputReport, Selection, iter_holdings};
 pub use self::selection::{InputQuorum, select_dealers, select_inputs};
+pub use self::window::{MAX_WINDOW_EPOCHS, SubmissionWindow, get_max_window_bytes};

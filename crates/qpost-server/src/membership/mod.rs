@@ -13,7 +13,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
-use qpost_protocol::code::Code;
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::{ExchangeKey, Signed};
 use qpost_protocol::{Round, ServerId};
@@ -31,7 +30,7 @@ use self::reachability::{JOIN_ANSWER_COUNT, MEMBER_ANSWER_COUNT, test_reachabili
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, ChainStore, LedgerState, LedgerView, Transaction};
-use crate::transport::derive_limits;
+use crate::transport::LimitHistory;
 pub use reachability::REACHABILITY_ACTION;
 
 /// The known servers that one attempt to join tries.
@@ -86,6 +85,7 @@ struct MembershipTask<'a> {
     /// is a downloaded state, since none of the members that this server remembers may be left.
     peers: Vec<(ServerId, Endpoint)>,
     peers_height: u64,
+    limit_history: LimitHistory,
     /// A key that is announced but not on the ledger yet.
     pending_key: Option<ExchangeKey>,
     /// An announcement of an earlier process can reach the ledger until this round.
@@ -101,14 +101,7 @@ struct MembershipTask<'a> {
 impl MembershipTask<'_> {
     fn update_peers(&mut self, state: &LedgerState) {
         if state.height >= self.peers_height {
-            // The code with the fewest lanes has the longest frames.
-            let code = Code::from_lanes(state.codes.stored_lanes.first().copied().unwrap_or(1));
-            self.membership.context.mesh.set_limits(derive_limits(
-                state.get_parameters(),
-                state.members.len(),
-                state.threshold,
-                code,
-            ));
+            self.membership.context.mesh.set_limits(self.limit_history.update_limits(state));
             let peers = list_peers(self.membership, state);
             if peers != self.peers && !self.is_withdrawn {
                 self.membership.context.mesh.set_peers(peers.clone());
@@ -300,6 +293,7 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         bootstrap,
         peers: Vec::new(),
         peers_height: 0,
+        limit_history: LimitHistory::default(),
         pending_key: None,
         first_erasure_round: membership.context.get_round() + ANNOUNCEMENT_ROUNDS + 2,
         next_join_time: Instant::now(),

@@ -16,16 +16,9 @@ pub fn has_recent_failures(attempt: &Attempt<'_>) -> bool {
         || failure_round.is_some_and(|round| attempt.id.round.saturating_sub(round) <= FAILURE_MEMORY_ROUNDS)
 }
 
-/// Returns the lanes of `attempt`. Those of its products never depend on earlier failures.
-///
-/// Byzantine servers can take part and then announce nothing. So after two failures, the results get lanes with which
-/// 5% fewer servers commit them.
 fn choose_lanes(attempt: &Attempt<'_>, participant_count: usize) -> Lanes {
-    let (state, member_count) = (attempt.state, attempt.state.members.len());
-    let reduced_count = participant_count.min(member_count - member_count / 5 - member_count.div_ceil(20));
-    let [lanes, Lanes { body, mailbox, .. }] =
-        [participant_count, reduced_count].map(|count| Lanes::choose(member_count, count, state.threshold));
-    if has_recent_failures(attempt) { Lanes { body, mailbox, ..lanes } } else { lanes }
+    let choose = if has_recent_failures(attempt) { Lanes::choose_after_failures } else { Lanes::choose };
+    choose(attempt.state.members.len(), participant_count, attempt.state.threshold)
 }
 
 /// Returns the session and its lanes.

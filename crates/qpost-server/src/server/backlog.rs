@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use qpost_protocol::ServerId;
 use tokio::sync::Notify;
 
-use crate::transport::Topic;
+use crate::transport::{DropCounter, Topic};
 
 /// The bytes that all members together may have queued. Each gets an equal part, and may exceed it by one message.
 const BACKLOG_BUDGET_BYTES: usize = 256 << 20;
@@ -25,6 +25,7 @@ struct Queue {
 pub struct MessageBacklog {
     queue: Mutex<Queue>,
     message_added: Notify,
+    drop_counter: DropCounter,
 }
 
 impl MessageBacklog {
@@ -36,6 +37,8 @@ impl MessageBacklog {
             *queued_bytes += size_of::<Message>() + message.2.len();
             messages.push_back(message);
             self.message_added.notify_one();
+        } else {
+            self.drop_counter.record_drop("requests and replies", message.0, message.2.len());
         }
     }
 

@@ -5,7 +5,7 @@ mod quota;
 mod topic;
 mod utilization;
 
-pub use self::limits::derive_limits;
-pub use self::quota::RoundQuota;
+pub use self::limits::{LimitHistory, get_batch_budget, get_max_cell_count};
+pub use self::quota::{DropCounter, RoundQuota};
 pub use self::topic::Topic;
 pub use self::utilization::TrafficSample;

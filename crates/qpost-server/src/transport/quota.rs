@@ -1,9 +1,10 @@
-//! Limits on what one peer may request per round.
+//! Limits on what one peer may request per round, and the log of messages that exceed a quota.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use qpost_protocol::Round;
+use qpost_protocol::{Round, ServerId};
 
 /// The used amount of each resource in the latest round.
 pub struct RoundQuota<Resource>(Mutex<(Round, BTreeMap<Resource, usize>)>);
@@ -23,6 +24,20 @@ impl<Resource: Ord> RoundQuota<Resource> {
         }
         let used_amount = amounts.entry(resource).or_default();
         std::mem::replace(used_amount, used_amount.saturating_add(amount)) < limit
+    }
+}
+
+/// Counts the messages that one queue has dropped.
+#[derive(Default)]
+pub struct DropCounter(AtomicU64);
+
+impl DropCounter {
+    /// Logs the drop whenever the count reaches a power of two, so that a peer cannot fill the log.
+    pub fn record_drop(&self, queue: &'static str, peer: ServerId, byte_count: usize) {
+        let drop_count = self.0.fetch_add(1, Ordering::Relaxed) + 1;
+        if drop_count.is_power_of_two() {
+            tracing::warn!(queue, %peer, byte_count, drop_count, "dropped a message above its sender's quota");
+        }
     }
 }
 

@@ -5,8 +5,10 @@ mod pool;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qpost_mpc::{MAX_BATCH_SIZE, Preparation, PreparationId, add_slot_margin, choose_batch_size, prepare_shuffles};
-use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_mpc::{
+    Lanes, MAX_BATCH_SIZE, Preparation, PreparationId, add_slot_margin, choose_batch_size, prepare_shuffles,
+};
+use qpost_protocol::parameters::{get_dealer_quorum, get_degree};
 use qpost_protocol::schedule::{LATEST_PREPARATION_ENTRY_TIME, LATEST_PREPARATION_START_TIME, PREPARATION_START_TIME};
 use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
 
@@ -44,8 +46,11 @@ fn count_clients(state: &LedgerState) -> (usize, usize) {
     (last_count, client_count)
 }
 
+/// A preparation of a smaller membership can have fewer lanes than the frame limits of `state` allow for.
 fn is_valid(state: &LedgerState, id: &PreparationId) -> bool {
+    let min_lanes = Lanes::choose(state.members.len(), state.get_round_quorum(), state.threshold).product;
     id.is_valid(state.get_parameters().client_capacity, state.threshold)
+        && id.get_degree() >= get_degree(state.threshold, min_lanes)
 }
 
 /// Returns the number of this server's unused preparations that have half of a new one's margin, and are not oversized.

@@ -21,10 +21,11 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Publisher;
 use crate::ledger::{CommittedRound, LedgerState};
-use crate::transport::{RoundQuota, Topic, TrafficSample};
+use crate::transport::{DropCounter, RoundQuota, Topic, TrafficSample};
 use crate::{Phase, ServerError};
 
-/// The elements that all senders together may have stored. Each member gets an equal part.
+/// The elements that all senders together may have stored. Each member gets an equal part, or else one message
+/// for each stored code, which the frame limits bound.
 const INBOX_BUDGET_ELEMENTS: usize = 128 << 20;
 /// The requests that a holder answers per server and round.
 const MAX_REQUESTS_PER_ROUND: usize = 4;
@@ -51,6 +52,7 @@ pub struct RowInbox {
     /// The stage, code and sender of each unanswered request.
     requests: Mutex<BTreeSet<(u64, Code, ServerId)>>,
     request_quota: RoundQuota<ServerId>,
+    drop_counter: DropCounter,
     /// Signals a request, or that this server has stored shares.
     pub sender_wakeup: Notify,
 }
@@ -69,9 +71,13 @@ pub fn deliver_row_message(publisher: &Publisher, sender: ServerId, message: &[u
         stored.retain(|&(stored_stage, _), _| stored_stage >= stage);
         let element_count =
             stored.values().chain([&shares]).filter_map(RowPart::get_shares).map(<[_]>::len).sum::<usize>();
-        if element_count <= INBOX_BUDGET_ELEMENTS / view.state.members.len() {
+        if element_count <= INBOX_BUDGET_ELEMENTS / view.state.members.len()
+            || stored.len() <= view.state.codes.stored_lanes.len()
+        {
             stored.insert((stage, code), shares);
             inbox.shares_added.notify_one();
+        } else {
+            inbox.drop_counter.record_drop("rows", sender, message.len());
         }
     } else if inbox.request_quota.use_resource(round, sender, 1, MAX_REQUESTS_PER_ROUND) {
         inbox.requests.lock().insert((stage, code, sender));

@@ -53,7 +53,7 @@ pub fn check_submissions(
     submissions: &Submissions,
     report: &EpochHoldings,
 ) -> Result<(), ManifestFault> {
-    let state = attempt.state;
+    let (state, window) = (attempt.state, attempt.state.get_submission_window(attempt.id.round));
     for (&number, Selection { inputs, holders, dealers, nonce_digest, .. }) in submissions {
         let epoch = state.find_open_epoch(number).ok_or(ManifestFault::ClosedEpoch(number))?;
         let is_valid = |id| epoch.find_holder_index(id).is_some() && participants.contains(id) && holders.contains(id);
@@ -72,6 +72,9 @@ pub fn check_submissions(
         };
         if let Some(id) = inputs.iter().find(|&id| !is_pending(id)) {
             return Err(ManifestFault::NotPending(id));
+        }
+        if let Some((round, _)) = inputs.iter_rounds().find(|&(round, _)| !window.contains_round(number, round)) {
+            return Err(ManifestFault::OutsideWindow { epoch: number, round });
         }
         // With this server's missing shares, Byzantine servers could make any submission fail to decode.
         if holders.contains(attempt.context.id) && !report.get(&number).is_some_and(|held| held.is_informative(inputs))
