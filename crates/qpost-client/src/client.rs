@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use qpost_protocol::ClientId;
@@ -9,13 +10,13 @@ use qpost_runtime::{Environment, WriteBackDisk};
 
 use crate::directory::Directory;
 use crate::error::{ClientError, Result};
-use crate::identity::{Identity, RESTORE_MARKER_FILE};
+use crate::identity::{Identity, RESTORE_MARKER_FILE, erase_temporary_files};
 use crate::passphrase::Passphrase;
 use crate::polling::ReadingProfile;
 use crate::session::{Builder, Worker, run_session};
 use crate::store::{
-    COUNTERS, FORECAST, NEW_CLIENT_FILE, PROXY_ADDRESS, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store, Transaction,
-    UNKNOWN_PROXY, USAGE, has_file,
+    COUNTERS, FORECAST, IS_REVOKED, NEW_CLIENT_FILE, PROXY_ADDRESS, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store,
+    Transaction, UNKNOWN_PROXY, USAGE, has_file,
 };
 use crate::usage::UsageMeter;
 use crate::{ClientStatus, NetworkStatus, Observer};
@@ -37,6 +38,10 @@ pub(crate) struct Context {
     /// A copy of the stored profile for the builder, which must not wait for the database.
     pub reading_profile: Mutex<ReadingProfile>,
     pub usage_meter: UsageMeter,
+    /// Whether the servers refuse this client as revoked, or `None` before they have accepted or refused it.
+    pub stated_revocation: Mutex<Option<bool>>,
+    /// A copy of the stored [`IS_REVOKED`].
+    stored_revocation: AtomicBool,
     /// By contact, the blocks, cancellations and deletions since the opening. Each withdraws a cell that is taken but
     /// not built.
     pub withdrawal_counts: Mutex<BTreeMap<ClientId, u64>>,
@@ -55,6 +60,34 @@ impl Context {
 
     pub fn record_withdrawal(&self, peer: ClientId) {
         *self.withdrawal_counts.lock().entry(peer).or_default() += 1;
+    }
+
+    pub fn is_revoked(&self, directory: &Directory) -> bool {
+        directory.get_revoked().contains(self.identity.get_id())
+            || self.stated_revocation.lock().unwrap_or(self.stored_revocation.load(Ordering::Relaxed))
+    }
+
+    /// Stores `stated_revocation` if it has changed, because a revoked client cannot download its revocation.
+    pub fn store_revocation(&self) -> Result<()> {
+        let Some(is_revoked) = *self.stated_revocation.lock() else { return Ok(()) };
+        if is_revoked != self.stored_revocation.load(Ordering::Relaxed) {
+            self.store.update(|records| records.insert(IS_REVOKED, SINGLE_KEY, &is_revoked))?;
+            self.stored_revocation.store(is_revoked, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Runs an update that blocks `peer` or removes its messages, and withdraws its cell if that may be committed.
+    pub fn update_with_withdrawal<T>(
+        &self,
+        peer: ClientId,
+        function: impl FnOnce(&mut Transaction) -> Result<T>,
+    ) -> Result<T> {
+        let result = self.store.update(function);
+        if let Ok(_) | Err(ClientError::UnknownOutcome(_) | ClientError::IncompleteErasure(_)) = result {
+            self.record_withdrawal(peer);
+        }
+        result
     }
 
     pub fn update_status(&self, function: impl FnOnce(&mut NetworkStatus)) {
@@ -84,7 +117,6 @@ impl Context {
         let (usage, round_millis) =
             self.store.read(|records| Ok((records.get_single(USAGE)?, records.get(ROUND_MILLIS, SINGLE_KEY)?)))?;
         let network = self.network_status.lock().clone();
-        let problem = network.as_ref().and_then(|network| network.problem.as_deref());
         let unsent_message_count = counters.unsent_count.saturating_sub(queue.held_message_count);
         Ok(ClientStatus {
             name: self.identity.admission.grant.value.name.clone(),
@@ -98,8 +130,7 @@ impl Context {
             queued_cell_count: queue.cell_count,
             cells_per_round: self.identity.iter_admissions().count() as u64,
             round_millis,
-            is_revoked: directory.get_revoked().contains(self.identity.get_id())
-                || problem.is_some_and(crate::advice::states_revocation),
+            is_revoked: self.is_revoked(&directory),
             data_usage: usage.compute_usage(self.store.get_corrected_clock().get_unix_millis()),
             pending_poll_count: backlog.count_waiting_cells(u64::MAX),
             reading_profile,
@@ -136,6 +167,9 @@ impl Client {
         if has_file(&*environment.disk, RESTORE_MARKER_FILE)? {
             environment.disk.remove_file(RESTORE_MARKER_FILE)?;
         }
+        // Both fail on a read-only or full disk, where reading must work. The next opening repeats them.
+        let _ = (erase_temporary_files(&environment), store.request_file.pad_file());
+        let stored_revocation = store.read(|records| records.get_single(IS_REVOKED))?.into();
         let reading_profile = store.read(|records| records.get_single(READING_PROFILE))?.into();
         let (network_status, worker, builder, usage_meter) = Default::default();
         Ok(Self {
@@ -152,6 +186,8 @@ impl Client {
                 builder,
                 reading_profile,
                 usage_meter,
+                stated_revocation: Mutex::default(),
+                stored_revocation,
                 withdrawal_counts: Mutex::default(),
             }),
         })

@@ -82,6 +82,12 @@ fn encode_file(admissions: &[ClientAdmission], revoked: ClientSet) -> Vec<u8> {
     [&(index.len() as u32).to_le_bytes()[..], &index, &records].concat()
 }
 
+/// Returns how many of `length` admissions are in [`DIRECTORY_FILE`]. It must not depend on when the client joined,
+/// because the last name in that file would identify it.
+fn compute_split_index(length: usize) -> usize {
+    if length <= MAX_RECENT_ENTRIES { length } else { length - length % (MAX_RECENT_ENTRIES + 1) }
+}
+
 fn hash_name(name: &str) -> [u8; 4] {
     let [first, second, third, fourth, ..] = *blake3::hash(compute_name_key(name).as_bytes()).as_bytes();
     [first, second, third, fourth]
@@ -108,15 +114,21 @@ pub(crate) struct Directory {
 impl Directory {
     /// Reads the indexes. An absent file is empty.
     pub fn open(environment: &Environment, network: NetworkId) -> Result<Self> {
-        let mut directory = Self { files: Vec::new(), network, index: Index::default() };
-        directory.index = directory.open_next_file(environment)?;
-        if directory.get_length() > MAX_RECENT_ENTRIES {
-            let (ids, recent) = (directory.list_ids(), directory.open_next_file(environment)?.entries);
-            // The file keeps the entries that were merged until it is next replaced.
-            let recent = recent.into_iter().filter(|entry| !ids.contains(entry.id));
-            directory.index.entries.extend(recent.map(|entry| Entry { is_recent: true, ..entry }));
+        loop {
+            let mut directory = Self { files: Vec::new(), network, index: Index::default() };
+            directory.index = directory.open_next_file(environment)?;
+            if directory.get_length() > MAX_RECENT_ENTRIES {
+                let (ids, recent) = (directory.list_ids(), directory.open_next_file(environment)?.entries);
+                // If both files were replaced meanwhile, the entries between the two that are open would be missing.
+                if environment.disk.open_file(DIRECTORY_FILE)?.get_length()? != directory.files[0].0.get_length()? {
+                    continue;
+                }
+                // The file keeps the entries that were merged until it is next replaced.
+                let recent = recent.into_iter().filter(|entry| !ids.contains(entry.id));
+                directory.index.entries.extend(recent.map(|entry| Entry { is_recent: true, ..entry }));
+            }
+            return Ok(directory);
         }
-        Ok(directory)
     }
 
     fn open_next_file(&mut self, environment: &Environment) -> Result<Index> {
@@ -138,7 +150,9 @@ impl Directory {
     pub fn append_admissions(self, environment: &Environment, admissions: Vec<ClientAdmission>) -> Result<()> {
         let recent = self.index.entries.iter().filter(|entry| entry.is_recent);
         let recent = recent.map(|entry| self.read_admission(entry)).collect::<Result<Vec<_>>>()?;
-        if self.get_length() <= MAX_RECENT_ENTRIES || recent.len() + admissions.len() > MAX_RECENT_ENTRIES {
+        if self.get_length() <= MAX_RECENT_ENTRIES
+            || compute_split_index(self.get_length() + admissions.len()) != self.get_length() - recent.len()
+        {
             return Self::replace(environment, &[self.read_admissions()?, admissions].concat(), self.index.revoked);
         }
         Ok(environment.disk.replace_file(RECENT_FILE, &encode_directory(&[recent, admissions].concat()))?)
@@ -148,9 +162,25 @@ impl Directory {
         self.index.entries.iter().map(|entry| entry.id).collect()
     }
 
-    /// Replaces [`DIRECTORY_FILE`] atomically.
+    /// Replaces both files. After a crash between the two, the directory has at least its earlier admissions.
     pub fn replace(environment: &Environment, admissions: &[ClientAdmission], revoked: ClientSet) -> Result<()> {
-        Ok(environment.disk.replace_file(DIRECTORY_FILE, &encode_file(admissions, revoked))?)
+        let (older, recent) = admissions.split_at(compute_split_index(admissions.len()));
+        let mut files = vec![(DIRECTORY_FILE, encode_file(older, revoked))];
+        if admissions.len() > MAX_RECENT_ENTRIES {
+            // The file that gains entries from the other is first.
+            let is_shrinking = (files[0].1.len() as u64) < environment.disk.open_file(DIRECTORY_FILE)?.get_length()?;
+            files.insert(usize::from(!is_shrinking), (RECENT_FILE, encode_directory(recent)));
+        }
+        Ok(files.iter().try_for_each(|(name, content)| environment.disk.replace_file(name, content))?)
+    }
+
+    /// Rewrites files that a restore, or a release up to 0.2.0, has split at another index.
+    pub fn normalize_split(self, environment: &Environment) -> Result<()> {
+        if self.index.entries.iter().filter(|entry| !entry.is_recent).count() == compute_split_index(self.get_length())
+        {
+            return Ok(());
+        }
+        Self::replace(environment, &self.read_admissions()?, self.index.revoked)
     }
 
     /// Empties a damaged directory. It keeps the revocations if they are readable.

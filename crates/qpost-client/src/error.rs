@@ -53,6 +53,15 @@ pub enum ClientError {
     /// A commit is durable, but a key that it has replaced is still on the disk.
     #[error("the change is stored, but the old key is not erased yet, which the next write or start does: {0}")]
     IncompleteErasure(Box<ClientError>),
+    /// The identity file has been replaced, but the replacement or the erasure of the old file may not be durable.
+    #[error("{0}; the new passphrase may already be in effect, so keep both and repeat the command")]
+    IncompletePassphraseChange(Box<ClientError>),
+    /// The organizer has revoked this client.
+    #[error("nothing was queued, because this device is revoked; ask the organizer for a new invitation")]
+    RevokedDevice,
+    /// The stored draft is not the expected one.
+    #[error("the draft has changed")]
+    DraftChanged,
     /// A signature of the invitation is invalid.
     #[error("the invitation is not signed by the organizer of its network")]
     InvalidInvitation,

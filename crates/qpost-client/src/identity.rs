@@ -1,11 +1,14 @@
 //! The client's keys, and the small files beside its database.
 
+use std::io;
+use std::sync::Arc;
+
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{ClientAdmission, ClientKeys, Endpoint, Invitation};
 use qpost_protocol::chain::Checkpoint;
-use qpost_protocol::codec::{decode, decode_record, encode, encode_record};
+use qpost_protocol::codec::{decode_record, encode, encode_record};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
-use qpost_runtime::Environment;
+use qpost_runtime::{Environment, File};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -26,6 +29,10 @@ pub(crate) const EPOCH_FILE: &str = "epoch.bin";
 pub(crate) const RESTORE_MARKER_FILE: &str = "incomplete-restore";
 const MAX_BOOTSTRAP_SERVERS: usize = 16;
 const FILE_VERSION: u8 = 2;
+/// Its lock guards the replacement of [`IDENTITY_FILE`], for which the store need not be open.
+const IDENTITY_LOCK_FILE: &str = "identity.lock";
+/// An encrypted identity is padded to a multiple of this, which exceeds 255 mailboxes with the longest name.
+const PADDED_IDENTITY_BYTES: usize = 128 << 10;
 
 /// The decrypted content of [`IDENTITY_FILE`].
 #[derive(Serialize, Deserialize)]
@@ -39,7 +46,7 @@ pub struct Identity {
     /// The link from which the client follows the chain of signer sets.
     pub(crate) checkpoint: Option<Checkpoint>,
     pub(crate) bootstrap: Vec<Endpoint>,
-    /// The further mailboxes. If there are any, they are encoded after the other fields.
+    /// The further mailboxes. They are encoded after the other fields.
     #[serde(skip)]
     extra_admissions: Vec<ClientAdmission>,
 }
@@ -50,6 +57,31 @@ impl Identity {
         Self::decrypt(read_protected_identity(environment)?, get_passphrase)
     }
 
+    /// Like [`Self::unlock`], but also pads an encrypted identity that a release up to 0.2.0 wrote.
+    pub(crate) fn unlock_and_pad(
+        environment: &Environment,
+        get_passphrase: impl FnOnce() -> Result<Passphrase>,
+    ) -> Result<Self> {
+        let (content, mut passphrase) = (read_identity_bytes(environment)?, None);
+        let identity = Self::unlock(environment, || Ok(passphrase.insert(get_passphrase()?).clone()))?;
+        let rewrite_identity = || {
+            let _lock = lock_identity(environment)?;
+            // Another process may have changed the passphrase.
+            if read_identity_bytes(environment)? == content {
+                identity.write(environment, passphrase.as_ref())
+            } else {
+                Ok(())
+            }
+        };
+        if passphrase.is_some()
+            && content.len() < PADDED_IDENTITY_BYTES
+            && let Err(error) = rewrite_identity()
+        {
+            tracing::warn!("cannot pad {IDENTITY_FILE} before the next start: {error}");
+        }
+        Ok(identity)
+    }
+
     /// Returns whether the identity in `environment` has a passphrase.
     pub fn is_encrypted(environment: &Environment) -> Result<bool> {
         Ok(matches!(read_protected_identity(environment)?, Protected::Encrypted { .. }))
@@ -57,11 +89,13 @@ impl Identity {
 
     pub(crate) fn decrypt(protected: Protected, get_passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Self> {
         let plaintext = protected.decrypt(get_passphrase)?;
-        let decode_with_mailboxes =
-            |_| decode(&plaintext).map(|(identity, extra_admissions)| Self { extra_admissions, ..identity });
-        decode(&plaintext)
-            .or_else(decode_with_mailboxes)
-            .map_err(|cause| ClientError::Damaged { name: IDENTITY_FILE, cause })
+        let decode_identity = || {
+            let (identity, rest) = postcard::take_from_bytes::<Self>(&plaintext)?;
+            // Releases up to 0.2.0 omit an empty list. Padding may follow the list.
+            let extra_admissions = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+            postcard::Result::Ok(Self { extra_admissions, ..identity })
+        };
+        decode_identity().map_err(|error| ClientError::Damaged { name: IDENTITY_FILE, cause: error.into() })
     }
 
     /// Iterates over the admission of each mailbox. The first is the client's own.
@@ -70,9 +104,13 @@ impl Identity {
     }
 
     pub(crate) fn write(&self, environment: &Environment, passphrase: Option<&Passphrase>) -> Result<()> {
-        let plaintext =
-            if self.extra_admissions.is_empty() { encode(self) } else { encode(&(self, &self.extra_admissions)) };
-        let protected = Protected::new(&Zeroizing::new(plaintext), passphrase, &mut environment.entropy.create_rng())?;
+        let mut plaintext = Zeroizing::new(encode(&(self, &self.extra_admissions)));
+        if passphrase.is_some() {
+            // The length would identify the client, because names and mailbox counts are public.
+            let padded_length = plaintext.len().next_multiple_of(PADDED_IDENTITY_BYTES);
+            plaintext.resize(padded_length, 0);
+        }
+        let protected = Protected::new(&plaintext, passphrase, &mut environment.entropy.create_rng())?;
         write_record_file(environment, IDENTITY_FILE, &protected)
     }
 
@@ -146,10 +184,46 @@ pub fn change_passphrase(
     identity: &Identity,
     passphrase: Option<&Passphrase>,
 ) -> Result<()> {
-    let old_file = environment.disk.open_file(IDENTITY_FILE)?;
-    identity.write(environment, passphrase)?;
-    old_file.write_at(0, &vec![0; old_file.get_length()? as usize])?;
-    Ok(old_file.sync()?)
+    let _lock = lock_identity(environment)?;
+    let (old_file, old_content) = (environment.disk.open_file(IDENTITY_FILE)?, read_identity_bytes(environment)?);
+    // A file that cannot be erased fails before any change.
+    old_file.write_at(0, &[])?;
+    let result = identity.write(environment, passphrase).and_then(|()| {
+        old_file.write_at(0, &vec![0; old_content.len()])?;
+        Ok(old_file.sync()?)
+    });
+    result.map_err(|error| match read_identity_bytes(environment) {
+        Ok(content) if content == old_content => error,
+        _ => ClientError::IncompletePassphraseChange(error.into()),
+    })
+}
+
+/// Like [`change_passphrase`], but keeps the content of the old file, which has another name.
+pub(crate) fn change_linked_passphrase(
+    environment: &Environment,
+    identity: &Identity,
+    passphrase: Option<&Passphrase>,
+) -> Result<()> {
+    let lock = lock_identity(environment)?;
+    // The copy has no other name, so it may be erased.
+    environment.disk.replace_file(IDENTITY_FILE, &read_identity_bytes(environment)?)?;
+    drop(lock);
+    change_passphrase(environment, identity, passphrase)
+}
+
+fn read_identity_bytes(environment: &Environment) -> Result<Zeroizing<Vec<u8>>> {
+    environment.disk.read_file(IDENTITY_FILE)?.map(Zeroizing::new).ok_or(ClientError::NotInitialized)
+}
+
+fn lock_identity(environment: &Environment) -> io::Result<Arc<dyn File>> {
+    let file = environment.disk.open_file(IDENTITY_LOCK_FILE)?;
+    file.try_lock().map(|()| file)
+}
+
+/// Erases the copies, also of the identity, that a crash has left. The caller must have the store open.
+pub(crate) fn erase_temporary_files(environment: &Environment) -> io::Result<()> {
+    let _lock = lock_identity(environment)?;
+    environment.disk.erase_temporary_files()
 }
 
 /// Adds a server that the client asks for the current epoch, and forgets all but the 16 that were added last.

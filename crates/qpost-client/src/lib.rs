@@ -37,7 +37,7 @@ pub use identity::{
     BOOTSTRAP_FILE, IDENTITY_FILE, Identity, add_bootstrap_server, change_passphrase, init_client,
     init_protected_client,
 };
-pub use mail::check_text_length;
+pub use mail::{Draft, check_text_length};
 pub use passphrase::{Passphrase, PassphraseSource, Protected};
 pub use polling::{MAX_PASSES, MIN_WINDOW_ROWS, ORDINARY_PASSES, ReadingProfile, SWEEP_PERIOD_PASSES};
 pub use report::{

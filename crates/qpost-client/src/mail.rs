@@ -2,12 +2,21 @@
 
 use qpost_protocol::ClientId;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
-use rand::RngExt;
+use serde::Serialize;
 
 use crate::client::Context;
 use crate::contacts::{Contacts, SearchQuery};
 use crate::error::{ClientError, Result};
 use crate::{Client, ConversationMessage, ConversationSummary, InboxMessage, OutboxMessage, SearchResult};
+
+/// An unsent text of a conversation.
+#[derive(Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Draft {
+    /// Empty if the conversation has no draft.
+    pub text: String,
+    /// The further recipients.
+    pub also_to: Vec<ClientId>,
+}
 
 /// Refuses a text of `byte_count` bytes if it is empty or exceeds the limit of one message.
 pub fn check_text_length(byte_count: usize) -> Result<()> {
@@ -27,17 +36,25 @@ impl Client {
     /// Queues `text` once for each distinct client in `names`, or for none if one is refused. Returns the outbox
     /// identifiers. No recipient learns of the others.
     pub async fn queue_messages(&self, names: Vec<String>, text: &str) -> Result<Vec<u64>> {
-        self.queue_text(text, move |contacts| names.iter().map(|name| contacts.resolve_name(name)).collect()).await
+        self.queue_text(text, None, move |contacts| names.iter().map(|name| contacts.resolve_name(name)).collect())
+            .await
     }
 
     /// Like [`Client::queue_messages`], for the clients with the identifiers `ids`.
     pub async fn queue_messages_by_id(&self, ids: Vec<ClientId>, text: &str) -> Result<Vec<u64>> {
-        self.queue_text(text, |_| Ok(ids)).await
+        self.queue_text(text, None, |_| Ok(ids)).await
+    }
+
+    /// Like [`Client::queue_messages_by_id`], but only if `draft` is the stored draft for `peer`, which it removes.
+    pub async fn queue_draft(&self, peer: ClientId, draft: &Draft) -> Result<Vec<u64>> {
+        let ids = [&[peer], &draft.also_to[..]].concat();
+        self.queue_text(&draft.text, Some(draft.clone()), |_| Ok(ids)).await
     }
 
     async fn queue_text(
         &self,
         text: &str,
+        expected_draft: Option<Draft>,
         resolve_ids: impl FnOnce(&Contacts) -> Result<Vec<ClientId>> + Send + 'static,
     ) -> Result<Vec<u64>> {
         check_text_length(text.len())?;
@@ -45,9 +62,13 @@ impl Client {
         let queue_all = move |context: &Context| {
             let contacts = Contacts::open(context)?;
             let recipients = contacts.list_recipients(resolve_ids(&contacts)?)?;
-            let mut rng = context.environment.entropy.create_rng();
             context.store.update(|records| {
-                recipients.into_iter().map(|to| records.queue_message(to, text.clone(), rng.random())).collect()
+                if let Some(expected_draft) = expected_draft
+                    && records.load_draft(recipients[0].id)? != expected_draft
+                {
+                    return Err(ClientError::DraftChanged);
+                }
+                records.queue_copies(recipients, &text)
             })
         };
         self.context.run_blocking(queue_all).await
@@ -57,11 +78,11 @@ impl Client {
     /// because a submission has already left the device.
     pub async fn cancel_message(&self, id: u64) -> Result<bool> {
         let cancel_message = move |context: &Context| {
-            let (peer, may_arrive) = context.store.update(|records| {
-                Ok((records.get_recipient_id(id)?, records.cancel_message(context.identity.get_id(), id)?))
-            })?;
-            context.record_withdrawal(peer);
-            Ok(may_arrive)
+            let peer = context
+                .store
+                .read(|records| records.get_recipient_id(id).map(Some))?
+                .ok_or(ClientError::UnknownMessage(id))?;
+            context.update_with_withdrawal(peer, |records| records.cancel_message(context.identity.get_id(), id))
         };
         self.context.run_blocking(cancel_message).await
     }
@@ -79,6 +100,11 @@ impl Client {
     /// Returns the message with outbox identifier `id`.
     pub async fn get_outbox_message(&self, id: u64) -> Result<OutboxMessage> {
         self.list_outbox_range(id, id).await?.pop().ok_or(ClientError::UnknownMessage(id))
+    }
+
+    /// Returns the identifiers of the remaining copies of message `id` for other recipients.
+    pub async fn list_copy_ids(&self, id: u64) -> Result<Vec<u64>> {
+        self.context.run_blocking(move |context| context.store.read(|records| records.list_copy_ids(id))).await
     }
 
     async fn list_outbox_range(&self, first_id: u64, last_id: u64) -> Result<Vec<OutboxMessage>> {
@@ -102,6 +128,7 @@ impl Client {
         limit: usize,
     ) -> Result<Vec<ConversationMessage>> {
         let list_messages = move |context: &Context| {
+            Contacts::open(context)?.get_contact(peer)?;
             context.store.read(|records| records.list_messages(&context.open_directory()?, peer, end_position, limit))
         };
         self.context.run_blocking(list_messages).await
@@ -119,34 +146,61 @@ impl Client {
 
     /// Marks the messages from `peer` before `end_position` as read. The peer does not learn of it.
     pub async fn mark_read(&self, peer: ClientId, end_position: u64) -> Result<()> {
-        self.context
-            .run_blocking(move |context| context.store.update(|records| records.mark_read(peer, end_position)))
-            .await
+        let mark_read = move |context: &Context| {
+            Contacts::open(context)?.get_contact(peer)?;
+            context.store.update(|records| records.mark_read(peer, end_position))
+        };
+        self.context.run_blocking(mark_read).await
     }
 
     /// Erases the draft and the messages with `peer` before `end_position`, and returns the number of messages.
     /// None of them is sent again, but those that are saved still arrive.
     pub async fn delete_conversation(&self, peer: ClientId, end_position: u64) -> Result<u64> {
         let delete_messages = move |context: &Context| {
-            context
-                .store
-                .update(|records| records.delete_conversation(context.identity.get_id(), peer, end_position))
-                .inspect(|_| context.record_withdrawal(peer))
+            Contacts::open(context)?.get_contact(peer)?;
+            context.update_with_withdrawal(peer, |records| {
+                let message_count = records.delete_conversation(context.identity.get_id(), peer, end_position)?;
+                records.remove_unused_draft_recipients(peer).map(|()| message_count)
+            })
         };
         self.context.run_blocking(delete_messages).await
     }
 
-    /// Returns the draft for `peer`, which is empty if there is none.
+    /// Returns the text of [`Client::load_draft`].
     pub async fn get_draft(&self, peer: ClientId) -> Result<String> {
-        self.context.run_blocking(move |context| context.store.read(|records| records.get_draft(peer))).await
+        Ok(self.load_draft(peer).await?.text)
     }
 
-    /// Durably replaces the draft for `peer`. An empty `text` removes it, as does queueing the draft's text.
-    pub async fn store_draft(&self, peer: ClientId, text: String) -> Result<()> {
-        let store_draft = move |context: &Context| {
-            let contact = Contacts::open(context)?.get_contact(peer)?;
-            context.store.update(|records| records.store_draft(&contact, text))
+    /// Returns the draft for `peer`, which is empty if there is none.
+    pub async fn load_draft(&self, peer: ClientId) -> Result<Draft> {
+        let load_draft = move |context: &Context| {
+            Contacts::open(context)?.get_contact(peer)?;
+            context.store.read(|records| records.load_draft(peer))
         };
-        self.context.run_blocking(store_draft).await
+        self.context.run_blocking(load_draft).await
+    }
+
+    /// Calls [`Client::replace_draft`] unconditionally, without further recipients.
+    pub async fn store_draft(&self, peer: ClientId, text: String) -> Result<()> {
+        self.replace_draft(peer, Draft { text, also_to: Vec::new() }, None).await
+    }
+
+    /// Durably replaces the draft for `peer`. An empty text removes it, as does queueing the draft's text. With an
+    /// `expected_text`, the stored text must be that or the new one.
+    pub async fn replace_draft(&self, peer: ClientId, draft: Draft, expected_text: Option<String>) -> Result<()> {
+        let replace_draft = move |context: &Context| {
+            let contacts = Contacts::open(context)?;
+            let contact = contacts.get_contact(peer)?;
+            draft.also_to.iter().try_for_each(|&id| contacts.get_contact(id).map(drop))?;
+            context.store.update(|records| {
+                if let Some(expected_text) = &expected_text
+                    && ![expected_text, &draft.text].contains(&&records.get_draft(peer)?)
+                {
+                    return Err(ClientError::DraftChanged);
+                }
+                records.replace_draft(&contact, draft)
+            })
+        };
+        self.context.run_blocking(replace_draft).await
     }
 }

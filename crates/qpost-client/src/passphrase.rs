@@ -17,6 +17,8 @@ const ARGON2_PARAMETERS: Params = match Params::new(64 << 10, 3, 4, Some(32)) {
     Err(_) => panic!("invalid Argon2 parameters"),
 };
 
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
 /// A passphrase in Unicode normalization form NFKC, so that every keyboard gives the same bytes.
 #[derive(Clone)]
 pub struct Passphrase(Zeroizing<String>);
@@ -25,8 +27,9 @@ pub struct Passphrase(Zeroizing<String>);
 pub type PassphraseSource = fn() -> Result<Passphrase>;
 
 impl Passphrase {
-    /// Refuses an empty `text`.
+    /// Removes a leading byte order mark, and refuses an empty `text`.
     pub fn new(text: &str) -> Result<Self> {
+        let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
         if text.is_empty() {
             return Err(ClientError::EmptyPassphrase);
         }
@@ -75,9 +78,31 @@ impl Protected {
         match self {
             Self::Plain(plaintext) => Ok(Zeroizing::new(plaintext)),
             Self::Encrypted { salt, ciphertext } => {
-                decrypt_bytes(&get_passphrase()?.derive_key(&salt)?, &[], &ciphertext)
+                let passphrase = get_passphrase()?;
+                if let Some(plaintext) = decrypt_bytes(&passphrase.derive_key(&salt)?, &[], &ciphertext) {
+                    return Ok(plaintext);
+                }
+                // Up to release 0.2.0, a file's byte order mark became part of the passphrase.
+                let marked_passphrase = Passphrase(Zeroizing::new(format!("{BYTE_ORDER_MARK}{}", *passphrase.0)));
+                decrypt_bytes(&marked_passphrase.derive_key(&salt)?, &[], &ciphertext)
                     .ok_or(ClientError::WrongPassphrase)
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn released_passphrase_with_a_byte_order_mark_opens_with_or_without_it() {
+        let released = Passphrase(Zeroizing::new("\u{feff}words".to_owned()));
+        for text in ["\u{feff}words", "words"] {
+            let protected = Protected::new(b"keys", Some(&released), &mut Rng::seed_from_u64(1)).unwrap();
+            assert_eq!(*protected.decrypt(|| Passphrase::new(text)).unwrap(), b"keys");
         }
     }
 }

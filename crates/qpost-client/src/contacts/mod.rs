@@ -18,6 +18,7 @@ use crate::Client;
 use crate::client::Context;
 use crate::directory::{Contact, Directory};
 use crate::error::{ClientError, Result};
+use crate::store::Transaction;
 use card::compute_fingerprint;
 
 /// The number of similar names that an error lists.
@@ -51,6 +52,9 @@ impl<'a> Contacts<'a> {
 
     /// Returns the distinct contacts of `ids`, in order, if there is one and messages may be sent to all.
     pub fn list_recipients(&self, ids: Vec<ClientId>) -> Result<Vec<Contact>> {
+        if self.context.is_revoked(&self.directory) {
+            return Err(ClientError::RevokedDevice);
+        }
         if ids.is_empty() {
             return Err(ClientError::NoRecipient);
         }
@@ -187,13 +191,22 @@ impl Client {
         self.use_contacts(move |contacts| contacts.approve_key(id, &approval)).await
     }
 
-    /// Blocks or unblocks contact `id`, and returns the updated contact.
+    /// Blocks or unblocks contact `id` and the earlier clients of its name, and returns the updated contact.
     pub async fn set_blocked(&self, id: ClientId, is_blocked: bool) -> Result<ContactCard> {
         self.use_contacts(move |contacts| {
             let contact = contacts.get_contact(id)?;
-            contacts.context.store.update(|records| records.set_blocked(&contact, is_blocked))?;
-            if is_blocked {
-                contacts.context.record_withdrawal(id);
+            let namesakes = contacts.directory.list_namesakes(&contact)?;
+            let update_contacts = |records: &mut Transaction| {
+                for earlier in namesakes.iter().filter(|other| other.id < id) {
+                    records
+                        .find_contact(earlier.id)?
+                        .map_or(Ok(()), |known| records.set_blocked(&known, is_blocked))?;
+                }
+                records.set_blocked(&contact, is_blocked)
+            };
+            match is_blocked {
+                true => contacts.context.update_with_withdrawal(id, update_contacts)?,
+                false => contacts.context.store.update(update_contacts)?,
             }
             contacts.get_card(id)
         })

@@ -61,6 +61,11 @@ impl LocalClient {
         Self { passphrase_source, ..self }
     }
 
+    /// Sets the unlocked identity, so that no operation needs the passphrase.
+    pub fn with_identity(self, identity: Identity) -> Self {
+        Self { identity: Arc::new(identity).into(), ..self }
+    }
+
     /// See [`Client::queue_message`].
     pub fn queue_message(&self, recipient: &str, text: &str) -> Result<u64> {
         Ok(self.queue_messages(recipient, &[], text)?[0])
@@ -273,7 +278,8 @@ impl LocalClient {
             Err(ureq::Error::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(None),
             Err(_) if body.is_none() => Ok(None),
             Err(error) => Err(ClientError::Daemon(format!(
-                "the daemon did not answer ({error}); `qpost outbox` shows whether the message was queued"
+                "the daemon did not answer ({error}), so the outcome is unknown; `qpost outbox` shows whether a \
+                 message was queued"
             ))),
         }
     }

@@ -67,6 +67,13 @@ struct InboxQuery {
     start_index: u64,
 }
 
+#[derive(Serialize)]
+struct OutboxResponse {
+    #[serde(flatten)]
+    message: OutboxMessage,
+    copy_ids: Vec<u64>,
+}
+
 pub fn create_router(client: Client, endpoint: ApiEndpoint) -> Router {
     let guard = Guard::new(endpoint, &client.context.environment, &client.context.identity.storage_key);
     Router::new()
@@ -123,6 +130,8 @@ impl IntoResponse for ClientError {
             Self::KeyChanged(_)
             | Self::FingerprintMismatch(_)
             | Self::BlockedRecipient(_)
+            | Self::RevokedDevice
+            | Self::DraftChanged
             | Self::NotCancellable { .. } => StatusCode::CONFLICT,
             Self::EmptyDirectory => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
@@ -147,8 +156,11 @@ async fn list_outbox(State(client): State<Client>) -> Result<Json<Vec<OutboxMess
     client.list_outbox().await.map(Json)
 }
 
-async fn get_outbox_message(State(client): State<Client>, Path(id): Path<u64>) -> Result<Json<OutboxMessage>> {
-    client.get_outbox_message(id).await.map(Json)
+async fn get_outbox_message(State(client): State<Client>, Path(id): Path<u64>) -> Result<Json<OutboxResponse>> {
+    Ok(Json(OutboxResponse {
+        message: client.get_outbox_message(id).await?,
+        copy_ids: client.list_copy_ids(id).await?,
+    }))
 }
 
 async fn queue_message(State(client): State<Client>, Json(request): Json<SendRequest>) -> Result<Json<SendResponse>> {

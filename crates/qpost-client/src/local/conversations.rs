@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::api::SendResponse;
 use crate::error::Result;
-use crate::{Client, ContactCard, ConversationMessage, ConversationSummary, KeyApproval, SearchResult};
+use crate::{Client, ContactCard, ConversationMessage, ConversationSummary, Draft, KeyApproval, SearchResult};
 
 const DEFAULT_PAGE_LENGTH: usize = 50;
 
@@ -67,12 +67,18 @@ struct TextRequest {
     /// The identifiers of further recipients.
     #[serde(default)]
     also_to: Vec<ClientId>,
+    /// Whether `text` and `also_to` must equal the stored draft.
+    #[serde(default)]
+    is_draft: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Draft {
+struct DraftRequest {
     text: String,
+    #[serde(default)]
+    also_to: Vec<ClientId>,
+    expected_text: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,15 +125,15 @@ async fn delete_conversation(
 }
 
 async fn get_draft(State(client): State<Client>, Path(id): Path<ClientId>) -> Result<Json<Draft>> {
-    client.get_draft(id).await.map(|text| Json(Draft { text }))
+    client.load_draft(id).await.map(Json)
 }
 
 async fn store_draft(
     State(client): State<Client>,
     Path(id): Path<ClientId>,
-    Json(draft): Json<Draft>,
+    Json(DraftRequest { text, also_to, expected_text }): Json<DraftRequest>,
 ) -> Result<StatusCode> {
-    client.store_draft(id, draft.text).await.map(|()| StatusCode::NO_CONTENT)
+    client.replace_draft(id, Draft { text, also_to }, expected_text).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 async fn search_messages(
@@ -157,10 +163,13 @@ async fn list_messages(
 async fn queue_message(
     State(client): State<Client>,
     Path(id): Path<ClientId>,
-    Json(request): Json<TextRequest>,
+    Json(TextRequest { text, also_to, is_draft }): Json<TextRequest>,
 ) -> Result<Json<SendResponse>> {
-    let ids = [vec![id], request.also_to].concat();
-    client.queue_messages_by_id(ids, &request.text).await.map(SendResponse::from_ids).map(Json)
+    let outbox_ids = match is_draft {
+        true => client.queue_draft(id, &Draft { text, also_to }).await,
+        false => client.queue_messages_by_id([vec![id], also_to].concat(), &text).await,
+    };
+    outbox_ids.map(SendResponse::from_ids).map(Json)
 }
 
 async fn mark_read(

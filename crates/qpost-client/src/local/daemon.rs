@@ -1,12 +1,16 @@
 //! The process that runs a client's rounds and serves its local API.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::net::Ipv4Addr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
+use axum::Router;
+use futures::FutureExt;
 use qpost_protocol::keys::Secret;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
@@ -15,13 +19,14 @@ use super::api::create_router;
 use super::http::serve_connections;
 use super::{
     API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, is_acquired, open_environment,
-    open_private_file,
+    open_identity_environment, open_private_file,
 };
 use crate::error::{ClientError, Result};
 use crate::{Client, Identity, Passphrase, PassphraseSource};
 
 /// The time that requests in progress get to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The settings of [`run_daemon`].
 #[derive(Default)]
@@ -38,7 +43,10 @@ pub struct DaemonOptions {
 
 /// Decrypts the identity of the client in `directory`. Blocks.
 pub fn unlock_identity(directory: &Path, passphrase_source: PassphraseSource) -> Result<Identity> {
-    Identity::unlock(&open_environment(directory)?, passphrase_source)
+    Identity::unlock_and_pad(
+        &open_identity_environment(directory).or_else(|_| open_environment(directory))?,
+        passphrase_source,
+    )
 }
 
 /// Runs the client in `directory` and serves its local API until `shutdown` completes.
@@ -57,7 +65,13 @@ pub async fn run_daemon(
     let store_lock = open_private_file(&directory.join(STORE_LOCK_FILE))?;
     let _store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
     let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
-    let client = Client::open_unlocked(environment, Arc::new(identity), Arc::new(()))?;
+    let (identity, mut shutdown) = (Arc::new(identity), Box::pin(shutdown));
+    let open_client = || Client::open_unlocked(environment.clone(), identity.clone(), Arc::new(()));
+    let client = tokio::select! {
+        biased;
+        client = retry_while_disk_is_full(open_client) => client?,
+        () = &mut shutdown => return Ok(()),
+    };
     if socks5_address.is_some() || removes_proxy {
         client.set_proxy_address(socks5_address).await?;
     }
@@ -68,18 +82,68 @@ pub async fn run_daemon(
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on 127.0.0.1:{port}: {error}")))?;
     let endpoint = ApiEndpoint { address: listener.local_addr()?, token };
     tracing::info!(address = %endpoint.address, "serving the local API");
-    let api_file =
-        publish_endpoint(directory, &endpoint).map_err(|error| add_path(error, &directory.join(API_FILE)))?;
-    let (stop_sender, stop_receiver) = oneshot::channel::<()>();
-    let mut server = tokio::spawn(serve_connections(listener, create_router(client.clone(), endpoint), stop_receiver));
+    let router = create_router(client.clone(), endpoint.clone());
+    let (stop_sender, server_thread) = spawn_api_server(listener, router)?;
 
-    let result = client.run(shutdown).await;
-    drop(api_file);
+    let hold_api_file = async {
+        let publish =
+            || publish_endpoint(directory, &endpoint).map_err(|error| add_path(error, &directory.join(API_FILE)));
+        let _api_file = retry_while_disk_is_full(|| Ok(publish()?)).await?;
+        std::future::pending().await
+    };
+    let result = tokio::select! {
+        biased;
+        // This is first, so that the status shows a running client as soon as the file is published.
+        result = client.run(shutdown) => result,
+        result = hold_api_file => result,
+    };
     drop(stop_sender);
-    if tokio::time::timeout(DRAIN_TIMEOUT, &mut server).await.is_err() {
-        server.abort();
-    }
+    environment
+        .run_blocking(move || server_thread.join())
+        .await
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
     result
+}
+
+async fn retry_while_disk_is_full<T>(operation: impl Fn() -> Result<T>) -> Result<T> {
+    let mut is_reported = false;
+    loop {
+        match operation() {
+            Err(ClientError::Io(error))
+                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+            {
+                if !std::mem::replace(&mut is_reported, true) {
+                    tracing::warn!("{error}; the client keeps trying");
+                }
+            }
+            result => return result,
+        }
+        tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
+    }
+}
+
+/// Serves `router` until the returned sender is dropped. It has its own thread and runtime, because the work of a
+/// response depends on mail, and must not delay a request to the servers.
+fn spawn_api_server(listener: TcpListener, router: Router) -> io::Result<(oneshot::Sender<()>, JoinHandle<()>)> {
+    let (stop_sender, stop_receiver) = oneshot::channel();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = {
+        let _guard = runtime.enter();
+        TcpListener::from_std(listener.into_std()?)?
+    };
+    let stop_signal = stop_receiver.shared();
+    let serve_requests = async move {
+        tokio::select! {
+            biased;
+            () = serve_connections(listener, router, stop_signal.clone()) => {}
+            () = stop_signal.then(|_| tokio::time::sleep(DRAIN_TIMEOUT)) => {}
+        }
+    };
+    let server_thread = std::thread::Builder::new().name("local-api".to_owned()).spawn(move || {
+        runtime.block_on(serve_requests);
+        runtime.shutdown_timeout(DRAIN_TIMEOUT);
+    })?;
+    Ok((stop_sender, server_thread))
 }
 
 /// A `port` of 0 prefers that of the previous run, on which an open page waits.
@@ -94,14 +158,22 @@ async fn bind_listener(directory: &Path, port: u16) -> io::Result<TcpListener> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await
 }
 
-/// Writes [`API_FILE`] atomically, and returns it locked. The lock ends with the process, so that no
+/// Writes [`API_FILE`], and returns it locked. The lock ends with the process, so that no
 /// command sends the token or a text to a port that another program has taken since.
 fn publish_endpoint(directory: &Path, endpoint: &ApiEndpoint) -> io::Result<File> {
-    let temporary_path = directory.join(API_FILE).with_extension("tmp");
-    let mut file = open_private_file(&temporary_path)?;
-    file.lock()?;
-    file.set_len(0)?;
-    file.write_all(&serde_json::to_vec(endpoint)?)?;
-    std::fs::rename(temporary_path, directory.join(API_FILE))?;
-    Ok(file)
+    let (path, content) = (directory.join(API_FILE), serde_json::to_vec(endpoint)?);
+    // A command reads the file only while it is locked.
+    let write_and_lock = |path: &Path| {
+        let mut file = open_private_file(path)?;
+        // A copied file may have another mode. FAT has none, and refuses this.
+        let _ = file.set_permissions(Permissions::from_mode(0o600));
+        file.write_all(&content)?;
+        file.set_len(content.len() as u64)?;
+        file.lock().map(|()| file)
+    };
+    let temporary_path = path.with_extension("tmp");
+    write_and_lock(&temporary_path)
+        .and_then(|file| std::fs::rename(&temporary_path, &path).map(|()| file))
+        // Overwriting the file of the previous run needs no free space.
+        .or_else(|_| write_and_lock(&path))
 }

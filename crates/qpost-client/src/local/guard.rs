@@ -11,13 +11,14 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use qpost_protocol::keys::Secret;
-use qpost_runtime::{Entropy, Environment};
+use qpost_runtime::{Clock, Entropy, Environment};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::time::Instant;
 
 use super::ApiEndpoint;
 use super::api::create_error_response;
+use super::http::AuthenticationFlag;
 use super::page_session::{PageSession, PageSessions, ResumeRequest};
 
 const CODE_LIFETIME: Duration = Duration::from_secs(300);
@@ -59,9 +60,11 @@ struct LoginResponse {
 pub struct Guard {
     endpoint: ApiEndpoint,
     entropy: Entropy,
+    clock: Clock,
     sessions: PageSessions,
-    /// The unused login codes and their expiry times, the oldest first.
-    codes: Mutex<VecDeque<(String, Instant)>>,
+    /// The unused login codes and their expiry times, the oldest first. The monotonic clock stops during a
+    /// suspension, and the wall clock can be set back, so both count.
+    codes: Mutex<VecDeque<(String, Instant, u64)>>,
 }
 
 fn is_equal_secret(actual: &[u8], expected: &str) -> bool {
@@ -71,7 +74,13 @@ fn is_equal_secret(actual: &[u8], expected: &str) -> bool {
 impl Guard {
     pub fn new(endpoint: ApiEndpoint, environment: &Environment, storage_key: &Secret) -> Arc<Self> {
         let sessions = PageSessions::new(storage_key, environment.clone());
-        Arc::new(Self { endpoint, entropy: environment.entropy.clone(), sessions, codes: Mutex::default() })
+        Arc::new(Self {
+            endpoint,
+            entropy: environment.entropy.clone(),
+            clock: environment.clock.clone(),
+            sessions,
+            codes: Mutex::default(),
+        })
     }
 
     fn create_code(&self) -> String {
@@ -80,15 +89,21 @@ impl Guard {
         if codes.len() == MAX_CODE_COUNT {
             codes.pop_front();
         }
-        codes.push_back((code.clone(), Instant::now() + CODE_LIFETIME));
+        codes.push_back((
+            code.clone(),
+            Instant::now() + CODE_LIFETIME,
+            self.clock.get_unix_millis() + CODE_LIFETIME.as_millis() as u64,
+        ));
         code
     }
 
     /// Invalidates `code`, and returns whether it was valid.
     fn redeem_code(&self, code: &str) -> bool {
         let mut codes = self.codes.lock();
-        let index = codes.iter().position(|(expected, _)| is_equal_secret(code.as_bytes(), expected));
-        index.and_then(|index| codes.remove(index)).is_some_and(|(_, expiry)| Instant::now() < expiry)
+        let index = codes.iter().position(|(expected, ..)| is_equal_secret(code.as_bytes(), expected));
+        index.and_then(|index| codes.remove(index)).is_some_and(|(_, expiry, expiry_unix_millis)| {
+            Instant::now() < expiry && self.clock.get_unix_millis() < expiry_unix_millis
+        })
     }
 
     /// The Host check stops DNS rebinding, and the Origin check stops other sites' pages.
@@ -122,7 +137,10 @@ pub async fn require_token(State(guard): State<Arc<Guard>>, request: Request, ne
     let token =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     match token.is_some_and(|token| is_equal_secret(token, &guard.endpoint.token)) {
-        true => next.run(request).await,
+        true => {
+            request.extensions().get().map(AuthenticationFlag::mark_authenticated);
+            next.run(request).await
+        }
         false => create_error_response(
             StatusCode::UNAUTHORIZED,
             "the Authorization header lacks the bearer token of api.json",
@@ -169,5 +187,10 @@ mod tests {
         );
         tokio::time::advance(CODE_LIFETIME).await;
         assert!(!guard.redeem_code(&expired));
+
+        // A suspension advances only the wall clock.
+        let (code, mut guard) = (guard.create_code(), Arc::into_inner(guard).unwrap());
+        guard.clock = guard.clock.with_offset(2 * CODE_LIFETIME.as_millis() as i64);
+        assert!(!guard.redeem_code(&code));
     }
 }

@@ -1,5 +1,8 @@
-//! The HTTP server of the local API. No other process can hold its connections with incomplete requests.
+//! The HTTP server of the local API. No other process can hold its connections.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -9,36 +12,72 @@ use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::serve::Listener;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
+use super::write_timeout::WriteTimeoutStream;
 use crate::escape_json;
 
-/// The timeout of a request's header, of its body, and of an idle connection.
+/// The timeout of a request's header, of its body, of a blocked write, and of an idle connection.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// It leaves file descriptors for the connections to the servers.
 const MAX_CONNECTIONS: usize = 256;
 
-/// Serves `router` until `shutdown` completes, and then finishes the requests in progress.
+/// An extension of each request: whether its connection has shown a credential.
+#[derive(Clone, Default)]
+pub struct AuthenticationFlag(Arc<AtomicBool>);
+
+impl AuthenticationFlag {
+    pub fn mark_authenticated(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Serves `router` until `shutdown` completes, and then finishes the requests in progress. It closes stalled
+/// connections, and above its connection limit the oldest unauthenticated one.
 pub async fn serve_connections(mut listener: impl Listener, router: Router, mut shutdown: impl Future + Unpin) {
     let (graceful, mut connections) = (GracefulShutdown::new(), JoinSet::new());
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(REQUEST_TIMEOUT);
+    let mut open_connections = VecDeque::<(AbortHandle, AuthenticationFlag)>::new();
     loop {
+        open_connections.retain(|(task, _)| !task.is_finished());
+        let has_capacity =
+            open_connections.len() < MAX_CONNECTIONS || find_unauthenticated(&open_connections).is_some();
         tokio::select! {
             biased;
             _ = &mut shutdown => break,
             Some(_) = connections.join_next() => {}
-            (stream, _) = listener.accept(), if connections.len() < MAX_CONNECTIONS => {
-                let service = TowerToHyperService::new(router.clone());
-                connections.spawn(graceful.watch(builder.serve_connection(TokioIo::new(stream), service)));
+            (stream, _) = listener.accept(), if has_capacity => {
+                let (flag, router) = (AuthenticationFlag::default(), TowerToHyperService::new(router.clone()));
+                let request_flag = flag.clone();
+                let service = service_fn(move |mut request: Request<_>| {
+                    request.extensions_mut().insert(request_flag.clone());
+                    router.call(request)
+                });
+                let stream = TokioIo::new(WriteTimeoutStream::new(stream, REQUEST_TIMEOUT));
+                let task = connections.spawn(graceful.watch(builder.serve_connection(stream, service)));
+                open_connections.push_back((task, flag));
+                if open_connections.len() > MAX_CONNECTIONS
+                    && let Some(index) = find_unauthenticated(&open_connections)
+                    && let Some((task, _)) = open_connections.remove(index)
+                {
+                    task.abort();
+                }
+                // The new connection reads its request, and the aborted one closes, before the next is accepted.
+                tokio::task::yield_now().await;
             }
         }
     }
     drop(listener);
     graceful.shutdown().await;
+}
+
+fn find_unauthenticated(connections: &VecDeque<(AbortHandle, AuthenticationFlag)>) -> Option<usize> {
+    connections.iter().position(|(_, flag)| !flag.0.load(Ordering::Relaxed))
 }
 
 /// Receives the whole body within [`REQUEST_TIMEOUT`], before the handler starts.
@@ -114,5 +153,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn json_responses_are_escaped() {
         assert!(send_request("POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\n\u{202e}").await.ends_with(r#""\u202e""#));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connection_that_reads_no_response_is_closed() {
+        let router = Router::new().route("/", post(async || "x".repeat(100_000)));
+        let ((mut stream, server_stream), mut response) = (tokio::io::duplex(4096), Vec::new());
+        tokio::spawn(serve_connections(SingleConnection(Some(server_stream)), router, std::future::pending::<()>()));
+        stream.write_all(b"POST / HTTP/1.1\r\n\r\n").await.unwrap();
+        tokio::time::sleep(2 * REQUEST_TIMEOUT).await;
+        assert_eq!(stream.read_to_end(&mut response).await.unwrap(), 4096);
     }
 }

@@ -19,11 +19,12 @@ mod page;
 mod page_session;
 #[cfg(test)]
 mod tests;
+mod write_timeout;
 
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use qpost_runtime::Environment;
@@ -31,9 +32,11 @@ use serde::{Deserialize, Serialize};
 
 pub use access::LocalClient;
 pub use daemon::{DaemonOptions, run_daemon, unlock_identity};
+pub use http::serve_connections;
 
-use crate::IDENTITY_FILE;
 use crate::error::{ClientError, Result};
+use crate::identity::change_linked_passphrase;
+use crate::{IDENTITY_FILE, Identity, Passphrase, change_passphrase};
 
 const DAEMON_LOCK_FILE: &str = "daemon.lock";
 const STORE_LOCK_FILE: &str = "store.lock";
@@ -53,6 +56,30 @@ fn open_environment(directory: &Path) -> Result<Environment> {
         return Err(ClientError::NotInitialized);
     }
     Ok(Environment::from_directory(directory)?)
+}
+
+/// Returns the environment in which the identity of the client in `directory` is replaced. It follows a symbolic link,
+/// so that the keys stay on the drive that the user chose.
+fn open_identity_environment(directory: &Path) -> Result<Environment> {
+    let path = directory.join(IDENTITY_FILE);
+    let target_path = path.canonicalize().map_err(|error| add_path(error, &path))?;
+    match target_path.parent() {
+        Some(parent) if target_path.ends_with(IDENTITY_FILE) => open_environment(parent),
+        _ => Err(add_path(io::Error::other(format!("the link's target must be named {IDENTITY_FILE}")), &path).into()),
+    }
+}
+
+/// Calls [`crate::change_passphrase`] for the client in `directory`. Returns whether the identity file had other hard
+/// links, which keep the old content.
+pub fn change_directory_passphrase(
+    directory: &Path,
+    identity: &Identity,
+    passphrase: Option<&Passphrase>,
+) -> Result<bool> {
+    let (environment, path) = (open_identity_environment(directory)?, directory.join(IDENTITY_FILE));
+    let has_other_links = path.metadata().map_err(|error| add_path(error, &path))?.nlink() > 1;
+    let replace_identity = if has_other_links { change_linked_passphrase } else { change_passphrase };
+    replace_identity(&environment, identity, passphrase).map(|()| has_other_links)
 }
 
 /// Opens or creates a file that only its owner can read.

@@ -186,3 +186,58 @@ fn client_that_may_have_had_a_proxy_runs_only_with_an_explicit_choice() {
         start_and_stop_daemon(&directory, false).unwrap();
     }
 }
+
+#[test]
+fn api_does_not_share_the_thread_of_the_round_loop() {
+    let directory = create_directory();
+    // This future runs on the thread of the round loop, and blocks it.
+    let request_inbox = async {
+        tokio::task::yield_now().await;
+        let ApiEndpoint { address, token } =
+            serde_json::from_reader(File::open(directory.path().join(API_FILE)).unwrap()).unwrap();
+        let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(30)));
+        let request = ureq::Agent::from(config.build()).get(format!("http://{address}/v1/inbox"));
+        request.header("Authorization", format!("Bearer {token}")).call().unwrap();
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(run_daemon(directory.path(), DaemonOptions::default(), request_inbox)).unwrap();
+}
+
+#[test]
+fn daemon_restarts_although_it_cannot_create_a_file() {
+    let directory = create_directory();
+    for _ in 0..2 {
+        let (stop, daemon) = start_daemon(directory.path());
+        wait_until_running(&LocalClient::new(directory.path()));
+        drop(stop);
+        daemon.join().unwrap().unwrap();
+        std::fs::create_dir_all(directory.path().join("api.tmp")).unwrap();
+    }
+}
+
+#[test]
+fn unauthenticated_connections_are_evicted_at_the_limit() {
+    use std::io::{Read, Write};
+    use std::net::TcpStream;
+
+    let directory = create_directory();
+    let (stop, daemon) = start_daemon(directory.path());
+    wait_until_running(&LocalClient::new(directory.path()));
+    let ApiEndpoint { address, .. } =
+        serde_json::from_reader(File::open(directory.path().join(API_FILE)).unwrap()).unwrap();
+    let exchange_request = |mut stream: &TcpStream| {
+        stream.write_all(format!("HEAD / HTTP/1.1\r\nHost: {address}\r\n\r\n").as_bytes())?;
+        stream.read(&mut [0; 4096])
+    };
+    let streams = Vec::from_iter((0..256).map(|_| TcpStream::connect(address).unwrap()));
+    thread::scope(|scope| {
+        let command = scope.spawn(|| LocalClient::new(directory.path()).list_outbox());
+        // Complete requests keep each connection from every timeout.
+        while !command.is_finished() {
+            streams.iter().for_each(|stream| drop(exchange_request(stream)));
+        }
+        command.join().unwrap().unwrap();
+    });
+    drop((streams, stop));
+    daemon.join().unwrap().unwrap();
+}

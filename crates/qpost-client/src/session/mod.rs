@@ -106,6 +106,11 @@ impl Session {
     }
 
     fn set_problem(&self, problem: Option<String>) {
+        if self.admission.get_id() == self.context.identity.get_id()
+            && problem.as_deref().is_none_or(crate::advice::states_revocation)
+        {
+            *self.context.stated_revocation.lock() = Some(problem.is_some());
+        }
         self.report_problem(ProblemSource::Mailbox(self.admission.get_id()), problem);
     }
 
@@ -192,7 +197,14 @@ fn create_sessions(context: &Arc<Context>) -> Result<Vec<Arc<Session>>> {
 pub async fn run_session(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -> Result<()> {
     let _guard = RunningGuard::acquire(context)?;
     let mut shutdown = std::pin::pin!(shutdown.fuse());
-    context.run_blocking(discard_damaged_files).await?;
+    let prepare_files = |context: &Context| {
+        discard_damaged_files(context)?;
+        context.open_directory()?.normalize_split(&context.get_download_environment())
+    };
+    // The tasks report and retry an I/O error of these files.
+    if let Err(error) = context.run_blocking(prepare_files).await {
+        tracing::warn!("{error}");
+    }
     loop {
         let result = run_tasks(context, &mut shutdown).await;
         let is_repairable = matches!(result, Err(ClientError::Damaged { name, .. }) if is_public_file(name));
@@ -254,13 +266,20 @@ async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -
         }
     };
     let worker_task = async {
+        let run_job = |job| {
+            context.run_blocking(|context| {
+                // After an error, the next job tries again.
+                let _ = context.store_revocation();
+                Worker::run_job(context, job)
+            })
+        };
         // The cells that were taken since the latest error.
         let mut cell_count = 0;
         while let Some(job) = job_receiver.recv().await {
             if matches!(job, Job::OpenMailbox { .. } | Job::OpenPolls { .. }) {
                 queued_reply_count.fetch_sub(1, Ordering::Relaxed);
             }
-            match context.run_blocking(|context| Worker::run_job(context, job)).await {
+            match run_job(job).await {
                 Ok(Some((response, mail))) => {
                     // After the deadline, the following `FinishCell` requeues the mail.
                     let _ = response.send(mail);
@@ -276,7 +295,7 @@ async fn run_tasks(context: &Arc<Context>, shutdown: impl Future<Output = ()>) -
                 }
             }
         }
-        context.run_blocking(|context| Worker::run_job(context, Job::Flush)).await
+        run_job(Job::Flush).await
     };
     tokio::try_join!(biased; network_tasks, builder_task, worker_task).map(drop)
 }

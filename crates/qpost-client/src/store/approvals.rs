@@ -4,13 +4,16 @@ use qpost_protocol::ClientId;
 use redb::ReadableTable;
 
 use super::task_index::PeerState;
-use super::{ALL_KEYS, PEERS, RawKey, Records, Table, Transaction};
+use super::timeline::MessageReference;
+use super::{ALL_KEYS, COUNTERS, INBOX, PEERS, RawKey, Records, TIMELINE, Table, Transaction};
 use crate::KeyApproval;
 use crate::directory::Contact;
 use crate::error::Result;
 
 /// By peer. Each has a record in [`PEERS`], which pins the approved key.
 const APPROVALS: Table<KeyApproval> = Table::new(63);
+/// By blocked peer: the next inbox index at the time of the block.
+const FIRST_HIDDEN_INDICES: Table<u64> = Table::new(24);
 
 /// What a [`crate::ContactCard`] shows of a conversation.
 #[derive(Default)]
@@ -55,7 +58,35 @@ impl Transaction<'_> {
     }
 
     pub fn set_blocked(&mut self, contact: &Contact, is_blocked: bool) -> Result<()> {
+        let key = (contact.id.0.into(), 0, 0);
+        match (self.get_peer_flags(contact.id)?.is_blocked, is_blocked) {
+            (false, true) => self.insert(FIRST_HIDDEN_INDICES, key, &self.get_single(COUNTERS)?.next_inbox_index)?,
+            (true, false) => {
+                // Releases up to 0.2.0 did not store the index.
+                self.move_to_inbox_end(contact.id, self.get(FIRST_HIDDEN_INDICES, key)?.unwrap_or(0))?;
+                self.remove(FIRST_HIDDEN_INDICES, key)?;
+            }
+            _ => {}
+        }
         self.update_peer_state(contact, |state| state.is_blocked = is_blocked)
+    }
+
+    /// Gives new inbox indices to the messages of `peer` from `first_index` on, because followers have passed the old ones.
+    fn move_to_inbox_end(&mut self, peer: ClientId, first_index: u64) -> Result<()> {
+        for mut entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?.into_iter().rev() {
+            if let MessageReference::Inbox(old_index) = entry.reference
+                && old_index >= first_index
+                && let Some(mut message) = self.get_erasable(INBOX, (old_index, 0, 0))?
+            {
+                message.index = self.get_single(COUNTERS)?.next_inbox_index;
+                self.update_counters(|counters| counters.next_inbox_index += 1)?;
+                entry.reference = MessageReference::Inbox(message.index);
+                self.remove(INBOX, (old_index, 0, 0))?;
+                self.insert_text(INBOX, (message.index, 0, 0), peer, &message)?;
+                self.insert(TIMELINE, (peer.0.into(), entry.position, 0), &entry)?;
+            }
+        }
+        Ok(())
     }
 
     fn update_peer_state(&mut self, contact: &Contact, function: impl FnOnce(&mut PeerState)) -> Result<()> {

@@ -5,6 +5,7 @@ mod commit;
 mod creation;
 mod database;
 mod deletion;
+mod drafts;
 mod erasure;
 mod export;
 mod key_file;
@@ -139,6 +140,8 @@ const SLOT_OWNERS: Table<Vec<ClientId>> = Table::new(50);
 const RESTORED_REQUEST_STATE: Table<RequestState> = Table::new(60);
 /// Present if the store may lack a proxy that the user has set: it is restored, or replaces a lost one.
 pub const UNKNOWN_PROXY: Table<()> = Table::new(22);
+/// Whether the servers last refused this client as revoked.
+pub const IS_REVOKED: Table<bool> = Table::new(23);
 /// Random, and new in each commit.
 const LAST_COMMIT_ID: Table<[u8; 16]> = Table::new(15);
 

@@ -1,7 +1,7 @@
 //! The file of the state that shapes requests. It is outside the database, so that no write waits for a commit of mail,
 //! and it is overwritten in place, so that no write needs free space.
 //!
-//! Each half has a length, the encrypted state, and padding. Both get every state, one after the other. A torn write thus
+//! Each half has an encrypted length, the encrypted state, and padding. Both get every state, one after the other. A torn write thus
 //! leaves one intact, and damage to one does not restore an older state, which would allow a round to be used twice.
 
 use parking_lot::Mutex;
@@ -11,7 +11,8 @@ use qpost_runtime::Environment;
 use rand::Rng as _;
 use zeroize::Zeroizing;
 
-use crate::cipher::{decrypt_bytes, encrypt_bytes};
+use crate::Identity;
+use crate::cipher::{OVERHEAD_BYTES, decrypt_bytes, encrypt_bytes};
 use crate::error::{ClientError, Result};
 use crate::session::RequestState;
 
@@ -19,6 +20,9 @@ pub const REQUEST_FILE: &str = "requests.state";
 const FILE_VERSION: u8 = 1;
 /// The bytes of each half per mailbox. The largest part of its state, 256 ranges of rounds, takes 2 KB.
 const MAILBOX_BYTES: usize = 8192;
+/// The bytes of each half if the client has a passphrase, which hides its mailbox count.
+const PADDED_HALF_BYTES: usize = 256 * MAILBOX_BYTES;
+const LENGTH_CONTEXT: &[u8] = b"length";
 
 pub struct RequestFile {
     environment: Environment,
@@ -46,16 +50,25 @@ impl RequestFile {
     pub fn write_state(&self, state: &RequestState) -> Result<()> {
         let (_guard, disk, mut rng) = (self.lock.lock(), &self.environment.disk, self.environment.entropy.create_rng());
         let ciphertext = encrypt_bytes(&self.key, &[], &encode_record(FILE_VERSION, state), &mut rng);
-        let content = [&(ciphertext.len() as u32).to_le_bytes()[..], &ciphertext].concat();
+        let content =
+            [encrypt_bytes(&self.key, LENGTH_CONTEXT, &(ciphertext.len() as u32).to_le_bytes(), &mut rng), ciphertext]
+                .concat();
         let stored = disk.read_file(REQUEST_FILE)?.unwrap_or_default();
         let half_length = stored.len() / 2;
-        if half_length < content.len() {
-            let min_length = (2 * content.len()).max(state.mailboxes.len() * MAILBOX_BYTES);
+        let padded_length = self.get_padded_half_length();
+        if half_length < content.len().max(padded_length) {
+            let min_length = (2 * content.len()).max(state.mailboxes.len() * MAILBOX_BYTES).max(padded_length);
             let mut half = vec![0; min_length.next_multiple_of(MAILBOX_BYTES)];
             // A file system may allocate no blocks for zeros.
             rng.fill_bytes(&mut half);
             half[..content.len()].copy_from_slice(&content);
-            return Ok(disk.replace_file(REQUEST_FILE, &half.repeat(2))?);
+            match disk.replace_file(REQUEST_FILE, &half.repeat(2)) {
+                // The padding waits for free space, but the requests do not.
+                Err(_)
+                    if half_length >= content.len()
+                        && disk.open_file(REQUEST_FILE)?.get_length()? == stored.len() as u64 => {}
+                result => return Ok(result?),
+            }
         }
         // The only intact half is never overwritten first.
         let is_second_intact = self.decrypt_half(&stored[half_length..]).is_some();
@@ -67,8 +80,28 @@ impl RequestFile {
         Ok(())
     }
 
+    /// Rewrites a file that is shorter than the client's passphrase requires. No session may be running.
+    pub fn pad_file(&self) -> Result<()> {
+        let length = self.environment.disk.read_file(REQUEST_FILE)?.map(|bytes| bytes.len());
+        if length.is_some_and(|length| length / 2 < self.get_padded_half_length())
+            && let Some(state) = self.read_state()?
+        {
+            self.write_state(&state)?;
+        }
+        Ok(())
+    }
+
+    fn get_padded_half_length(&self) -> usize {
+        if Identity::is_encrypted(&self.environment).unwrap_or(false) { PADDED_HALF_BYTES } else { 0 }
+    }
+
     fn decrypt_half(&self, half: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
-        let (&length, rest) = half.split_first_chunk()?;
+        let (encrypted_length, rest) = half.split_at_checked(size_of::<u32>() + OVERHEAD_BYTES)?;
+        let (length, rest) = match decrypt_bytes(&self.key, LENGTH_CONTEXT, encrypted_length) {
+            Some(length) => (*length.first_chunk()?, rest),
+            // Release 0.2.0 does not encrypt the length.
+            None => half.split_first_chunk().map(|(&length, rest)| (length, rest))?,
+        };
         decrypt_bytes(&self.key, &[], rest.get(..u32::from_le_bytes(length) as usize)?)
     }
 }

@@ -8,10 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use qpost_admin::load_token;
-use qpost_client::local::{DaemonOptions, run_daemon, unlock_identity};
+use qpost_client::local::{DaemonOptions, change_directory_passphrase, run_daemon, unlock_identity};
 use qpost_client::{
-    ClientStatus, Identity, MailboxHealth, add_bootstrap_server, change_passphrase, escape_line, init_protected_client,
-    restore_backup,
+    ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client, restore_backup,
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{Endpoint, Invitation};
@@ -21,7 +20,7 @@ use serde::Serialize;
 use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, open_client, read_passphrase};
 use super::reading::{ProfileName, describe_reading, run_profile};
 use crate::logging::{LogFormat, init_logging};
-use crate::output::{print_fields, print_json, print_line};
+use crate::output::{print_fields, print_json, print_line, print_remark};
 
 /// The subcommands of `qpost client`.
 #[derive(Subcommand)]
@@ -195,8 +194,13 @@ fn parse_proxy_address(address: &str) -> Result<String, &'static str> {
 fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
     let identity = unlock_identity(directory, read_passphrase)?;
     let passphrase = choose_replacement(remove)?;
-    change_passphrase(&Environment::from_directory(directory)?, &identity, passphrase.as_ref())?;
+    if change_directory_passphrase(directory, &identity, passphrase.as_ref())? {
+        print_remark("identity.key had other hard links, which keep the old passphrase, or none.");
+    }
+    // Opening the store pads its files. The passphrase has changed even if that fails.
+    let _ = open_client(directory).with_identity(identity).get_status();
     print_line(if remove { "Removed the passphrase." } else { "Set the passphrase. Earlier backups keep the old one." })
+        .context("the passphrase is changed, but the result cannot be printed")
 }
 
 fn write_backup(directory: &Path, path: &Path) -> Result<()> {

@@ -20,7 +20,7 @@ pub fn open_client(directory: &Path) -> LocalClient {
 
 /// Returns the passphrase of an existing client.
 pub fn read_passphrase() -> Result<Passphrase, ClientError> {
-    match read_variable(PASSPHRASE_VARIABLE)? {
+    match read_variable(PASSPHRASE_VARIABLE, false)? {
         Some(text) => Passphrase::new(&text),
         None if io::stderr().is_terminal() => Passphrase::new(&prompt_text("Passphrase: ")?),
         None => Err(ClientError::PassphraseRequired),
@@ -29,7 +29,7 @@ pub fn read_passphrase() -> Result<Passphrase, ClientError> {
 
 /// Returns a new passphrase from `variable`, or from two prompts, or `None` if there is no terminal either.
 pub fn choose_passphrase(variable: &str) -> Result<Option<Passphrase>, ClientError> {
-    if let Some(text) = read_variable(variable)? {
+    if let Some(text) = read_variable(variable, true)? {
         return Passphrase::new(&text).map(Some);
     }
     if !io::stderr().is_terminal() {
@@ -57,7 +57,8 @@ fn prompt_text(prompt: &str) -> io::Result<Zeroizing<String>> {
     rpassword::prompt_password(prompt).map(Zeroizing::new)
 }
 
-fn read_variable(variable: &str) -> Result<Option<Zeroizing<String>>, ClientError> {
+/// Unless the passphrase `is_new`, further lines of a file are ignored, as they were when releases up to 0.2.0 set it.
+fn read_variable(variable: &str, is_new: bool) -> Result<Option<Zeroizing<String>>, ClientError> {
     if let Some(value) = env::var_os(variable) {
         let text = value.into_string().map_err(|_| ClientError::PassphraseInput(format!("{variable} is not UTF-8")))?;
         return Ok(Some(Zeroizing::new(text)));
@@ -66,5 +67,9 @@ fn read_variable(variable: &str) -> Result<Option<Zeroizing<String>>, ClientErro
     let content = fs::read_to_string(&path).map(Zeroizing::new).map_err(|error| {
         ClientError::PassphraseInput(format!("cannot read the passphrase from {}: {error}", path.display()))
     })?;
+    if is_new && content.lines().skip(1).any(|line| !line.trim().is_empty()) {
+        let message = format!("{} has several lines; put the whole passphrase on one line", path.display());
+        return Err(ClientError::PassphraseInput(message));
+    }
     Ok(Some(Zeroizing::new(content.lines().next().unwrap_or_default().to_owned())))
 }

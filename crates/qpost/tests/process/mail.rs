@@ -101,4 +101,9 @@ fn messages_are_copied_cancelled_searched_blocked_and_held() {
         run_qpost(root, &format!("outbox {revoked}")).contains("new invitation")
     });
     assert_failure(root, &format!("send {revoked} client1 text"), "this device is revoked");
+    for command in ["inbox", "search other"] {
+        wait_until("earlier mail of the revoked client is marked", || {
+            run_qpost(root, &format!("{command} {recipient}")).contains("From client2 (revoked)")
+        });
+    }
 }

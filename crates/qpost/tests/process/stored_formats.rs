@@ -10,7 +10,7 @@ use crate::support::{KillOnDrop, create_command, list_strings, query_json, run_q
 
 const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
 
-fn copy_stored_directories(release: &str) -> TempDir {
+pub fn copy_stored_directories(release: &str) -> TempDir {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release).join(".");
     let directory = TempDir::new().expect("a temporary directory");
     run_successfully(Command::new("cp").arg("-R").arg(source).arg(directory.path()));

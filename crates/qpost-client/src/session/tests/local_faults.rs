@@ -239,3 +239,23 @@ fn damaged_public_files_are_downloaded_again() {
         assert_eq!(network.list_texts(1), ["text"], "{name} is damaged");
     }
 }
+
+#[test]
+fn revoked_client_refuses_texts_also_after_it_stops() {
+    let mut network = Network::new(2);
+    network.run_rounds(2.0);
+    let is_text_refused = |network: &Network| {
+        let environment = network.simulation.get_environment(network.clients[0].host);
+        let disk = Arc::new(network.simulation.get_disk(network.clients[0].host).copy_contents());
+        let stopped_client = Client::open(Environment { disk, ..environment }, Arc::new(())).unwrap();
+        let queue_text = async |client: &Client| client.queue_message("client1", "text").await;
+        [network.call_client(0, queue_text), futures::executor::block_on(queue_text(&stopped_client))]
+            .map(|result| result.is_err_and(|error| error.to_string().contains("this device is revoked")))
+    };
+    network.add_faults(&Vec::from_iter((2..8).map(|round| (round, Fault::Refuse(Refusal::Revoked)))));
+    network.run_rounds(4.0);
+    assert_eq!(is_text_refused(&network), [true; 2]);
+    // The refusals were false, because later submissions are saved.
+    network.run_rounds(8.0);
+    assert_eq!(is_text_refused(&network), [false; 2]);
+}

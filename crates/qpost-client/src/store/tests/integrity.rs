@@ -227,3 +227,23 @@ fn restore_reports_the_conversations_that_a_released_backup_omitted() {
     assert_eq!(names, ["client1"]);
     assert!(restored.list_states().is_empty());
 }
+
+#[test]
+#[should_panic(expected = "one damaged page hides every conversation")]
+fn damaged_page_leaves_other_conversations_readable() {
+    let [alice, bob, carol] = [0, 1, 2].map(Party::create);
+    [&bob, &carol].into_iter().for_each(|peer| alice.queue_message(peer, &"x".repeat(20_000)));
+    let length = alice.disk.read_file(DATABASE_FILE).unwrap().unwrap().len() as u64;
+    for offset in (4096..length).step_by(4136) {
+        let disk = alice.disk.copy_contents();
+        disk.open_file(DATABASE_FILE).unwrap().write_at(offset, b"damage").unwrap();
+        let list_messages = |peer: &Party| {
+            let context = open_client(&disk)?.context;
+            context.store.read(|records| records.list_messages(&context.open_directory()?, peer.contact.id, 1, 1))
+        };
+        assert!(
+            list_messages(&bob).is_ok() || list_messages(&carol).is_ok(),
+            "one damaged page hides every conversation"
+        );
+    }
+}

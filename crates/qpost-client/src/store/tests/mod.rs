@@ -2,9 +2,11 @@
 
 mod acceptance;
 mod backlog;
+mod commands;
 mod disk_faults;
 mod files;
 mod integrity;
+mod locked_device;
 mod migration;
 mod outbox;
 mod ratchets;

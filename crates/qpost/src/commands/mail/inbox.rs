@@ -1,6 +1,6 @@
 //! `qpost inbox` and `qpost search`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -76,7 +76,7 @@ fn read_inbox(client: &LocalClient, senders: &SearchQuery, next_index: &mut u64)
     let create_entry = |message: InboxMessage| {
         let card = cards.get(&message.from_id)?;
         Some(InboxEntry {
-            message,
+            message: InboxMessage { is_sender_revoked: message.is_sender_revoked || card.is_revoked, ..message },
             is_sender_key_changed: card.trust == Trust::Changed,
             is_sender_accepted: card.is_accepted,
         })
@@ -163,8 +163,17 @@ fn format_time(unix_millis: u64) -> String {
 
 /// Prints the sent and received messages that contain each word, the latest last.
 pub fn run_search(args: SearchArgs) -> Result<()> {
-    let mut results = open_client(&args.directory).search_messages(&args.words.join(" "), usize::MAX)?;
+    let client = open_client(&args.directory);
+    let mut results = client.search_messages(&args.words.join(" "), usize::MAX)?;
     results.reverse();
+    let peer_ids = Vec::from_iter(BTreeSet::from_iter(results.iter().map(|result| result.peer_id)));
+    let revoked_ids =
+        BTreeSet::from_iter(client.list_contacts(&peer_ids)?.iter().filter(|card| card.is_revoked).map(|card| card.id));
+    for result in &mut results {
+        if let Direction::Incoming { is_sender_revoked, .. } = &mut result.message.direction {
+            *is_sender_revoked |= revoked_ids.contains(&result.peer_id);
+        }
+    }
     if args.json {
         return print_json(&results);
     }

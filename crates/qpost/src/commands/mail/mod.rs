@@ -3,6 +3,7 @@
 mod inbox;
 mod outbox;
 mod send;
+mod terminal_input;
 mod unused_input;
 
 use std::time::{Duration, Instant};

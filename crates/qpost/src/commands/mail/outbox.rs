@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::HumanDuration;
 use qpost_client::{ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord};
@@ -57,6 +57,7 @@ pub fn run_cancel(CancelArgs { directory, id }: CancelArgs) -> Result<()> {
         true => format!("Cancelled message {id}. An attempt to send it had already begun, so it may still arrive."),
         false => format!("Cancelled message {id}. It will not arrive."),
     })
+    .with_context(|| format!("message {id} is cancelled, but the result cannot be printed"))
 }
 
 /// Returns what the user should know about `message` beside its state.

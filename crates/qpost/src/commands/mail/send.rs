@@ -11,6 +11,7 @@ use qpost_client::{ClientError, MessageState, OutboxMessage};
 use qpost_protocol::admission::MAX_NAME_BYTES;
 
 use super::outbox::describe_delivery;
+use super::terminal_input::TerminalInput;
 use super::unused_input::has_unused_input;
 use super::{describe_queue, escape_line, wait_until};
 use crate::arguments::parse_seconds;
@@ -26,7 +27,7 @@ pub struct SendArgs {
     directory: PathBuf,
     /// The recipient's complete name; case and spacing do not matter
     recipient: String,
-    /// The text, of at most 64 KiB [default: standard input]
+    /// The text, of at most 64 KiB, or - for standard input [default: standard input]
     text: Option<String>,
     /// Send a copy to this contact too; may be repeated, and no recipient sees the others
     #[arg(long, value_name = "RECIPIENT")]
@@ -43,7 +44,7 @@ pub struct SendArgs {
 enum AwaitedState {
     /// The entry committee has saved it
     Saved,
-    /// It is in the recipient's mailbox, so the sender may go offline
+    /// It and all other messages are in their recipients' mailboxes, so the sender may go offline
     Delivered,
     /// The recipient's client has sent a receipt, which it does only once its user has accepted you
     Read,
@@ -52,16 +53,14 @@ enum AwaitedState {
 /// Queues a message for each recipient, prints their identifiers, and waits for the requested state.
 pub fn run_send(args: SendArgs) -> Result<()> {
     let client = open_client(&args.directory);
-    ensure!(
-        !client.get_status()?.is_revoked,
-        "nothing was queued, because this device is revoked; ask the organizer for a new invitation"
-    );
     let text = read_message_text(&client, &args)?;
     if text.trim().is_empty() {
         return Err(ClientError::EmptyText.into());
     }
     let ids = client.queue_messages(&args.recipient, &args.also, &text)?;
-    ids.iter().try_for_each(print_line)?;
+    ids.iter()
+        .try_for_each(print_line)
+        .with_context(|| format!("the text is queued, but its ids {ids:?} cannot be printed"))?;
     // The messages are queued, so a missing status must not look like a failure to send.
     if io::stderr().is_terminal()
         && let Ok(status) = client.get_status()
@@ -77,12 +76,16 @@ pub fn run_send(args: SendArgs) -> Result<()> {
                 return Ok(Some(description));
             }
         }
-        Ok(None)
+        let AwaitedState::Delivered = awaited_state else { return Ok(None) };
+        let count = client.get_status()?.undelivered_message_count;
+        let description = format!("the text is delivered, but {count} other message(s) are not");
+        spinner.set_message(description.clone());
+        Ok((count > 0).then_some(description))
     })
 }
 
 fn read_message_text(client: &LocalClient, args: &SendArgs) -> Result<String> {
-    if let Some(text) = &args.text {
+    if let Some(text) = args.text.as_ref().filter(|text| *text != "-") {
         let is_text_a_name = || text.len() <= MAX_NAME_BYTES && client.resolve_contact(text).is_ok();
         ensure!(
             !has_unused_input(is_text_a_name).context("cannot inspect standard input")?,
@@ -92,13 +95,16 @@ fn read_message_text(client: &LocalClient, args: &SendArgs) -> Result<String> {
         return Ok(text.clone());
     }
     if io::stdin().is_terminal() {
-        // A wrong name must fail before the user types a long text.
+        // A revocation or a wrong name must fail before the user types a long text.
+        ensure!(!client.get_status()?.is_revoked, ClientError::RevokedDevice);
         let names = std::iter::once(&args.recipient).chain(&args.also);
         let names = names.map(|name| Ok(client.resolve_contact(name)?.name)).collect::<Result<Vec<_>>>()?;
+        let input = TerminalInput::open()?;
         print_remark(format!(
             "Type the message to {}, and then press Ctrl+D on an empty line.",
             escape_line(&names.join(", "))
         ));
+        return read_text(&input.read_bytes()?[..]);
     }
     read_text(io::stdin())
 }

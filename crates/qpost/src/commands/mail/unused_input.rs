@@ -3,12 +3,13 @@
 use std::fs::{self, File, Metadata};
 use std::io::{self, IsTerminal, Seek};
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::os::unix::process::parent_id;
+use std::path::Path;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-/// The longest wait for the first byte of a pipe. A caller may leave one open and never write to it.
+/// The longest wait for the first byte of a pipe that the caller holds, and may never write to.
 const PIPE_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 
 /// Returns whether standard input has data that is meant for this command. It consumes none.
@@ -27,13 +28,25 @@ pub fn has_unused_input(is_text_a_name: impl FnOnce() -> bool) -> io::Result<boo
     }
     let is_inherited = is_input_of_parent(&metadata);
     let timeout = if is_inherited { Timespec::default() } else { PIPE_TIMEOUT };
-    let is_ready = poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&timeout))? > 0;
+    let wait_until_ready = |timeout| poll(&mut [PollFd::new(&input, PollFlags::IN)], timeout).map(|count| count > 0);
+    let is_ready = wait_until_ready(Some(&timeout))? || (has_separate_producer(&metadata) && wait_until_ready(None)?);
     let has_data = rustix::io::ioctl_fionread(&input)? > 0;
     let has_ended = is_ready && !has_data;
     Ok((has_data && !is_inherited) || (!has_ended && is_text_a_name()))
 }
 
 fn is_input_of_parent(metadata: &Metadata) -> bool {
-    let parent = fs::metadata(format!("/proc/{}/fd/0", parent_id()));
-    parent.is_ok_and(|parent| (parent.dev(), parent.ino()) == (metadata.dev(), metadata.ino()))
+    is_same_file(format!("/proc/{}/fd/0", parent_id()), metadata)
+}
+
+/// Returns whether the input is a pipe that the parent does not hold, as in a shell's pipeline. Its producer
+/// eventually writes or exits.
+fn has_separate_producer(metadata: &Metadata) -> bool {
+    metadata.file_type().is_fifo()
+        && fs::read_dir(format!("/proc/{}/fd", parent_id()))
+            .is_ok_and(|entries| !entries.flatten().any(|entry| is_same_file(entry.path(), metadata)))
+}
+
+fn is_same_file(path: impl AsRef<Path>, metadata: &Metadata) -> bool {
+    fs::metadata(path).is_ok_and(|other| (other.dev(), other.ino()) == (metadata.dev(), metadata.ino()))
 }

@@ -1,0 +1,66 @@
+//! What the files of a client with a passphrase reveal.
+
+use qpost_runtime::Disk;
+
+use super::request_file::REQUEST_FILE;
+use super::*;
+use crate::directory::{Directory, FILE_NAMES};
+use crate::testing::{create_clients, create_invitation, get_network};
+use crate::{IDENTITY_FILE, Identity, Passphrase, change_passphrase, init_protected_client};
+
+#[test]
+fn directory_files_do_not_depend_on_when_the_client_joined() {
+    let (environments, admissions) = create_clients(270);
+    let files = [200, 260, 265].map(|own_index| {
+        let environment = &environments[own_index];
+        for page in [&admissions[..=own_index], &admissions[own_index + 1..]] {
+            Directory::open(environment, get_network()).unwrap().append_admissions(environment, page.to_vec()).unwrap();
+        }
+        FILE_NAMES.map(|name| environment.disk.read_file(name).unwrap())
+    });
+    assert!(files[0] == files[1] && files[1] == files[2]);
+}
+
+#[test]
+fn file_lengths_do_not_depend_on_the_name_or_the_mailbox_count() {
+    let lengths = [(1, 1), (128, 255)].map(|(name_length, mailbox_count)| {
+        let (disk, name) = (MemoryDisk::new(), "x".repeat(name_length));
+        let (environment, mut invitation) =
+            (create_environment(&disk, 1), create_invitation(ClientId(0), name.clone()));
+        invitation.extra_grants =
+            (1..mailbox_count).map(|id| create_invitation(ClientId(id), name.clone()).grant).collect();
+        init_protected_client(&environment, &invitation, || Passphrase::new("words").map(Some)).unwrap();
+        let mut state = RequestState::default();
+        (0..mailbox_count).for_each(|id| _ = state.get_mailbox(ClientId(id)));
+        RequestFile::new(environment, Secret::from_bytes([1; 32])).write_state(&state).unwrap();
+        let [identity, requests] = [IDENTITY_FILE, REQUEST_FILE].map(|name| disk.read_file(name).unwrap().unwrap());
+        let has_plaintext_length = u32::from_le_bytes(*requests.first_chunk().unwrap()) < requests.len() as u32;
+        (identity.len(), requests.len(), has_plaintext_length)
+    });
+    assert_eq!(lengths[0], lengths[1]);
+    assert!(!lengths[0].2);
+}
+
+#[test]
+#[should_panic(expected = "the old identity opens later mail")]
+fn identity_from_before_a_passphrase_change_opens_no_later_mail() {
+    let [alice, bob] = [0, 1].map(Party::create);
+    let (context, old_identity) = (&alice.client.context, alice.disk.read_file(IDENTITY_FILE).unwrap().unwrap());
+    change_passphrase(&context.environment, &context.identity, Some(&Passphrase::new("words").unwrap())).unwrap();
+    alice.queue_message(&bob, "later");
+    let environment = create_environment(&alice.disk.copy_contents(), 7);
+    environment.disk.replace_file(IDENTITY_FILE, &old_identity).unwrap();
+    assert!(Client::open(environment, Arc::new(())).is_err(), "the old identity opens later mail");
+}
+
+#[test]
+fn opening_erases_a_temporary_copy_of_the_identity() {
+    let directory = tempfile::tempdir().unwrap();
+    let environment = Environment::from_directory(directory.path()).unwrap();
+    create_client(&environment, 0);
+    let temporary_path = directory.path().join(".identity.key~AbC123");
+    std::fs::copy(directory.path().join(IDENTITY_FILE), &temporary_path).unwrap();
+    let identity = Identity::unlock(&environment, Passphrase::refuse_request).unwrap();
+    Client::open_unlocked(environment, Arc::new(identity), Arc::new(())).unwrap();
+    assert!(!temporary_path.exists());
+}
