@@ -52,6 +52,12 @@ pub trait Application: Send + 'static {
     /// blocks. `is_endorsed` is local knowledge, and is read again after [`crate::Handle::notify_change`].
     fn evaluate_block(&mut self, block: &[u8]) -> Verdict;
 
+    /// Returns whether the valid `block` is far ahead of this server's clock. It then gets no prevote even if more than a
+    /// third have voted for it, since honest validators can have wrong clocks.
+    fn is_block_premature(&self, _block: &[u8]) -> bool {
+        false
+    }
+
     /// Applies a valid block after its decision is fsynced, and again on replay, where no
     /// evaluation precedes it. The round and signers of `certificate` differ between servers, so
     /// the replicated state must not depend on them.

@@ -170,7 +170,8 @@ impl Pool {
 
     /// Returns whether this server, or an honest validator, endorses the block of `value_id`.
     pub fn check_endorsement(&mut self, value_id: Digest, application: &mut impl Application) -> bool {
-        self.is_supported(value_id)
+        let is_premature = |block: &ValidBlock| application.is_block_premature(&block.bytes);
+        (self.is_supported(value_id) && !self.blocks.get(&value_id).is_some_and(is_premature))
             || self.blocks.get_mut(&value_id).is_some_and(|block| {
                 *block.is_endorsed.get_or_insert_with(|| {
                     matches!(application.evaluate_block(&block.bytes), Verdict::Valid { is_endorsed: true, .. })
