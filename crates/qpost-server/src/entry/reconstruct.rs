@@ -138,7 +138,7 @@ fn open_batches(
             let Some(listings) = Listings::new(&committees, &members.into_iter().collect(), &senders, sizes) else {
                 continue;
             };
-            let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
+            let Some(link_key) = epoch_key.get_submission_key(&view.state, id) else { continue };
             let outcome = match parts.iter().find_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part)) {
                 Some(share) => Outcome::Reconstructed(share),
                 None => {
@@ -216,7 +216,7 @@ fn reconstruct_answers(
             if std::mem::replace(&mut missing_share.tried_piece_count, pieces.len()) == pieces.len() && !is_last {
                 continue;
             }
-            let Some(link_key) = epoch_key.get_link_key(&view.state, id.client) else { continue };
+            let Some(link_key) = epoch_key.get_submission_key(&view.state, id) else { continue };
             let outcome = missing_share.listings.reconstruct_pieces(
                 &pieces,
                 is_last,

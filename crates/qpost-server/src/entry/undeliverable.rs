@@ -77,7 +77,7 @@ fn find_undeliverable(
         let omitting = batches.iter().filter(|(_, batch)| !batch.covers_round(epoch.number, id.round));
         let omitting = ServerSet::from_iter(omitting.map(|&(member, _)| member));
         let is_silent = |&&member: &&ServerId| silent.contains(member) || omitting.contains(member);
-        let link_key = epoch_key.get_link_key(&view.state, id.client);
+        let link_key = epoch_key.get_submission_key(&view.state, id);
         // Each committee is examined by itself, so that the Byzantine servers of all four do not add up.
         let is_undeliverable_by = |choice| {
             let committee = view.get_committees(epoch).get_committee(id.client, choice);

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use qpost_protocol::codec::DecodeError;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, LinkKey, Secret};
-use qpost_protocol::{ClientId, ClientSet, ServerId};
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
 use qpost_runtime::{Disk, Environment};
 use serde::de::DeserializeOwned;
 
@@ -20,6 +20,8 @@ const KEY_VERSION: u8 = 2;
 const KEY_DIRECTORY: &str = "epoch-keys/";
 /// Each file has a [`LinkKeyRecord`], which replaces an epoch key.
 const LINK_KEY_DIRECTORY: &str = "link-keys/";
+/// A member's clock can be a round ahead of the block that revokes a client, and it accepts the next round's submissions.
+const REVOCATION_MARGIN_ROUNDS: Round = 2;
 
 /// The public half of an epoch key, and the link keys that remain of it.
 type LinkKeyRecord = (ExchangeKey, BTreeMap<ClientId, Secret>);
@@ -47,9 +49,22 @@ pub struct EpochKey {
 }
 
 impl EpochKey {
-    /// Returns the link key with an admitted client that is not revoked, unless it is erased.
-    pub fn get_link_key(&self, state: &LedgerState, client: ClientId) -> Option<LinkKey> {
-        let admission = state.directory.find_client(client).filter(|_| !state.revoked_clients.contains(client))?;
+    /// Returns the link key that opens submission `id`, unless its client was revoked before honest members could save it.
+    pub fn get_submission_key(&self, state: &LedgerState, id: SubmissionId) -> Option<LinkKey> {
+        let revocation_round = state.activation.revocation_rounds.get(&id.client);
+        let is_timely =
+            revocation_round.is_some_and(|&round| id.round.saturating_sub(round) <= REVOCATION_MARGIN_ROUNDS);
+        self.get_link_key(state, id.client).filter(|_| is_timely || !state.revoked_clients.contains(id.client))
+    }
+
+    /// Returns the link key that opens a fetch of `client`, unless it is revoked.
+    pub fn get_fetch_key(&self, state: &LedgerState, client: ClientId) -> Option<LinkKey> {
+        self.get_link_key(state, client).filter(|_| !state.revoked_clients.contains(client))
+    }
+
+    /// Returns the link key with an admitted client, unless it is erased.
+    fn get_link_key(&self, state: &LedgerState, client: ClientId) -> Option<LinkKey> {
+        let admission = state.directory.find_client(client)?;
         if let Some(key) = self.link_keys.lock().get(&client) {
             return Some(key.clone());
         }

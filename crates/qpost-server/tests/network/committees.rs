@@ -83,3 +83,26 @@ fn sender_whose_committee_drops_its_cell_gets_no_confirmation_and_resends_on_its
     cluster.start_client(1);
     cluster.assert_all_read(5);
 }
+
+#[test]
+fn saved_cell_arrives_although_its_sender_is_revoked_before_it_is_forwarded() {
+    let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
+    save_message_and_leave(&mut cluster);
+    withhold_steps(&cluster, 0..10, &["forward"]);
+    let order = cluster.network.organizer.revoke_client(ClientId(0)).unwrap();
+    cluster.submit_order(order).unwrap();
+    withhold_steps(&cluster, 0..10, &[]);
+    cluster.assert_all_read(7);
+}
+
+/// Nine of 45 servers are a fifth. Only the sender's return repairs the loss.
+#[test]
+#[should_panic(expected = "the saved message was not read")]
+fn saved_cell_survives_nine_byzantine_members_that_drop_it() {
+    let mut cluster = Cluster::start_network(2, 45, ParameterChanges::default());
+    let members = save_single_submission(&mut cluster);
+    members[..9].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
+    cluster.start_client(1);
+    cluster.run_rounds(6);
+    assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the saved message was not read");
+}

@@ -116,7 +116,7 @@ pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedF
             let open_part = || {
                 let (epoch, (holder_index, epoch_key)) = epochs.get(&number)?;
                 let rank = list_gateways(epoch, SubmissionId { round, client }).iter().position(|&id| id == gateway)?;
-                let link_key = epoch_key.get_link_key(state, client)?;
+                let link_key = epoch_key.get_fetch_key(state, client)?;
                 #[cfg_attr(not(feature = "lab"), expect(unused_mut))]
                 let mut share = part.open_part(epoch, SubmissionId { round, client }, *holder_index, &link_key)?;
                 #[cfg(feature = "lab")]
