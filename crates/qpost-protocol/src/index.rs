@@ -28,6 +28,8 @@ const STAMP_MARKER: u32 = 1 << 30;
 const STAMP_ROUND_PERIOD: u64 = 1 << 25;
 const SPAN_EXPONENT_BITS: u32 = 5;
 const MAX_SPAN_EXPONENT: u32 = 12;
+/// The least number of rounds that a search tries for a stamp with [`MAX_SPAN_EXPONENT`], which omits its older rounds.
+const SATURATED_SPAN_ROUNDS: u64 = 1 << 18;
 
 /// The key of the tags of one sender's cells to one recipient.
 pub struct TagKey(pub Secret);
@@ -120,19 +122,32 @@ pub fn compute_fingerprint(entries: &[IndexEntry]) -> u32 {
 /// Returns the rows of the `entries` whose tag belongs to one of `keys`. An entry matches by chance
 /// with a probability of 2^-31 for each key and round.
 pub fn find_tagged_rows(entries: &[IndexEntry], keys: &[TagKey], plausible_rounds: RangeInclusive<Round>) -> Vec<u64> {
-    let mut blocks: BTreeMap<u64, Vec<(usize, &IndexEntry)>> = BTreeMap::new();
+    type RowsByTag = BTreeMap<u32, Vec<u64>>;
+    // By block, and by the first and last offset in it.
+    let mut blocks: BTreeMap<u64, BTreeMap<[usize; 2], RowsByTag>> = BTreeMap::new();
     for entry in entries {
-        for round in decode_stamp(entry.stamp, &plausible_rounds).into_iter().flatten() {
-            blocks.entry(round / TAG_BLOCK_ROUNDS).or_default().push(((round % TAG_BLOCK_ROUNDS) as usize, entry));
+        let Some(rounds) = decode_stamp(entry.stamp, &plausible_rounds) else { continue };
+        let (mut first_round, last_round) = rounds.into_inner();
+        if last_round - first_round + 1 == 1 << MAX_SPAN_EXPONENT {
+            first_round = last_round.saturating_sub(SATURATED_SPAN_ROUNDS).min(*plausible_rounds.start());
+        }
+        for block in first_round / TAG_BLOCK_ROUNDS..=last_round / TAG_BLOCK_ROUNDS {
+            let get_offset =
+                |round: Round| round.saturating_sub(block * TAG_BLOCK_ROUNDS).min(TAG_BLOCK_ROUNDS - 1) as usize;
+            let rows_by_tag =
+                blocks.entry(block).or_default().entry([first_round, last_round].map(get_offset)).or_default();
+            rows_by_tag.entry(entry.tag.value()).or_default().push(entry.row);
         }
     }
     let (mut rows, mut tags) = (Vec::new(), [Fp::ZERO; TAG_BLOCK_ROUNDS as usize]);
-    for (block, entries) in blocks {
+    for (block, ranges) in blocks {
         for key in keys {
             key.fill_block(block, &mut tags);
-            rows.extend(
-                entries.iter().filter(|(offset, entry)| tags[*offset] == entry.tag).map(|(_, entry)| entry.row),
-            );
+            for (&[first_offset, last_offset], rows_by_tag) in &ranges {
+                rows.extend(
+                    tags[first_offset..=last_offset].iter().filter_map(|tag| rows_by_tag.get(&tag.value())).flatten(),
+                );
+            }
         }
     }
     rows.sort_unstable();
@@ -175,6 +190,16 @@ mod tests {
             let page_body = Prf::new(&[seed; 32], b"page").take_elements(BODY_ELEMENTS - 4 * usize::from(seed));
             let entries = read_entries(code, &page_body, get_page_rows(code, 100 * u64::from(seed)));
             assert!(find_tagged_rows(&entries, &keys, 0..=100_000).is_empty());
+        }
+    }
+
+    #[test]
+    fn cell_that_waited_longer_than_a_stamp_spans_is_found() {
+        let (keys, mut body) = ([TagKey(Secret::from_bytes([1; 32]))], [Fp::ONE; BODY_ELEMENTS]);
+        for commit_round in [4106, 4510, 100_000] {
+            (body[TAG_INDEX], body[STAMP_INDEX]) = (keys[0].compute_tag(10), encode_stamp(10..=commit_round));
+            let entries = [IndexEntry::from_body(7, &body)];
+            assert_eq!(find_tagged_rows(&entries, &keys, commit_round - 100..=commit_round), [7]);
         }
     }
 }

@@ -90,8 +90,8 @@ pub struct Incoming {
     unreported_missing_count: u64,
 }
 
-/// Returns 0 at the end of a record of release 0.1.0 or 0.2.0, in which [`Incoming`] is last.
-fn deserialize_appended_field<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+/// Returns 0 at the end of a record of release 0.1.0 or 0.2.0, which lacks the fields that were appended later.
+pub fn deserialize_appended_field<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     Ok(u64::deserialize(deserializer).unwrap_or(0))
 }
 
@@ -256,6 +256,10 @@ impl Incoming {
             self.next_receipt_round = round.saturating_add(RECEIPT_INTERVAL_ROUNDS);
         }
         [self.latest_receipt, self.duplicate_receipt]
+    }
+
+    pub(super) fn has_receipt(&self) -> bool {
+        self.latest_receipt.is_some()
     }
 
     /// Makes the receipts due at once, because their submission in `round` failed.

@@ -20,11 +20,11 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-pub use incoming::{Arrival, Incoming, Step, Watermark};
+pub use incoming::{Arrival, Incoming, Step, Watermark, deserialize_appended_field};
 pub use outgoing::{CellResult, ERASED_OUTBOX_ID, FragmentIndex, Outgoing, Progress, Transition};
 #[cfg(test)]
 pub use ratchet::SendOrder;
-pub use ratchet::{Frame, Ratchet, RatchetMessage};
+pub use ratchet::{Frame, Ratchet, RatchetMessage, SessionId, push_bounded};
 pub use resend_timeouts::ResendTimeouts;
 
 /// Identifies a message within one direction of a pair. The low half is random. The high half is the Unix time in
@@ -155,7 +155,8 @@ impl Conversation {
 
     /// Records what became of the submission of `round`, which carried `fragments`, or only receipts if there are none.
     pub fn record_result(&mut self, fragments: &[FragmentIndex], round: Round, result: CellResult) -> Vec<Transition> {
-        if fragments.is_empty() && result == CellResult::Failed {
+        // A resend of the fragments would repeat the receipts, but the user can cancel it.
+        if (fragments.is_empty() || self.incoming.has_receipt()) && result == CellResult::Failed {
             self.incoming.repeat_receipts(round);
         }
         fragments.iter().flat_map(|&fragment| self.outgoing.record_result(fragment, round, result)).collect()

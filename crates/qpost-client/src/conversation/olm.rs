@@ -27,14 +27,14 @@ pub const MAX_SKIPPED_KEYS: usize = 1 << 14;
 const MAX_PICKLE_BYTES: usize = 16 << 10;
 
 /// A failed operation leaves the session unchanged.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct OlmSession {
     sending_chain: SendingChain,
     /// Each of the peer's latest ratchet keys with its chain, oldest first.
     receiving_chains: Vec<(PublicKey, Pickle)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum SendingChain {
     Active(Pickle),
     /// A new ratchet key has arrived, and nothing has been sent since.
@@ -45,7 +45,7 @@ enum SendingChain {
 }
 
 /// A serialized session of the library, or a serialized [`ReceivingChain`].
-#[derive(Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
+#[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 struct Pickle(Vec<u8>);
 
 /// Writes each byte as three characters, so that the length of a pickle does not depend on its keys.
@@ -154,6 +154,12 @@ impl OlmSession {
         };
         self.limit_skipped_keys();
         Some(plaintext)
+    }
+
+    /// Returns whether `bytes` is a message of a chain that this session has started to receive.
+    pub fn has_receiving_chain(&self, bytes: &[u8]) -> bool {
+        let remote_key = Message::from_bytes(bytes).ok().map(|message| message.ratchet_key().to_bytes());
+        self.receiving_chains.iter().any(|(key, _)| Some(*key) == remote_key)
     }
 
     pub fn count_skipped_keys(&self) -> usize {

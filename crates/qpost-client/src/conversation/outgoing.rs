@@ -157,6 +157,13 @@ impl Outgoing {
         submitted.map(Message::requeue_all_fragments).collect()
     }
 
+    /// Queues every message with a delivered cell again.
+    pub fn requeue_delivered_messages(&mut self) -> Vec<Transition> {
+        let is_delivered =
+            |message: &&mut Message| message.cells.iter().flatten().any(|cell| cell.0 == Stage::Delivered);
+        self.messages.values_mut().filter(is_delivered).map(Message::requeue_all_fragments).collect()
+    }
+
     /// Returns whether a message has been queued, and not cancelled.
     pub fn has_written(&self) -> bool {
         self.skip_last_messages(Message::is_tombstone).1.is_some()

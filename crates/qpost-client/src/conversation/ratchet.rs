@@ -25,7 +25,7 @@ const REQUEST_INTERVAL_ROUNDS: u64 = 16;
 const UNANSWERED_SESSION_MESSAGES: u32 = 1024;
 
 /// Names one end of a session. The initiator's is even, and the responder's is the next odd number.
-type SessionId = u32;
+pub type SessionId = u32;
 
 /// The content of an envelope.
 #[derive(Serialize, Deserialize)]
@@ -37,8 +37,8 @@ pub enum Frame {
 
 /// The order in which a sender's cells are decrypted.
 ///
-/// A sender that is restored from a copy repeats serials and message keys, and only the first cell with each key
-/// decrypts. That must be the one from before the restore, because the sender can no longer resend it.
+/// A sender that is restored from a copy repeats serials and message keys. After a deletion, only the first cell with
+/// each key decrypts. That must be the one from before the restore, because the sender can no longer resend it.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct SendOrder {
     /// The round of the first message to this peer since the sender opened its store, raised where necessary so
@@ -76,7 +76,7 @@ pub struct SessionRequest {
 }
 
 /// The sessions with one peer.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ratchet {
     /// The session that was created or that decrypted most recently is last.
     sessions: Vec<(SessionId, OlmSession)>,
@@ -93,7 +93,7 @@ pub struct Ratchet {
 }
 
 /// Appends `value`, and removes the first element if there are more than `max_length`.
-fn push_bounded<T>(values: &mut Vec<T>, value: T, max_length: usize) {
+pub fn push_bounded<T>(values: &mut Vec<T>, value: T, max_length: usize) {
     values.push(value);
     values.drain(..values.len().saturating_sub(max_length));
 }
@@ -116,6 +116,11 @@ impl Ratchet {
     pub fn can_skip_keys(&self, key_count: u32) -> bool {
         let skipped_count: usize = self.sessions.iter().map(|(_, session)| session.count_skipped_keys()).sum();
         key_count <= UNANSWERED_SESSION_MESSAGES && skipped_count + key_count as usize <= MAX_SKIPPED_KEYS / 2
+    }
+
+    /// Returns whether a message of the chain of `message` has been decrypted.
+    pub fn has_receiving_chain(&self, message: &RatchetMessage) -> bool {
+        self.sessions.iter().any(|(_, session)| session.has_receiving_chain(&message.ciphertext))
     }
 
     /// Returns a value that changes whenever a cell of the peer may have changed the sending chain.
@@ -179,11 +184,16 @@ impl Ratchet {
         Some(plaintext)
     }
 
-    /// Records that `message` could not be decrypted, and returns the round in which the request is due.
-    pub fn record_failure(&mut self, message: &RatchetMessage, rng: &mut Rng) -> Round {
+    /// Returns the peer's sessions that the request names.
+    pub fn get_failed_ids(&self) -> &[SessionId] {
+        &self.failed_ids
+    }
+
+    /// Records that a message of `session_id` could not be decrypted, and returns the round in which the request is due.
+    pub fn record_failure(&mut self, session_id: SessionId, rng: &mut Rng) -> Round {
         self.prekey.get_or_insert_with(|| Secret::generate(rng));
-        self.failed_ids.retain(|&id| id != message.session_id);
-        push_bounded(&mut self.failed_ids, message.session_id, MAX_SESSIONS);
+        self.failed_ids.retain(|&id| id != session_id);
+        push_bounded(&mut self.failed_ids, session_id, MAX_SESSIONS);
         self.next_request_round
     }
 

@@ -10,9 +10,10 @@ use qpost_protocol::code::Code;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::index::{IndexEntry, get_page_rows};
 use qpost_protocol::mailbox::{MailboxDelta, decode_mailbox};
-use qpost_protocol::parameters::{FETCH_CELLS, MAILBOX_ELEMENTS};
+use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS, MAILBOX_ELEMENTS};
 use qpost_protocol::poll::{FetchHeader, PollTarget, Window};
 use qpost_protocol::position::Position;
+use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +68,7 @@ pub(super) struct PendingCell {
 /// The latest decoded state of one mailbox.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Snapshot {
+    /// Empty after a rollback, which leaves the sums of `rows` unknown.
     pub sums: Elements,
     /// The rows whose cells are in `sums`.
     pub rows: Range<u64>,
@@ -100,6 +102,14 @@ pub struct Backlog {
 
 fn get_first_position(row: u64) -> Position {
     Position { row, column: 0 }
+}
+
+/// Returns the cells that are in `sums` and not in `old_sums`, unless they are too many.
+fn decode_cells(sums: &[Fp], old_sums: &[Fp], row_count: u64) -> Option<Vec<Position>> {
+    match decode_mailbox(sums, old_sums) {
+        MailboxDelta::Positions(elements) => locate_cells(&elements, row_count),
+        MailboxDelta::Overflow { .. } | MailboxDelta::Corrupt => None,
+    }
 }
 
 impl Backlog {
@@ -139,6 +149,7 @@ impl Backlog {
     pub fn count_expired_cells(&self) -> u64 {
         let first_row = self.extent.first_row;
         let gaps = self.gaps.iter().filter(|gap| gap.find_lowest_row(0).is_some_and(|row| row < first_row));
+        let gaps = gaps.filter(|gap| gap.is_expiry_reported());
         let gap_counts = gaps.map(|gap| gap.find_lowest_row(first_row).map_or(gap.count_unknown_cells(), |_| 1));
         self.removed_expired_count + self.iter_cells(0..first_row).count() as u64 + gap_counts.sum::<u64>()
     }
@@ -284,20 +295,26 @@ impl Backlog {
         if self.versions.insert(rows.end) && self.versions.len() > MAX_VERSIONS {
             self.versions.pop_first();
         }
-        if rows.start > snapshot.rows.start {
+        if snapshot.sums.is_empty() && rows.start < snapshot.rows.end {
+            let new_rows = snapshot.rows.end..rows.end;
+            match decode_cells(&sums, &Snapshot::default().sums, rows.end) {
+                Some(cells) => self.add_cells(cells.into_iter().filter(|cell| new_rows.contains(&cell.row))),
+                None => self.gaps.extend((!new_rows.is_empty()).then(|| Gap::new(mailbox, new_rows, None))),
+            }
+            (snapshot.sums, snapshot.rows) = (sums.into(), rows);
+            return MailboxHealth::Ok;
+        }
+        if rows.start > snapshot.rows.start || snapshot.sums.is_empty() {
             // The mailboxes were reset, and the cells since the snapshot are known to the index alone.
             let lost_rows = snapshot.rows.end..rows.start;
-            self.gaps.extend((!lost_rows.is_empty()).then(|| Gap::new(mailbox, lost_rows, None)));
+            let lost_sums = (snapshot.rows.end == 0).then(|| Vec::new().into());
+            self.gaps.extend((!lost_rows.is_empty()).then(|| Gap::new(mailbox, lost_rows, lost_sums)));
             *snapshot = Snapshot { rows: rows.start..rows.start, ..Snapshot::default() };
         }
         if self.cells.len() >= MAX_PENDING_CELLS {
             return MailboxHealth::Overflow;
         }
-        let cells = match decode_mailbox(&sums, &snapshot.sums) {
-            MailboxDelta::Positions(elements) => locate_cells(&elements, rows.end),
-            MailboxDelta::Overflow { .. } | MailboxDelta::Corrupt => None,
-        };
-        match cells {
+        match decode_cells(&sums, &snapshot.sums, rows.end) {
             Some(cells) => self.add_cells(cells),
             None if self.gaps.iter().filter(|gap| gap.mailbox == mailbox).count() >= MAX_GAPS => {
                 return MailboxHealth::Overflow;
@@ -309,6 +326,42 @@ impl Backlog {
         }
         (snapshot.sums, snapshot.rows) = (sums.into(), rows);
         MailboxHealth::Ok
+    }
+
+    /// Forgets the rows that a new `restart` has rolled back, because their numbers are used again. Returns whether it
+    /// has lost any row.
+    pub fn apply_restart(&mut self, restart: &RestartRecord) -> bool {
+        let (row_count, is_rollback) = (restart.row_count, self.get_newest_version() > restart.row_count);
+        for snapshot in self.snapshots.values_mut().filter(|snapshot| snapshot.rows.end > row_count) {
+            (snapshot.sums, snapshot.rows) = (Vec::new().into(), 0..row_count);
+        }
+        self.gaps.iter_mut().for_each(|gap| gap.truncate_rows(row_count));
+        self.versions.retain(|&version| version <= row_count);
+        self.remove_rows(row_count..u64::MAX);
+        is_rollback || restart.first_kept_row > 0 || !restart.get_voided_rows().is_empty()
+    }
+
+    /// Stops reading `rows`, which no server holds. Their known cells count as expired.
+    pub fn remove_rows(&mut self, rows: Range<u64>) {
+        if rows.is_empty() {
+            return;
+        }
+        let positions = get_first_position(rows.start)..get_first_position(rows.end);
+        self.removed_expired_count += self.cells.extract_if(positions, |_, _| true).count() as u64;
+        self.gaps.iter_mut().for_each(|gap| gap.remove_rows(rows.clone()));
+        self.gaps.retain(|gap| gap.find_lowest_row(0).is_some());
+    }
+
+    /// Searches the start of the first row of `reading`, if that follows a reset which `mailbox` has not seen. Release
+    /// 0.1.0 had rows of `column_count` cells, so its resets can lie within a current row.
+    pub fn search_reset_row(&mut self, mailbox: ClientId, reading: &MailboxReading, column_count: usize) {
+        let (row, known_rows) = (reading.rows.start, self.snapshots.get(&mailbox).map(|snapshot| &snapshot.rows));
+        let first_index = row.saturating_mul(COLUMN_COUNT as u64);
+        let last_index = first_index.saturating_add(COLUMN_COUNT as u64 - 1);
+        let reset_index = last_index - last_index % column_count.max(1) as u64;
+        if reset_index > first_index && row > known_rows.map_or(0, |rows| rows.start) && !reading.rows.is_empty() {
+            self.gaps.push(Gap::from_partial_row(mailbox, row, (reset_index - first_index) as usize));
+        }
     }
 
     pub(super) fn add_cells(&mut self, positions: impl IntoIterator<Item = Position>) {
@@ -370,7 +423,7 @@ impl Backlog {
     pub fn record_extent(&mut self, extent: Extent) {
         self.extent = extent;
         let cell_count = self.cells.extract_if(..get_first_position(extent.first_row), |_, _| true).count() as u64;
-        let gaps = self.gaps.extract_if(.., |gap| gap.end_row <= extent.first_row);
+        let gaps = self.gaps.extract_if(.., |gap| gap.end_row <= extent.first_row).filter(Gap::is_expiry_reported);
         self.removed_expired_count += cell_count + gaps.map(|gap| gap.count_unknown_cells()).sum::<u64>();
     }
 }

@@ -27,7 +27,8 @@ struct Segment {
 pub struct Gap {
     pub mailbox: ClientId,
     pub end_row: u64,
-    /// The power sums of the mailbox's cells in the rows, if they are known.
+    /// The power sums of the mailbox's cells in the rows, if they are known. They are empty if the mailbox may
+    /// not have existed yet.
     sums: Option<Elements>,
     /// The cells that have a tag of the mailbox.
     candidates: BTreeSet<Position>,
@@ -40,6 +41,43 @@ impl Gap {
         let segment = Segment { start_row: rows.start, poll_count: 0, fingerprint: None };
         let segments = std::array::from_fn(|_| (!rows.is_empty()).then_some((rows.end, segment)).into_iter().collect());
         Self { mailbox, end_row: rows.end, sums, candidates: BTreeSet::new(), segments }
+    }
+
+    /// Returns a gap of the first `column_count` cells of `row`.
+    pub fn from_partial_row(mailbox: ClientId, row: u64, column_count: usize) -> Self {
+        let mut gap = Self::new(mailbox, row..row + 1, Some(Vec::new().into()));
+        gap.segments.iter_mut().skip(column_count).for_each(BTreeMap::clear);
+        gap
+    }
+
+    /// Ends the search of `rows`.
+    pub fn remove_rows(&mut self, rows: Range<u64>) {
+        for column in 0..COLUMN_COUNT {
+            for (end_row, segment) in Vec::from_iter(self.iter_segments(column, rows.clone())) {
+                self.split_segment(column, end_row, segment, &rows);
+            }
+        }
+    }
+
+    /// Removes the rows from `row_count` on. The power sums are dropped if they may include cells of those rows.
+    pub fn truncate_rows(&mut self, row_count: u64) {
+        if self.end_row > row_count {
+            self.remove_rows(row_count..u64::MAX);
+            (self.end_row, self.sums) = (row_count, None);
+        }
+    }
+
+    /// Replaces `segment` with its parts outside `rows`.
+    fn split_segment(&mut self, column: usize, end_row: u64, segment: Segment, rows: &Range<u64>) {
+        self.segments[column].remove(&end_row);
+        for rest in [segment.start_row..rows.start, rows.end..end_row].into_iter().filter(|rest| !rest.is_empty()) {
+            self.segments[column].insert(rest.end, Segment { start_row: rest.start, fingerprint: None, ..segment });
+        }
+    }
+
+    /// Returns whether the expiry of the gap's rows is reported as missed mail.
+    pub fn is_expiry_reported(&self) -> bool {
+        self.sums.as_ref().is_none_or(|sums| !sums.is_empty())
     }
 
     fn iter_segments(&self, column: usize, rows: Range<u64>) -> impl Iterator<Item = (u64, Segment)> {
@@ -86,14 +124,10 @@ impl Gap {
             let entries = Vec::from_iter(entries.iter().copied().filter(|entry| rows.contains(&entry.row)));
             // Servers can cause an empty reply at will, so two of them confirm nothing.
             let fingerprint = (!entries.is_empty()).then(|| compute_fingerprint(&entries));
-            let segments = &mut self.segments[column];
-            segments.remove(&end_row);
-            for rest in [segment.start_row..rows.start, rows.end..end_row].into_iter().filter(|rest| !rest.is_empty()) {
-                segments.insert(rest.end, Segment { start_row: rest.start, fingerprint: None, ..segment });
-            }
+            self.split_segment(column, end_row, segment, &rows);
             if fingerprint.is_none() || fingerprint != segment.fingerprint {
                 let poll_count = segment.poll_count.saturating_add(1);
-                segments.insert(rows.end, Segment { start_row: rows.start, poll_count, fingerprint });
+                self.segments[column].insert(rows.end, Segment { start_row: rows.start, poll_count, fingerprint });
                 cells.extend(find_rows(&entries).into_iter().map(|row| Position { row, column }));
             }
         }

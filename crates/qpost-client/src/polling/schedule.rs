@@ -232,6 +232,14 @@ impl Schedule {
         self.version = self.version.max(first_row);
     }
 
+    /// Forgets the rows from `row_count` on, whose numbers a restart uses again.
+    pub fn truncate_rows(&mut self, row_count: u64) {
+        if self.version > row_count {
+            self.debts.retain(|debt| debt.start_row < row_count);
+            (self.first_row, self.version) = (self.first_row.min(row_count), row_count);
+        }
+    }
+
     /// Returns the rows within retention.
     pub fn get_rows(&self) -> Range<u64> {
         self.first_row..self.version

@@ -233,6 +233,7 @@ impl Builder {
         let (fetch, format) = (self.fetches.get(&id)?.0.clone(), reply.format);
         let sums = fetch.secrets.open_mailbox(&fetch.view.epoch, &fetch.view.keys[&id.client], reply);
         if sums.is_some() {
+            self.state.apply_restarts(&format).then_some(())?;
             let mailbox = self.state.get_mailbox(id.client);
             #[cfg(feature = "lab")]
             mailbox.schedule.skip_rows_before(

@@ -1,5 +1,6 @@
 //! The secret content of a round's requests, which the round loop takes from the worker without waiting for it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::view::View;
 use super::worker::Job;
+use crate::client::Context;
 use crate::conversation::Frame;
 use crate::directory::Contact;
 use crate::polling::Poll;
@@ -47,14 +49,28 @@ pub struct CellRequest {
     jobs: mpsc::UnboundedSender<Job>,
     pub response: oneshot::Receiver<Option<Box<Mail>>>,
     pub is_submitted: bool,
+    /// Those of the context before the cell was taken.
+    withdrawal_counts: BTreeMap<ClientId, u64>,
 }
 
 impl CellRequest {
-    pub fn start(jobs: &mpsc::UnboundedSender<Job>, view: Arc<View>, id: SubmissionId, may_send_mail: bool) -> Self {
-        let (sender, response) = oneshot::channel();
+    pub fn start(
+        context: &Context,
+        jobs: &mpsc::UnboundedSender<Job>,
+        view: Arc<View>,
+        id: SubmissionId,
+        may_send_mail: bool,
+    ) -> Self {
+        let ((sender, response), withdrawal_counts) = (oneshot::channel(), context.withdrawal_counts.lock().clone());
         // If the worker has failed, its error ends the session.
         let _ = jobs.send(Job::TakeCell { view, id, may_send_mail, response: sender });
-        Self { id, jobs: jobs.clone(), response, is_submitted: false }
+        Self { id, jobs: jobs.clone(), response, is_submitted: false, withdrawal_counts }
+    }
+
+    /// Returns the peers that the user has blocked since the request, or whose messages the user has erased.
+    pub fn list_withdrawn_peers(&self, context: &Context) -> Vec<ClientId> {
+        let counts = context.withdrawal_counts.lock();
+        counts.keys().copied().filter(|peer| counts.get(peer) != self.withdrawal_counts.get(peer)).collect()
     }
 }
 

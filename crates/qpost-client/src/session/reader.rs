@@ -7,6 +7,7 @@ use qpost_field::Fp;
 use qpost_protocol::index::{IndexEntry, STAMP_INDEX, TagKey, decode_stamp, find_tagged_rows};
 use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::reply::{PollReply, Polled};
+use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::wire::PublicStatus;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 
@@ -169,20 +170,33 @@ impl Reader {
         self.read_messages(context, records, view, round)
     }
 
-    /// Applies the `reading` of the mailbox reply to `fetch`. It is `None` unless the reply is authentic.
+    /// Applies the `reading` of the mailbox reply to `fetch`. It is `None` unless the reply is authentic, and
+    /// `restarts` is then empty. Returns whether a new restart has lost rows.
     pub fn open_mailbox(
         &mut self,
         context: &Context,
         records: &mut Transaction,
         Fetch { view, id, .. }: &Fetch,
         reading: Option<MailboxReading>,
-    ) -> Result<()> {
+        restarts: &[RestartRecord],
+    ) -> Result<bool> {
         // The migration is still due if the choice of this fetch's polls has failed.
         self.migrate_rows(records, view)?;
-        if self.backlog.apply_reading(id.client, reading) {
+        let (known_generation, mut has_lost_rows) = (records.record_restarts(restarts)?, false);
+        for restart in restarts.iter().filter(|restart| restart.generation > known_generation) {
+            has_lost_rows |= self.backlog.apply_restart(restart);
+        }
+        if let Some(reading) = &reading {
+            self.backlog.search_reset_row(id.client, reading, view.get_parameters().founding_column_count);
+        }
+        let is_changed = self.backlog.apply_reading(id.client, reading);
+        // A reset, an overflow or a search can name voided rows at any later time.
+        restarts.iter().for_each(|restart| self.backlog.remove_rows(restart.get_voided_rows()));
+        if is_changed || has_lost_rows {
             records.insert(BACKLOG, SINGLE_KEY, &self.backlog)?;
         }
-        self.read_messages(context, records, view, id.round)
+        self.read_messages(context, records, view, id.round)?;
+        Ok(has_lost_rows)
     }
 
     /// Applies a reply to the polls of `fetch`. `reply` is `None` if it has no cells.

@@ -20,6 +20,9 @@ pub struct RequestState {
     /// The offset at the latest submission, with which the next session starts.
     pub clock_offset_millis: i64,
     pub mailboxes: BTreeMap<ClientId, MailboxState>,
+    /// The generation of the latest restart that the schedules reflect.
+    #[serde(deserialize_with = "crate::conversation::deserialize_appended_field")]
+    pub generation: u64,
 }
 
 impl RequestState {
@@ -40,6 +43,16 @@ impl RequestState {
             state.mailboxes.insert(admission.get_id(), mailbox);
         }
         Ok(state)
+    }
+
+    /// Applies the new restarts of a verified `format`. Returns false if it precedes a known restart.
+    pub fn apply_restarts(&mut self, format: &MailboxFormat) -> bool {
+        for restart in format.restarts.iter().filter(|restart| restart.generation > self.generation) {
+            self.mailboxes.values_mut().for_each(|mailbox| mailbox.schedule.truncate_rows(restart.row_count));
+        }
+        let generation = format.restarts.iter().map(|restart| restart.generation).max().unwrap_or(0);
+        self.generation = self.generation.max(generation);
+        generation == self.generation
     }
 
     pub fn get_mailbox(&mut self, mailbox: ClientId) -> &mut MailboxState {

@@ -150,7 +150,7 @@ impl RoundLoop {
 
     fn request_cell(&self, round: Round, may_send_mail: bool) -> CellRequest {
         let id = SubmissionId { round, client: self.get_client_id() };
-        CellRequest::start(&self.jobs, self.view.clone(), id, may_send_mail)
+        CellRequest::start(&self.session.context, &self.jobs, self.view.clone(), id, may_send_mail)
     }
 
     /// Returns `None` as soon as the clock is no longer in `round`.
@@ -212,11 +212,17 @@ impl RoundLoop {
             if remaining.is_zero() || is_done(self) {
                 return Some(());
             }
+            let round_duration = self.view.get_parameters().get_round_duration();
             tokio::select! {
                 biased;
                 Ok(()) = self.views.changed() => self.adopt_view(round),
                 // The timeout ends the sleep if the clock is set back.
-                _ = tokio::time::timeout(remaining, clock.sleep_until(time)) => {}
+                _ = tokio::time::timeout(remaining.min(round_duration), clock.sleep_until(time)) => {
+                    if remaining > 2 * round_duration {
+                        // The clock precedes the first round, so no status corrects it. The synchronizer asks for the time.
+                        self.statuses.send_replace(None);
+                    }
+                }
                 Some(delivery) = self.deliveries.recv() => self.handle_delivery(*delivery),
             }
         }
@@ -391,7 +397,11 @@ impl RoundLoop {
         cell.response.close();
         self.record_lateness(polls.is_none() || mail.is_none());
 
-        let (mail, (response, requests)) = (mail.flatten().filter(|_| may_send_mail), oneshot::channel());
+        let withdrawn_peers = cell.list_withdrawn_peers(&self.session.context);
+        let (mail, (response, requests)) = (
+            mail.flatten().filter(|mail| may_send_mail && !withdrawn_peers.contains(&mail.recipient.id)),
+            oneshot::channel(),
+        );
         let has_mail = mail.is_some();
         self.queue_builder_job(BuilderJob::Build { plan, choice: self.choice, mail, polls, response });
         let requests = requests.await.ok()?;

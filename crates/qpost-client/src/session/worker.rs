@@ -140,12 +140,11 @@ impl Worker {
                 }
                 let Some(status) = status else { return Ok(None) };
                 self.reader.record_status(status);
+                // A fast clock must end no timeout.
+                let id =
+                    SubmissionId { round: id.round.min(view.get_parameters().get_round_at(status.unix_millis)), ..id };
                 if id.client == self.secret.get_id() {
-                    records.apply_retention(
-                        &context.identity,
-                        id.round + 1,
-                        self.reader.get_retention_rounds(&view),
-                    )?;
+                    records.apply_timeouts(context, id.round + 1, self.reader.get_retention_rounds(&view))?;
                 }
                 self.reader.retry_deferred_cells(context, records, &view, id.round)?;
             }
@@ -154,9 +153,13 @@ impl Worker {
             Job::OpenMailbox { fetch, format, sums } => {
                 let reading = sums.map(|sums| MailboxReading { sums, rows: format.first_row..format.version });
                 let is_authentic = reading.is_some();
-                self.reader.open_mailbox(context, records, &fetch, reading)?;
+                let restarts = if is_authentic { &format.restarts[..] } else { &[] };
+                let has_lost_rows = self.reader.open_mailbox(context, records, &fetch, reading, restarts)?;
                 if is_authentic {
                     self.apply_confirmation(records, fetch.id, format)?;
+                }
+                if has_lost_rows {
+                    records.resend_delivered_messages(context)?;
                 }
             }
             Job::OpenPolls { fetch, reply, is_repeated } => {
@@ -277,6 +280,10 @@ impl Worker {
     ) -> Result<()> {
         for round in Vec::from_iter(self.get_mailbox(fetch_id).wire.unresolved.keys().copied()) {
             let id = SubmissionId { round, ..fetch_id };
+            if self.get_mailbox(id).wire.unresolved[&round].is_some() {
+                // A later restart is recognized as a rollback of this delivery by the stored row count.
+                self.reader.store_state(records)?;
+            }
             match format.confirmation.get_outcome(format.commit_round, round) {
                 _ if self.get_mailbox(id).taken_round == Some(round) => {}
                 Outcome::Pending => {}

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::erasure::{Erasable, TEXT_TABLES};
 use super::key_file::KeyKind;
+use super::ratchets::{FAILED_SESSIONS, RATCHET_SNAPSHOTS, SENT_FRAMES};
 use super::timeline::MessageReference;
 use super::{
     DUE_REQUESTS, INBOX, KEY_SLOTS, LAST_COMMIT_ID, OUTBOX_TEXTS, PROXY_ADDRESS, RATCHETS, RECORD_VERSION,
@@ -15,8 +16,16 @@ use super::{
 };
 use crate::error::{ClientError, Result};
 
-const OMITTED_TABLES: &[u8] =
-    &[RESTORED_REQUEST_STATE.0, RATCHETS.0, DUE_REQUESTS.0, KEY_SLOTS.0, SLOT_COUNT.0, LAST_COMMIT_ID.0, 70, 71];
+const OMITTED_TABLES: &[u8] = &[
+    RESTORED_REQUEST_STATE.0,
+    RATCHETS.0,
+    DUE_REQUESTS.0,
+    KEY_SLOTS.0,
+    SLOT_COUNT.0,
+    LAST_COMMIT_ID.0,
+    SENT_FRAMES.0,
+    RATCHET_SNAPSHOTS.0,
+];
 
 #[derive(Serialize, Deserialize)]
 pub struct ExportedRecord {
@@ -40,6 +49,11 @@ impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
                 exported.push(ExportedRecord { key, peer: None, record: record.to_vec() });
             }
         }
+        for peer in self.list_known_contacts()? {
+            let (ratchet, key) = (self.load_ratchet(peer)?, FAILED_SESSIONS.to_raw_key((peer.0.into(), 0, 0)));
+            let record = encode_record(RECORD_VERSION, &(peer, ratchet.get_failed_ids()));
+            exported.extend(ratchet.has_request().then_some(ExportedRecord { key, peer: None, record }));
+        }
         Ok(exported)
     }
 }
@@ -59,6 +73,7 @@ impl Transaction<'_> {
             let erasable: Erasable<()> = self.encrypt_record(peer, KeyKind::Text, &record)?;
             self.insert(Table::new(key.0), (key.1, key.2, key.3), &erasable)
         })?;
+        self.restore_requests()?;
         // The user may have set a proxy after the backup.
         if self.get_single(PROXY_ADDRESS)?.is_none() {
             self.insert(UNKNOWN_PROXY, SINGLE_KEY, &())?;

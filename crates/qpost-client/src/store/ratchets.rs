@@ -1,21 +1,33 @@
 //! The stored ratchets, and the cells that wait to be decrypted in their sender's order.
 
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, Digest, Round};
 use redb::ReadableTable;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use super::erasure::Erasable;
 use super::key_file::KeyKind;
 use super::{ALL_KEYS, DUE_REQUESTS, Key, RATCHETS, RawKey, Records, SEEN_FRAMES, Table, Transaction, WAITING_CELLS};
 use crate::Event;
-use crate::conversation::{Arrival, FragmentIndex, Frame, Payload, Ratchet, RatchetMessage, Watermark};
+use crate::conversation::{
+    Arrival, FragmentIndex, Frame, Payload, Ratchet, RatchetMessage, SessionId, Watermark, push_bounded,
+};
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
 use crate::error::{ClientError, Result};
 
 /// By peer and first fragment, under the peer's text key, until the frame is delivered.
 pub(super) const SENT_FRAMES: Table<Erasable<SentFrame>> = Table::new(70);
+/// By peer, under its text key: the ratchet before each of the latest receiving chains, oldest first. A sender that is
+/// restored from a plain copy repeats keys, which only these states still have. They reveal no text that the store lacks,
+/// because each deletion erases them.
+pub(super) const RATCHET_SNAPSHOTS: Table<Erasable<Vec<Ratchet>>> = Table::new(71);
+/// By peer, only in a backup: the sessions that a pending session request names.
+pub(super) const FAILED_SESSIONS: Table<(ClientId, Vec<SessionId>)> = Table::new(74);
+const MAX_RATCHET_SNAPSHOTS: usize = 16;
 /// The most rounds between two submissions of one frame. More can be a clock correction, and a frame states its round.
 const MAX_RETRY_INTERVAL_ROUNDS: u64 = 32;
 
@@ -71,9 +83,18 @@ impl WaitingCell {
 impl<Raw: ReadableTable<RawKey, &'static [u8]>> Records<Raw> {
     /// A ratchet whose key is erased or damaged starts again, as after a restore.
     pub(super) fn load_ratchet(&self, peer: ClientId) -> Result<Ratchet> {
-        match self.get_erasable(RATCHETS, (peer.0.into(), 0, 0)) {
-            Err(ClientError::Damaged { .. }) => Ok(Ratchet::default()),
-            result => Ok(result?.unwrap_or_default()),
+        Ok(self.get_unless_damaged(RATCHETS, (peer.0.into(), 0, 0))?.unwrap_or_default())
+    }
+
+    /// Returns a record that the client can do without, or `None` if its key is damaged.
+    fn get_unless_damaged<Value: DeserializeOwned>(
+        &self,
+        table: Table<Erasable<Value>>,
+        key: Key,
+    ) -> Result<Option<Value>> {
+        match self.get_erasable(table, key) {
+            Err(ClientError::Damaged { .. }) => Ok(None),
+            result => result,
         }
     }
 }
@@ -98,11 +119,7 @@ impl Transaction<'_> {
         let is_retry = |frame: &SentFrame| {
             frame.digest == digest && round.checked_sub(frame.round).is_some_and(|age| age <= MAX_RETRY_INTERVAL_ROUNDS)
         };
-        let previous_frame = match self.get_erasable(SENT_FRAMES, key) {
-            // A restored store lacks the key, and a new frame can always replace this one.
-            Err(ClientError::Damaged { .. }) => None,
-            result => result?.filter(is_retry),
-        };
+        let previous_frame = self.get_unless_damaged(SENT_FRAMES, key)?.filter(is_retry);
         self.remove_sent_frames(recipient.id, payload.floor)?;
         let message = match previous_frame {
             Some(frame) => frame.message,
@@ -123,7 +140,7 @@ impl Transaction<'_> {
         self.remove(SENT_FRAMES, get_sent_frame_key(peer, fragments))
     }
 
-    /// Removes the frames to `peer` whose first fragment precedes `end_sequence`. `u64::MAX` removes all.
+    /// Removes the frames to `peer` whose first fragment precedes `end_sequence`.
     pub(super) fn remove_sent_frames(&mut self, peer: ClientId, end_sequence: u64) -> Result<()> {
         let [start, end] = [0, end_sequence].map(|sequence| SENT_FRAMES.to_raw_key((peer.0.into(), sequence, 0)));
         self.is_modified = true;
@@ -136,6 +153,18 @@ impl Transaction<'_> {
             return Ok(());
         }
         self.insert(DUE_REQUESTS, (due_round, peer.0.into(), 0), &(due_round, peer))
+    }
+
+    /// Schedules the pending session requests of an imported backup, with new prekeys.
+    pub(super) fn restore_requests(&mut self) -> Result<()> {
+        for (peer, failed_ids) in self.list_values(FAILED_SESSIONS, ALL_KEYS, usize::MAX)? {
+            let mut ratchet = Ratchet::default();
+            failed_ids.into_iter().for_each(|id| _ = ratchet.record_failure(id, &mut self.rng));
+            self.store_ratchet(peer, &ratchet)?;
+            self.schedule_request(peer, 0)?;
+            self.remove(FAILED_SESSIONS, (peer.0.into(), 0, 0))?;
+        }
+        Ok(())
     }
 
     fn list_due_requests(&self, round: Round) -> Result<Vec<(Round, ClientId)>> {
@@ -220,21 +249,44 @@ impl Transaction<'_> {
         while let Some(cell) = self.find_next_cell(sender.id, &ratchet, watermark)? {
             self.remove(WAITING_CELLS, cell.get_key())?;
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
-            match ratchet.decrypt_message(&cell.message, pair_key) {
+            match self.decrypt_cell(&mut ratchet, &cell, pair_key)? {
                 Some(plaintext) => {
                     if let Some((payload, is_answer)) = Payload::decode_plaintext(&plaintext) {
                         self.record_payload(secret.get_id(), sender, &payload, is_answer, cell.arrival)?;
                     }
                 }
                 None => {
-                    let due_round = ratchet.record_failure(&cell.message, &mut self.rng);
-                    self.schedule_request(sender.id, due_round)?;
                     self.update_counters(|counters| counters.undecryptable_count += 1)?;
                     self.events.push(Event::CellsMissed);
                 }
             }
         }
         pair_key.map_or(Ok(()), |_| self.store_ratchet(sender.id, &ratchet))
+    }
+
+    /// Returns the plaintext of `cell`. If `ratchet` lacks its key, requests a new session, and tries the snapshots.
+    fn decrypt_cell(
+        &mut self,
+        ratchet: &mut Ratchet,
+        cell: &WaitingCell,
+        pair_key: &Secret,
+    ) -> Result<Option<Zeroizing<Vec<u8>>>> {
+        let (message, key) = (&cell.message, (cell.sender.0.into(), 0, 0));
+        let mut snapshots = self.get_unless_damaged(RATCHET_SNAPSHOTS, key)?.unwrap_or_default();
+        let snapshot = (snapshots.is_empty() || !ratchet.has_receiving_chain(message)).then(|| ratchet.clone());
+        let Some(plaintext) = ratchet.decrypt_message(message, pair_key) else {
+            let due_round = ratchet.record_failure(message.session_id, &mut self.rng);
+            self.schedule_request(cell.sender, due_round)?;
+            return Ok(snapshots
+                .into_iter()
+                .rev()
+                .find_map(|mut snapshot| snapshot.decrypt_message(message, pair_key)));
+        };
+        if let Some(snapshot) = snapshot {
+            push_bounded(&mut snapshots, snapshot, MAX_RATCHET_SNAPSHOTS);
+            self.insert_text(RATCHET_SNAPSHOTS, key, cell.sender, &snapshots)?;
+        }
+        Ok(Some(plaintext))
     }
 
     fn find_next_cell(&self, sender: ClientId, ratchet: &Ratchet, watermark: Watermark) -> Result<Option<WaitingCell>> {

@@ -1,5 +1,6 @@
 //! The outbox: queueing, the choice of each round's payload, and the states of messages.
 
+use qpost_protocol::restart::RestartRecord;
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +10,7 @@ use super::{
     COUNTERS, DRAFTS, FRAGMENT_MAILBOXES, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SAVED_MESSAGES, SINGLE_KEY, Table,
     Transaction,
 };
+use crate::client::Context;
 use crate::conversation::{CellResult, ERASED_OUTBOX_ID, FragmentIndex, Frame, ResendTimeouts, Transition};
 use crate::directory::{Contact, Directory};
 use crate::envelope::MessageSecret;
@@ -18,6 +20,8 @@ use crate::{Event, MessageState, OutboxRecord};
 
 /// By outbox identifier, for each message that was queued again after it had been saved.
 pub(super) const REQUEUED_MESSAGES: Table<()> = Table::new(72);
+/// The generation of the latest restart of the network that the outbox and the backlog reflect.
+const RESTART_GENERATION: Table<u64> = Table::new(73);
 /// Exceeds the cells that a client sends in one round.
 const TURNS_PER_ROUND: u64 = 1 << 16;
 
@@ -179,15 +183,68 @@ impl Transaction<'_> {
         self.apply_transitions(own_id, transitions.unwrap_or_default())
     }
 
-    /// Resends or suspends the messages that have no receipt, and whose timeout has ended in `round`.
+    /// Resends or suspends the messages that have no receipt, and whose timeout has ended in `round`. Those of a held
+    /// peer keep their state, because it may have them, and they would be shown as not sent.
+    pub fn apply_timeouts(&mut self, context: &Context, round: Round, retention_rounds: u64) -> Result<()> {
+        let ids = self.remove_held_peers(context, self.list_timeout_peers(round, retention_rounds)?)?;
+        self.apply_peer_timeouts(&context.identity, ids, round, retention_rounds)
+    }
+
+    /// The same for all peers.
+    #[cfg(test)]
     pub fn apply_retention(&mut self, identity: &Identity, round: Round, retention_rounds: u64) -> Result<()> {
-        let min_timeout_rounds = ResendTimeouts::get_min_timeout_rounds(retention_rounds);
-        let Some(last_due_round) = round.checked_sub(min_timeout_rounds) else { return Ok(()) };
-        for id in self.list_due_peers(Task::CheckRetention, last_due_round)? {
+        self.apply_peer_timeouts(identity, self.list_timeout_peers(round, retention_rounds)?, round, retention_rounds)
+    }
+
+    fn list_timeout_peers(&self, round: Round, retention_rounds: u64) -> Result<Vec<ClientId>> {
+        let last_due_round = round.checked_sub(ResendTimeouts::get_min_timeout_rounds(retention_rounds));
+        last_due_round.map_or(Ok(Vec::new()), |round| self.list_due_peers(Task::CheckRetention, round))
+    }
+
+    fn apply_peer_timeouts(
+        &mut self,
+        identity: &Identity,
+        ids: Vec<ClientId>,
+        round: Round,
+        retention_rounds: u64,
+    ) -> Result<()> {
+        for id in ids {
             let timeouts = ResendTimeouts::derive_for_peer(&identity.seed, id, retention_rounds);
             let transitions =
                 self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.apply_retention(round, timeouts)))?;
             self.apply_transitions(identity.get_id(), transitions.unwrap_or_default())?;
+        }
+        Ok(())
+    }
+
+    fn remove_held_peers(&self, context: &Context, ids: Vec<ClientId>) -> Result<Vec<ClientId>> {
+        if ids.is_empty() {
+            return Ok(ids);
+        }
+        let (directory, mut other_ids) = (context.open_directory()?, Vec::new());
+        for id in ids {
+            other_ids.extend((!self.get_peer(id)?.is_held(&directory)?).then_some(id));
+        }
+        Ok(other_ids)
+    }
+
+    /// Records the latest generation of `restarts`, and returns the previous one.
+    pub fn record_restarts(&mut self, restarts: &[RestartRecord]) -> Result<u64> {
+        let known_generation = self.get_single(RESTART_GENERATION)?;
+        let generation = restarts.iter().map(|restart| restart.generation).fold(known_generation, u64::max);
+        if generation > known_generation {
+            self.insert(RESTART_GENERATION, SINGLE_KEY, &generation)?;
+        }
+        Ok(known_generation)
+    }
+
+    /// Resends the delivered cells that have no receipt, because a restart has lost rows. A sender does not know the
+    /// rows of its cells.
+    pub fn resend_delivered_messages(&mut self, context: &Context) -> Result<()> {
+        for id in self.remove_held_peers(context, self.list_known_contacts()?)? {
+            let transitions =
+                self.update_peer(id, |_, peer| Ok(peer.conversation.outgoing.requeue_delivered_messages()))?;
+            self.apply_transitions(context.identity.get_id(), transitions.unwrap_or_default())?;
         }
         Ok(())
     }

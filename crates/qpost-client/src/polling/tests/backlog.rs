@@ -8,7 +8,7 @@ use qpost_protocol::position::Position;
 
 use super::model::*;
 use crate::MailboxHealth;
-use crate::polling::{Backlog, MailboxReading, Poll, ReadingProfile};
+use crate::polling::{Backlog, Extent, MailboxReading, Poll, ReadingProfile};
 
 const POSITION: Position = Position { row: 3, column: 5 };
 
@@ -165,4 +165,38 @@ fn dummy_reads_the_stamps_only_if_a_later_cell_may_be_in_the_commit_of_a_polled_
         backlog.add_stamp_polls(&mut polls, header, code);
         assert!(polls == [expected, None, None, None, None, Some(Poll::Cell(POSITION))], "later_row is {later_row}");
     }
+}
+
+#[test]
+fn only_a_mailbox_that_was_read_before_a_reset_reports_the_expiry_of_its_search() {
+    for (mut backlog, expected_count) in [(Backlog::default(), 0), (create_backlog(), 1)] {
+        backlog.remove_cell(POSITION);
+        backlog.apply_reading(ClientId(0), Some(MailboxReading { sums: compute_power_sums(&[]), rows: 200..300 }));
+        for first_row in [150, 250] {
+            backlog.record_extent(Extent { first_row, row_count: 300, retention_rounds: 10 });
+            assert_eq!(backlog.count_expired_cells(), expected_count);
+        }
+    }
+}
+
+#[test]
+fn reset_within_a_converted_row_is_searched_up_to_its_last_cell() {
+    // Row 5 of 16 columns starts at cell 80, which is column 8 of row 6.
+    for (column_count, expected_columns) in [(16, 0..8), (12, 0..0)] {
+        let (mut backlog, reading) = (Backlog::default(), MailboxReading { sums: compute_power_sums(&[]), rows: 6..9 });
+        backlog.search_reset_row(ClientId(0), &reading, column_count);
+        backlog.apply_reading(ClientId(0), Some(reading));
+        let is_searched = |&column: &usize| backlog.gaps.iter().any(|gap| gap.iter_open_rows(column, 6..7).count() > 0);
+        assert!((0..12).filter(is_searched).eq(expected_columns));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the count omits the unsearched cells")]
+fn cells_of_an_overflow_are_counted_as_soon_as_their_rows_expire() {
+    let elements = Vec::from_iter((0..600).map(|index| Position::from_linear_index(index).to_element()));
+    let mut backlog = Backlog::default();
+    backlog.apply_reading(ClientId(0), Some(MailboxReading { sums: compute_power_sums(&elements), rows: 0..100 }));
+    backlog.record_extent(Extent { first_row: 50, row_count: 100, retention_rounds: 10 });
+    assert_eq!(backlog.count_expired_cells(), 600, "the count omits the unsearched cells");
 }

@@ -11,7 +11,7 @@ use qpost_protocol::reply::{MailboxFormat, MailboxReply, PaddedShares, PollReply
 use qpost_protocol::window::get_entry_pair;
 use qpost_protocol::{ServerId, SubmissionId};
 
-use super::servers::{Fault, reconstruct_elements};
+use super::servers::{Fault, Servers, reconstruct_elements};
 
 pub struct OpenedFetch<'a> {
     epoch: &'a Epoch,
@@ -57,17 +57,17 @@ impl<'a> OpenedFetch<'a> {
         values.iter_mut().for_each(|value| *value += Fp::new((self.fault == Some(Fault::CorruptReplies)).into()));
     }
 
-    pub fn build_mailbox_reply(&self, sums: &[Fp], version: u64, confirmation: Confirmation) -> MailboxReply {
+    pub fn build_mailbox_reply(&self, sums: &[Fp], servers: &Servers, confirmation: Confirmation) -> MailboxReply {
         let (commit_round, degree) = (self.context.id.round, self.epoch.threshold);
         let format = MailboxFormat {
-            version,
-            first_row: 0,
+            version: servers.rows.len() as u64,
+            first_row: servers.mailbox_first_row,
             first_retained_row: 0,
             commit_round,
             confirmation,
             degree,
             lanes: 1,
-            restarts: Default::default(),
+            restarts: servers.restarts,
         };
         let shares = self.pad_shares(sums, |key, share| pad_mailbox_share(key, &self.context, format, share));
         let mut reply = MailboxReply::from_shares(self.epoch, &self.upload, format, &shares).unwrap();

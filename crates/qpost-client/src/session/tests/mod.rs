@@ -8,6 +8,7 @@ mod mailboxes;
 mod malformed;
 mod reading;
 mod receipts;
+mod restarts;
 mod revocations;
 mod servers;
 
@@ -414,4 +415,34 @@ fn sends_nothing_while_the_certificate_is_expired() {
     network.servers.lock().statement_round = None;
     network.run_rounds(2.0);
     assert!(count_requests(&network) > request_count);
+}
+
+#[test]
+fn cell_that_is_taken_but_not_built_stays_on_the_device_after_a_block_deletion_or_cancellation() {
+    for action in ["none", "block", "delete", "cancel"] {
+        let mut network = Network::new(2);
+        network.queue_message(0, 1, "text");
+        while network.get_status(0).queued_cell_count > 0 {
+            network.run_rounds(0.01);
+        }
+        let run_action = async |client: &Client| match action {
+            "block" => client.set_blocked(ClientId(1), true).await.map(drop),
+            "delete" => client.delete_conversation(ClientId(1), u64::MAX).await.map(drop),
+            "cancel" => client.cancel_message(0).await.map(drop),
+            _ => Ok(()),
+        };
+        network.call_client(0, run_action).unwrap();
+        network.run_rounds(4.0);
+        assert_eq!(network.servers.lock().list_cell_rounds(0, 1).is_empty(), action != "none", "action is {action}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the other copy's cell was taken for the message")]
+fn message_is_resent_after_the_commit_of_a_copy_that_no_gateway_reports() {
+    let mut network = Network::new(2);
+    network.add_faults(&[(0, Fault::UnreportedCopy)]);
+    network.queue_message(0, 1, "text");
+    network.run_rounds(15.0);
+    assert_eq!(network.list_texts(1), ["text"], "the other copy's cell was taken for the message");
 }

@@ -16,7 +16,11 @@ fn list_answer_rounds(queue_other_mail: impl Fn(&Network)) -> (Vec<Round>, u64) 
         network.run_rounds(7.0);
         match step {
             2 => copy = Some(network.simulation.get_disk(host).copy_contents()),
-            3 => network.simulation.restart_host_with_disk(host, copy.take().unwrap()),
+            3 => {
+                // The deletion erases the key that the copy repeats.
+                network.call_client(0, async |client| client.delete_conversation(ClientId(1), 0).await).unwrap();
+                network.simulation.restart_host_with_disk(host, copy.take().unwrap());
+            }
             _ => {}
         }
     }

@@ -18,6 +18,7 @@ use qpost_protocol::mailbox::compute_power_sums;
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, Parameters, get_input_lanes};
 use qpost_protocol::poll::{FetchUpload, list_gateways};
 use qpost_protocol::position::Position;
+use qpost_protocol::restart::RestartLog;
 use qpost_protocol::revocation::{RevocationPermit, Target};
 use qpost_protocol::submission::{EntryShare, SubmissionUpload, reconstruct_pieces};
 use qpost_protocol::wire::{Hello, MAX_REQUEST_BYTES, PublicStatus, Refusal, Request, Response, ShareSource};
@@ -46,6 +47,8 @@ pub enum Fault {
     DropPollReplies,
     /// Another copy of each client uses the same gateway and another committee, and its dummy is the committed cell.
     OtherCopy,
+    /// The same, but the other copy uses another gateway.
+    UnreportedCopy,
     /// The gateway alters both replies.
     CorruptReplies,
     /// One server authenticates wrong shares of both replies.
@@ -104,6 +107,9 @@ pub struct Servers {
     pub outcomes: BTreeMap<SubmissionId, Outcome>,
     pub mailboxes: BTreeMap<ClientId, Vec<Fp>>,
     pub rows: Vec<Vec<Vec<Fp>>>,
+    /// The row of the latest reset of the mailboxes.
+    pub mailbox_first_row: u64,
+    pub restarts: RestartLog,
     /// The probability that a response is replaced by a mutation that still decodes.
     pub mutation_probability: f64,
     /// The submission and the recipient of each published cell.
@@ -194,6 +200,8 @@ impl Servers {
         let epochs = vec![create_epoch(0, parameters)];
         Self {
             refused: ClientSet::default(),
+            mailbox_first_row: 0,
+            restarts: RestartLog::default(),
             epochs,
             directory,
             revoked,
@@ -398,7 +406,11 @@ impl Servers {
             let cell = self.reconstruct_cell(id, &self.epochs[epoch as usize], &shares);
             let cell = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::LoseSubmissions));
             self.outcomes.insert(id, if cell.is_some() { Outcome::Delivered } else { Outcome::Lost });
-            let Some(cell) = cell.filter(|_| self.faults.get(&id.round) != Some(&Fault::OtherCopy)) else { continue };
+            let Some(cell) =
+                cell.filter(|_| !matches!(self.faults.get(&id.round), Some(Fault::OtherCopy | Fault::UnreportedCopy)))
+            else {
+                continue;
+            };
             let column = (id.client.0 as usize + 5 * row as usize) % COLUMN_COUNT;
             bodies[column] = cell[..BODY_ELEMENTS].to_vec();
             if cell[CellLayout::FLAG_INDEX] != Fp::ONE {
@@ -427,8 +439,7 @@ impl Servers {
             .map(|(other, _)| other.round..other.round + 1)
             .collect::<Vec<_>>();
         let latest = &delivered[delivered.len().saturating_sub(CONFIRMED_SUBMISSION_COUNT)..];
-        let reply =
-            fetch.build_mailbox_reply(&sums, self.rows.len() as u64, Confirmation::new(round, round + 1, latest));
+        let reply = fetch.build_mailbox_reply(&sums, self, Confirmation::new(round, round + 1, latest));
         let mut responses = vec![Response::Mailbox { round, reply }];
         if fault != Some(Fault::DropPollReplies) {
             responses.push(Response::Polls { round, reply: fetch.build_poll_reply(&self.rows) });

@@ -113,6 +113,7 @@ fn revoked_peer_gets_no_fragment_resend_receipt_or_session_request() {
     let bob_copy = Party::open(bob.disk.copy_contents(), 7);
     alice.send_message(&bob, "needs a resend", 2);
     alice.receive_cell(&bob, &bob.send_message(&alice, "uses a key", 3), None);
+    super::ratchets::erase_snapshots(&alice, &bob);
     alice.receive_cell(&bob, &bob_copy.send_message(&alice, "repeats the key", 4), None);
     alice.apply_retention(2);
     alice.queue_message(&bob, "queued");
@@ -156,4 +157,14 @@ fn payload_and_submission_of_release_0_1_0_decode() {
         let bytes = encode(&(ClientId(1), fragment, false));
         assert_eq!(encode(&decode::<SubmittedPayload>(&bytes).unwrap()), bytes);
     }
+}
+
+#[test]
+fn delivered_message_to_a_revoked_peer_stays_delivered() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "text", 0);
+    let revoked = [bob.contact.id].into_iter().collect();
+    crate::directory::Directory::replace(&alice.client.context.environment, &[], revoked).unwrap();
+    alice.update(|records| records.apply_timeouts(&alice.client.context, 100, 10));
+    assert_eq!(alice.list_states(), [MessageState::Delivered]);
 }

@@ -238,3 +238,26 @@ fn missing_count_omits_cancelled_and_read_messages() {
     let expected = [("second", 1), ("third", 0), ("late", 0), ("last", 1)];
     assert_eq!(list_inbox(&bob), expected.map(|(text, missing_count)| (text.to_owned(), missing_count)));
 }
+
+#[test]
+fn receipt_is_repeated_although_the_reply_that_carried_it_is_cancelled() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    bob.accept_contact(&alice);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "report", 0), None);
+    bob.queue_message(&alice, "reply");
+    bob.submit_cell(1, CellResult::Failed);
+    run_call(bob.client.cancel_message(0));
+    exchange_cells(&alice, &bob, 2..30);
+    assert_eq!(alice.list_states(), [MessageState::Read]);
+}
+
+#[test]
+fn successor_does_not_wait_for_an_expired_message_whose_resend_is_cancelled() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "expired", 0);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "second", 5), None);
+    alice.apply_retention(0);
+    run_call(alice.client.cancel_message(0));
+    exchange_cells(&alice, &bob, 6..7);
+    assert_eq!(list_inbox(&bob), [("second".to_owned(), 1)]);
+}

@@ -3,10 +3,20 @@ use rand::seq::SliceRandom;
 
 use super::*;
 use crate::conversation::{Frame, Payload, RatchetMessage, SendOrder};
+use crate::store::ratchets::RATCHET_SNAPSHOTS;
 use crate::testing::create_proptest_config;
 
-/// Returns whether the keys that `party` holds now decrypt `cell`.
+/// Deletes no message, but erases the keys that every deletion erases.
+pub(super) fn erase_snapshots(party: &Party, peer: &Party) {
+    run_call(party.client.delete_conversation(peer.contact.id, 0));
+}
+
+/// Returns whether the keys that `party` holds after a deletion decrypt `cell`.
 fn can_decrypt(party: &Party, from: &Party, cell: &Cell) -> bool {
+    let get_snapshots =
+        || party.update(|records| records.get_erasable(RATCHET_SNAPSHOTS, (from.contact.id.0.into(), 0, 0)));
+    erase_snapshots(party, from);
+    assert!(get_snapshots().is_none());
     let Ok(Frame::Message(message)) = decode(&cell.1) else { panic!("the cell has no message") };
     let pair_key = party.secret.derive_incoming_key(&from.contact);
     let ratchets = [party.update(|records| records.load_ratchet(from.contact.id)), Ratchet::default()];
@@ -87,6 +97,7 @@ fn a_restored_sender_resends_with_forward_secrecy_although_a_request_is_lost() {
     let copy = alice.disk.copy_contents();
     bob.receive_cell(&alice, &alice.send_message(&bob, "third", 11), None);
 
+    erase_snapshots(&bob, &alice);
     let alice = Party::open(copy, 7);
     bob.receive_cell(&alice, &alice.send_message(&bob, "fourth", 12), None);
     assert_eq!(bob.list_texts().len(), 3);
@@ -356,5 +367,45 @@ fn sender_that_is_restored_after_a_refusal_encrypts_a_new_frame() {
     alice.submit_cell(1, CellResult::Failed);
     let alice = restore_from_backup(&run_call(alice.client.create_backup()), 7);
     exchange_cells(&alice, &bob, 2..3);
+    assert_eq!(bob.list_texts(), ["text"]);
+}
+
+#[test]
+fn saved_cell_decrypts_after_a_plain_copy_of_its_sender_has_used_its_key() {
+    for is_chain_started in [false, true] {
+        let (alice, bob) = create_answered_pair();
+        if is_chain_started {
+            bob.receive_cell(&alice, &alice.send_message(&bob, "greeting", 1), None);
+            bob.delete_conversation(&alice);
+        }
+        let copy = Party::open(alice.disk.copy_contents(), 7);
+        let (_, late_frame) = alice.send_message(&bob, "first", 2);
+        copy.queue_message(&bob, "second");
+        exchange_cells(&copy, &bob, 3..30);
+        bob.receive_cell(&alice, &(30, late_frame), None);
+        assert_eq!(bob.list_texts(), ["second", "first"]);
+    }
+}
+
+/// A backup that could decrypt later cells would end their forward secrecy.
+#[test]
+#[should_panic(expected = "the delivered message is lost")]
+fn delivered_message_is_read_after_both_ends_restore_earlier_backups() {
+    let (alice, bob) = create_answered_pair();
+    let backups = [&alice, &bob].map(|party| run_call(party.client.create_backup()));
+    let cell = alice.send_message(&bob, "report", 1);
+    let (alice, bob) = (restore_from_backup(&backups[0], 7), restore_from_backup(&backups[1], 9));
+    bob.receive_cell(&alice, &cell, None);
+    exchange_cells(&alice, &bob, 2..60);
+    assert_eq!(bob.list_texts(), ["report"], "the delivered message is lost");
+}
+
+#[test]
+fn pending_session_request_survives_a_backup() {
+    let (alice, bob) = create_answered_pair();
+    let bob = restore_from_backup(&run_call(bob.client.create_backup()), 7);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "text", 1), None);
+    let bob = restore_from_backup(&run_call(bob.client.create_backup()), 9);
+    exchange_cells(&alice, &bob, 2..10);
     assert_eq!(bob.list_texts(), ["text"]);
 }

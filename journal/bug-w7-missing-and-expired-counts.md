@@ -1,0 +1,16 @@
+# W7: wrong counts of missing and expired mail
+
+**Found by** three models that tested release 0.2.0.
+
+| wrong answer | cause | fix |
+|---|---|---|
+| `missing_count` included cancelled messages. | They used up sequence numbers. | The successors of a message that cannot have left take its number. |
+| It included messages that had been read. | A late message lowered the next expected number. | Only a newer identifier lowers it. |
+| A new client reported expired mail. | Its search of the rows before a reset counted as one cell. | The search of a mailbox that was never read counts as none. |
+
+**Tests.** `missing_count_omits_cancelled_and_read_messages` and
+`only_a_mailbox_that_was_read_before_a_reset_reports_the_expiry_of_its_search`.
+
+**Cost.** A mailbox that was first read after a reset does not count earlier mail that expires during the search. A tombstone that
+expires still counts as missing. After a reset nobody has the number of cells, and after an overflow it is exact only once the search
+has ended or expired, so the count remains a lower bound.
