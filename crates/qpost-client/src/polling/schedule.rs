@@ -25,8 +25,8 @@ pub const MIN_WINDOW_ROWS: u64 = 4096;
 /// The rows of a sweep. With 5,000 clients online, each pass over every row costs a server 0.8 billion multiplications
 /// per round, and sweeps add 2.4 such passes. With 400 online they add 30. A larger dropbox is also sampled.
 const SWEEP_ROWS: u64 = 200_000;
-/// The sweeps of one pass in this many cover all rows, and read what samples have missed. Those passes are the same for
-/// all clients, so servers rarely read their whole disk. It is coprime to the other periods.
+/// The sweeps of the even passes of each such period cover all rows, and read what samples have missed. Those passes are the
+/// same for all clients, so servers read their whole disk only in them. It is coprime to the other periods.
 const FULL_SWEEP_PERIOD_PASSES: u64 = 11;
 /// The last of the ordinary passes, which are dropped if they would need a long window.
 const OPTIONAL_PASSES: u64 = 8;
@@ -213,7 +213,8 @@ impl Schedule {
     fn find_start_row(&self, inputs: &PublicInputs, is_upper_half: bool) -> u64 {
         let pass = inputs.round / 2;
         let is_sweep = (pass + u64::from(inputs.mailbox.0) / SWEEP_GROUP_SIZE).is_multiple_of(SWEEP_PERIOD_PASSES);
-        if inputs.profile == ReadingProfile::Long || (is_sweep && pass.is_multiple_of(FULL_SWEEP_PERIOD_PASSES)) {
+        let is_full = (pass % FULL_SWEEP_PERIOD_PASSES).is_multiple_of(2);
+        if inputs.profile == ReadingProfile::Long || (is_sweep && is_full) {
             return 0;
         }
         let min_row_count = if is_sweep { SWEEP_ROWS } else { MIN_WINDOW_ROWS };

@@ -72,12 +72,12 @@ pub fn simulate_network(
 }
 
 #[test]
-fn sweeps_and_editors_use_under_a_quarter_of_the_budget_on_average_and_never_all() {
+fn sweeps_and_editors_use_at_most_half_of_the_budget_on_average_and_never_all() {
     let rounds = simulate_network(200, |_| None, |_, _| {});
     let percents = rounds.iter().map(|fetches| 100 * fetches.iter().map(|fetch| fetch.1).sum::<u64>() / get_budget());
     let (mean, max) = (percents.clone().sum::<u64>() / rounds.len() as u64, percents.max().unwrap());
     println!("a mean of {mean}% of the budget is used, and at most {max}%");
-    assert!(mean < 25 && max <= 80);
+    assert!(mean <= 50 && max <= 80);
 }
 
 #[test]

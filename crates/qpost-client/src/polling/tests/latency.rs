@@ -174,7 +174,12 @@ fn measure_bursts_with_the_standard_profile() {
 }
 
 #[test]
-#[should_panic(expected = "cells expired although the fixed rate suffices")]
 fn standard_profile_reads_a_burst_of_511_although_a_fifth_of_the_replies_are_dropped() {
-    assert_eq!(read_burst(511, 1, 0.2, 1).1, 0, "cells expired although the fixed rate suffices");
+    assert_eq!([0, 1, 2, 3].map(|seed| read_burst(511, 1, 0.2, seed).1), [0; 4]);
+}
+
+#[test]
+#[should_panic(expected = "cells expired although the fixed rate suffices")]
+fn standard_profile_reads_a_burst_of_5000() {
+    assert_eq!(read_burst(5000, 25, 0.001, 0).1, 0, "cells expired although the fixed rate suffices");
 }
