@@ -33,7 +33,10 @@ pub enum ClientError {
     #[error("the passphrase is empty")]
     EmptyPassphrase,
     /// The database is absent, although its key file shows that it had messages.
-    #[error("messages.redb is missing; restore a backup, or remove conversations.key to start with no messages")]
+    #[error(
+        "messages.redb is missing; copy messages.redb.mirror to it, restore a backup, or remove conversations.key to \
+         start with no messages"
+    )]
     MissingDatabase,
     /// A stored text is encrypted under a key that has been erased.
     #[error(

@@ -22,6 +22,7 @@ use super::{
     open_identity_environment, open_private_file,
 };
 use crate::error::{ClientError, Result};
+use crate::store::enable_mirrors;
 use crate::{Client, Identity, Passphrase, PassphraseSource};
 
 /// The time that requests in progress get to finish at shutdown.
@@ -66,7 +67,10 @@ pub async fn run_daemon(
     let _store_lock = environment.run_blocking(move || store_lock.lock().map(|()| store_lock)).await?;
     let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
     let (identity, mut shutdown) = (Arc::new(identity), Box::pin(shutdown));
-    let open_client = || Client::open_unlocked(environment.clone(), identity.clone(), Arc::new(()));
+    let open_client = || {
+        enable_mirrors(&*environment.disk)?;
+        Client::open_unlocked(environment.clone(), identity.clone(), Arc::new(()))
+    };
     let client = tokio::select! {
         biased;
         client = retry_while_disk_is_full(open_client) => client?,

@@ -241,3 +241,17 @@ fn unauthenticated_connections_are_evicted_at_the_limit() {
     drop((streams, stop));
     daemon.join().unwrap().unwrap();
 }
+
+#[test]
+fn client_that_has_run_survives_a_damaged_first_block() {
+    let directory = create_directory();
+    let (client, (stop, daemon)) = (LocalClient::new(directory.path()), start_daemon(directory.path()));
+    wait_until_running(&client);
+    client.queue_message("client0", "text").unwrap();
+    drop(stop);
+    daemon.join().unwrap().unwrap();
+    for name in ["messages.redb", "conversations.key"] {
+        open_environment(directory.path()).unwrap().disk.open_file(name).unwrap().write_at(0, &[7; 4096]).unwrap();
+    }
+    assert_eq!(client.search_messages("text", 9).unwrap().len(), 1);
+}

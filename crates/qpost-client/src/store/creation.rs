@@ -6,8 +6,9 @@ use qpost_protocol::codec::{DecodeError, encode_record};
 use qpost_protocol::keys::Secret;
 use qpost_runtime::{Disk, Environment, File, MemoryDisk};
 
+use super::mirror::clear_mirrors;
 use super::pages::{count_pages, open_encrypted_database};
-use super::request_file::REQUEST_FILE;
+use super::request_file::{REQUEST_FILE, RequestFile};
 use super::{DATABASE_FILE, RECORD_VERSION, RECORDS, SINGLE_KEY, UNKNOWN_PROXY};
 use crate::error::{ClientError, Result};
 
@@ -19,7 +20,12 @@ pub fn has_file(disk: &dyn Disk, name: &str) -> io::Result<bool> {
 }
 
 /// Creates [`DATABASE_FILE`] if it is absent. Refuses a file that `redb` would replace with an empty database.
-pub fn prepare_database(environment: &Environment, page_key: &Secret, key_file: &dyn File) -> Result<()> {
+pub fn prepare_database(
+    environment: &Environment,
+    page_key: &Secret,
+    key_file: &dyn File,
+    request_file: &RequestFile,
+) -> Result<()> {
     let disk = &*environment.disk;
     let is_present = has_file(disk, DATABASE_FILE)?;
     if is_present && count_pages(&*disk.open_file(DATABASE_FILE)?)? == 0 {
@@ -30,8 +36,15 @@ pub fn prepare_database(environment: &Environment, page_key: &Secret, key_file: 
         if key_file.get_length()? > 0 {
             return Err(ClientError::MissingDatabase);
         }
-        // The schedules of the old one would skip the rows that it had read.
-        disk.remove_file(REQUEST_FILE)?;
+        // The schedules of the old one would skip the rows that it had read. Its used rounds must not be used again.
+        match request_file.read_state() {
+            Ok(Some(mut state)) => {
+                state.mailboxes.values_mut().for_each(|mailbox| mailbox.schedule = Default::default());
+                request_file.write_state(&state)?;
+            }
+            _ => disk.remove_file(REQUEST_FILE)?,
+        }
+        clear_mirrors(disk)?;
         let content = encode_new_database(environment, page_key, has_file(disk, NEW_CLIENT_FILE)?)?;
         disk.replace_file(DATABASE_FILE, &content)?;
         disk.remove_file(NEW_CLIENT_FILE)?;

@@ -10,6 +10,7 @@ mod erasure;
 mod export;
 mod key_file;
 mod migration;
+mod mirror;
 mod outbox;
 mod pages;
 mod ratchets;
@@ -40,6 +41,7 @@ use serde::de::DeserializeOwned;
 pub use creation::{NEW_CLIENT_FILE, has_file};
 pub use export::ExportedRecord;
 pub use key_file::KEY_FILE;
+pub use mirror::enable_mirrors;
 pub use receiving::DeferredCell;
 pub use sending::{Counters, SubmittedPayload};
 
@@ -245,17 +247,21 @@ impl Store {
         let (key_file, page_key) = (environment.disk.open_file(KEY_FILE)?, key.derive_secret("pages", &()));
         // This lock covers the creation of the database file.
         key_file.try_lock()?;
-        creation::prepare_database(environment, &page_key, &*key_file)?;
+        let request_file = RequestFile::new(environment.clone(), key.derive_secret("request file", &()));
+        creation::prepare_database(environment, &page_key, &*key_file, &request_file)?;
         let file = environment.disk.open_file(DATABASE_FILE)?;
         file.try_lock()?;
+        let file = mirror::attach_database_mirror(environment, file, page_key.clone())?;
         let database = DatabaseHandle::open(file, page_key, environment.entropy.clone())?;
-        let key_file = Arc::new(KeyFile::new(key_file, key.derive_secret("key file", &())));
+        let slot_key = key.derive_secret("key file", &());
+        let key_file = mirror::attach_key_mirror(&*environment.disk, key_file, slot_key.clone())?;
+        let key_file = Arc::new(KeyFile::new(key_file, slot_key));
         let run_id = environment.entropy.create_rng().random();
         let store = Self {
             database,
             key_file,
             unerased_slots: Mutex::default(),
-            request_file: RequestFile::new(environment.clone(), key.derive_secret("request file", &())),
+            request_file,
             environment: environment.clone(),
             run_id,
             observer,

@@ -69,13 +69,18 @@ impl fmt::Debug for EncryptedPages {
 }
 
 /// Returns the offset and the length of page `index` in the file.
-fn locate_page(index: u64) -> (u64, usize) {
+pub fn locate_page(index: u64) -> (u64, usize) {
     match index.checked_sub(1) {
         None => (0, SECTOR_BYTES),
         Some(count) => {
             (count.saturating_mul(STORED_PAGE_BYTES as u64).saturating_add(PAGE_BYTES as u64), STORED_PAGE_BYTES)
         }
     }
+}
+
+/// Returns whether `stored` is the ciphertext of the page at `offset` in the file.
+pub fn is_authentic_page(key: &Secret, offset: u64, stored: &[u8]) -> bool {
+    decrypt_bytes(key, &offset.div_ceil(STORED_PAGE_BYTES as u64).to_le_bytes(), stored).is_some()
 }
 
 pub fn count_pages(file: &dyn File) -> io::Result<u64> {

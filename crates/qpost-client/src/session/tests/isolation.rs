@@ -186,3 +186,19 @@ fn traffic_on_a_full_disk_is_that_of_an_idle_client_and_no_mail_is_lost() {
         assert_same_frames(&frames, &idle, &case);
     }
 }
+
+#[test]
+#[should_panic(expected = "a restart on a full disk changes the traffic")]
+fn traffic_after_a_restart_on_a_full_disk_is_that_of_an_idle_client() {
+    let [idle, full] = [None, Some(0)].map(|capacity| {
+        let mut network = create_network().0;
+        network.simulation.get_disk(network.clients[1].host).set_capacity(capacity);
+        network.start_epoch();
+        network.add_client();
+        network.run_rounds(6.0);
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(6.0);
+        list_frames(&network)
+    });
+    assert_same_frames(&full, &idle, "a restart on a full disk changes the traffic");
+}

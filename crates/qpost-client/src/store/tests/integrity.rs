@@ -228,22 +228,84 @@ fn restore_reports_the_conversations_that_a_released_backup_omitted() {
     assert!(restored.list_states().is_empty());
 }
 
+/// Like [`create_conversation`], with mirrors, and a second inbox message that is stored after their creation.
+fn create_mirrored_party() -> Party {
+    let (alice, bob) = create_conversation();
+    enable_mirrors(&alice.disk).unwrap();
+    let alice = Party::open(alice.disk.copy_contents(), 6);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "later", 2), None);
+    alice
+}
+
 #[test]
-#[should_panic(expected = "one damaged page hides every conversation")]
-fn damaged_page_leaves_other_conversations_readable() {
-    let [alice, bob, carol] = [0, 1, 2].map(Party::create);
-    [&bob, &carol].into_iter().for_each(|peer| alice.queue_message(peer, &"x".repeat(20_000)));
-    let length = alice.disk.read_file(DATABASE_FILE).unwrap().unwrap().len() as u64;
-    for offset in (4096..length).step_by(4136) {
+fn damage_to_any_page_of_either_copy_is_repaired() {
+    let alice = create_mirrored_party();
+    let (crashed_disk, closed_disk) = (alice.disk.copy_contents(), alice.disk.clone());
+    drop(alice);
+    for (disk, name) in [crashed_disk, closed_disk].iter().flat_map(|disk| [(disk, DATABASE_FILE), (disk, KEY_FILE)]) {
+        let content = disk.read_file(name).unwrap().unwrap();
+        for (block, offset) in content.chunks(4096).zip((0..).step_by(4096)).filter(|(block, _)| *block != [0; 4096]) {
+            let disk = disk.copy_contents();
+            for (name, byte) in [(name, 0), (&format!("{name}.mirror"), 7), (name, 7)] {
+                disk.open_file(name).unwrap().write_at(offset, &vec![byte; block.len()]).unwrap();
+                assert_eq!(Party::open(disk.clone(), 7).list_texts(), ["kept", "later"], "{name} at {offset}");
+            }
+        }
+    }
+}
+
+#[test]
+fn outdated_mirror_never_replaces_a_page() {
+    let (alice, mirror_name) = (create_mirrored_party(), format!("{DATABASE_FILE}.mirror"));
+    let old_mirror = alice.disk.read_file(&mirror_name).unwrap().unwrap();
+    (0..3).for_each(|_| alice.queue_message(&Party::create(1), "text"));
+    for offset in (4096..old_mirror.len() as u64).step_by(4136) {
         let disk = alice.disk.copy_contents();
+        disk.replace_file(&mirror_name, &old_mirror).unwrap();
         disk.open_file(DATABASE_FILE).unwrap().write_at(offset, b"damage").unwrap();
-        let list_messages = |peer: &Party| {
-            let context = open_client(&disk)?.context;
-            context.store.read(|records| records.list_messages(&context.open_directory()?, peer.contact.id, 1, 1))
-        };
-        assert!(
-            list_messages(&bob).is_ok() || list_messages(&carol).is_ok(),
-            "one damaged page hides every conversation"
-        );
+        match open_client(&disk).and_then(|client| client.context.store.read(|records| records.get_single(COUNTERS))) {
+            Ok(counters) => assert_eq!(counters.outbox_count, 4),
+            Err(error) => assert!(error.to_string().contains(DATABASE_FILE), "{error}"),
+        }
+    }
+}
+
+#[test]
+fn opening_erases_an_old_key_of_the_mirror() {
+    let (alice, mirror_name) = (create_mirrored_party(), format!("{KEY_FILE}.mirror"));
+    let old_mirror = alice.disk.read_file(&mirror_name).unwrap().unwrap();
+    cancel_message(&alice.client.context.store).unwrap();
+    let interrupted_disk = alice.disk.copy_contents();
+    interrupted_disk.replace_file(&mirror_name, &old_mirror).unwrap();
+    open_client(&interrupted_disk).unwrap();
+    for disk in [&alice.disk, &interrupted_disk] {
+        assert!(disk.read_file(&mirror_name).unwrap() == disk.read_file(KEY_FILE).unwrap());
+    }
+}
+
+#[test]
+fn removal_of_the_store_clears_its_mirrors_and_keeps_the_used_rounds() {
+    let (alice, mut state) = (create_mirrored_party(), RequestState::default());
+    state.get_mailbox(alice.contact.id).reserve_round(7);
+    alice.client.context.store.request_file.write_state(&state).unwrap();
+    let disk = alice.disk.copy_contents();
+    [DATABASE_FILE, KEY_FILE].into_iter().for_each(|name| disk.remove_file(name).unwrap());
+    let alice = Party::open(disk, 7);
+    assert!(alice.list_texts().is_empty());
+    assert!(alice.disk.read_file(&format!("{KEY_FILE}.mirror")).unwrap().unwrap().is_empty());
+    assert!(!RequestState::load(&alice.client.context).unwrap().get_mailbox(alice.contact.id).reserve_round(7));
+}
+
+#[test]
+fn mirror_replaces_a_truncated_file_also_after_failed_commands() {
+    let alice = create_mirrored_party();
+    for name in [DATABASE_FILE, KEY_FILE] {
+        for length in (0..alice.disk.read_file(name).unwrap().unwrap().len() as u64).step_by(4136) {
+            let disk = alice.disk.copy_contents();
+            disk.open_file(name).unwrap().set_length(length).unwrap();
+            (0..2).for_each(|_| drop(open_client(&disk)));
+            disk.replace_file(name, &disk.read_file(&format!("{name}.mirror")).unwrap().unwrap()).unwrap();
+            assert_eq!(Party::open(disk, 7).list_texts(), ["kept", "later"], "{name} has {length} bytes");
+        }
     }
 }

@@ -1,0 +1,166 @@
+//! A second copy of the database and of the key file, from which a damaged page or key is repaired.
+//!
+//! Every page of a B-tree is needed to reach those below it, so one bad sector could otherwise hide all mail.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use qpost_protocol::keys::Secret;
+use qpost_runtime::{Disk, Environment, File};
+
+use super::has_file;
+use super::pages::{count_pages, is_authentic_page, locate_page, open_encrypted_database};
+use crate::cipher::decrypt_bytes;
+
+const DATABASE_MIRROR_FILE: &str = "messages.redb.mirror";
+const KEY_MIRROR_FILE: &str = "conversations.key.mirror";
+const COPY_BYTES: usize = 64 << 10;
+
+/// Makes every later opening of the store on `disk` maintain the mirrors.
+pub fn enable_mirrors(disk: &dyn Disk) -> io::Result<()> {
+    [DATABASE_MIRROR_FILE, KEY_MIRROR_FILE].into_iter().try_for_each(|name| disk.open_file(name).map(drop))
+}
+
+/// Empties the mirrors of a store that has been removed.
+pub fn clear_mirrors(disk: &dyn Disk) -> io::Result<()> {
+    let is_enabled = has_file(disk, DATABASE_MIRROR_FILE)?;
+    disk.erase_file(KEY_MIRROR_FILE)?;
+    disk.remove_file(DATABASE_MIRROR_FILE)?;
+    if is_enabled { enable_mirrors(disk) } else { Ok(()) }
+}
+
+/// Returns the database file `primary` with its mirror, which it rebuilds if that is outdated.
+pub fn attach_database_mirror(
+    environment: &Environment,
+    primary: Arc<dyn File>,
+    key: Secret,
+) -> io::Result<Arc<dyn File>> {
+    let disk = &*environment.disk;
+    if !has_file(disk, DATABASE_MIRROR_FILE)? {
+        return Ok(primary);
+    }
+    let file =
+        MirroredFile { primary, mirror: disk.open_file(DATABASE_MIRROR_FILE)?, key, is_authentic: is_authentic_page };
+    let read_copies = |index| [&file.primary, &file.mirror].map(|copy| file.read_authentic_page(&**copy, index));
+    // Nonces are random, so equal pages come from the same write.
+    let has_equal_copies = |index| matches!(read_copies(index), [Some(page), Some(copy)] if page == copy);
+    let can_open_primary = || {
+        open_encrypted_database(file.primary.clone(), file.key.clone(), environment.entropy.create_rng(), false).is_ok()
+    };
+    match read_copies(0) {
+        [Some(header), Some(copy)] if header == copy && file.mirror.get_length()? <= file.get_length()? => {}
+        [None, Some(_)] if (1..count_pages(&*file.primary)?).any(has_equal_copies) => {}
+        [None, _] => return Ok(file.primary),
+        // The mirror may be the only intact copy.
+        [Some(_), _] if !can_open_primary() => return Ok(file.primary),
+        [Some(_), _] => {
+            if let Err(error) = file.rebuild_database_mirror() {
+                tracing::warn!("the store has no mirror until the next start: {error}");
+                let _ = file.mirror.set_length(0);
+                return Ok(file.primary);
+            }
+        }
+    }
+    Ok(Arc::new(file))
+}
+
+/// Returns the key file `primary` with its mirror. An outdated key of the mirror is overwritten when it is read.
+pub fn attach_key_mirror(disk: &dyn Disk, primary: Arc<dyn File>, key: Secret) -> io::Result<Arc<dyn File>> {
+    if !has_file(disk, KEY_MIRROR_FILE)? {
+        return Ok(primary);
+    }
+    let is_authentic =
+        |key: &Secret, offset: u64, bytes: &[u8]| decrypt_bytes(key, &offset.to_le_bytes(), bytes).is_some();
+    let file = MirroredFile { primary, mirror: disk.open_file(KEY_MIRROR_FILE)?, key, is_authentic };
+    let result = file.copy_to_mirror(file.mirror.get_length()?..file.primary.get_length()?);
+    // A mirror that holds any key must receive every erasure.
+    Ok(if result.is_err() && file.mirror.get_length()? == 0 { file.primary } else { Arc::new(file) })
+}
+
+/// Two files that get the same writes. Each read must cover exactly one ciphertext.
+struct MirroredFile {
+    primary: Arc<dyn File>,
+    mirror: Arc<dyn File>,
+    key: Secret,
+    /// Authenticates the ciphertext at an offset.
+    is_authentic: fn(&Secret, u64, &[u8]) -> bool,
+}
+
+impl MirroredFile {
+    fn read_authentic_page(&self, copy: &dyn File, index: u64) -> Option<Vec<u8>> {
+        let (offset, length) = locate_page(index);
+        let mut page = vec![0; length];
+        (copy.read_at(offset, &mut page).is_ok() && is_authentic_page(&self.key, offset, &page)).then_some(page)
+    }
+
+    /// The header is last, so an incomplete mirror is never used.
+    fn rebuild_database_mirror(&self) -> io::Result<()> {
+        let (header_length, length) = (locate_page(0).1 as u64, self.primary.get_length()?);
+        self.mirror.set_length(0)?;
+        self.mirror.sync()?;
+        self.mirror.set_length(length)?;
+        self.copy_to_mirror(header_length..length)?;
+        self.copy_to_mirror(0..header_length)
+    }
+
+    /// Durably copies `offsets`, which the mirror has not written yet. It keeps holes.
+    fn copy_to_mirror(&self, offsets: Range<u64>) -> io::Result<()> {
+        for offset in offsets.clone().step_by(COPY_BYTES) {
+            let mut chunk = vec![0; (offsets.end - offset).min(COPY_BYTES as u64) as usize];
+            self.primary.read_at(offset, &mut chunk)?;
+            if chunk.iter().any(|&byte| byte != 0) {
+                self.mirror.write_at(offset, &chunk)?;
+            }
+        }
+        if offsets.is_empty() { Ok(()) } else { self.mirror.sync() }
+    }
+}
+
+impl File for MirroredFile {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        let mut copy = vec![0; output.len()];
+        let (result, is_copy_read) =
+            (self.primary.read_at(offset, output), self.mirror.read_at(offset, &mut copy).is_ok());
+        if result.is_ok() && is_copy_read && copy == output {
+            return Ok(());
+        }
+        let damaged_file = if result.is_ok() && (self.is_authentic)(&self.key, offset, output) {
+            &self.mirror
+        } else if is_copy_read && (self.is_authentic)(&self.key, offset, &copy) {
+            tracing::warn!("damaged data of the store was read from its mirror; check the disk, and make a backup");
+            output.copy_from_slice(&copy);
+            &self.primary
+        } else {
+            return result;
+        };
+        // Reading must work on a disk that refuses the repair.
+        let _ = damaged_file.write_at(offset, output).and_then(|()| damaged_file.sync());
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.primary.write_at(offset, data)?;
+        self.mirror.write_at(offset, data)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.primary.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        // New space must read as zeros, also if a crash has left the mirror longer.
+        self.mirror.set_length(length.min(self.primary.get_length()?))?;
+        self.primary.set_length(length)?;
+        self.mirror.set_length(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.primary.sync()?;
+        self.mirror.sync()
+    }
+
+    fn try_lock(&self) -> io::Result<()> {
+        self.primary.try_lock()
+    }
+}
