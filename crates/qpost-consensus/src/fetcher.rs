@@ -39,6 +39,31 @@ impl RetryTimer {
     }
 }
 
+/// Spaces concurrent downloads of a snapshot, which share one link. The delay quadruples with each, so a download of any
+/// length completes, and a sender that withholds its end delays the next one only for a while.
+pub struct DownloadPacer {
+    first_delay: Duration,
+    delay: Duration,
+    start_time: Instant,
+}
+
+impl DownloadPacer {
+    /// Creates a pacer that allows a second download `first_delay` after the first.
+    pub fn new(first_delay: Duration) -> Self {
+        Self { first_delay, delay: first_delay, start_time: Instant::now() }
+    }
+
+    /// Returns whether a download may start now, and records its start if so.
+    pub fn try_start_download(&mut self, is_other_running: bool) -> bool {
+        let is_allowed = !is_other_running || self.start_time.elapsed() >= self.delay;
+        if is_allowed {
+            self.delay = if is_other_running { self.delay.saturating_mul(4) } else { self.first_delay };
+            self.start_time = Instant::now();
+        }
+        is_allowed
+    }
+}
+
 /// The peers that were sent a request.
 #[derive(Default)]
 pub struct Fetcher {

@@ -24,4 +24,5 @@ pub use channel::{Handle, Inbox, Status, create_channel};
 pub use config::{Config, Timeouts};
 pub use engine::run_engine;
 pub use error::Error;
+pub use fetcher::DownloadPacer;
 pub use store::{Store, restore_application};

@@ -41,7 +41,7 @@ impl TryFrom<usize> for Code {
 impl Code {
     /// Returns the widest code with at most `lanes` lanes, or the code with one lane.
     pub fn from_lanes(lanes: usize) -> Self {
-        Self::iter_codes().take_while(|code| code.0 <= lanes).last().unwrap_or(Self(1))
+        Self::find_widest(|code| code.0 <= lanes)
     }
 
     /// Iterates over all codes in ascending order of their lanes.
@@ -58,7 +58,12 @@ impl Code {
                 && code.get_reply_quorum(threshold, code.get_stripe_lanes()) + 2 * threshold <= server_count
                 && code.is_tolerable(server_count - server_count / 20, threshold)
         };
-        Self::iter_codes().take_while(is_suitable).last().unwrap_or(Self(1))
+        Self::find_widest(is_suitable)
+    }
+
+    /// Returns the widest code up to which all satisfy `predicate`, or the code with one lane.
+    pub fn find_widest(predicate: impl FnMut(&Self) -> bool) -> Self {
+        Self::iter_codes().take_while(predicate).last().unwrap_or(Self(1))
     }
 
     /// Returns whether a network of `server_count` servers keeps this code, which it does while 76% of them answer a

@@ -10,7 +10,7 @@ use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::Instant;
 
 use super::Engine;
-use crate::fetcher::RetryTimer;
+use crate::fetcher::{DownloadPacer, RetryTimer};
 use crate::wire::{Content, Decision, Message, RoundSummary};
 use crate::{Application, Error, Timeouts, Verdict};
 
@@ -30,12 +30,23 @@ pub struct FetchTimers {
     gap: RetryTimer,
     /// A validator has precommitted a value whose polka the pool lacks.
     lock: RetryTimer,
+    /// Any request can be answered with a snapshot, so this limits all of them while one arrives.
+    download: DownloadPacer,
+    /// The peers that were sent a request at this height.
+    requested_peers: ServerSet,
 }
 
 impl FetchTimers {
     pub fn new(timeouts: &Timeouts) -> Self {
         let create_timer = || RetryTimer::new(timeouts.vote / 2, 4 * timeouts.vote);
-        Self { lag: create_timer(), block: create_timer(), gap: create_timer(), lock: create_timer() }
+        Self {
+            lag: create_timer(),
+            block: create_timer(),
+            gap: create_timer(),
+            lock: create_timer(),
+            download: DownloadPacer::new(8 * timeouts.vote),
+            requested_peers: ServerSet::default(),
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -86,9 +97,17 @@ impl<A: Application> Engine<A> {
 
     /// Asks one of `candidates` for all that this server lacks.
     pub(super) fn send_request(&mut self, candidates: &ServerSet) {
-        let candidates = candidates.intersection(&self.get_connected_peers()).difference(&self.instance.faulty_peers);
+        let (timers, senders) = (&mut self.instance.fetch_timers, self.mesh.get_large_frame_senders());
+        if !timers.download.try_start_download(!senders.intersection(&timers.requested_peers).is_empty()) {
+            return;
+        }
+        let candidates = candidates
+            .difference(&senders)
+            .intersection(&self.get_connected_peers())
+            .difference(&self.instance.faulty_peers);
         if let Some(peer) = self.fetcher.select_peer(&candidates, &mut self.rng) {
             let summaries = self.instance.pool.summarize_rounds();
+            self.instance.fetch_timers.requested_peers.insert(peer);
             self.mesh.permit_large_frame(peer, self.config.topic);
             self.send_message(peer, &Message::Request { height: self.get_height(), summaries });
         }

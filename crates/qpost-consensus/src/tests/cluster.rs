@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use qpost_net::{Credentials, Mesh, Traffic};
+use qpost_net::{Credentials, Limits, Mesh, Traffic};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::certificate::VoteKind;
 use qpost_protocol::codec::decode;
@@ -19,7 +19,7 @@ use rand::RngExt;
 use super::byzantine::run_byzantine_server;
 use super::fixtures::{Chain, NETWORK, World, compute_value_id, create_config, create_identity, create_validator_set};
 use crate::wire::Message;
-use crate::{Handle, Status, create_channel, restore_application, run_engine};
+use crate::{Handle, MAX_BLOCK_BYTES, Status, create_channel, restore_application, run_engine};
 
 /// The virtual time within which every expected event must occur.
 pub const TIMEOUT: Duration = Duration::from_secs(300);
@@ -73,6 +73,7 @@ pub async fn start_mesh(
         address: format!("server{id}:1"),
         transport_key: create_identity(id).get_transport_secret().get_public_key(),
     };
+    mesh.set_limits(Limits { frame_bytes: [(0, 3 * MAX_BLOCK_BYTES / 2)].into(), ..Limits::default() });
     mesh.set_idle_timeout(Duration::from_secs(3));
     mesh.set_peers((0..server_count).map(|id| (ServerId(id), create_endpoint(id))).collect());
     Ok(mesh)

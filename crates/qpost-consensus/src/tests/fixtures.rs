@@ -88,6 +88,7 @@ pub struct World {
     pub objecting_servers: ServerSet,
     pub next_members: Option<ServerSet>,
     pub padding_bytes: usize,
+    pub snapshot_padding_bytes: usize,
     pub block_count: u64,
     /// The first certificate that any server applied at each height.
     pub certificates: BTreeMap<u64, Certificate>,
@@ -175,12 +176,12 @@ impl Application for Chain {
     }
 
     fn export_snapshot(&self) -> Vec<u8> {
-        encode(&self.state)
+        encode(&(&self.state, bytes::Bytes::from(vec![0; self.world.lock().snapshot_padding_bytes])))
     }
 
     /// The world's record stands in for the signatures of a real snapshot.
     fn install_snapshot(&mut self, snapshot: &[u8]) -> Result<(), String> {
-        let state: State = decode(snapshot).map_err(|error| error.to_string())?;
+        let (state, _): (State, bytes::Bytes) = decode(snapshot).map_err(|error| error.to_string())?;
         let mut world = self.world.lock();
         let is_authentic = world.certificates.get(&state.height).is_some_and(|first| first.value_id == state.value_id);
         if !is_authentic || state.height <= self.state.height {

@@ -102,3 +102,15 @@ fn measure_outage_of_a_fifth() {
         cluster.wait_for_height(3);
     });
 }
+
+#[test]
+fn snapshot_that_takes_many_retry_intervals_is_installed() {
+    let mut cluster = Cluster::new(0, 10);
+    cluster.update_world(|world| world.snapshot_padding_bytes = 8 << 20);
+    cluster.simulation.crash_host(get_host(9));
+    cluster.decide_blocks(100);
+    cluster.simulation.set_host_bandwidth(get_host(9), NonZeroU64::new(4_000_000));
+    cluster.simulation.restart_host(get_host(9));
+    cluster.wait_for_height(100);
+    assert_eq!(cluster.world.lock().installed_snapshot_count, 1);
+}

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use qpost_protocol::ServerId;
+use qpost_protocol::{ServerId, ServerSet};
 
 use crate::{MAX_FRAME_BYTES, Topic};
 
@@ -66,6 +66,10 @@ impl LargeFrames {
     /// Returns the sender of the oldest incomplete frame if there are too many. The caller disconnects it.
     pub(super) fn evict_sender(&mut self) -> Option<ServerId> {
         (self.incomplete.len() > MAX_LARGE_FRAMES).then(|| self.incomplete.pop_front())?
+    }
+
+    pub(super) fn get_senders(&self) -> ServerSet {
+        self.incomplete.iter().copied().collect()
     }
 
     /// Records that the large frame of `peer` is complete, or that its connection has ended.

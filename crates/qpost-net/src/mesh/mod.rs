@@ -259,6 +259,11 @@ impl Mesh {
         self.0.shared.large_frames.lock().add_permit(peer, topic);
     }
 
+    /// Returns the connected peers that have started a permitted large frame, but not completed it.
+    pub fn get_large_frame_senders(&self) -> ServerSet {
+        self.0.shared.large_frames.lock().get_senders()
+    }
+
     /// Passes every later frame for a peer through `interceptor`, which must not call the mesh.
     pub fn set_interceptor(&self, interceptor: Interceptor) {
         *self.0.shared.interceptor.write() = Some(interceptor);

@@ -8,7 +8,7 @@ use super::Inbound;
 use super::client::build_epoch_response;
 use super::quota::{Quotas, Resource};
 use super::{InboundError, receive_request, send_response};
-use crate::ledger::Transaction;
+use crate::ledger::{SNAPSHOT_CHUNK_BYTES, Transaction};
 
 /// The limits per joining server and round.
 const MAX_REQUESTS: usize = 64;
@@ -30,6 +30,10 @@ async fn handle_request(
     let checked = view.state.check_server_admission(admission, delegation.as_ref(), inbound.context.get_round());
     checked.map_err(|refusal| if inbound.context.ledger.is_caught_up() { refusal } else { Refusal::Unavailable })?;
     match request {
+        // A member asks when it is cut off.
+        Request::Join(_) if view.state.find_member(admission).is_some_and(|member| *member.admission == *admission) => {
+            Err(Refusal::NotAdmitted)
+        }
         Request::Join(announcement) => {
             inbound.context.propose_transaction(&match delegation.clone() {
                 Some(delegation) => Transaction::AssignSlot(Box::new((admission.clone(), delegation)), announcement),
@@ -75,7 +79,15 @@ pub async fn serve_joining_server(
     ) {
         let request = receive_request(inbound, &mut receiver).await?;
         let response = handle_request(inbound, quotas, &credential, request).await.unwrap_or_else(Response::Refused);
-        send_response(&*inbound.context.observer, &mut sender, &response).await?;
+        let Response::Snapshot(snapshot) = response else {
+            send_response(&*inbound.context.observer, &mut sender, &response).await?;
+            continue;
+        };
+        // Both ends have a timeout per response, so the chunks let a slow link take as long as it needs.
+        let chunks = snapshot.chunks_exact(SNAPSHOT_CHUNK_BYTES);
+        for chunk in chunks.clone().chain([chunks.remainder()]) {
+            send_response(&*inbound.context.observer, &mut sender, &Response::Snapshot(chunk.to_vec())).await?;
+        }
     }
     Err(InboundError::OverQuota)
 }

@@ -8,16 +8,25 @@ use std::sync::Arc;
 
 use qpost_protocol::keys::VerifyingKey;
 use qpost_protocol::restart::RestartRecord;
-use qpost_protocol::{ClientId, Round};
+use qpost_protocol::{ClientId, Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::block::{Block, Transaction};
+use super::holders::RowReport;
 use super::state::LedgerState;
 
 /// The state that 0.2.0 lacks. Until the activation it has its default value, and is neither hashed nor stored.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Activation {
     is_activated: bool,
+    /// The lanes of the code in which the storage budget is counted.
+    pub budget_lanes: usize,
+    /// The latest report of each member.
+    pub row_reports: BTreeMap<ServerId, RowReport>,
+    /// The members and departed servers that have held all rows at some time.
+    pub repaired_servers: ServerSet,
+    /// The rounds of the latest two probes since the latest commit, newest first.
+    pub probe_rounds: [Option<Round>; 2],
     /// The epoch number and the round at which the next selection from a backlog starts.
     pub backlog_cursor: (u64, Round),
     /// The round of each client's revocation, or that of the activation if the revocation precedes it.
@@ -63,6 +72,7 @@ impl LedgerState {
         }
         self.activation = Activation {
             is_activated: true,
+            budget_lanes: self.derive_budget_lanes(),
             revocation_rounds: Arc::new(self.revoked_clients.iter().map(|id| (id, self.round)).collect()),
             ..Activation::default()
         };

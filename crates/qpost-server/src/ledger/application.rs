@@ -108,6 +108,8 @@ impl Application for LedgerApplication {
         let state = &view.state;
         !state.is_activated()
             || state.is_statement_overdue(self.get_block_round(state))
+            || state.is_probe_due(self.get_block_round(state))
+            || state.is_probe_ending(self.get_block_round(state))
             || proposals.find_ready_action(state).is_some()
             || state.exclusions.has_expired_entry(self.get_block_round(state))
             || proposals.needs_block(state, self.get_block_round(state))

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::closing::EpochRelease;
 use super::exclusions::Accusation;
+use super::holders::RowReport;
 use super::reencoding::EncodingReport;
 
 /// The most transactions in one block.
@@ -56,6 +57,8 @@ pub enum Transaction {
     AssignSlot(Box<(ServerAdmission, Delegation)>, Signed<KeyAnnouncement>),
     /// Ends the rules of 0.2.0. Like `Upgrade`, it needs no signature.
     Activate,
+    /// Records whether a member holds all rows of the dropbox.
+    ReportRows(Signed<RowReport>),
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.

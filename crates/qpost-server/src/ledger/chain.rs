@@ -142,8 +142,8 @@ impl LedgerState {
         self.chain.pending.is_none() && self.chain.certified.as_ref().is_none_or(is_old)
     }
 
-    /// Returns the next signer set if the current one has another threshold, or differs from the active
-    /// members by 10%. With a new epoch 5% suffice, since one certificate then serves both.
+    /// Returns the next signer set if the current one has another threshold, has too few spare signers, or differs from
+    /// the active members by 10%. With a new epoch 5% suffice, since one certificate then serves both.
     fn build_successor(&self, is_epoch_new: bool) -> Option<(SignerSet, ServerSet)> {
         let chain = &self.chain;
         let active: ServerSet =
@@ -155,8 +155,13 @@ impl LedgerState {
         let change_count = (chain.signer_ids.len() - usable.len()).max(candidates.difference(&usable).len());
         let is_within_rate =
             chain.refill_round.saturating_sub(self.round) <= (HANDOVER_BURST - 1) * HANDOVER_INTERVAL_ROUNDS;
+        // A certificate must survive the failures that consensus survives, or no order could end the stall after them.
+        let tolerated_count = active.len().saturating_sub(1) / 3;
+        let is_fragile = self.is_activated()
+            && change_count > 0
+            && usable.len() < chain.get_signers().get_quorum() + tolerated_count;
         let is_outdated = (is_within_rate
-            && change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len())
+            && (is_fragile || change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len()))
             || chain.get_signers().threshold != self.threshold;
         let has_enough_keys = candidates.len() >= get_product_quorum(self.threshold, 1)
             && (10 * candidates.len() >= 9 * active.len() || self.round - chain.element_round >= KEY_COLLECTION_ROUNDS);

@@ -142,8 +142,24 @@ impl LedgerState {
         epochs.retain(|open| !open.is_closable(self));
         epochs.drain(..epochs.len().saturating_sub(MAX_EARLIER_EPOCHS));
         self.earlier_epochs = epochs;
+        self.limit_open_epochs(self.get_max_open_bytes());
+    }
+
+    /// Returns the part of a snapshot that is for the superseded epochs and the outcomes.
+    fn get_max_open_bytes(&self) -> usize {
         let directory_bytes = RESERVED_CLIENT_BYTES.saturating_mul(self.get_parameters().client_capacity);
-        self.limit_open_epochs((MAX_SNAPSHOT_BYTES - RESERVED_SNAPSHOT_BYTES).saturating_sub(directory_bytes));
+        (MAX_SNAPSHOT_BYTES - RESERVED_SNAPSHOT_BYTES).saturating_sub(directory_bytes)
+    }
+
+    /// Returns whether the open epochs are below 31/32 of their limits. Beyond that, an epoch that still works is not
+    /// replaced, because its successor would close the oldest one with its saved submissions.
+    pub(super) fn has_room_for_epoch(&self) -> bool {
+        let is_below = |value: usize, limit: usize| value < limit - limit / 32;
+        let measure_bytes = || encode(&(&self.earlier_epochs, self.delivered.union(&self.rejected))).len();
+        !self.is_activated()
+            || self.earlier_epochs.len() < MIN_EARLIER_EPOCHS
+            || (is_below(self.earlier_epochs.len(), MAX_EARLIER_EPOCHS)
+                && is_below(measure_bytes(), self.get_max_open_bytes()))
     }
 
     /// Moves the rejections that no confirmation reports any more to `delivered`, and returns whether there were any.

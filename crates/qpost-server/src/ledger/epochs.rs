@@ -18,6 +18,8 @@ pub const EPOCH_OVERLAP_ROUNDS: Round = 2;
 const EPOCH_BURST: u64 = 64;
 /// The time per further superseded epoch that stays open. The default retention period has 900 of these intervals.
 const EPOCH_INTERVAL_MILLIS: u64 = 48 * 60 * 1000;
+/// The key holders per input lane up to which an upload fits a request.
+const MAX_HOLDERS_PER_LANE: usize = 40;
 
 pub fn build_epoch<'a>(
     number: u64,
@@ -84,7 +86,7 @@ impl LedgerState {
             || (epoch.code_lanes != self.codes.polled_lanes
                 && self.is_upgraded()
                 && !epoch.get_code().is_usable(self.members.len(), self.threshold));
-        self.round - epoch.first_round >= self.get_parameters().epoch_rounds
+        (self.round - epoch.first_round >= self.get_parameters().epoch_rounds && self.has_room_for_epoch())
             || epoch.threshold != self.threshold
             || epoch.parameters != self.parameters
             || epoch.holders.iter().any(|holder| self.revoked_servers.contains(holder.id))
@@ -114,12 +116,23 @@ impl LedgerState {
         self.get_member_set().difference(&self.exclusions.get_excluded()).iter().collect()
     }
 
+    /// Returns whether the active members suffice for an epoch. Fewer than a round quorum may get so few input lanes that
+    /// a client's upload exceeds the size of a request.
+    fn has_enough_key_holders(&self) -> bool {
+        let count = self.get_active_members().len();
+        let is_upload_small = count <= MAX_HOLDERS_PER_LANE * get_input_lanes(count, self.threshold);
+        count >= get_product_quorum(self.threshold, 1)
+            && (!self.is_activated() || is_upload_small || count >= self.get_round_quorum())
+    }
+
     /// Starts a new epoch if that is required, or if the current one is outdated and the rate limit allows it.
     pub(super) fn renew_epoch(&mut self) {
-        let has_enough_holders = self.get_active_members().len() >= get_product_quorum(self.threshold, 1);
+        let has_enough_holders = self.has_enough_key_holders();
         let age_rounds = self.round - self.epoch.first_round;
         let is_within_rate = || age_rounds >= self.get_epoch_interval_rounds() || self.has_epoch_tokens(1);
-        let is_due = || self.is_renewal_required() || (is_within_rate() && self.is_epoch_outdated());
+        let is_due = || {
+            self.is_renewal_required() || (is_within_rate() && self.is_epoch_outdated() && self.has_room_for_epoch())
+        };
         if !(has_enough_holders && age_rounds >= EPOCH_OVERLAP_ROUNDS && is_due()) {
             return;
         }

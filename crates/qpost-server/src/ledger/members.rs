@@ -89,6 +89,36 @@ impl LedgerState {
         inactive.max_by_key(|(_, member)| member.missed_commit_count).map(|(&id, _)| id)
     }
 
+    /// Returns the member that leaves when `server` joins.
+    fn select_replaced_member(&self, server: &ServerAdmission) -> Option<ServerId> {
+        // A member that missed the latest commit may have returned during the stall.
+        if self.find_unresponsive_members().is_some() {
+            return self
+                .find_removable_members(self.threshold)
+                .iter()
+                .next()
+                .or_else(|| self.find_unrepaired_member(server));
+        }
+        self.find_replaced_member().or_else(|| self.find_unrepaired_member(server))
+    }
+
+    fn is_returning_holder(&self, server: &ServerAdmission) -> bool {
+        let has_same_key = |departed: &DepartedServer| departed.verifying_key == server.keys.value.verifying_key;
+        self.activation.repaired_servers.contains(server.get_id())
+            && self.departed_servers.get(&server.get_id()).is_some_and(has_same_key)
+    }
+
+    /// Returns a member that has never held all rows, if `server` has, and its join would otherwise wait for more such
+    /// members. They may need its shares. At most 5% of the members, and at least one, change that way per commit.
+    fn find_unrepaired_member(&self, server: &ServerAdmission) -> Option<ServerId> {
+        let (members, threshold) = (self.get_member_set(), get_threshold(self.members.len() + 1));
+        let joined_count = members.difference(&self.committed.as_ref()?.participants).len();
+        let is_needed =
+            threshold > self.threshold && self.is_returning_holder(server) && !self.has_row_holders(threshold);
+        let unrepaired = members.difference(&self.activation.repaired_servers);
+        unrepaired.iter().last().filter(|_| is_needed && joined_count <= members.len() / 20)
+    }
+
     /// Returns the most members that one operator runs.
     pub(super) fn count_largest_operator(&self) -> usize {
         let mut counts = BTreeMap::new();
@@ -100,7 +130,7 @@ impl LedgerState {
 
     /// Checks the limits on adding `server`, which is not a member.
     pub(super) fn check_join(&self, server: &ServerAdmission) -> Result<(), Refusal> {
-        let replaced = self.find_replaced_member();
+        let replaced = self.select_replaced_member(server);
         let threshold = self.threshold.max(get_threshold(self.members.len() + usize::from(replaced.is_none())));
         let operator = server.grant.value.name.to_lowercase();
         let remaining = self.members.iter().filter(|&(&id, _)| Some(id) != replaced);
@@ -109,12 +139,16 @@ impl LedgerState {
         require_condition(operator_count < threshold, Refusal::OperatorLimit)?;
         // Resharing needs t surplus dealers, and only earlier members hold the stored shares.
         let max_threshold = self.committed_threshold + (self.committed_threshold / 10).max(1);
-        require_condition(threshold <= max_threshold.max(self.threshold), Refusal::Rejected)
+        let is_gradual = threshold <= max_threshold.max(self.threshold);
+        require_condition(is_gradual && self.is_threshold_supported(threshold), Refusal::ThresholdDelayed)
     }
 
     pub(super) fn add_member(&mut self, server: &ServerAdmission) {
-        if let Some(replaced) = self.find_replaced_member() {
+        if let Some(replaced) = self.select_replaced_member(server) {
             self.remove_members(|id, _| id == replaced);
+        }
+        if !self.is_returning_holder(server) {
+            self.activation.repaired_servers.remove(server.get_id());
         }
         self.departed_servers.remove(&server.get_id());
         Arc::make_mut(&mut self.extension.former_grants).remove(&server.get_id());
@@ -127,6 +161,7 @@ impl LedgerState {
         for (id, member) in Vec::from_iter(self.members.extract_if(.., |&id, member| predicate(id, member))) {
             self.record_former_grant(&member);
             self.reencoding.complete_members.remove(id);
+            self.activation.row_reports.remove(&id);
             let verifying_key = member.admission.keys.value.verifying_key;
             let last_contact = Some((member.get_endpoint().clone(), self.round));
             self.departed_servers.insert(id, DepartedServer { verifying_key, last_contact });
@@ -168,6 +203,23 @@ impl LedgerState {
         let first_retained_round = self.round.saturating_sub(self.get_parameters().retention_rounds);
         for departed in self.departed_servers.values_mut() {
             departed.last_contact.take_if(|(_, round)| *round < first_retained_round);
+        }
+    }
+
+    /// Forgets each server that left over a retention period ago, and whose grant has expired. A new grant can then use
+    /// its identifier. The key holders of open epochs and the servers in operators' slots stay.
+    pub(super) fn prune_departed_servers(&mut self) {
+        let unix_millis = self.get_parameters().get_round_time(self.round, 0.0);
+        let is_obsolete = |&(&id, departed): &(&ServerId, &DepartedServer)| {
+            departed.last_contact.is_none()
+                && !self.extension.slot_assignments.contains_key(&id)
+                && self.find_server_grant(id).is_some_and(|grant| grant.expiry_unix_millis < unix_millis)
+                && self.iter_open_epochs().all(|epoch| epoch.find_holder_index(id).is_none())
+        };
+        for id in Vec::from_iter(self.departed_servers.iter().filter(is_obsolete).map(|(&id, _)| id)) {
+            self.departed_servers.remove(&id);
+            self.activation.repaired_servers.remove(id);
+            Arc::make_mut(&mut self.extension.former_grants).remove(&id);
         }
     }
 

@@ -25,6 +25,7 @@ enum TransactionKey {
     Accuse(ServerId),
     Restart(u32),
     LeaveServer(ServerId),
+    ReportRows(ServerId),
     JoinServer(ServerId),
     AnnounceKey(ServerId),
     AnnounceChainKey(ServerId),
@@ -46,6 +47,7 @@ impl TransactionKey {
             Transaction::Accuse(accusation) => Self::Accuse(accusation.value.accuser),
             Transaction::LeaveServer(departure) => Self::LeaveServer(departure.value.server),
             Transaction::ReleaseEpoch(release) => Self::ReleaseEpoch(release.value.epoch, release.value.server),
+            Transaction::ReportRows(report) => Self::ReportRows(report.value.server),
             Transaction::ReportEncoding(report) => Self::ReportEncoding(report.value.server),
             Transaction::ApplyOrder(order) => match &order.value {
                 Order::RevokeOnlineKey(key) => Self::RevokeOnlineKey(*key),
@@ -101,6 +103,7 @@ impl Proposals {
 
     /// Returns whether the transactions need a block of their own. Routine key changes, releases and encoding reports
     /// wait for the next commit unless they exceed one block, as they do when all members of a large network send one.
+    /// During a stall, the row reports of one round share a block in the next.
     pub fn needs_block(&self, state: &LedgerState, round: Round) -> bool {
         self.transactions.len() > MAX_BLOCK_TRANSACTIONS
             || self.iter_transactions().any(|pooled| {
@@ -108,6 +111,7 @@ impl Proposals {
                     Transaction::AnnounceKey(announcement) => !announcement.value.is_current_key_lost,
                     Transaction::AnnounceChainKey(announcement) => !announcement.value.is_current_key_lost,
                     Transaction::ReleaseEpoch(_) | Transaction::ReportEncoding(_) => true,
+                    Transaction::ReportRows(report) => !state.is_stalled(round) || report.value.round >= round,
                     _ => false,
                 };
                 !is_routine && pooled.is_valid(state, round)

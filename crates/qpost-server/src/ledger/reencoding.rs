@@ -155,7 +155,12 @@ impl LedgerState {
         let DropboxCodes { polled_lanes, target_lanes, .. } = self.codes;
         let rules = self.get_code_rules();
         if !rules.is_tolerable(self.members.len(), target_lanes) {
-            return rules.select_lanes(self.members.len());
+            // After departures t exceeds a fifth of the members, and no code may correct that many replies.
+            let server_count = self.members.len() - self.members.len() / 20;
+            return match self.is_activated() {
+                true => Code::find_widest(|code| code.is_tolerable(server_count, self.threshold)).get_lanes(),
+                false => rules.select_lanes(self.members.len()),
+            };
         }
         // Members that are about to be removed do not justify more lanes.
         let supported_lanes = rules.select_lanes(self.get_active_members().len());
@@ -172,6 +177,7 @@ impl LedgerState {
     /// cannot answer them at once, and resume for each window when it is re-encoded.
     pub(super) fn adapt_codes(&mut self) {
         let target_lanes = self.select_target_lanes();
+        let target_lanes = if self.is_activated() { self.limit_target_lanes(target_lanes) } else { target_lanes };
         if target_lanes != self.codes.target_lanes {
             (self.codes.target_lanes, self.codes.first_target_row) = (target_lanes, self.rows.end);
             self.codes.stored_lanes.insert(target_lanes);

@@ -25,14 +25,14 @@ impl LedgerState {
         self.rows.end.saturating_sub(self.find_first_pollable_row(self.round))
     }
 
-    /// Returns the size of one server's shares of the rows within retention. It counts only the target code, so that
-    /// the copies of a re-encoding expire no row.
+    /// Returns the size of one server's shares of the rows within retention. It counts only the target code.
     pub fn get_dropbox_bytes(&self) -> u64 {
         self.count_pollable_rows().saturating_mul(Code::from_lanes(self.codes.target_lanes).get_row_bytes())
     }
 
     fn is_over_budget(&self) -> bool {
-        self.get_dropbox_bytes() >= self.get_parameters().storage_budget_bytes
+        self.count_pollable_rows().saturating_mul(self.get_budget_code().get_row_bytes())
+            >= self.get_parameters().storage_budget_bytes
     }
 
     fn get_checkpoint_interval(&self) -> u64 {
@@ -50,7 +50,7 @@ impl LedgerState {
     /// Returns the rounds of rows that the storage budget holds, at the mean rate of the stored ones.
     fn estimate_budget_rounds(&self) -> u64 {
         let (first_round, first_row) = self.row_checkpoints.front().copied().unwrap_or((self.round, self.rows.end));
-        let row_bytes = Code::from_lanes(self.codes.target_lanes).get_row_bytes();
+        let row_bytes = self.get_budget_code().get_row_bytes();
         let added_bytes = u128::from(self.rows.end - first_row) * u128::from(row_bytes);
         let budget =
             u128::from(self.get_parameters().storage_budget_bytes) * u128::from((self.round - first_round).max(1));

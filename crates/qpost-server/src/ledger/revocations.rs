@@ -51,6 +51,7 @@ impl LedgerState {
     pub(super) fn revoke_server(&mut self, id: ServerId) {
         self.revoked_servers.insert(id);
         self.departed_servers.remove(&id);
+        self.activation.row_reports.remove(&id);
         if let Some(member) = self.members.remove(&id) {
             self.record_former_grant(&member);
         }

@@ -48,11 +48,15 @@ impl LedgerState {
         announcement_round: Round,
     ) -> Result<(), Refusal> {
         let Some(member) = self.members.get(&server.get_id()) else { return self.check_join(server) };
-        let is_usable = |member: &&Member| member.is_active() && !member.is_current_key_lost;
+        let unresponsive = self.find_unresponsive_members().unwrap_or_default();
+        let is_usable = |member: &&Member| {
+            member.is_active() && !member.is_current_key_lost && !unresponsive.contains(member.admission.get_id())
+        };
         let remaining_count = self.members.values().filter(is_usable).count().saturating_sub(1);
         let is_tolerable = !is_usable(&member) || 5 * remaining_count >= 4 * self.members.len();
         let is_new = *member.admission != *server && Some(announcement_round) > member.announcement_round;
-        require_condition(is_new && is_tolerable, Refusal::Rejected)
+        require_condition(is_new, Refusal::Rejected)?;
+        require_condition(is_tolerable, Refusal::ReplacementDelayed)
     }
 
     pub(super) fn assign_slot(&mut self, server: &ServerAdmission, assignment: &SlotAssignment) {
@@ -66,7 +70,8 @@ impl LedgerState {
             Some(member) => {
                 *member = Member::from_admission(server.clone());
                 self.chain.announcements.remove(&id);
-                self.reencoding.complete_members.remove(id);
+                self.activation.repaired_servers.remove(id);
+                self.record_disk_loss(id);
             }
         }
         // Clients dial the epoch's endpoint, so the member is of no use to them before the next epoch.

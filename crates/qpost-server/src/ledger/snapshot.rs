@@ -23,6 +23,9 @@ const EXTENDED_SNAPSHOT_VERSION: u8 = 9;
 /// The version of 0.1.0, which has no extension.
 const RELEASED_SNAPSHOT_VERSION: u8 = 8;
 
+/// The bytes of a snapshot in each response to a joining server. A shorter chunk is the last.
+pub const SNAPSHOT_CHUNK_BYTES: usize = 64 << 10;
+
 /// The longest history. Only a chain that certifies nothing reaches it, and the history then restarts unproven.
 pub(super) const MAX_HISTORY_BLOCKS: usize = 512;
 

@@ -7,7 +7,7 @@ use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAM
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
 use qpost_protocol::parameters::{
-    MAX_CLIENT_CAPACITY, Parameters, get_product_quorum, get_round_quorum, get_threshold,
+    MAX_CLIENT_CAPACITY, Parameters, get_max_client_capacity, get_product_quorum, get_round_quorum, get_threshold,
 };
 use qpost_protocol::restart::Restart;
 use qpost_protocol::wire::Refusal;
@@ -34,6 +34,7 @@ impl LedgerState {
             Transaction::ReleaseEpoch(release) => release.value.server,
             Transaction::AnnounceChainKey(announcement) => announcement.value.server,
             Transaction::ReportEncoding(report) => report.value.server,
+            Transaction::ReportRows(report) => report.value.server,
             _ => return None,
         };
         Some(self.members.get(&signer)?.admission.keys.value.verifying_key)
@@ -63,6 +64,7 @@ impl LedgerState {
             Transaction::ReleaseEpoch(release) => self.is_signed_by_member(transaction, release),
             Transaction::AnnounceChainKey(announcement) => self.is_signed_by_member(transaction, announcement),
             Transaction::ReportEncoding(report) => self.is_signed_by_member(transaction, report),
+            Transaction::ReportRows(report) => self.is_signed_by_member(transaction, report),
             Transaction::CertifyStatement(certificate) => {
                 self.chain.get_signers().verify_certificate(self.network, certificate).is_ok()
             }
@@ -122,6 +124,9 @@ impl LedgerState {
             Transaction::ReportEncoding(Signed { value: report, .. }) => {
                 let is_current = report.start_stage == self.reencoding.start_stage && is_recent(report.round);
                 require_condition(is_current && self.needs_encoding_report(report.server), Refusal::Rejected)
+            }
+            Transaction::ReportRows(Signed { value: report, .. }) => {
+                require_condition(is_recent(report.round) && self.is_row_report_new(report), Refusal::Rejected)
             }
             Transaction::ApplyOrder(order) => {
                 require_condition(!self.is_order_applied(&order.value), Refusal::Rejected)?;
@@ -196,13 +201,10 @@ impl LedgerState {
 
     /// Refuses an order that changes the shape of stored data, or after which no round could commit.
     fn check_order(&self, order: &Order, round: Round) -> Result<(), Refusal> {
-        let code_lanes = self.get_quorum_lanes();
         let is_allowed = match order {
             Order::RevokeServer(id) => return self.check_server_removal(*id),
             Order::RevokeClient(id) => (id.0 as usize) < self.get_parameters().client_capacity,
-            Order::SetParameters(parameters) => {
-                self.are_parameters_allowed(&parameters.value, self.members.len(), code_lanes)
-            }
+            Order::SetParameters(parameters) => return self.check_parameters(&parameters.value),
             Order::Restart(restart) => restart.base.is_none() && self.is_restart_allowed(restart),
             Order::ExtendedRestart(..) => self.is_activated() && self.is_restart_order_allowed(order, None),
             Order::RevokeOnlineKeysBefore(_) | Order::RegisterOnlineKey(..) | Order::RevokeOperatorKey(_) => {
@@ -218,8 +220,17 @@ impl LedgerState {
         require_condition(is_allowed, Refusal::Rejected)
     }
 
+    fn check_parameters(&self, new: &Parameters) -> Result<(), Refusal> {
+        let member_count = self.members.len();
+        require_condition(self.are_parameters_allowed(new, member_count, self.get_quorum_lanes()), Refusal::Rejected)?;
+        let max_capacity = get_max_client_capacity(member_count).max(self.get_parameters().client_capacity);
+        require_condition(!self.is_activated() || new.client_capacity <= max_capacity, Refusal::CapacityTooLarge)?;
+        let threshold = self.get_next_threshold(new, member_count);
+        require_condition(self.is_threshold_supported(threshold), Refusal::ThresholdDelayed)
+    }
+
     /// Returns the threshold of `member_count` members under the `new` parameters.
-    fn get_next_threshold(&self, new: &Parameters, member_count: usize) -> usize {
+    pub(super) fn get_next_threshold(&self, new: &Parameters, member_count: usize) -> usize {
         let kept_threshold = if new.threshold_serial > self.get_parameters().serial { 0 } else { self.threshold };
         kept_threshold.max(new.min_threshold).max(get_threshold(member_count))
     }
@@ -278,6 +289,7 @@ impl LedgerState {
             }
             Transaction::CertifyStatement(certificate) => self.chain.record_certificate(certificate, self.round),
             Transaction::ReportEncoding(report) => _ = self.reencoding.complete_members.insert(report.value.server),
+            Transaction::ReportRows(report) => self.record_row_report(&report.value),
             Transaction::ApplyOrder(order) => self.apply_order(order),
         }
     }
@@ -289,7 +301,7 @@ impl LedgerState {
             member.is_current_key_lost |= announcement.is_current_key_lost;
         }
         if announcement.is_current_key_lost {
-            self.reencoding.complete_members.remove(announcement.server);
+            self.record_disk_loss(announcement.server);
         }
     }
 
@@ -308,6 +320,7 @@ impl LedgerState {
                 // A lower threshold would let the largest operator alone link senders to recipients.
                 let operator_bound =
                     if self.is_upgraded() { self.count_largest_operator().min(self.threshold) } else { 0 };
+                self.remove_unresponsive_members(&parameters.value);
                 self.apply_parameters(parameters);
                 self.threshold = self.threshold.max(operator_bound);
             }

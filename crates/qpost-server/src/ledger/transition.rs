@@ -52,6 +52,7 @@ impl LedgerState {
             state.exclusions.record_stall(block.round, state.get_committed_round());
             state.exclusions.match_disputes(&state.get_member_set(), state.get_round_quorum());
         }
+        state.start_probe_if_due();
         state.renew_epoch();
         state.issue_statement();
         Ok(state)
@@ -132,6 +133,8 @@ impl LedgerState {
         self.committed_threshold = self.threshold;
         if self.is_activated() {
             self.activation.committed_revoked_count = self.revoked_clients.len() as u32;
+            self.activation.probe_rounds = [None; 2];
+            self.prune_departed_servers();
         }
         self.advance_reencoding();
         self.adapt_codes();

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::Presence;
 use super::epoch_keys::is_epoch_key_stored;
-use super::join::{BootstrapPeer, JoinError, contact_servers};
+use super::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
 use crate::ServerError;
 use crate::identity::{GENESIS_FILE, Identity, read_genesis};
 use crate::ledger::{ChainStore, LedgerState, LedgerView, SnapshotError};
@@ -70,6 +70,7 @@ pub async fn download_base_view(
     loop {
         let mut remaining = bootstrap.to_vec();
         remaining.shuffle(&mut environment.entropy.create_rng());
+        let downloads = &Downloads::default();
         let fetch_view = |endpoint| async move {
             let mut bootstrap_peer = BootstrapPeer::connect_to(environment, identity, &endpoint, traffic).await?;
             bootstrap_peer
@@ -78,6 +79,7 @@ pub async fn download_base_view(
                     chain_store,
                     None,
                     ThresholdBound { threshold: identity.min_threshold, serial: 0 },
+                    downloads,
                 )
                 .await
         };

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use qpost_consensus::DownloadPacer;
 use qpost_net::{FrameReceiver, FrameSender, NetError, Traffic, connect};
 use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
 use qpost_protocol::chain::ChainError;
@@ -13,18 +15,57 @@ use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::Signed;
 use qpost_protocol::wire::{Hello, MAX_SNAPSHOT_BYTES, Refusal, Request, Response};
 use qpost_runtime::{Backoff, Environment};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ServerError;
 use crate::identity::Identity;
-use crate::ledger::{ChainStore, LedgerView, SnapshotError};
+use crate::ledger::{ChainStore, LedgerView, SNAPSHOT_CHUNK_BYTES, SnapshotError};
 
-/// The time in which a member must answer, including the transfer of a snapshot.
+/// The time in which a member must send a response, or one chunk of a snapshot.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time after which a second server is contacted while the first has not answered. It doubles with
-/// each further server, so that a slow download is not repeated many times.
+/// each further server.
 const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// The time after which a second download of a snapshot starts beside the first.
+const FIRST_DOWNLOAD_DELAY: Duration = Duration::from_secs(4);
+/// The interval at which a task checks the running downloads.
+const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The snapshot downloads of one call of [`contact_servers`].
+pub struct Downloads {
+    pacer: Mutex<DownloadPacer>,
+    /// Each running download holds a clone.
+    running: Arc<()>,
+}
+
+impl Default for Downloads {
+    fn default() -> Self {
+        Self { pacer: Mutex::new(DownloadPacer::new(FIRST_DOWNLOAD_DELAY)), running: Arc::default() }
+    }
+}
+
+impl Downloads {
+    fn is_running(&self) -> bool {
+        Arc::strong_count(&self.running) > 1
+    }
+
+    /// Waits until a download may start. It counts as running until the result is dropped.
+    async fn start_download(&self) -> Arc<()> {
+        while !self.pacer.lock().try_start_download(self.is_running()) {
+            sleep(DOWNLOAD_POLL_INTERVAL).await;
+        }
+        self.running.clone()
+    }
+
+    /// Waits for `min_duration`, and then until no download is running.
+    pub async fn wait_until_idle(&self, min_duration: Duration) {
+        sleep(min_duration).await;
+        while self.is_running() {
+            sleep(DOWNLOAD_POLL_INTERVAL).await;
+        }
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum JoinError {
@@ -40,6 +81,8 @@ pub enum JoinError {
     InvalidChain(#[from] ChainError),
     #[error("the member's snapshot is invalid: {0}")]
     InvalidSnapshot(#[from] SnapshotError),
+    #[error("the member's snapshot exceeds {MAX_SNAPSHOT_BYTES} bytes")]
+    SnapshotTooLarge,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("cannot store the chain of signer sets: {0}")]
@@ -64,6 +107,10 @@ impl BootstrapPeer {
 
     async fn send_request(&mut self, request: &Request) -> Result<Response, JoinError> {
         self.0.send_frame(&encode(request)).await?;
+        self.receive_response().await
+    }
+
+    async fn receive_response(&mut self) -> Result<Response, JoinError> {
         let frame =
             timeout(RESPONSE_TIMEOUT, self.1.receive_frame(MAX_SNAPSHOT_BYTES)).await.or(Err(JoinError::Timeout))??;
         match decode(&frame)? {
@@ -72,10 +119,14 @@ impl BootstrapPeer {
         }
     }
 
-    /// Asks the member to propose this server for the membership, if it is not in it.
-    pub async fn request_join(&mut self, announcement: Signed<KeyAnnouncement>) -> Result<(), JoinError> {
+    /// Asks the member to propose this server for the membership, if it is not in it. Returns the reason if the
+    /// ledger delays the join.
+    pub async fn request_join(&mut self, announcement: Signed<KeyAnnouncement>) -> Result<Option<Refusal>, JoinError> {
         match self.send_request(&Request::Join(announcement)).await {
-            Ok(_) | Err(JoinError::Refused(Refusal::NotAdmitted | Refusal::Rejected)) => Ok(()),
+            Ok(_) | Err(JoinError::Refused(Refusal::NotAdmitted)) => Ok(None),
+            Err(JoinError::Refused(
+                refusal @ (Refusal::ThresholdDelayed | Refusal::ReplacementDelayed | Refusal::Rejected),
+            )) => Ok(Some(refusal)),
             Err(error) => Err(error),
         }
     }
@@ -101,6 +152,21 @@ impl BootstrapPeer {
         }
     }
 
+    async fn download_snapshot(&mut self) -> Result<Vec<u8>, JoinError> {
+        self.0.send_frame(&encode(&Request::GetSnapshot)).await?;
+        let mut snapshot = Vec::new();
+        while snapshot.len() <= MAX_SNAPSHOT_BYTES {
+            let Response::Snapshot(chunk) = self.receive_response().await? else {
+                return Err(JoinError::UnexpectedResponse { expected: "Snapshot" });
+            };
+            snapshot.extend_from_slice(&chunk);
+            if chunk.len() < SNAPSHOT_CHUNK_BYTES {
+                return Ok(snapshot);
+            }
+        }
+        Err(JoinError::SnapshotTooLarge)
+    }
+
     /// Downloads and verifies the member's state, and the elements before it. No stored element may supersede it.
     pub async fn fetch_view(
         &mut self,
@@ -108,12 +174,12 @@ impl BootstrapPeer {
         chain_store: &Arc<ChainStore>,
         known_view: Option<&LedgerView>,
         bound: ThresholdBound,
+        downloads: &Downloads,
     ) -> Result<LedgerView, JoinError> {
+        let _download = downloads.start_download().await;
         self.fetch_elements(environment, chain_store).await?;
         let next_position = chain_store.get_next_position();
-        let Response::Snapshot(snapshot) = self.send_request(&Request::GetSnapshot).await? else {
-            return Err(JoinError::UnexpectedResponse { expected: "Snapshot" });
-        };
+        let snapshot = self.download_snapshot().await?;
         let view = LedgerView::verify_snapshot(&snapshot, chain_store, known_view, bound).and_then(|view| {
             match view.state.chain.certified {
                 None => Err(SnapshotError::Unproven),
@@ -134,10 +200,14 @@ pub async fn contact_servers<T, Contact: Future<Output = Result<T, JoinError>>>(
     contact: impl Fn(Endpoint) -> Contact,
 ) -> Result<T, Vec<(Endpoint, JoinError)>> {
     let (mut pending, mut failures, mut backoff) =
-        (FuturesUnordered::new(), Vec::new(), Backoff::new(FIRST_HEDGE_DELAY));
+        (FuturesUnordered::new(), Vec::<(Endpoint, JoinError)>::new(), Backoff::new(FIRST_HEDGE_DELAY));
     let mut hedge_delay = backoff.take_delay(MAX_HEDGE_DELAY);
+    let mut start_time = Instant::now();
     loop {
-        if let Some(endpoint) = next_endpoint() {
+        // Only a download lasts this long. Its sender may prolong it, so the servers that have failed are tried again.
+        let is_retry_due = start_time.elapsed() > 2 * RESPONSE_TIMEOUT && !failures.is_empty();
+        if let Some(endpoint) = next_endpoint().or_else(|| is_retry_due.then(|| failures.remove(0).0)) {
+            start_time = Instant::now();
             let result = contact(endpoint.clone());
             pending.push(async move { result.await.map_err(|error| (endpoint, error)) });
         }

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::base_view::{check_first_start, download_base_view, read_base_view};
 pub use self::epoch_keys::{EpochKeys, store_new_epoch_key};
-use self::join::{BootstrapPeer, JoinError, contact_servers};
+use self::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
 use self::leave::announce_departure;
 pub use self::leave::leave_network;
 pub use self::link_keys::run_link_key_derivation;
@@ -212,12 +212,14 @@ impl MembershipTask<'_> {
         if is_reachable && std::mem::take(&mut self.is_withdrawn) {
             context.mesh.set_peers(self.peers.clone());
         }
+        let downloads = &Downloads::default();
         let contact = |endpoint| async move {
             let mut bootstrap_peer =
                 BootstrapPeer::connect_to(&context.environment, &context.identity, &endpoint, &context.traffic).await?;
             // Otherwise all known servers have left, and the next test asks the members of the bootstrap peer's state.
-            if is_reachable {
-                bootstrap_peer.request_join(announcement.clone()).await?;
+            if is_reachable && let Some(refusal) = bootstrap_peer.request_join(announcement.clone()).await? {
+                tracing::info!("cannot join yet: {refusal}");
+                context.progress.lock().waiting_reason = Some(format!("cannot join yet: {refusal}"));
             }
             bootstrap_peer
                 .fetch_view(
@@ -225,12 +227,18 @@ impl MembershipTask<'_> {
                     chain_store,
                     Some(view),
                     ThresholdBound::from_epoch(&view.state.epoch),
+                    downloads,
                 )
                 .await
         };
         let contacts = contact_servers(|| presence.take_introduction().or_else(|| known.pop()), contact);
-        let result = timeout(context.parameters.get_round_duration().max(4 * context.timeouts.step), contacts).await;
-        result.unwrap_or(Err(Vec::new())).map_err(|failures| {
+        let min_duration = context.parameters.get_round_duration().max(4 * context.timeouts.step);
+        let result = tokio::select! {
+            biased;
+            result = contacts => result,
+            () = downloads.wait_until_idle(min_duration) => Err(Vec::new()),
+        };
+        result.map_err(|failures| {
             let failure = failures.into_iter().max_by_key(|(_, error)| matches!(error, JoinError::Refused(_)));
             failure.map_or("cannot join: no known server answers".to_owned(), |(endpoint, error)| {
                 format!("cannot join through {}: {error}", endpoint.address)
@@ -249,6 +257,10 @@ impl MembershipTask<'_> {
         };
         match result {
             Ok(view) => {
+                // The mesh serves only members, and a server may leave the membership before a slow download ends.
+                if view.state.height > context.get_view().state.height {
+                    context.ledger.consensus.offer_snapshot(view.encode_snapshot().into());
+                }
                 self.update_peers(&view.state);
                 self.next_join_time = Instant::now() + 2 * context.timeouts.step;
             }

@@ -3,7 +3,7 @@
 use qpost_admin::ParameterChanges;
 use qpost_protocol::ServerId;
 
-use crate::cluster::{Cluster, ROUND};
+use crate::cluster::{Cluster, ClusterOptions, ROUND};
 
 fn start_network(seed: u64, server_count: usize) -> Cluster {
     Cluster::start_network(seed, server_count, ParameterChanges::default())
@@ -203,4 +203,33 @@ fn operator_replaces_a_running_server_and_changes_its_address() {
     let admissions = crate::organizer::query_members(&mut cluster).admissions;
     assert_eq!(admissions.servers[10].endpoint.as_ref().unwrap().address, "server11:7500");
     cluster.assert_all_read(5);
+}
+
+#[test]
+fn join_that_raises_the_threshold_waits_for_repair_and_says_so() {
+    let options = ClusterOptions { client_count: 2, has_jitter: true, row_count: 200 };
+    let mut cluster = Cluster::start_with_options(12, 10, ParameterChanges::default(), options);
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(3);
+    let joined = Vec::from_iter((0..15).map(|_| cluster.add_server()));
+    cluster.run_rounds(2);
+    let reasons = Vec::from_iter(joined.iter().filter_map(|&server| cluster.get_status(server).waiting_reason));
+    assert!(reasons.iter().any(|reason| reason.contains("until more servers hold the stored mail")), "{reasons:?}");
+    cluster.wait_for_status(0, 40, |status| status.member_count == 25);
+    cluster.start_client(1);
+    cluster.assert_all_read(10);
+}
+
+#[test]
+fn new_servers_replace_the_dead_ones_during_a_stall() {
+    let mut cluster = start_network(13, 56);
+    cluster.crash_servers(38..56);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(8);
+    let status = cluster.get_status(0);
+    assert!(status.last_committed_round < status.round.checked_sub(6));
+    (38..status.quorum).for_each(|_| _ = cluster.add_server());
+    cluster.assert_all_read(10);
+    assert_eq!(cluster.get_status(0).threshold, 11);
 }

@@ -171,3 +171,19 @@ fn elements_that_follow_a_later_one_are_not_stored_unverified() {
         .unwrap();
     assert_eq!(store.get_next_position().index, 0);
 }
+
+#[test]
+fn every_consensus_quorum_of_a_shrinking_network_can_certify() {
+    for server_count in [15, 20, 25, 40, 60] {
+        let mut state = create_certified_state(server_count);
+        for member_count in (state.get_round_quorum() as u16 - 1..server_count).rev() {
+            state.round += 1;
+            state.announce_chain_keys(&create_set(0..member_count), &ServerSet::default());
+            state.run_rounds(5, &create_set(0..member_count));
+            state.hand_over_chain();
+            let failed_count = usize::from(member_count - 1) / 3;
+            let signer_count = state.chain.signer_ids.intersection(&state.get_member_set()).len() - failed_count;
+            assert!(signer_count >= state.chain.get_signers().get_quorum(), "{member_count} of {server_count}");
+        }
+    }
+}

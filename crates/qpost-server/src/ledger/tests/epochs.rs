@@ -92,3 +92,26 @@ fn retention_period_of_500_servers_and_5000_clients_fits_the_size_limit() {
     let is_pending = |id| state.is_submission_pending(0, SubmissionId { round: 7, client: ClientId(id) });
     assert_eq!([4997, 4998, 4999].map(is_pending), [true, false, false]);
 }
+
+#[test]
+fn stall_of_over_1024_epoch_lifetimes_closes_no_epoch() {
+    let mut state = create_state_with_parameters(10, Parameters { epoch_rounds: 2, ..create_parameters(10) });
+    state.report_lost_keys_until(2200);
+    state.run_rounds(1, &create_set(0..10));
+    assert!(state.is_submission_pending(0, get_submission(0)));
+}
+
+#[test]
+#[should_panic(expected = "the size limit has closed an epoch with a saved submission")]
+fn over_1024_orders_within_a_retention_period_close_no_epoch() {
+    let mut state = create_genesis_state(10);
+    for _ in 0..1025 {
+        state.round += 2;
+        state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(None)))).unwrap();
+    }
+    state.run_rounds(1, &create_set(0..10));
+    assert!(
+        state.is_submission_pending(0, get_submission(0)),
+        "the size limit has closed an epoch with a saved submission"
+    );
+}

@@ -85,7 +85,7 @@ fn working_member_is_not_replaced_while_a_fifth_are_inactive() {
     let mut state = create_genesis_state(10);
     assign_slot(&mut state, 10, 200, 1).unwrap();
     state.run_rounds(1, &create_set(2..11));
-    assert_eq!(assign_slot(&mut state, 10, 201, 2), Err(Refusal::Rejected.into()));
+    assert_eq!(assign_slot(&mut state, 10, 201, 2), Err(Refusal::ReplacementDelayed.into()));
     state.run_rounds(1, &create_set(2..10));
     assign_slot(&mut state, 10, 201, 2).unwrap();
 }
@@ -156,4 +156,14 @@ fn online_key_revokes_only_clients_within_its_permit() {
     for mut state in [expired, revoked, state] {
         assert_eq!(state.try_transaction(create_revocation(2, ORGANIZER)), Err(Refusal::PermitInvalid.into()));
     }
+}
+
+#[test]
+fn server_whose_failure_stalls_the_rounds_is_replaced_after_a_probe() {
+    let mut state = create_genesis_state(10);
+    assign_slot(&mut state, 10, 200, 200).unwrap();
+    state.run_rounds(1, &create_set(0..8).union(&create_set(10..11)));
+    assert_eq!(assign_slot(&mut state, 10, 201, 201), Err(Refusal::ReplacementDelayed.into()));
+    state.run_probe(0..8);
+    assign_slot(&mut state, 10, 201, 201).unwrap();
 }

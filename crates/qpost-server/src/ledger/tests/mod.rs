@@ -6,6 +6,8 @@ mod confirmations;
 mod epochs;
 mod fuzz_targets;
 mod grants;
+mod holders;
+mod outages;
 mod properties;
 mod reencoding;
 mod retention;

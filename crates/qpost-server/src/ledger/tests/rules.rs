@@ -76,7 +76,8 @@ fn threshold_does_not_ratchet_when_one_server_is_replaced_per_round() {
 fn joins_raise_the_threshold_gradually() {
     let mut state = create_genesis_state(10);
     (10..19).for_each(|id| state.try_join(id).unwrap());
-    assert_eq!((state.try_join(19), state.threshold), (REJECTED, 3));
+    assert_eq!((state.try_join(19), state.threshold), (Err(Refusal::ThresholdDelayed.into()), 3));
+    state.report_rows(0..19);
     state.run_rounds(1, &create_set(0..19));
     assert_eq!((state.try_join(19), state.threshold), (Ok(()), 4));
 }

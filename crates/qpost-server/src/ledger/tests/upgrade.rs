@@ -71,16 +71,35 @@ fn both_codes_of_an_interrupted_reencoding_stay_until_a_quorum_has_converted_the
     assert_eq!((state.is_reencoding(), state.epoch.code_lanes), (false, 3));
 }
 
-#[test]
-fn random_histories_of_0_1_0_replay_to_the_same_hashes() {
+/// Replays the `stored` histories, and returns the last state of each.
+fn replay_histories(stored: &[u8]) -> Vec<LedgerState> {
     // Each block is followed by the start of the hash of the state after it.
     type History = (Genesis, Vec<(Block, [u8; 4])>);
-    let stored = include_bytes!("../../../../qpost/tests/stored/0.1.0-ledger/histories.bin");
+    let mut last_states = Vec::new();
     for (genesis, blocks) in decode::<Vec<History>>(stored).unwrap() {
         let mut state = LedgerState::from_genesis(get_network(), &genesis);
         for (block, expected) in blocks {
             state = state.apply_block(&block).unwrap_or_else(|error| panic!("{error}: {block:?}"));
             assert_eq!(state.compute_digest()[..4], expected, "height {}: {block:?}", state.height);
         }
+        last_states.push(state);
     }
+    last_states
+}
+
+#[test]
+fn random_histories_of_0_1_0_replay_to_the_same_hashes() {
+    for state in replay_histories(include_bytes!("../../../../qpost/tests/stored/0.1.0-ledger/histories.bin")) {
+        assert!(state.apply_block(&state.build_activation_block(state.round)).unwrap().is_activated());
+    }
+}
+
+#[test]
+fn random_histories_and_a_snapshot_of_0_2_0_replay_to_the_same_hashes() {
+    let states = replay_histories(include_bytes!("../../../../qpost/tests/stored/0.2.0-ledger/histories.bin"));
+    let snapshot = include_bytes!("../../../../qpost/tests/stored/0.2.0-ledger/snapshot.bin");
+    let mut state = LedgerView::decode_own_snapshot(snapshot, get_network()).unwrap().state;
+    assert_eq!(state.compute_digest(), states[0].compute_digest());
+    state.try_transaction(Transaction::Activate).unwrap();
+    assert!(state.try_transaction(Transaction::Activate).is_err());
 }

@@ -4,9 +4,26 @@ use qpost_protocol::code::Code;
 
 use super::Publisher;
 use crate::ServerError;
-use crate::ledger::{EncodingReport, Transaction};
+use crate::ledger::{EncodingReport, LedgerState, RowReport, Transaction};
 
-/// Reports a complete target code to the ledger, and deletes the codes that the ledger has given up.
+/// Tells the ledger whether this server holds all rows, if that has changed or a probe asks for it.
+fn report_rows(Publisher { context, dropbox, .. }: &Publisher, state: &LedgerState) {
+    let lanes = state.codes.polled_lanes;
+    let is_complete = dropbox.count_missing_rows(Code::from_lanes(lanes), state.get_settled_rows()) == 0;
+    let report = RowReport {
+        server: context.id,
+        round: context.get_round().max(state.round),
+        generation: state.chain.get_position().generation,
+        complete_lanes: is_complete.then_some(lanes),
+    };
+    if state.is_row_report_new(&report) {
+        let report = context.identity.seed.get_signing_key().sign_value(context.identity.network, report);
+        // After a refusal, the next block causes another call.
+        _ = context.propose_transaction(&Transaction::ReportRows(report));
+    }
+}
+
+/// Reports the complete codes to the ledger, and deletes the codes that the ledger has given up.
 pub async fn settle_codes(publisher: &Publisher) -> Result<(), ServerError> {
     // An outdated state may not list a code that this server's disk already holds.
     if !publisher.context.ledger.is_caught_up() {
@@ -14,6 +31,7 @@ pub async fn settle_codes(publisher: &Publisher) -> Result<(), ServerError> {
     }
     let view = publisher.context.get_view();
     let (state, codes) = (&view.state, &view.state.codes);
+    report_rows(publisher, state);
     let reencoded_rows = state.rows.start..codes.first_target_row;
     if state.needs_encoding_report(publisher.context.id)
         && publisher.dropbox.count_missing_rows(Code::from_lanes(codes.target_lanes), reencoded_rows) == 0

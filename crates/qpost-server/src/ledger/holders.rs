@@ -1,0 +1,120 @@
+//! Which members hold the stored mail, and how far that lets the threshold rise.
+//!
+//! Repair, polls and resharing need more holders under a higher t, and a server that joins holds nothing yet.
+
+use qpost_protocol::code::Code;
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::keys::Signable;
+use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::{Round, ServerId, ServerSet};
+use serde::{Deserialize, Serialize};
+
+use super::state::LedgerState;
+
+/// A member's statement about its dropbox. It also answers a probe during a stall.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowReport {
+    pub server: ServerId,
+    pub round: Round,
+    /// The generation of the chain. A restart raises it, which voids all earlier reports.
+    pub generation: u64,
+    /// The lanes of the polled code, if the server holds all [settled rows](LedgerState::get_settled_rows) in it.
+    pub complete_lanes: Option<usize>,
+}
+
+impl Signable for RowReport {
+    const DOMAIN: &'static str = "row report";
+}
+
+impl LedgerState {
+    /// Returns the stored rows before those of the latest commit, which are still being published.
+    pub fn get_settled_rows(&self) -> std::ops::Range<u64> {
+        let latest_count = self.find_committed_bodies().map_or(0, |(_, layout)| layout.get_row_count());
+        self.rows.start..self.rows.end.saturating_sub(latest_count).max(self.rows.start)
+    }
+
+    fn find_complete_lanes(&self, server: ServerId) -> Option<usize> {
+        let report = self.activation.row_reports.get(&server)?;
+        report.complete_lanes.filter(|_| report.generation == self.chain.get_position().generation)
+    }
+
+    /// Returns whether `report` is a member's first in its round, and changes the state or answers a probe.
+    pub fn is_row_report_new(&self, report: &RowReport) -> bool {
+        let previous_round = self.activation.row_reports.get(&report.server).map(|previous| previous.round);
+        self.is_activated()
+            && self.members.contains_key(&report.server)
+            && report.generation == self.chain.get_position().generation
+            && Some(report.round) > previous_round
+            && (report.complete_lanes != self.find_complete_lanes(report.server) || self.is_probed(report.server))
+    }
+
+    pub(super) fn record_row_report(&mut self, report: &RowReport) {
+        if report.complete_lanes.is_some() {
+            self.activation.repaired_servers.insert(report.server);
+        }
+        self.activation.row_reports.insert(report.server, report.clone());
+    }
+
+    /// Voids the reports of a server that has lost its disk.
+    pub(super) fn record_disk_loss(&mut self, server: ServerId) {
+        self.reencoding.complete_members.remove(server);
+        if let Some(report) = self.activation.row_reports.get_mut(&server) {
+            report.complete_lanes = None;
+        }
+    }
+
+    /// Returns the members that are neither inactive nor unresponsive.
+    fn get_present_members(&self) -> ServerSet {
+        let active = self.members.iter().filter(|(_, member)| member.is_active()).map(|(&id, _)| id);
+        ServerSet::from_iter(active).difference(&self.find_unresponsive_members().unwrap_or_default())
+    }
+
+    /// Returns whether the members with all rows can answer polls under `threshold`, and can repair the others
+    /// although `threshold` of them withhold their shares.
+    pub(super) fn has_row_holders(&self, threshold: usize) -> bool {
+        let code = Code::from_lanes(self.codes.polled_lanes);
+        let reply_quorum = code.get_reply_quorum(threshold, code.get_fetch_lanes());
+        let is_complete = |&id: &ServerId| self.find_complete_lanes(id) == Some(code.get_lanes());
+        let holder_count = self.get_present_members().iter().filter(is_complete).count();
+        self.get_settled_rows().is_empty() || holder_count >= reply_quorum.max(code.get_lanes() + 2 * threshold)
+    }
+
+    /// Returns by how many the holders of the latest commit's mailboxes and bodies in `servers` exceed their dealer
+    /// quorum under `threshold`, or `None` if they are fewer.
+    pub(super) fn count_spare_commit_holders(&self, servers: &ServerSet, threshold: usize) -> Option<usize> {
+        let Some(committed) = &self.committed else { return Some(usize::MAX) };
+        let degree = committed.mailbox_layout.degree.max(self.extension.body_layout.map_or(0, |layout| layout.degree));
+        let has_disk = |id: &ServerId| {
+            self.members
+                .get(id)
+                .is_some_and(|member| !member.is_current_key_lost || self.epoch.find_holder_index(*id).is_none())
+        };
+        let holder_count = committed.participants.intersection(servers).iter().filter(has_disk).count();
+        holder_count.checked_sub(get_dealer_quorum(threshold, degree.min(holder_count)))
+    }
+
+    /// Returns whether the submissions of `epoch` can be reshared under `threshold` without a fifth of its key holders,
+    /// and by those in `present` if these can reshare them now.
+    fn has_input_holders(&self, epoch: &Epoch, present: &ServerSet, threshold: usize) -> bool {
+        let quorum = get_dealer_quorum(threshold, epoch.get_input_degree());
+        let present_count = epoch.holders.iter().filter(|holder| present.contains(holder.id)).count();
+        let max_quorum = (epoch.holders.len() - epoch.holders.len() / 5).max(epoch.get_input_quorum() + 1);
+        threshold <= epoch.threshold
+            || (quorum <= max_quorum && !(self.get_input_quorum(epoch)..quorum).contains(&present_count))
+    }
+
+    /// Returns whether all rows, mailboxes and pending submissions stay recoverable if t becomes `threshold`.
+    pub(super) fn is_threshold_supported(&self, threshold: usize) -> bool {
+        if !self.is_activated() || threshold <= self.threshold {
+            return true;
+        }
+        let present = self.get_present_members();
+        let margin = self.committed.as_ref().map_or(0, |committed| committed.participants.len() / 5);
+        let is_probe_pending =
+            self.committed.is_some() && self.is_stalled(self.round) && self.find_unresponsive_members().is_none();
+        !is_probe_pending
+            && self.has_row_holders(threshold)
+            && self.count_spare_commit_holders(&present, threshold) >= Some(margin)
+            && self.iter_open_epochs().all(|epoch| self.has_input_holders(epoch, &present, threshold))
+    }
+}

@@ -1,0 +1,81 @@
+//! How the ledger finds the members that have vanished while no round commits.
+//!
+//! A block starts a *probe*, and each member answers it with a [`RowReport`](super::RowReport).
+
+use qpost_protocol::parameters::{Parameters, get_round_quorum};
+use qpost_protocol::{Round, ServerId, ServerSet};
+
+use super::state::LedgerState;
+
+/// The rounds after the latest committed one at which the first probe starts.
+const STALL_ROUNDS: Round = 4;
+/// The rounds in which a member must answer a probe.
+const PROBE_TIMEOUT_ROUNDS: Round = 2;
+/// The rounds between two probes of one stall.
+const PROBE_INTERVAL_ROUNDS: Round = 20;
+
+impl LedgerState {
+    pub(super) fn is_stalled(&self, round: Round) -> bool {
+        self.is_activated() && round.saturating_sub(self.get_committed_round()) >= STALL_ROUNDS
+    }
+
+    /// Returns whether a block of `round` starts a probe. None is repeated while a statement awaits its certificate,
+    /// because a snapshot holds only a limited number of blocks after the latest one.
+    pub(super) fn is_probe_due(&self, round: Round) -> bool {
+        let is_old =
+            |probe_round| round.saturating_sub(probe_round) >= PROBE_INTERVAL_ROUNDS && self.chain.pending.is_none();
+        self.is_stalled(round) && self.activation.probe_rounds[0].is_none_or(is_old)
+    }
+
+    pub(super) fn start_probe_if_due(&mut self) {
+        if self.is_probe_due(self.round) {
+            self.activation.probe_rounds = [Some(self.round), self.activation.probe_rounds[0]];
+        }
+    }
+
+    /// Returns whether `server` has joined, or has signed a key or a report, in `probe_round` or later.
+    fn has_answered(&self, server: ServerId, probe_round: Round) -> bool {
+        let report_round = self.activation.row_reports.get(&server).map(|report| report.round);
+        report_round.max(self.members.get(&server).and_then(|member| member.announcement_round)) >= Some(probe_round)
+    }
+
+    /// Returns whether the latest probe waits for the answer of `server`.
+    pub(super) fn is_probed(&self, server: ServerId) -> bool {
+        self.activation.probe_rounds[0].is_some_and(|probe_round| !self.has_answered(server, probe_round))
+    }
+
+    /// Returns whether a block of `round` is the first after the timeout of the latest probe.
+    pub(super) fn is_probe_ending(&self, round: Round) -> bool {
+        let end_round = self.activation.probe_rounds[0].map(|start| start.saturating_add(PROBE_TIMEOUT_ROUNDS));
+        end_round.is_some_and(|end_round| self.round < end_round && end_round <= round)
+    }
+
+    /// Returns the members that missed the latest finished probe that over two thirds have answered, if there is one.
+    pub(super) fn find_unresponsive_members(&self) -> Option<ServerSet> {
+        let is_finished = |probe_round: &Round| self.round.saturating_sub(*probe_round) >= PROBE_TIMEOUT_ROUNDS;
+        (self.activation.probe_rounds.into_iter().flatten().filter(is_finished))
+            .map(|probe_round| self.members.keys().copied().filter(|&id| !self.has_answered(id, probe_round)).collect())
+            .find(|unresponsive: &ServerSet| 3 * unresponsive.len() < self.members.len())
+    }
+
+    /// Returns the unresponsive members, unless the others cannot reshare the mailboxes under `threshold`.
+    pub(super) fn find_removable_members(&self, threshold: usize) -> ServerSet {
+        let is_dispensable = |unresponsive: &ServerSet| {
+            self.count_spare_commit_holders(&self.get_member_set().difference(unresponsive), threshold).is_some()
+        };
+        self.find_unresponsive_members().filter(is_dispensable).unwrap_or_default()
+    }
+
+    /// Removes the unresponsive members if the `new` parameters end a stall only without them. t is at least a fifth of
+    /// the members, so they would keep it from falling.
+    pub(super) fn remove_unresponsive_members(&mut self, new: &Parameters) {
+        let Some(unresponsive) = self.find_unresponsive_members() else { return };
+        let responsive_count = self.members.len() - unresponsive.len();
+        let has_quorum = |count| get_round_quorum(count, self.get_next_threshold(new, count)) <= responsive_count;
+        let threshold = self.get_next_threshold(new, responsive_count);
+        if threshold < self.threshold && has_quorum(responsive_count) && !has_quorum(self.members.len()) {
+            let removable = self.find_removable_members(threshold);
+            self.remove_members(|id, _| removable.contains(id));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! When joins and orders may raise the threshold, and how a stall ends.
+
+use qpost_mpc::{BodyLayout, Lanes};
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::{get_dealer_quorum, get_degree};
+use qpost_protocol::wire::Refusal;
+
+use super::outages::iter_genesis_states;
+use super::*;
+use crate::ledger::RowReport;
+
+const DELAYED: Result<(), InvalidBlock> = Err(InvalidBlock::Transaction(Refusal::ThresholdDelayed));
+
+impl LedgerState {
+    fn create_row_report(&self, id: u16) -> RowReport {
+        let (generation, complete_lanes) = (self.chain.get_position().generation, Some(self.codes.polled_lanes));
+        RowReport { server: ServerId(id), round: self.round, generation, complete_lanes }
+    }
+
+    pub(super) fn report_rows(&mut self, ids: Range<u16>) {
+        for id in ids {
+            self.try_transaction(Transaction::ReportRows(sign_value(id, self.create_row_report(id)))).unwrap();
+        }
+    }
+
+    fn skip_rounds(&mut self, round_count: Round) {
+        *self = self
+            .apply_block(&Block { round: self.round + round_count, action: None, transactions: Vec::new() })
+            .unwrap();
+    }
+
+    /// Runs a stall until the end of its first probe, which `responsive_ids` answer.
+    pub(super) fn run_probe(&mut self, responsive_ids: Range<u16>) {
+        self.skip_rounds(4);
+        self.report_rows(responsive_ids);
+        self.skip_rounds(2);
+    }
+}
+
+/// Returns a state with rows, and with 14 members of which the next join raises t.
+fn create_full_state() -> LedgerState {
+    let mut state = create_genesis_state(10);
+    state.run_rounds(3, &create_set(0..10));
+    (10..14).for_each(|id| state.try_join(id).unwrap());
+    state.run_rounds(1, &create_set(0..14));
+    state
+}
+
+#[test]
+fn join_or_order_that_raises_the_threshold_waits_for_holders_of_all_rows() {
+    let mut state = create_full_state();
+    let order = create_order(Order::SetParameters(state.sign_next_parameters(Some(3))));
+    state.report_rows(0..6);
+    assert_eq!((state.try_join(14), state.try_transaction(order.clone())), (DELAYED, DELAYED));
+    state.report_rows(6..7);
+    assert_eq!((state.clone().try_join(14), state.clone().try_transaction(order)), (Ok(()), Ok(())));
+
+    let mut restarted = state.force_restart(&state.create_restart(create_set(0..14), 2)).unwrap();
+    assert_eq!(restarted.try_join(14), DELAYED);
+    let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(0, state.round).value };
+    state.try_transaction(Transaction::AnnounceKey(sign_value(0, announcement))).unwrap();
+    assert_eq!(state.try_join(14), DELAYED);
+}
+
+#[test]
+fn supported_threshold_leaves_all_mail_recoverable_and_lets_a_healthy_network_grow() {
+    for (count, mut state) in iter_genesis_states() {
+        state.apply_activation();
+        state.run_rounds(2, &create_set(0..count));
+        let (member_count, old) = (usize::from(count), state.threshold);
+        let lanes = Lanes::choose(member_count, member_count, old);
+        let degree = get_degree(old, lanes.body.max(lanes.mailbox));
+        state.extension.body_layout = Some(BodyLayout { block_count: 12, block_size: 1, lanes: lanes.body, degree });
+        let code = Code::from_lanes(state.codes.polled_lanes);
+        for holder_count in [count / 2, count * 3 / 4, count] {
+            (0..holder_count).for_each(|id| state.record_row_report(&state.create_row_report(id)));
+            for threshold in (old + 1..=2 * old).filter(|&threshold| state.is_threshold_supported(threshold)) {
+                let (holder_count, honest_count) = (usize::from(holder_count), member_count - old);
+                assert!(code.get_lanes() + 2 * threshold <= holder_count, "count is {count}");
+                assert!(code.is_usable(holder_count, threshold), "count is {count}");
+                assert!(get_dealer_quorum(threshold, degree) <= honest_count, "count is {count}");
+                assert!(
+                    get_dealer_quorum(threshold, state.epoch.get_input_degree()) <= honest_count,
+                    "count is {count}"
+                );
+            }
+        }
+        assert!(state.is_threshold_supported(old + 1), "count is {count}");
+    }
+}
+
+#[test]
+fn open_epoch_limits_the_threshold_until_it_closes() {
+    let mut state = create_genesis_state(10);
+    state.report_rows(0..10);
+    for id in 10..24 {
+        state.try_join(id).unwrap();
+        state.report_rows(id..id + 1);
+        state.run_rounds(1, &state.get_member_set());
+    }
+    assert_eq!(state.try_join(24), DELAYED);
+    state.earlier_epochs.iter_mut().for_each(|open| open.released = create_set(0..24));
+    state.run_rounds(1, &create_set(0..24));
+    assert_eq!((state.try_join(24), state.threshold), (Ok(()), 5));
+}
+
+#[test]
+fn returning_holder_replaces_a_member_without_rows_if_the_threshold_cannot_rise() {
+    let mut state = create_full_state();
+    state.report_rows(0..7);
+    state.run_rounds(1, &create_set(1..14));
+    state.try_join(14).unwrap();
+    state.run_rounds(1, &create_set(1..15));
+    assert_eq!((state.try_join(15), state.try_join(0)), (DELAYED, Ok(())));
+    assert_eq!((state.get_member_set(), state.threshold), (create_set(0..14), 2));
+    state.run_rounds(1, &create_set(0..14));
+    assert_eq!(state.try_join(14), DELAYED);
+}
+
+#[test]
+fn joins_or_a_lower_threshold_end_every_stall_in_which_the_ledger_decides() {
+    let newcomers = Vec::from_iter((1000..1100).map(|id| create_admission(id, &format!("operator{id}"))));
+    for (count, mut state) in iter_genesis_states() {
+        state.apply_activation();
+        state.run_rounds(1, &create_set(0..count));
+        let (live_count, quorum) = (2 * count / 3 + 1, state.get_round_quorum());
+        state.skip_rounds(4);
+        (0..live_count).for_each(|id| state.record_row_report(&state.create_row_report(id)));
+        state.skip_rounds(2);
+
+        let mut lowered = state.clone();
+        let parameters = state.sign_next_parameters(Some(usize::from(live_count / 5).max(1)));
+        lowered.try_transaction(create_order(Order::SetParameters(parameters))).unwrap();
+        assert!(lowered.get_round_quorum() <= live_count.into(), "count is {count}");
+        assert!(lowered.threshold >= lowered.members.len() / 5, "count is {count}");
+
+        for server in &newcomers[..quorum - usize::from(live_count)] {
+            state.check_join(server).unwrap();
+            state.add_member(server);
+            state.members.get_mut(&server.get_id()).unwrap().announcement_round = Some(state.round);
+        }
+        assert_eq!(state.get_round_quorum(), quorum, "count is {count}");
+        assert_eq!(state.get_member_set().difference(&create_set(live_count..count)).len(), quorum);
+    }
+}
+
+#[test]
+fn probe_that_few_members_answer_removes_nobody() {
+    let mut state = create_full_state();
+    state.run_probe(0..9);
+    assert_eq!(state.try_join(14), DELAYED);
+}
+
+#[test]
+fn capacity_beyond_the_frames_of_a_round_is_refused() {
+    for (server_count, client_capacity, is_allowed) in
+        [(10, 6250, true), (10, 62_500, false), (500, 62_500, true), (500, 625_000, false)]
+    {
+        let mut state = create_genesis_state(server_count);
+        let parameters =
+            sign_value(ORGANIZER, Parameters { client_capacity, ..state.sign_next_parameters(None).value });
+        let expected = if is_allowed { Ok(()) } else { Err(Refusal::CapacityTooLarge.into()) };
+        assert_eq!(state.try_transaction(create_order(Order::SetParameters(parameters))), expected);
+    }
+}

@@ -1,0 +1,104 @@
+//! Retention and disk use while a fifth of the servers is down.
+
+use qpost_protocol::code::Code;
+use qpost_protocol::parameters::get_threshold;
+
+use super::*;
+use crate::ledger::members::Member;
+
+/// Iterates over the genesis states of 5 to 1,000 servers, which are not activated. Their rounds last one day.
+pub fn iter_genesis_states() -> impl Iterator<Item = (u16, LedgerState)> {
+    let largest = create_genesis(1000, create_parameters(1000));
+    (5..=1000).map(move |count| {
+        let defaults = Parameters::derive_defaults(count, 8, Duration::from_secs(24 * 3600), 0);
+        let storage_budget_bytes = BUDGET_ROWS * Code::from_lanes(defaults.founding_code_lanes).get_row_bytes();
+        let genesis = Genesis {
+            parameters: sign_value(ORGANIZER, Parameters { storage_budget_bytes, ..defaults }),
+            servers: largest.servers[..count].to_vec(),
+            signers: largest.signers.clone(),
+            clients: Vec::new(),
+            row_count: 0,
+        };
+        (count as u16, LedgerState::from_genesis(get_network(), &genesis))
+    })
+}
+
+const BUDGET_ROWS: u64 = 100_000;
+
+impl LedgerState {
+    /// Commits `row_count` rows. Every re-encoding is reported as complete at once.
+    fn commit_rows(&mut self, row_count: u64, participants: &ServerSet) {
+        self.rows.end += row_count - 1;
+        self.reencoding.complete_members = participants.clone();
+        // No statement is certified, so the state is not hashed again.
+        self.run_rounds(1, participants);
+    }
+
+    fn get_stored_bytes(&self) -> u64 {
+        let row_bytes: u64 = self.codes.list_stored_codes().into_iter().map(Code::get_row_bytes).sum();
+        (self.rows.end - self.rows.start) * row_bytes
+    }
+}
+
+#[test]
+fn absent_fifth_expires_no_row_refuses_no_mail_and_overruns_no_budget() {
+    for (count, mut state) in iter_genesis_states() {
+        state.apply_activation();
+        state.commit_rows(BUDGET_ROWS * 9 / 10, &create_set(0..count));
+        for _ in 0..9 {
+            state.commit_rows(1, &create_set(0..count - count / 5));
+            assert_eq!(state.find_first_pollable_row(state.round), 0, "count is {count}");
+            assert!(!state.is_storage_full(), "count is {count}");
+            assert!(state.get_stored_bytes() <= state.get_parameters().storage_budget_bytes, "count is {count}");
+            assert!(Code::from_lanes(state.codes.polled_lanes).is_usable(state.members.len(), state.threshold));
+        }
+        assert_eq!(state.threshold, get_threshold(count.into()));
+    }
+}
+
+#[test]
+fn narrower_code_is_given_up_before_growing_traffic_fills_the_budget() {
+    for (count, mut state) in iter_genesis_states().filter(|(count, _)| [15, 30, 60, 100, 500].contains(count)) {
+        state.apply_activation();
+        let (lanes, present) = (state.codes.polled_lanes, create_set(0..count - count / 5));
+        state.parameters.value.retention_rounds = 1000;
+        (0..15).for_each(|_| state.commit_rows(1, &present));
+        assert!(state.codes.polled_lanes < lanes && 6 * state.codes.polled_lanes >= lanes, "count is {count}");
+        for _ in 0..190 {
+            state.commit_rows(BUDGET_ROWS / 200, &present);
+            assert_eq!((state.find_first_pollable_row(state.round), state.is_storage_full()), (0, false));
+            assert!(state.get_stored_bytes() <= state.get_parameters().storage_budget_bytes, "count is {count}");
+        }
+        assert_eq!(state.codes.stored_lanes, [lanes].into());
+    }
+}
+
+#[test]
+fn code_that_fell_under_0_2_0_widens_after_the_activation() {
+    for (count, mut state) in iter_genesis_states().filter(|(count, _)| [15, 30, 54, 500].contains(count)) {
+        let (lanes, present) = (state.codes.polled_lanes, create_set(0..count - count / 5));
+        (0..15).for_each(|_| state.commit_rows(1, &present));
+        state.commit_rows(BUDGET_ROWS * 9 / 10, &present);
+        assert!(state.is_storage_full() && !state.codes.stored_lanes.contains(&lanes));
+        let first_row = state.find_first_pollable_row(state.round);
+        state.try_transaction(Transaction::Activate).unwrap();
+        assert!(!state.is_storage_full(), "count is {count}");
+        (0..12).for_each(|_| state.commit_rows(1, &present));
+        assert_eq!((state.rows.start, &state.codes.stored_lanes), (first_row, &[lanes].into()));
+    }
+}
+
+#[test]
+fn departed_server_is_pruned_after_its_grant_and_a_retention_period_have_ended() {
+    let mut state = create_genesis_state(10);
+    let mut admission = create_admission(10, "former");
+    admission.grant.value.expiry_unix_millis = ROUND_MILLIS;
+    admission.keys.value.verifying_key = get_key(99).get_verifying_key();
+    state.members.insert(ServerId(10), Member::from_admission(admission.clone()));
+    state.run_rounds(55, &create_set(0..10));
+    assert!(state.check_server_admission(&admission, None, state.round).is_ok() && state.try_join(10).is_err());
+    state.run_rounds(1, &create_set(0..10));
+    assert!(state.departed_servers.is_empty() && state.extension.former_grants.is_empty());
+    assert!(state.check_server_admission(&admission, None, state.round).is_err());
+    state.try_join(10).unwrap();
+}
