@@ -64,7 +64,7 @@ impl LedgerState {
     }
 
     /// Returns the members that are neither inactive nor unresponsive.
-    fn get_present_members(&self) -> ServerSet {
+    pub(super) fn get_present_members(&self) -> ServerSet {
         let active = self.members.iter().filter(|(_, member)| member.is_active()).map(|(&id, _)| id);
         ServerSet::from_iter(active).difference(&self.find_unresponsive_members().unwrap_or_default())
     }

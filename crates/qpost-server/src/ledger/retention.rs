@@ -7,6 +7,8 @@ use super::state::LedgerState;
 
 /// The checkpoints per retention period. A row outlives retention by at most one interval.
 const RETENTION_CHECKPOINTS: u64 = 120;
+/// The fewest checkpoints within the minimum retention, so that the budget can expire rows soon after it.
+const MIN_RETENTION_CHECKPOINTS: u64 = 28;
 /// The rounds for which a row stays stored after retention. A client polls on a status that is up to 3 rounds
 /// old, and accepts the reply 2 rounds later.
 pub(super) const EXPIRY_DELAY_ROUNDS: u64 = 5;
@@ -36,7 +38,9 @@ impl LedgerState {
     }
 
     fn get_checkpoint_interval(&self) -> u64 {
-        self.get_parameters().retention_rounds.div_ceil(RETENTION_CHECKPOINTS)
+        let interval = self.get_parameters().retention_rounds.div_ceil(RETENTION_CHECKPOINTS);
+        let max_interval = self.get_parameters().get_min_retention_rounds().div_ceil(MIN_RETENTION_CHECKPOINTS);
+        if self.is_activated() { interval.min(max_interval) } else { interval }
     }
 
     /// Returns whether submissions are refused. Even an empty round adds a row, so a refusal cannot shrink the dropbox

@@ -19,10 +19,17 @@ fn check_target<Id>(target: &Target<Id>, admitted: Option<&Grant<Id>>) -> Result
 }
 
 impl LedgerState {
-    /// Refuses the revocation of a member without which no round could commit.
+    /// Refuses the revocation of a member without which no round could commit. One that would leave too few
+    /// holders of the mailboxes waits until the next commit has reshared them.
     pub(super) fn check_server_removal(&self, id: ServerId) -> Result<(), Refusal> {
         let has_spare_member = self.members.len() > get_product_quorum(self.threshold, self.get_quorum_lanes());
-        require_condition(has_spare_member || !self.members.contains_key(&id), Refusal::TooFewServers)
+        require_condition(has_spare_member || !self.members.contains_key(&id), Refusal::TooFewServers)?;
+        let mut present = self.get_present_members();
+        let spare_count = self.count_spare_commit_holders(&present, self.threshold);
+        present.remove(id);
+        let remaining_count = self.count_spare_commit_holders(&present, self.threshold);
+        let is_dispensable = remaining_count == spare_count || remaining_count >= Some(self.members.len().div_ceil(20));
+        require_condition(!self.is_activated() || is_dispensable, Refusal::Unavailable)
     }
 
     pub(super) fn check_server_revocation(&self, target: &Target<ServerId>) -> Result<(), Refusal> {

@@ -175,7 +175,19 @@ impl LedgerState {
         // The organizer may have invited the client before its order for more mailboxes has reached an epoch.
         let has_mailbox = (id.0 as usize) < self.epoch.parameters.value.client_capacity;
         require_condition(has_mailbox, Refusal::Unavailable)?;
-        self.check_grant(&client.grant.value, round)
+        // All mailboxes of a client share one invitation, which the first of them uses.
+        let has_same_invitation = |other: &ClientAdmission| {
+            other.grant.value.invitation_key == client.grant.value.invitation_key
+                && other.keys.value.transport_key == client.keys.value.transport_key
+        };
+        match self.check_grant(&client.grant.value, round) {
+            Err(Refusal::InvitationExpired)
+                if self.is_activated() && self.directory.get_admissions().iter().any(has_same_invitation) =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     fn check_grant<Id>(&self, grant: &Grant<Id>, round: Round) -> Result<(), Refusal> {

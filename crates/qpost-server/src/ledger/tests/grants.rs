@@ -167,3 +167,27 @@ fn server_whose_failure_stalls_the_rounds_is_replaced_after_a_probe() {
     state.run_probe(0..8);
     assign_slot(&mut state, 10, 201, 201).unwrap();
 }
+
+#[test]
+fn further_mailbox_of_an_admitted_client_is_accepted_after_the_invitation_expires() {
+    let mut state = create_genesis_state(10);
+    join_client(&mut state, 0, "editor").unwrap();
+    let mut mailbox = state.directory.find_client(ClientId(0)).unwrap().clone();
+    (mailbox.grant.value.id, mailbox.grant.value.expiry_unix_millis) = (ClientId(1), 0);
+    assert_eq!(state.check_client_admission(&mailbox, 5), Ok(()));
+    mailbox.grant.value.invitation_key = get_key(1).get_verifying_key();
+    assert_eq!(state.check_client_admission(&mailbox, 5), Err(Refusal::InvitationExpired));
+}
+
+#[test]
+#[should_panic(expected = "the backup from before the change of address is refused")]
+fn backup_from_before_a_change_of_address_is_admitted() {
+    let mut state = create_genesis_state(10);
+    assign_slot(&mut state, 10, 200, 200).unwrap();
+    let backup = (*state.members[&ServerId(10)].admission).clone();
+    let mut moved = backup.clone();
+    moved.keys.value.endpoint.address = "moved:1".into();
+    state.assign_slot(&moved, &SlotAssignment { admission_digest: compute_admission_digest(&moved), unix_millis: 201 });
+    let result = state.check_server_admission(&backup, None, state.round);
+    assert_eq!(result, Ok(()), "the backup from before the change of address is refused");
+}

@@ -163,3 +163,15 @@ fn capacity_beyond_the_frames_of_a_round_is_refused() {
         assert_eq!(state.try_transaction(create_order(Order::SetParameters(parameters))), expected);
     }
 }
+
+#[test]
+fn revocation_waits_for_a_commit_if_too_few_holders_of_the_mailboxes_would_remain() {
+    let mut state = create_genesis_state(14);
+    state.run_rounds(1, &create_set(0..14));
+    state.committed.as_mut().unwrap().mailbox_layout.degree = 6;
+    let create_revocation = |id| create_order(Order::RevokeServer(ServerId(id)));
+    (0..4).for_each(|id| state.try_transaction(create_revocation(id)).unwrap());
+    assert_eq!(state.try_transaction(create_revocation(4)), Err(Refusal::Unavailable.into()));
+    state.run_rounds(1, &create_set(4..14));
+    (4..6).for_each(|id| state.try_transaction(create_revocation(id)).unwrap());
+}

@@ -9,9 +9,13 @@ const ROW_BYTES: u64 = 53_856;
 
 /// Returns the states after each round of 40 days, with a budget for `budget_days`.
 fn list_states(budget_days: u64) -> Vec<LedgerState> {
+    list_states_with_retention(budget_days, 30 * DAY_ROUNDS)
+}
+
+fn list_states_with_retention(budget_days: u64, retention_rounds: u64) -> Vec<LedgerState> {
     let defaults = Parameters::derive_defaults(10, 8, Duration::from_secs(3600), 0);
     let storage_budget_bytes = budget_days * DAY_ROUNDS * ROUND_ROWS * ROW_BYTES;
-    let mut state = create_state_with_parameters(10, Parameters { storage_budget_bytes, ..defaults });
+    let mut state = create_state_with_parameters(10, Parameters { storage_budget_bytes, retention_rounds, ..defaults });
     let run_round = |_| {
         state.rows.end += if state.is_storage_full() { 0 } else { ROUND_ROWS - 1 };
         state.run_rounds(1, &create_set(0..10));
@@ -41,4 +45,9 @@ fn a_budget_below_7_days_refuses_submissions_and_expires_no_younger_row() {
     for (earlier, state) in states.iter().zip(&states[7 * DAY_ROUNDS as usize..]) {
         assert!(state.find_first_pollable_row(state.round) < earlier.rows.end);
     }
+}
+
+#[test]
+fn budget_of_8_days_refuses_no_submission_under_a_retention_of_a_year() {
+    assert!(!list_states_with_retention(8, 365 * DAY_ROUNDS).iter().any(LedgerState::is_storage_full));
 }
