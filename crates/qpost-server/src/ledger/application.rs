@@ -158,6 +158,11 @@ impl Application for LedgerApplication {
         Verdict::Valid { value_id, is_endorsed }
     }
 
+    fn is_block_premature(&self, bytes: &[u8]) -> bool {
+        let latest_round = self.get_block_round(&self.get_view().state).saturating_add(super::ANNOUNCEMENT_ROUNDS);
+        decode::<Block>(bytes).is_ok_and(|block| block.round > latest_round)
+    }
+
     fn apply_block(&mut self, bytes: &[u8], certificate: &Certificate) {
         let evaluation = self.take_evaluation(bytes).expect("the engine applies only blocks that evaluate as valid");
         let block = DecidedBlock { bytes: Bytes::copy_from_slice(bytes), certificate: certificate.clone() };

@@ -82,6 +82,9 @@ impl LedgerState {
                 (ActionKind::Round(result), Some(_)) if state.is_upgraded() => state.apply_result(action, result),
                 _ => return Err(InvalidBlock::WrongStage),
             }
+            if self.is_activated() {
+                state.activation.backlog_cursor = self.plan_submission_window(state.get_committed_round()).1;
+            }
             state.stage += 1;
         }
         Ok(state)
