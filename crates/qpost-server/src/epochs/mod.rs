@@ -12,8 +12,8 @@ use qpost_protocol::keys::{Signature, SigningKey, VerifyingKey};
 use qpost_protocol::wire::Refusal;
 use tokio::time::{Instant, sleep};
 
-pub use self::keys::ensure_chain_key;
-use self::keys::{erase_obsolete_keys, read_chain_key, replace_key_with_signature, restore_handover_signature};
+pub use self::keys::{ensure_chain_key, read_chain_key};
+use self::keys::{erase_obsolete_keys, replace_key_with_signature, restore_handover_signature};
 use self::signatures::SignaturePool;
 use crate::ServerError;
 use crate::context::Context;
