@@ -16,6 +16,8 @@ pub const INTRODUCTION_TIME: f64 = 0.6;
 pub const LATEST_POLL_START_TIME: f64 = 0.5;
 /// The fraction of the next round after which a failed poll attempt is not retried, since it would delay the shuffle.
 pub const LATEST_POLL_RETRY_TIME: f64 = 0.6;
+/// The same for a round's first poll attempt, so that one server cannot fail the polls after a late commit.
+pub const LATEST_FIRST_POLL_RETRY_TIME: f64 = 0.95;
 /// The fraction of the next round at which a key holder pulls the batches of fetches that it lacks.
 pub const BATCH_PULL_TIME: f64 = 0.15;
 /// The fraction of the round after the next at which the scan of long windows is abandoned.

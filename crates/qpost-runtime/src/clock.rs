@@ -1,5 +1,7 @@
 //! The wall clock.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tokio::runtime::Handle;
@@ -13,23 +15,29 @@ const MAX_SYSTEM_SLEEP: Duration = Duration::from_secs(5);
 pub struct Clock {
     virtual_origin: Option<(Handle, Instant, u64)>,
     offset_millis: i64,
+    adjustment_millis: Option<Arc<AtomicI64>>,
 }
 
 impl Clock {
     /// Returns the operating system's clock.
     pub fn from_system() -> Self {
-        Self { virtual_origin: None, offset_millis: 0 }
+        Self { virtual_origin: None, offset_millis: 0, adjustment_millis: None }
     }
 
     /// Returns a clock that reads `unix_millis` now, and advances with `tokio::time` of the current runtime. It can
     /// then be read from outside that runtime.
     pub fn from_virtual_time(unix_millis: u64) -> Self {
-        Self { virtual_origin: Some((Handle::current(), Instant::now(), unix_millis)), offset_millis: 0 }
+        Self { virtual_origin: Some((Handle::current(), Instant::now(), unix_millis)), ..Self::from_system() }
     }
 
     /// Returns a clock that is `offset_millis` ahead of this one.
     pub fn with_offset(&self, offset_millis: i64) -> Self {
         Self { offset_millis: self.offset_millis.saturating_add(offset_millis), ..self.clone() }
+    }
+
+    /// Returns this clock plus the current value of `adjustment_millis`, through which a test sets it while it is in use.
+    pub fn with_adjustment(&self, adjustment_millis: Arc<AtomicI64>) -> Self {
+        Self { adjustment_millis: Some(adjustment_millis), ..self.clone() }
     }
 
     /// Returns the milliseconds since the Unix epoch.
@@ -41,7 +49,9 @@ impl Clock {
             }
             None => (SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(), 0),
         };
-        origin_millis.saturating_add(elapsed.as_millis() as u64).saturating_add_signed(self.offset_millis)
+        let adjustment_millis = self.adjustment_millis.as_ref().map_or(0, |millis| millis.load(Ordering::Relaxed));
+        let offset_millis = self.offset_millis.saturating_add(adjustment_millis);
+        origin_millis.saturating_add(elapsed.as_millis() as u64).saturating_add_signed(offset_millis)
     }
 
     /// Returns once the clock reads `unix_millis` or later.

@@ -1,7 +1,9 @@
 //! The lowest layer of a running server: its identity, clock, mesh and ledger. It has no module's state.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use qpost_net::{Mesh, Traffic};
@@ -15,7 +17,10 @@ use qpost_runtime::Environment;
 use crate::identity::Identity;
 use crate::ledger::{Action, Ledger, LedgerView, Transaction};
 use crate::transport::Topic;
-use crate::{Observer, Phase, ServerEvent};
+use crate::{Observer, Phase, ServerError, ServerEvent};
+
+/// The rounds by which an attempt may be ahead of both this server's clock and its ledger.
+const MAX_ROUND_LEAD: Round = 2;
 
 /// Counters for the status.
 #[derive(Default)]
@@ -41,6 +46,8 @@ pub struct Context {
     pub traffic: Traffic,
     pub ledger: Ledger,
     pub progress: Mutex<Progress>,
+    /// The highest round that [`Self::get_round`] has returned.
+    pub highest_round: AtomicU64,
 }
 
 impl Context {
@@ -51,7 +58,25 @@ impl Context {
 
     /// Returns the current round by this server's clock.
     pub fn get_round(&self) -> Round {
-        self.parameters.get_round_at(self.environment.clock.get_unix_millis())
+        let round = self.parameters.get_round_at(self.environment.clock.get_unix_millis());
+        self.highest_round.fetch_max(round, Ordering::Relaxed);
+        round
+    }
+
+    /// Returns the latest round that this server's clock or the latest block justifies.
+    pub fn get_latest_plausible_round(&self) -> Round {
+        self.get_round().max(self.get_view().state.round).saturating_add(MAX_ROUND_LEAD)
+    }
+
+    /// Fails once the clock has been set back by more than a round. Any task may then hold a future round or wait for it,
+    /// so all of them must restart.
+    pub async fn watch_clock(&self) -> Result<Infallible, ServerError> {
+        loop {
+            if let round_count @ 2.. = self.highest_round.load(Ordering::Relaxed).saturating_sub(self.get_round()) {
+                return Err(ServerError::ClockSetBack(round_count));
+            }
+            tokio::time::sleep(self.parameters.get_round_duration() / 4).await;
+        }
     }
 
     /// Returns the time since the deadline of `round`, which is negative before it.

@@ -51,6 +51,9 @@ pub enum ServerError {
     /// The task that accepts connections has ended.
     #[error("the listener has stopped")]
     ListenerStopped,
+    /// The wall clock was set back, so the running tasks hold rounds that have not begun. The server restarts them.
+    #[error("the clock was set back by {0} rounds")]
+    ClockSetBack(u64),
     /// The database of saved submissions failed.
     #[error("the submission database failed: {0}")]
     Database(#[from] redb::Error),

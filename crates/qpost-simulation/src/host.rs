@@ -1,6 +1,7 @@
 //! One run of a host, from its start to its crash.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -19,6 +20,15 @@ pub(crate) struct Process {
     entropy: Entropy,
 }
 
+/// How far a host's wall clock is ahead.
+#[derive(Default)]
+pub(crate) struct ClockError {
+    /// An environment keeps the value that this had at its creation.
+    pub(crate) offset_millis: i64,
+    /// Every environment reads the current value.
+    pub(crate) step_millis: Arc<AtomicI64>,
+}
+
 impl Process {
     pub(crate) fn new(network: &Arc<Network>, host: HostId, rng: &mut Rng) -> Self {
         let seed: u64 = rng.random();
@@ -35,11 +45,15 @@ impl Process {
         Self { runtime, is_paused: false, sockets, entropy: Entropy::from_seed(seed) }
     }
 
-    pub(crate) fn create_environment(&self, disk: &MemoryDisk, clock_offset_millis: i64) -> Environment {
+    pub(crate) fn create_environment(&self, disk: &MemoryDisk, clock_error: &ClockError) -> Environment {
         Environment {
             sockets: Arc::new(self.sockets.clone()),
             disk: Arc::new(disk.clone()),
-            clock: self.sockets.clock.with_offset(clock_offset_millis),
+            clock: self
+                .sockets
+                .clock
+                .with_offset(clock_error.offset_millis)
+                .with_adjustment(clock_error.step_millis.clone()),
             entropy: self.entropy.clone(),
         }
     }

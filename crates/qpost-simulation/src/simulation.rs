@@ -6,6 +6,7 @@
 use std::fmt::Display;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use qpost_runtime::{Environment, MemoryDisk, Rng};
 use rand::SeedableRng;
 
-use crate::host::Process;
+use crate::host::{ClockError, Process};
 use crate::link::ProcessingTime;
 use crate::network::Network;
 use crate::panics::detect_panic;
@@ -85,7 +86,7 @@ struct Host {
     process: Option<Process>,
     programs: Vec<Program>,
     disk: MemoryDisk,
-    clock_offset_millis: i64,
+    clock_error: ClockError,
     program_error: Arc<Mutex<Option<String>>>,
     span: tracing::Span,
 }
@@ -125,7 +126,7 @@ impl Simulation {
             process: Some(Process::new(&self.network, host, &mut self.rng)),
             programs: Vec::new(),
             disk: MemoryDisk::new(),
-            clock_offset_millis: 0,
+            clock_error: ClockError::default(),
             program_error: Arc::default(),
             span: tracing::error_span!("host", name),
         });
@@ -135,8 +136,8 @@ impl Simulation {
     /// Returns the host's environment until its next crash. Disk, clock and entropy also work outside the host's tasks.
     /// Panics if the host is down.
     pub fn get_environment(&self, host: HostId) -> Environment {
-        let Host { disk, clock_offset_millis, .. } = &self.hosts[host.0];
-        self.get_process(host).create_environment(disk, *clock_offset_millis)
+        let Host { disk, clock_error, .. } = &self.hosts[host.0];
+        self.get_process(host).create_environment(disk, clock_error)
     }
 
     fn get_process(&self, host: HostId) -> &Process {
@@ -199,12 +200,12 @@ impl Simulation {
     }
 
     fn spawn_programs(&mut self, host: HostId, first_index: usize) {
-        let Host { process: Some(process), programs, disk, clock_offset_millis, .. } = &mut self.hosts[host.0] else {
+        let Host { process: Some(process), programs, disk, clock_error, .. } = &mut self.hosts[host.0] else {
             return;
         };
         let _guard = process.runtime.enter();
         for program in &mut programs[first_index..] {
-            tokio::spawn(program(process.create_environment(disk, *clock_offset_millis)));
+            tokio::spawn(program(process.create_environment(disk, clock_error)));
         }
     }
 
@@ -365,6 +366,11 @@ impl Simulation {
 
     /// Sets the clock skew of the environments that the host's programs and tasks receive from now on.
     pub fn set_clock_offset(&mut self, host: HostId, offset_millis: i64) {
-        self.hosts[host.0].clock_offset_millis = offset_millis;
+        self.hosts[host.0].clock_error.offset_millis = offset_millis;
+    }
+
+    /// Moves the host's wall clock forward by `step_millis`, also for its running programs. Monotonic time is unchanged.
+    pub fn step_clock(&mut self, host: HostId, step_millis: i64) {
+        self.hosts[host.0].clock_error.step_millis.fetch_add(step_millis, Ordering::Relaxed);
     }
 }

@@ -30,6 +30,8 @@ pub enum AttemptOutcome {
 pub trait AttemptPipeline {
     /// The fraction of the next round after which a failed attempt is not retried.
     const LATEST_RETRY_TIME: Option<f64> = None;
+    /// The same for the first attempt of a round.
+    const LATEST_FIRST_RETRY_TIME: Option<f64> = None;
 
     /// Returns the earliest attempt that this server may enter now.
     fn get_first_attempt(&self, state: &LedgerState) -> AttemptId;
@@ -72,7 +74,8 @@ pub async fn run_attempts<P: AttemptPipeline>(driver: &AttemptDriver, pipeline: 
             pipeline.run_attempt(Attempt::new(driver, &view.state, id, quorum), &view).await?
         {
             wait_for_accusations(driver).await;
-            if !P::LATEST_RETRY_TIME.is_some_and(|time| context.has_round_time_passed(id.round + 1, time)) {
+            let latest_time = if id.index == 0 { P::LATEST_FIRST_RETRY_TIME } else { P::LATEST_RETRY_TIME };
+            if !latest_time.is_some_and(|time| context.has_round_time_passed(id.round + 1, time)) {
                 earliest = id.get_successor();
             }
         }
@@ -94,7 +97,7 @@ impl AttemptId {
 }
 
 /// Waits until more than t servers are in `earliest` or a later attempt of the same stage, and returns
-/// the latest attempt for which that holds.
+/// the latest attempt for which that holds. Honest servers can have wrong clocks, so attempts of future rounds do not count.
 pub async fn wait_for_peer_attempt(driver: &AttemptDriver, earliest: AttemptId) -> AttemptId {
     let threshold = driver.context.get_view().state.threshold;
     driver
@@ -102,6 +105,8 @@ pub async fn wait_for_peer_attempt(driver: &AttemptDriver, earliest: AttemptId) 
         .wait_for_value(|state| {
             let excluded = driver.context.get_view().state.exclusions.get_excluded();
             let attempts = state.peers.iter().filter(|&(&id, _)| !excluded.contains(id)).map(|(_, peer)| peer.attempt);
+            let latest_round = driver.context.get_latest_plausible_round();
+            let attempts = attempts.filter(|id| id.round <= latest_round);
             let mut attempts: Vec<_> = attempts.filter(|id| id.stage == earliest.stage && *id >= earliest).collect();
             (attempts.len() > threshold).then(|| *attempts.select_nth_unstable_by(threshold, |a, b| b.cmp(a)).1)
         })

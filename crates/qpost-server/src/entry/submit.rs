@@ -72,7 +72,9 @@ fn check_submission(entry: &Entry, header: SubmissionHeader, saved: &SavedShare)
     }
     // A share that a commit passed over was never saved by enough members, and must not block its client.
     let first_unsealed_round = state.get_last_sealed_round().map_or(0, |round| round + 1);
-    if entry.store.count_shares(id.client, first_unsealed_round) >= MAX_PENDING_SUBMISSIONS {
+    // Nor must one that this server accepted while its clock was ahead.
+    let future_count = entry.store.count_shares(id.client, entry.context.get_latest_plausible_round() + 1);
+    if entry.store.count_shares(id.client, first_unsealed_round) >= future_count + MAX_PENDING_SUBMISSIONS {
         return Err(Refusal::Backlog);
     }
     Ok(())

@@ -162,7 +162,7 @@ impl Process {
         self.instance.read().upgrade()
     }
 
-    /// Runs the tasks, and starts them again from the disk's content after each disk failure.
+    /// Runs the tasks, and starts them again from the disk's content after each disk failure or correction of the clock.
     async fn supervise_tasks(&self, tasks: &mut Tasks) -> Result<Infallible, ServerError> {
         let mut backoff = RestartBackoff::new();
         loop {
@@ -175,10 +175,15 @@ impl Process {
                 Ok(instance) => (wait_for_failure(tasks).await, Some(instance)),
                 Err(error) => (error, None),
             };
-            if !error.is_disk_failure() {
+            if let ServerError::ClockSetBack(_) = error {
+                tracing::warn!(%error, "restarting the server's tasks");
+                backoff = RestartBackoff::new();
+            } else if error.is_disk_failure() {
+                tracing::error!(%error, "the disk failed; the server resumes once it can write again");
+            } else {
                 return Err(error);
             }
-            tracing::error!(%error, "the disk failed; the server resumes once it can write again");
+            let instance = instance.filter(|_| error.is_disk_failure());
             let outage =
                 instance.map(|instance| Outage::new(&instance.monitoring, instance.router.context.get_view(), &error));
             *self.instance.write() = Weak::new();

@@ -55,6 +55,8 @@ pub async fn report_outage(outage: Option<&Outage>, observer: &dyn Observer, env
         let round = parameters.get_round_at(unix_millis);
         observer.observe_status(&ServerStatus { unix_millis, round, ..status.clone() });
         outage.remove_expired_rows(environment).await;
-        clock.sleep_until(parameters.get_round_time(round + 1, STATUS_TIME)).await;
+        // The clock may be set back meanwhile.
+        let sleep = clock.sleep_until(parameters.get_round_time(round + 1, STATUS_TIME));
+        _ = tokio::time::timeout(2 * parameters.get_round_duration(), sleep).await;
     }
 }

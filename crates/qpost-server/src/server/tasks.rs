@@ -83,6 +83,7 @@ pub(super) async fn start_tasks(
         traffic,
         ledger: Ledger::new(&application, consensus),
         progress: Default::default(),
+        highest_round: Default::default(),
         parameters,
         environment: environment.clone(),
     });
@@ -181,6 +182,7 @@ pub(super) async fn start_tasks(
         _ = upgrade.set(());
         Ok(repair.await?)
     });
+    spawn_task!(|context| context.watch_clock());
     spawn_task!(|membership| run_membership(&membership, bootstrap));
     spawn_task!(|membership| run_link_key_derivation(&membership));
     spawn_task!(|membership| run_introductions(&membership));

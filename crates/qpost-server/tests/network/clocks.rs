@@ -1,1 +1,96 @@
 //! A server's wrong clock has no effect once it is corrected.
+
+use std::ops::Range;
+
+use qpost_admin::ParameterChanges;
+
+use crate::cluster::{Cluster, ROUND};
+
+/// Less than the lifetime of a certificate, so that the server keeps entering attempts.
+const SHORT_STEP_MILLIS: i64 = 50 * ROUND.as_millis() as i64;
+const LONG_STEP_MILLIS: i64 = 3 * 24 * 3600 * 1000;
+
+fn step_clocks(cluster: &mut Cluster, servers: Range<usize>, step_millis: i64) {
+    servers.for_each(|server| cluster.simulation.step_clock(cluster.servers[server].host, step_millis));
+}
+
+fn run_with_wrong_clocks(cluster: &mut Cluster, servers: Range<usize>, step_millis: i64, round_count: u32) {
+    step_clocks(cluster, servers.clone(), step_millis);
+    cluster.run_rounds(round_count);
+    step_clocks(cluster, servers, -step_millis);
+}
+
+/// Restarts `server` with a clock that is ahead, and corrects that after two rounds.
+fn restart_with_wrong_clock(cluster: &mut Cluster, server: usize) {
+    cluster.crash_servers(server..server + 1);
+    cluster.restart_server(server);
+    run_with_wrong_clocks(cluster, server..server + 1, LONG_STEP_MILLIS, 2);
+}
+
+#[track_caller]
+fn assert_new_text_is_read(cluster: &mut Cluster) {
+    cluster.run_rounds(2);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(8);
+}
+
+#[test]
+fn mail_is_read_after_one_clock_after_another_was_wrong() {
+    for step_millis in [SHORT_STEP_MILLIS, LONG_STEP_MILLIS, -SHORT_STEP_MILLIS] {
+        let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+        for server in 0..5 {
+            run_with_wrong_clocks(&mut cluster, server..server + 1, step_millis, 2);
+            cluster.run_rounds(2);
+        }
+        assert_new_text_is_read(&mut cluster);
+    }
+}
+
+#[test]
+fn mail_is_read_after_servers_started_with_clocks_ahead() {
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges::default());
+    for server in 0..5 {
+        restart_with_wrong_clock(&mut cluster, server);
+        cluster.run_rounds(2);
+    }
+    assert_new_text_is_read(&mut cluster);
+}
+
+#[test]
+fn clocks_of_up_to_two_thirds_commit_no_future_round() {
+    for (server_count, step_millis) in [(4, SHORT_STEP_MILLIS), (4, LONG_STEP_MILLIS), (6, SHORT_STEP_MILLIS)] {
+        let mut cluster = Cluster::start_network(3, 10, ParameterChanges::default());
+        (0..2).for_each(|client| cluster.stop_client(client));
+        run_with_wrong_clocks(&mut cluster, 0..server_count, step_millis, 4);
+        let commits = cluster.servers[9].log.lock().commits.clone();
+        assert!(commits.iter().all(|&(round, _)| round < 10), "commits is {commits:?}");
+        (0..2).for_each(|client| cluster.start_client(client));
+        assert_new_text_is_read(&mut cluster);
+    }
+}
+
+#[test]
+fn server_that_started_with_its_clock_ahead_erases_old_epoch_keys() {
+    let mut cluster = Cluster::start_network(4, 10, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
+    restart_with_wrong_clock(&mut cluster, 4);
+    let first_key = blake3::Hash::from_bytes(cluster.network.genesis.value.servers[4].keys.value.first_epoch_key.0);
+    let count_files = |cluster: &Cluster| {
+        cluster.list_files(4, &format!("epoch-keys/{first_key}")).len()
+            + cluster.list_files(4, &format!("link-keys/{first_key}")).len()
+    };
+    assert_eq!(count_files(&cluster), 1);
+    cluster.run_rounds(25);
+    assert_eq!(count_files(&cluster), 0);
+}
+
+/// The ledger's round never falls, so rounds wait until the time that a consensus quorum has recorded.
+#[test]
+#[should_panic(expected = "no commit after the correction")]
+fn rounds_resume_after_all_clocks_were_ahead() {
+    let mut cluster = Cluster::start_network(5, 10, ParameterChanges::default());
+    run_with_wrong_clocks(&mut cluster, 0..10, LONG_STEP_MILLIS, 4);
+    cluster.run_rounds(2);
+    let commit_count = cluster.servers[0].log.lock().commits.len();
+    cluster.run_rounds(10);
+    assert!(cluster.servers[0].log.lock().commits.len() > commit_count, "no commit after the correction");
+}

@@ -9,7 +9,7 @@ use qpost_mpc::{Channel, Session};
 use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::{FetchScheme, get_long_budget};
-use qpost_protocol::schedule::{LATEST_POLL_RETRY_TIME, LATEST_POLL_START_TIME};
+use qpost_protocol::schedule::{LATEST_FIRST_POLL_RETRY_TIME, LATEST_POLL_RETRY_TIME, LATEST_POLL_START_TIME};
 use tokio::sync::watch;
 
 use super::Polls;
@@ -158,6 +158,7 @@ impl PollPipeline<'_> {
 
 impl AttemptPipeline for PollPipeline<'_> {
     const LATEST_RETRY_TIME: Option<f64> = Some(LATEST_POLL_RETRY_TIME);
+    const LATEST_FIRST_RETRY_TIME: Option<f64> = Some(LATEST_FIRST_POLL_RETRY_TIME);
 
     fn get_first_attempt(&self, _: &LedgerState) -> AttemptId {
         AttemptId::from_round(0, self.first_round)

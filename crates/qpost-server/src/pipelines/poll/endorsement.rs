@@ -1,5 +1,7 @@
 //! The durable record that keeps a server from endorsing two poll transcripts of one round.
 
+use std::ops::RangeInclusive;
+
 use qpost_protocol::Round;
 use qpost_runtime::Disk;
 
@@ -7,18 +9,41 @@ use crate::ServerError;
 use crate::storage::{read_record, write_record};
 
 const ENDORSEMENT_FILE: &str = "poll-endorsement";
-const ENDORSEMENT_VERSION: u8 = 1;
+const ENDORSEMENT_VERSION: u8 = 2;
+/// The record of release 0.2.0 has only the latest round.
+const RELEASED_ENDORSEMENT_VERSION: u8 = 1;
+/// A range also covers this many rounds before its start, and grows by a round that follows it as closely.
+const RANGE_MARGIN_ROUNDS: Round = 2;
+const MAX_RANGE_COUNT: usize = 16;
+
+/// Returns ascending, disjoint ranges that include every endorsed round. After a wrong clock, the last ones are in the future.
+fn read_endorsed_rounds(disk: &dyn Disk) -> Result<Vec<RangeInclusive<Round>>, ServerError> {
+    match read_record::<Round>(disk, ENDORSEMENT_FILE, RELEASED_ENDORSEMENT_VERSION) {
+        Ok(latest_round) => Ok(Vec::from_iter(latest_round.map(|round| round..=round))),
+        Err(_) => Ok(read_record(disk, ENDORSEMENT_FILE, ENDORSEMENT_VERSION)?.unwrap_or_default()),
+    }
+}
 
 /// Records that this server endorses a transcript of `round`. Returns `false` if it may already have endorsed one.
 ///
 /// An unreadable record is replaced, at the cost of this round.
 pub fn record_endorsement(disk: &dyn Disk, round: Round) -> Result<bool, ServerError> {
-    let latest_round = read_record::<Round>(disk, ENDORSEMENT_FILE, ENDORSEMENT_VERSION);
-    if matches!(latest_round, Ok(Some(latest_round)) if latest_round >= round) {
+    let record = read_endorsed_rounds(disk);
+    let (is_readable, mut ranges) = (record.is_ok(), record.unwrap_or_default());
+    let index = ranges.partition_point(|range| *range.end() < round);
+    if ranges.get(index).is_some_and(|next| next.start().saturating_sub(round) <= RANGE_MARGIN_ROUNDS) {
         return Ok(false);
     }
-    write_record(disk, ENDORSEMENT_FILE, ENDORSEMENT_VERSION, &round)?;
-    Ok(latest_round.is_ok())
+    match ranges[..index].last_mut().filter(|previous| round.saturating_sub(*previous.end()) <= RANGE_MARGIN_ROUNDS) {
+        Some(previous) => *previous = *previous.start()..=round,
+        None => ranges.insert(index, round..=round),
+    }
+    if ranges.len() > MAX_RANGE_COUNT {
+        let oldest = ranges.remove(0);
+        ranges[0] = *oldest.start()..=*ranges[0].end();
+    }
+    write_record(disk, ENDORSEMENT_FILE, ENDORSEMENT_VERSION, &ranges)?;
+    Ok(is_readable)
 }
 
 #[cfg(test)]
@@ -34,5 +59,18 @@ mod tests {
         assert_eq!([5, 5, 4, 6].map(endorse_round), [true, false, false, true]);
         disk.replace_file(ENDORSEMENT_FILE, b"damaged").unwrap();
         assert_eq!([6, 6, 7].map(endorse_round), [false, false, true]);
+    }
+
+    #[test]
+    fn endorsements_of_future_rounds_block_only_those_rounds() {
+        let disk = MemoryDisk::new();
+        write_record(&disk, ENDORSEMENT_FILE, RELEASED_ENDORSEMENT_VERSION, &(100 as Round)).unwrap();
+        let endorse_round = |round| record_endorsement(&disk, round).unwrap();
+        assert_eq!(
+            [100, 101, 7, 7, 8, 100, 101, 102].map(endorse_round),
+            [false, true, true, false, true, false, false, true]
+        );
+        assert!((20..90).step_by(3).all(endorse_round) && !(20..90).step_by(3).any(endorse_round));
+        assert_eq!(read_endorsed_rounds(&disk).unwrap().len(), MAX_RANGE_COUNT);
     }
 }
