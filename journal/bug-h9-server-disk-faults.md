@@ -17,7 +17,7 @@ every file within 20 rounds. A salvage now resets the delay.
 **Rejected.** Treating a read error as damage at once would destroy intact files during a brief failure of the whole disk.
 `identity.key` is never replaced.
 
-**Not covered.** A file whose `open` fails for good is retried, not replaced. A process that cannot start its tasks at all has no ledger,
+**Not covered.** A file other than a segment whose `open` fails for good is retried, not replaced. A process that cannot start its tasks at all has no ledger,
 and so deletes no rows. Neither was reproduced.
 
 **Cost.** One restart of the tasks, about 1 s, for each unreadable file.

@@ -12,6 +12,8 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use rustix::io::Errno;
+
 pub use backoff::Backoff;
 pub use clock::Clock;
 pub use database::open_database;
@@ -80,9 +82,14 @@ impl Environment {
 
 const IDLE_NICENESS: i32 = 19;
 
-/// Prefixes the message of `error` with `context`, and keeps its kind.
+/// Prefixes the message of `error` with `context`, and keeps its kind. A lack of file descriptors, which has none, gets
+/// [`io::ErrorKind::ResourceBusy`].
 fn add_context(error: io::Error, context: impl std::fmt::Display) -> io::Error {
-    io::Error::new(error.kind(), format!("{context}: {error}"))
+    let kind = match Errno::from_io_error(&error) {
+        Some(Errno::MFILE | Errno::NFILE) => io::ErrorKind::ResourceBusy,
+        _ => error.kind(),
+    };
+    io::Error::new(kind, format!("{context}: {error}"))
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -112,7 +113,7 @@ impl CodeStore {
             let open_segment = self.open_segment.lock().take().filter(|(index, _)| *index == segment_index);
             let (segment, mut corrupt_row) = match open_segment {
                 Some((_, segment)) => (segment, None),
-                None => (Segment::open(&*self.disk, self.geometry, segment_index)?, None),
+                None => (self.open_held_segment(segment_index)?, None),
             };
             segment.visit_slots(part, |row, content| match content {
                 Some(content) => elements.extend(decode_row(content)),
@@ -126,6 +127,19 @@ impl CodeStore {
             *self.open_segment.lock() = Some((segment_index, segment));
         }
         Ok(elements)
+    }
+
+    /// Opens a segment. If that fails because of the file, removes it and forgets its rows, so that repair replaces them.
+    fn open_held_segment(&self, segment_index: u64) -> io::Result<Segment> {
+        let error = match Segment::open(&*self.disk, self.geometry, segment_index) {
+            Err(error) if !matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::OutOfMemory) => error,
+            result => return result,
+        };
+        tracing::warn!(%error, "removing a dropbox segment that cannot be opened");
+        let (_has_files, segment_rows) = (self.has_files.lock(), self.geometry.get_segment_rows());
+        self.index.lock().held_rows.remove(segment_index * segment_rows..(segment_index + 1) * segment_rows);
+        self.disk.remove_file(&self.geometry.get_segment_name(segment_index))?;
+        Err(error)
     }
 
     fn forget_corrupt_rows(&self, segment: &Segment, rows: Range<u64>) {

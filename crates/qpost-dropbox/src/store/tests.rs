@@ -216,3 +216,17 @@ fn rows_that_are_removed_from_the_end_stay_absent_until_they_are_written_again()
     dropbox.write_rows(250, &generate_row(7)).unwrap();
     assert!(dropbox.read_rows(249..251).unwrap() == [generate_row(249), generate_row(7)].concat());
 }
+
+#[test]
+fn segment_that_cannot_be_opened_counts_as_missing_and_is_replaced() {
+    let disk = MemoryDisk::new();
+    write_range(&open_dropbox(&disk), 250..260).unwrap();
+    for (kind, expected_count) in [(std::io::ErrorKind::ResourceBusy, 0), (std::io::ErrorKind::PermissionDenied, 6)] {
+        disk.set_open_error(&GEOMETRY.get_segment_name(0), kind);
+        let dropbox = open_dropbox(&disk);
+        assert!(check_range(&dropbox, 250..260).is_err());
+        assert_eq!(dropbox.count_missing_rows(250..260), expected_count, "{kind}");
+        write_range(&dropbox, 250..260).unwrap();
+    }
+    check_range(&open_dropbox(&disk), 250..260).unwrap();
+}

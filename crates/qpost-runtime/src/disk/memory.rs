@@ -34,6 +34,7 @@ struct Content {
     lock_owner: Weak<()>,
     /// A read that includes this offset fails.
     unreadable_offset: Option<usize>,
+    open_error: Option<io::ErrorKind>,
     /// Whether `current` has writes that no sync will make durable.
     has_failed_writeback: bool,
 }
@@ -145,6 +146,11 @@ impl MemoryDisk {
         self.0.lock().files[name].lock().unreadable_offset = Some(offset);
     }
 
+    /// Makes [`Disk::open_file`] fail with `kind` for the existing file `name`, until it is replaced or removed.
+    pub fn set_open_error(&self, name: &str, kind: io::ErrorKind) {
+        self.0.lock().files[name].lock().open_error = Some(kind);
+    }
+
     /// Simulates a failed fsync on Linux: the unsynced writes stay readable, but no later sync makes them durable.
     pub fn fail_writeback(&self) {
         for content in self.0.lock().files.values() {
@@ -168,6 +174,7 @@ impl Disk for MemoryDisk {
         validate_name(name)?;
         let mut state = self.0.lock();
         let content = state.files.entry(name.to_owned()).or_default().clone();
+        content.lock().open_error.map_or(Ok(()), Err)?;
         let power_loss_count = state.power_loss_count;
         Ok(Arc::new(MemoryFile { disk: self.clone(), content, power_loss_count, lock_token: Arc::new(()) }))
     }
