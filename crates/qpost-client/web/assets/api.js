@@ -25,6 +25,8 @@ import { sendRequest } from "./session.js";
  * @property {boolean} has_draft
  * @property {string} preview
  *
+ * @typedef {{text: string, also_to: number[]}} Draft
+ *
  * @typedef {"queued" | "resending" | "saved" | "delivered" | "read" | "expired"} MessageState
  * @typedef {{direction: "incoming", missing_count: number, is_sender_revoked: boolean, sent_unix_millis: number}} Incoming
  * @typedef {{part_count: number, saved_part_count: number, is_held: boolean, is_unconfirmed: boolean}} Delivery
@@ -71,18 +73,22 @@ export const listMessages = (id, endPosition, limit) =>
 export const searchMessages = (query, limit) =>
   sendRequest("GET", `messages?${new URLSearchParams({ query })}&limit=${limit}`);
 
-/** @type {(id: number, furtherIds: number[], text: string) => Promise<unknown>} */
-export const queueMessage = (id, furtherIds, text) =>
-  sendRequest("POST", `conversations/${id}/messages`, { text, also_to: furtherIds });
+/** @type {(id: number, draft: Draft) => Promise<unknown>} */
+export const queueMessage = (id, draft) =>
+  sendRequest("POST", `conversations/${id}/messages`, { ...draft, is_draft: true });
+
+/** @type {(messageId: number) => Promise<{id: number, to: string, copy_ids: number[]}>} */
+export const getOutboxMessage = (messageId) => sendRequest("GET", `outbox/${messageId}`);
 
 /** @type {(messageId: number) => Promise<{may_arrive: boolean}>} */
 export const cancelMessage = (messageId) => sendRequest("POST", `outbox/${messageId}/cancel`);
 
-/** @type {(id: number) => Promise<{text: string}>} */
+/** @type {(id: number) => Promise<Draft>} */
 export const getDraft = (id) => sendRequest("GET", `conversations/${id}/draft`);
 
-/** @type {(id: number, text: string) => Promise<void>} */
-export const storeDraft = (id, text) => sendRequest("PUT", `conversations/${id}/draft`, { text });
+/** @type {(id: number, draft: Draft, expectedText: string) => Promise<void>} */
+export const storeDraft = (id, draft, expectedText) =>
+  sendRequest("PUT", `conversations/${id}/draft`, { ...draft, expected_text: expectedText });
 
 /** @type {(id: number, endPosition: number) => Promise<void>} */
 export const markRead = (id, endPosition) =>

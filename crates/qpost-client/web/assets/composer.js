@@ -2,8 +2,15 @@
 
 import { queueMessage } from "./api.js";
 import { formatCount, getTypedElement, setText } from "./dom.js";
-import { changeDraft, saveDrafts } from "./drafts.js";
-import { clearFurtherRecipients, listenToRecipients, listFurtherRecipients } from "./recipients.js";
+import {
+  changeDraft,
+  consumeDraft,
+  describeDraftProblem,
+  getCurrentDraft,
+  listenToDrafts,
+  loadDraft,
+} from "./drafts.js";
+import { areNamesLoaded, listenToRecipients, loadNames, renderFurtherRecipients } from "./recipients.js";
 import { ApiError } from "./session.js";
 import { describeSendDuration } from "./status.js";
 
@@ -17,25 +24,49 @@ const sendButton = getTypedElement("send", HTMLButtonElement);
 /** @type {number | undefined} */
 let recipientId;
 let isSending = false;
+let isRecipientAllowed = true;
 
-/**
- * @param {number} id
- * @param {string} text
- */
-export function showDraft(id, text) {
+const listFurtherRecipients = () => (recipientId === undefined ? [] : getCurrentDraft(recipientId).also_to);
+
+/** @param {number} id The contact whose draft another tab may have changed. */
+export async function refreshDraft(id) {
+  await loadDraft(id);
+  await loadNames(getCurrentDraft(id).also_to);
+  updateEditor();
+}
+
+/** @param {number} id */
+export function showDraft(id) {
   recipientId = id;
-  editor.value = text;
   setText("send-error", "");
-  clearFurtherRecipients();
+  setRecipientAllowed(true);
+  resizeEditor();
+}
+
+/** @param {boolean} isAllowed If it is false, nothing is sent, and the editor stays only while it has a text. */
+export function setRecipientAllowed(isAllowed) {
+  isRecipientAllowed = isAllowed;
   updateEditor();
 }
 
 function updateEditor() {
-  sendButton.disabled = isSending || !editor.value.trim();
+  if (recipientId === undefined) return;
+  const { text, also_to: furtherIds } = getCurrentDraft(recipientId);
+  form.hidden = !isRecipientAllowed && !text;
+  if (editor.value !== text) {
+    editor.value = text;
+    resizeEditor();
+  }
+  renderFurtherRecipients(furtherIds);
+  setText("draft-error", describeDraftProblem(recipientId));
+  sendButton.disabled = isSending || !isRecipientAllowed || !text.trim() || !areNamesLoaded(furtherIds);
   editor.readOnly = isSending;
+  renderEstimate();
+}
+
+function resizeEditor() {
   editor.style.height = "";
   if (editor.value) editor.style.height = `${editor.scrollHeight + editor.offsetHeight - editor.clientHeight}px`;
-  renderEstimate();
 }
 
 /** Shows how long the user must stay online, if the text takes more than one part. */
@@ -50,16 +81,16 @@ export function renderEstimate() {
 
 /** Returns whether the draft was queued. A refused draft stays in the editor. */
 async function sendDraft() {
-  const [id, text, furtherIds] = [recipientId, editor.value, listFurtherRecipients()];
+  const id = recipientId;
   if (id === undefined || sendButton.disabled) return false;
+  const draft = getCurrentDraft(id);
+  setText("send-error", "");
   isSending = true;
   editor.focus();
   updateEditor();
   try {
-    // The daemon removes the stored draft in the transaction that queues the same text.
-    await saveDrafts();
-    await queueMessage(id, furtherIds, text);
-    if (id === recipientId) showDraft(id, "");
+    // The daemon queues only the draft that it has stored, and removes it in the same transaction.
+    await consumeDraft(id, (saveDraft) => saveDraft().then(() => queueMessage(id, draft)));
     return true;
   } catch (error) {
     const connectionFailure = "The client did not answer. Check the conversation before you send this again.";
@@ -73,11 +104,18 @@ async function sendDraft() {
 
 /** @param {() => void} onQueued */
 export function listenToComposer(onQueued) {
-  listenToRecipients(updateEditor);
+  listenToDrafts(updateEditor);
+  listenToRecipients((id, isRecipient) => {
+    if (recipientId === undefined || isSending) return;
+    const otherIds = listFurtherRecipients().filter((otherId) => otherId !== id);
+    changeDraft(recipientId, { also_to: isRecipient ? [...otherIds, id] : otherIds });
+    updateEditor();
+  });
   editor.addEventListener("input", () => {
-    if (recipientId !== undefined) changeDraft(recipientId, editor.value);
+    if (recipientId !== undefined) changeDraft(recipientId, { text: editor.value });
     setText("send-error", "");
     updateEditor();
+    resizeEditor();
   });
   editor.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();

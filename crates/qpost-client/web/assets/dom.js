@@ -29,6 +29,23 @@ export function createElement(tag, attributes, ...children) {
   return element;
 }
 
+/** @param {EventTarget | null} target */
+export function findButton(target) {
+  return target instanceof Element ? target.closest("button") : null;
+}
+
+/** Makes a double-click act once. Its first click can put another button under the pointer. */
+export function ignoreRepeatedClicks() {
+  for (const type of /** @type {const} */ (["mousedown", "click"])) {
+    const ignoreRepetition = (/** @type {MouseEvent} */ event) => {
+      if (event.detail < 2 || !findButton(event.target)) return;
+      event.preventDefault();
+      event.stopPropagation();
+    };
+    window.addEventListener(type, ignoreRepetition, { capture: true });
+  }
+}
+
 /**
  * Leaves equal text untouched, so that a live region does not repeat it.
  * @param {string} id

@@ -2,7 +2,16 @@
 
 import { searchContacts, searchMessages } from "./api.js";
 import { describeTrust, findNotice } from "./contact.js";
-import { createElement, createTime, formatCount, getElement, getTypedElement, setText, updateChildren } from "./dom.js";
+import {
+  createElement,
+  createTime,
+  findButton,
+  formatCount,
+  getElement,
+  getTypedElement,
+  setText,
+  updateChildren,
+} from "./dom.js";
 
 /** @typedef {import("./api.js").Conversation} Conversation */
 
@@ -142,7 +151,7 @@ export function listenToList(onSearch, onSelect) {
     entries.querySelector("button")?.focus();
   });
   entries.addEventListener("click", ({ target }) => {
-    const button = target instanceof Element ? target.closest("button") : null;
+    const button = findButton(target);
     if (!button) return;
     search.value = "";
     onSelect(Number(button.value), button.dataset.position ? Number(button.dataset.position) : undefined);

@@ -1,10 +1,10 @@
 // The session, the refresh loop and the user's actions.
 
 import * as api from "./api.js";
-import { listenToComposer, renderEstimate, showDraft } from "./composer.js";
+import { listenToComposer, refreshDraft, renderEstimate, showDraft } from "./composer.js";
 import { compareFingerprints } from "./contact.js";
-import { formatCount, getElement, getTypedElement, setText, showDialog } from "./dom.js";
-import { changeDraft, listUnsavedDrafts, loadDraft, saveDrafts } from "./drafts.js";
+import { formatCount, getElement, getTypedElement, ignoreRepeatedClicks, setText, showDialog } from "./dom.js";
+import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
 import { focusEntry, listenToList, renderList } from "./list.js";
 import * as session from "./session.js";
 import { chooseProfile, renderFailure, renderStatus } from "./status.js";
@@ -26,6 +26,7 @@ let thread;
 /** @type {api.Contact[]} */
 let unreadableSenders = [];
 let isSearchQueued = false;
+let pendingSelectionCount = 0;
 let lastTask = Promise.resolve();
 
 /**
@@ -97,7 +98,7 @@ async function refreshPage() {
   setText("own-contact", status.name);
   renderStatus(status);
   renderEstimate();
-  await saveDrafts().catch((error) => setText("send-error", `The draft is not saved: ${error.message}.`));
+  await saveDrafts();
 
   // The list can be long, so it is loaded only after a change and once in each round.
   const version = [
@@ -125,7 +126,7 @@ async function refreshPage() {
  */
 async function refreshThread(openThread) {
   const { id } = openThread.contact;
-  [openThread.contact] = await Promise.all([api.getContact(id), openThread.loadMessages()]);
+  [openThread.contact] = await Promise.all([api.getContact(id), openThread.loadMessages(), refreshDraft(id)]);
   const conversation = findConversation(id);
   openThread.conversation = conversation;
   openThread.renderView();
@@ -182,15 +183,27 @@ function showThread(nextThread) {
 async function openThread(id, matchPosition) {
   const nextThread = new Thread(await api.getContact(id), findConversation(id), matchPosition);
   await nextThread.loadMessages();
-  const draft = await loadDraft(id);
+  await refreshDraft(id);
   showThread(nextThread);
   // The editor takes its height before the messages are positioned.
-  getElement("composer").hidden = false;
-  showDraft(id, draft);
+  showDraft(id);
   nextThread.renderView();
+  getElement("thread").inert = pendingSelectionCount > 1;
   // On a touch screen, the keyboard would cover the messages.
   const canType = !getElement("composer").hidden && matchMedia("(pointer: fine)").matches;
   getElement(canType ? "text" : "contact-name").focus();
+}
+
+/**
+ * Opens a conversation. Until the client has answered, the previous one accepts no input.
+ * @param {number} id
+ * @param {number} [matchPosition]
+ */
+async function selectThread(id, matchPosition) {
+  pendingSelectionCount++;
+  getElement("thread").inert = true;
+  await queueAction(() => openThread(id, matchPosition));
+  getElement("thread").inert = --pendingSelectionCount > 0;
 }
 
 /** @param {api.Contact} contact */
@@ -210,9 +223,7 @@ async function deleteThread(contact) {
   setText("deletion-name", contact.name);
   setText("deletion-count", formatCount(count, "message") + (unreadCount > 0 ? ` (${unreadCount} unread)` : ""));
   if (!(await showDialog("deletion"))) return;
-  changeDraft(contact.id, "");
-  await saveDrafts();
-  await api.deleteConversation(contact.id, endPosition);
+  await consumeDraft(contact.id, () => api.deleteConversation(contact.id, endPosition));
   await closeThread(contact);
 }
 
@@ -221,12 +232,27 @@ async function blockContact({ id }) {
   if (await showDialog("blocking")) await api.setBlocked(id, true);
 }
 
-/** @param {number} messageId */
+/**
+ * Returns why `copy` may reach its recipient despite the cancellation, or "".
+ * @param {{id: number, to: string}} copy
+ */
+async function cancelCopy({ id, to }) {
+  try {
+    const { may_arrive: mayArrive } = await api.cancelMessage(id);
+    return mayArrive ? `Cancelled, but an attempt to send it to ${to} had already begun. It may still arrive.` : "";
+  } catch (error) {
+    if (!(error instanceof session.ApiError)) throw error;
+    return `Not cancelled for ${to}: ${error.message}.`;
+  }
+}
+
+/** @param {number} messageId The message to cancel, with its copies for other recipients. */
 async function cancelMessage(messageId) {
+  const ids = new Set([messageId, ...(await api.getOutboxMessage(messageId)).copy_ids]);
+  const copies = await Promise.all([...ids].map(api.getOutboxMessage));
+  setText("cancellation-names", copies.map((copy) => copy.to).join(", "));
   if (!(await showDialog("cancellation"))) return;
-  const { may_arrive: mayArrive } = await api.cancelMessage(messageId);
-  if (mayArrive)
-    setText("action-error", "Cancelled, but an attempt to send it had already begun. It may still arrive.");
+  setText("action-error", (await Promise.all(copies.map(cancelCopy))).filter(Boolean).join(" "));
 }
 
 /** @param {(contact: api.Contact) => unknown} action An action on the open conversation. */
@@ -267,7 +293,8 @@ async function runRefreshLoop() {
   setTimeout(runRefreshLoop, REFRESH_MILLIS);
 }
 
-listenToList(queueSearch, (id, position) => queueAction(() => openThread(id, position)));
+ignoreRepeatedClicks();
+listenToList(queueSearch, selectThread);
 listenToComposer(() => queueAction(() => thread?.showLatestMessage()));
 listenToButton("back", closeThread);
 listenToButton("show-fingerprints", (contact) => compareFingerprints(ownId, contact));
@@ -280,7 +307,7 @@ listenToButton("mark-read", ({ id }) => api.markRead(id, findConversation(id)?.e
 listenToButton("notice-action", (contact) => {
   if (contact.is_blocked) return api.setBlocked(contact.id, false);
   const id = contact.replacement_id;
-  return id === null ? compareFingerprints(ownId, contact) : queueTask(() => openThread(id));
+  return id === null ? compareFingerprints(ownId, contact) : selectThread(id);
 });
 getElement("messages").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLButtonElement) runThreadAction(() => cancelMessage(Number(target.value)));

@@ -1,8 +1,8 @@
 // The further recipients of the message in the editor, and the dialog that adds one.
 
-import { searchContacts } from "./api.js";
+import { getContact, searchContacts } from "./api.js";
 import { findNotice } from "./contact.js";
-import { createElement, getElement, getTypedElement, setText, showDialog } from "./dom.js";
+import { createElement, findButton, getElement, getTypedElement, setText, showDialog, updateChildren } from "./dom.js";
 
 const SEARCH_LIMIT = 6;
 
@@ -11,33 +11,26 @@ const search = getTypedElement("recipient-search", HTMLInputElement);
 /** @type {Map<number, string>} */
 const namesById = new Map();
 
-export const listFurtherRecipients = () => [...namesById.keys()];
+/** @param {number[]} ids */
+export const areNamesLoaded = (ids) => ids.every((id) => namesById.has(id));
 
-export function clearFurtherRecipients() {
-  namesById.clear();
-  getElement("further-recipients").replaceChildren();
+/** @param {number[]} ids */
+export async function loadNames(ids) {
+  for (const id of ids) if (!namesById.has(id)) namesById.set(id, (await getContact(id)).name);
 }
 
-/**
- * @param {import("./api.js").Contact} contact
- * @param {() => void} onChange
- */
-function addRecipient({ id, name }, onChange) {
-  if (namesById.has(id)) return;
-  namesById.set(id, name);
-  const label = ["Also to ", createElement("bdi", {}, name), " ×"];
-  const button = createElement("button", { type: "button", title: "Remove this recipient" }, ...label);
-  button.addEventListener("click", () => {
-    namesById.delete(id);
-    button.remove();
-    getElement("text").focus();
-    onChange();
+/** @param {number[]} ids */
+export function renderFurtherRecipients(ids) {
+  const buttons = ids.map((id) => {
+    const attributes = { id: `recipient-${id}`, type: "button", value: String(id), title: "Remove this recipient" };
+    return createElement("button", attributes, "Also to ", createElement("bdi", {}, namesById.get(id) ?? "…"), " ×");
   });
-  getElement("further-recipients").append(button);
-  onChange();
+  updateChildren(getElement("further-recipients"), buttons);
 }
 
-/** @param {() => void} onChange */
+/** @typedef {(id: number, isRecipient: boolean) => void} RecipientListener */
+
+/** @param {RecipientListener} onChange */
 async function renderMatches(onChange) {
   const query = search.value.trim();
   const contacts = query ? await searchContacts(query, SEARCH_LIMIT) : [];
@@ -46,16 +39,23 @@ async function renderMatches(onChange) {
     const notice = findNotice(contact);
     const label = [createElement("bdi", {}, contact.name), notice ? ` (${notice.title})` : ""];
     const button = createElement("button", { type: "submit", ...(notice && { disabled: "" }) }, ...label);
-    button.addEventListener("click", () => addRecipient(contact, onChange));
+    namesById.set(contact.id, contact.name);
+    button.addEventListener("click", () => onChange(contact.id, true));
     return button;
   });
   getElement("recipient-matches").replaceChildren(...buttons);
   setText("recipient-hint", query && contacts.length === 0 ? "No contact has this name." : "");
 }
 
-/** @param {() => void} onChange */
+/** @param {RecipientListener} onChange */
 export function listenToRecipients(onChange) {
   const showMatches = () => renderMatches(onChange).catch((error) => setText("recipient-hint", error.message));
+  getElement("further-recipients").addEventListener("click", ({ target }) => {
+    const button = findButton(target);
+    if (!button) return;
+    getElement("text").focus();
+    onChange(Number(button.value), false);
+  });
   search.addEventListener("input", showMatches);
   search.addEventListener("keydown", (event) => {
     if (event.key !== "Enter") return;

@@ -1,6 +1,7 @@
 // The open conversation: the messages that are loaded, and those that the user has seen.
 
 import { listMessages } from "./api.js";
+import { setRecipientAllowed } from "./composer.js";
 import { describeTrust, findNotice } from "./contact.js";
 import { formatCount, getElement, setText, updateChildren } from "./dom.js";
 import { createMessage } from "./message.js";
@@ -40,6 +41,11 @@ export class Thread {
    * @type {Set<number>}
    */
   #seenPositions = new Set();
+  /**
+   * Where the messages were last shown. The page removes them while the client is stopped.
+   * @type {number | undefined}
+   */
+  #scrollTop;
 
   /**
    * @param {import("./api.js").Contact} contact
@@ -122,6 +128,8 @@ export class Thread {
     const first = firstId ? document.getElementById(firstId) : null;
     if (first?.previousElementSibling) {
       history.scrollTop += first.getBoundingClientRect().top - firstTop;
+    } else if (!lastId && this.#scrollTop !== undefined) {
+      history.scrollTop = this.#scrollTop;
     } else if (!lastId) {
       scrollToMessage(target && getElement(`message-${target.position}`));
     } else if (wasAtEnd) {
@@ -136,6 +144,7 @@ export class Thread {
   }
 
   recordSeenMessages() {
+    if (getElement("messages").hasChildNodes()) this.#scrollTop = history.scrollTop;
     if (document.hidden || document.querySelector("dialog[open]")) return;
     const view = history.getBoundingClientRect();
     for (const { position } of this.#messages) {
@@ -173,7 +182,7 @@ function renderContact(contact, messages) {
   setText("contact-trust", describeTrust(contact));
   getElement("contact-trust").dataset.trust = notice ? "" : contact.trust;
   getElement("ask-block").hidden = contact.is_blocked;
-  getElement("composer").hidden = Boolean(notice);
+  setRecipientAllowed(!notice);
   getElement("notice").hidden = !notice;
   setText("notice-title", notice?.title ?? "");
   setText("notice-text", notice?.text ?? "");

@@ -1,0 +1,225 @@
+// A text goes only to the chosen people, and only when the user sends it. Each test opens its own pages.
+
+import assert from "node:assert/strict";
+import { afterEach, before, test } from "node:test";
+import { checkErrorsAndRequests, checkView, DESKTOP, network, openClientPage, retryUntilSuccess } from "./browser.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const NAMES = ["Ana", "Ben", "Cem", "Dee"];
+
+/** @type {import("node:child_process").ChildProcess} */
+let daemon;
+/** @type {Page[]} */
+const pages = [];
+
+const getEditor = (/** @type {Page} */ page) => page.locator("#text");
+
+/** @param {string} query Words that only one text has. */
+async function listRecipients(query) {
+  /** @type {{name: string}[]} */
+  const results = JSON.parse(await network.runQpost("search --dir kiona --json", query));
+  return results.map((result) => result.name).sort();
+}
+
+/** @type {(page: Page, name: string | RegExp) => import("playwright-core").Locator} */
+const getButton = (page, name) => page.getByRole("button", { name, exact: true });
+
+/** @type {(page: Page, method: string) => Promise<unknown>} */
+const waitForDraftRequest = (page, method) =>
+  page.waitForResponse((response) => response.request().method() === method && response.url().endsWith("/draft"));
+
+/** @param {Page} page The page of which one whole refresh is awaited. */
+async function waitForRefresh(page) {
+  for (let count = 0; count < 2; count++) await page.waitForResponse(/status$/);
+}
+
+/** @type {(page: Page, name: string) => Promise<void>} */
+async function selectContact(page, name) {
+  await getButton(page, new RegExp(`^${name}`)).click();
+  await page.locator("#thread:not([inert])").getByRole("heading", { name }).waitFor();
+}
+
+/** @param {string} name */
+async function openConversation(name) {
+  const page = await openClientPage("kiona", DESKTOP);
+  pages.push(page);
+  await selectContact(page, name);
+  return page;
+}
+
+/** @type {(page: Page, text: string) => Promise<unknown>} */
+const writeDraft = (page, text) => Promise.all([waitForDraftRequest(page, "PUT"), getEditor(page).fill(text)]);
+
+/**
+ * Writes `text`, and returns the request that saves it, which has not left the browser.
+ * @type {(page: Page, text: string) => Promise<import("playwright-core").Route>}
+ */
+async function delayNextSave(page, text) {
+  /** @type {import("playwright-core").Route | undefined} */
+  let delayedSave;
+  await page.route(/draft$/, async (route) => {
+    if (route.request().method() === "PUT" && !delayedSave) delayedSave = route;
+    else await route.continue();
+  });
+  await getEditor(page).fill(text);
+  return retryUntilSuccess(async () => delayedSave ?? assert.fail("the page did not save the draft"));
+}
+
+/** @type {(page: Page, name: string) => Promise<void>} */
+async function addRecipient(page, name) {
+  await getButton(page, "Add a recipient").click();
+  await page.getByRole("searchbox", { name: "Name" }).fill(name);
+  await page.locator("#recipient-matches").getByText(name, { exact: true }).click();
+}
+
+/** @type {(page: Page, text: string) => Promise<void>} */
+async function sendDraft(page, text) {
+  await getButton(page, "Send").click();
+  await page.locator(".sent .text", { hasText: text }).waitFor();
+}
+
+/**
+ * Sends the second click of a double-click to `target`, as if the first had moved it under the pointer.
+ * @type {(page: Page, target: import("playwright-core").Locator) => Promise<void>}
+ */
+async function completeDoubleClick(page, target) {
+  await target.hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await waitForRefresh(page);
+}
+
+before(async () => {
+  const clients = { kiona: "Kiona", ...Object.fromEntries(NAMES.map((name) => [name, name])) };
+  daemon = (await network.startWithClients(clients))[0] ?? assert.fail("no daemon started");
+  for (const name of NAMES) await retryUntilSuccess(() => network.runQpost(`send --dir kiona ${name} Hello`));
+  await network.runQpost("send --dir kiona Dee Again --wait delivered --timeout 90");
+});
+
+afterEach(async () => {
+  for (const page of pages.splice(0)) await page.close();
+});
+
+test("a double-click on a search result opens only that contact", async () => {
+  const page = await openConversation("Ben");
+  await page.getByRole("searchbox").fill("Cem");
+  await page.getByText("1 contact and 0 messages found").waitFor();
+  await selectContact(page, "Cem");
+  await completeDoubleClick(page, getButton(page, /^Dee/));
+  assert.equal(await page.locator("#contact-name").textContent(), "Cem");
+});
+
+test("a double-click on Unblock does not send the draft, which stays readable during the block", async () => {
+  const page = await openConversation("Ana");
+  await writeDraft(page, "Not ready");
+  await network.runQpost("contacts --dir kiona --block Ana");
+  await getButton(page, "Unblock").waitFor();
+  const wasReadable = await getEditor(page).isVisible();
+  await checkView(page, "blocked-draft");
+  await getButton(page, "Unblock").click();
+  await getButton(page, "Block contact").waitFor();
+  await completeDoubleClick(page, getButton(page, "Send"));
+  assert.deepEqual(await listRecipients("Not ready"), []);
+  assert.ok(wasReadable);
+});
+
+test("a draft keeps its further recipients through another conversation and a reload", async () => {
+  const page = await openConversation("Ana");
+  await writeDraft(page, "For three");
+  for (const name of ["Ben", "Cem"]) await addRecipient(page, name);
+  await selectContact(page, "Dee");
+  assert.equal(await page.getByText("Also to").count(), 0);
+  await waitForRefresh(page);
+  await page.reload();
+  await selectContact(page, "Ana");
+  await sendDraft(page, "For three");
+  assert.deepEqual(await listRecipients("For three"), ["Ana", "Ben", "Cem"]);
+});
+
+test("a tab does not overwrite the draft of another tab", async () => {
+  const first = await openConversation("Ben");
+  await writeDraft(first, "Start");
+  const second = await openConversation("Ben");
+  const delayedSave = await delayNextSave(first, "Start!");
+  await writeDraft(second, "Start and a long continuation");
+  await second.close();
+  await delayedSave.continue();
+  await waitForRefresh(first);
+  assert.equal(await getEditor(first).inputValue(), "Start and a long continuation\n\nStart!");
+  await first.getByText("The editor has both versions").waitFor();
+  await checkView(first, "draft-conflict");
+});
+
+test("a draft that one tab has sent leaves the other tab", async () => {
+  const first = await openConversation("Ben");
+  await writeDraft(first, "Only once");
+  const second = await openConversation("Ben");
+  assert.equal(await getEditor(second).inputValue(), "Only once");
+  await sendDraft(first, "Only once");
+  await waitForRefresh(second);
+  assert.equal(await getEditor(second).inputValue(), "");
+});
+
+test("a cancellation stops the copies for all recipients", async () => {
+  const [page, text] = [await openConversation("Ana"), "A long report. ".repeat(4000)];
+  await writeDraft(page, text);
+  for (const name of ["Ben", "Cem"]) await addRecipient(page, name);
+  await sendDraft(page, "A long report.");
+  assert.equal((await listRecipients("long report")).length, 3);
+  await page.locator(".sent", { hasText: "A long report." }).getByText("Cancel sending").click();
+  await getButton(page, "Cancel and delete").click();
+  await page.locator(".sent", { hasText: "A long report." }).waitFor({ state: "detached" });
+  await retryUntilSuccess(async () => assert.deepEqual(await listRecipients("long report"), []));
+});
+
+test("an oversized draft does not block another conversation", async () => {
+  const page = await openConversation("Cem");
+  await writeDraft(page, "word ".repeat(120_000));
+  await page.getByText("The draft is not saved").waitFor();
+  await selectContact(page, "Dee");
+  await getEditor(page).fill("Short");
+  await sendDraft(page, "Short");
+  await selectContact(page, "Cem");
+  assert.equal((await getEditor(page).inputValue()).length, 600_000);
+});
+
+test("the previous conversation takes no text while a suspended client delays the next", async () => {
+  const page = await openConversation("Dee");
+  await writeDraft(page, "For Dee");
+  daemon.kill("SIGSTOP");
+  try {
+    await getButton(page, /^Ana/).click();
+    await getEditor(page).click({ force: true });
+    await page.keyboard.type("For Ana");
+    assert.equal(await getEditor(page).inputValue(), "For Dee");
+  } finally {
+    daemon.kill("SIGCONT");
+  }
+});
+
+test("the warning about an unanswered send survives a reconnection", async () => {
+  const page = await openConversation("Dee");
+  const delayedSave = await delayNextSave(page, "Perhaps sent");
+  await getButton(page, "Send").click();
+  await page.getByText("Status unknown").waitFor();
+  await delayedSave.abort();
+  await getButton(page, /Draft: Perhaps sent/).waitFor();
+  await waitForRefresh(page);
+  assert.match(await page.locator("#composer").innerText(), /^The client did not answer. Check the conversation/);
+  assert.equal(await page.getByText("The draft is not saved").count(), 0);
+});
+
+test("a conversation keeps its position through a reconnection", async () => {
+  await network.runQpost("send --dir kiona Ben", "Line\n".repeat(100));
+  const page = await openConversation("Ben");
+  await page.locator("#history").evaluate((history) => history.scrollTo(0, 500));
+  await waitForRefresh(page);
+  await page.route(/status$/, (route) => route.abort());
+  await page.getByText("this page reconnects").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await waitForRefresh(page);
+  assert.equal(await page.locator("#history").evaluate((history) => history.scrollTop), 500);
+});
+
+test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);

@@ -1,0 +1,12 @@
+# S4: a double-click sent a text to the wrong person, or too early
+
+**Found by** a model, in Chromium. A double-click on a search result opened another conversation with the editor focused. One on Unblock sent
+the draft, and one on a recipient removed two. With a suspended client, text entered the previous conversation.
+
+**Cause.** The first click replaced the button under the pointer. The previous conversation stayed editable until the client answered.
+
+**Fix.** The page ignores the second and later clicks of a series on every button. A conversation is inert while another one is opening.
+
+**Tests.** The two tests of double-clicks and that of the suspended client in `composing.test.js`.
+
+**Cost.** Quickly repeated clicks on one button, such as "Show earlier messages", count once.
