@@ -8,6 +8,9 @@
 the mesh evicts stalled handshakes. The kernel assigns the lowest unused descriptor, so inbound connections of any kind, authenticated or
 not, leave that quarter to files and outbound connections.
 
-**Test.** `inbound_connections_leave_descriptors_for_files`.
+The metrics port has its own listener, through which a model that tested the fix stopped a server in the same way. It now has the local API's
+timeouts and limit of 256 connections.
+
+**Tests.** `inbound_connections_leave_descriptors_for_files` and `idle_connection_is_closed`.
 
 **Cost.** Inbound connections get three quarters of the descriptors.

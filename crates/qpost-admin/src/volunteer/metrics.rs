@@ -7,6 +7,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use qpost_client::local::serve_connections;
 use qpost_server::ServerStatus;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -19,9 +20,7 @@ const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 pub(super) async fn serve_metrics(listener: TcpListener, receiver: watch::Receiver<Option<ServerStatus>>) {
     let handler =
         move || async move { ([(CONTENT_TYPE, OPENMETRICS_TYPE)], format_metrics(receiver.borrow().as_ref())) };
-    if let Err(error) = axum::serve(listener, Router::new().route("/metrics", get(handler))).await {
-        tracing::error!(%error, "the metrics endpoint stopped");
-    }
+    serve_connections(listener, Router::new().route("/metrics", get(handler)), std::future::pending::<()>()).await;
 }
 
 fn format_metrics(status: Option<&ServerStatus>) -> String {
@@ -108,5 +107,19 @@ mod tests {
         {
             assert!(response.lines().any(|actual| actual == line), "{line} is not in {response}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_connection_is_closed() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut stream = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(serve_metrics(listener, watch::channel(None).1));
+        // Virtual time can pass while the kernel delivers the close, so there are many short waits.
+        for _ in 0..100_000 {
+            if tokio::time::timeout(std::time::Duration::from_secs(1), stream.read_u8()).await.is_ok() {
+                return;
+            }
+        }
+        panic!("the idle connection is still open");
     }
 }
