@@ -1,10 +1,13 @@
 //! An append-only file of checksummed records. All operations block.
+//!
+//! The prefix of a record has its length and that of its padding, as little-endian `u32`. An fsynced record is padded with
+//! zeros to the end of its page, because a power loss can garble the whole page of a later append.
 
 use std::io;
 use std::sync::Arc;
 
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
-use qpost_runtime::{Disk, File};
+use qpost_runtime::{DISK_PAGE_BYTES, Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -17,6 +20,7 @@ const PREFIX_BYTES: usize = size_of::<u64>();
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub offset: u64,
+    /// It includes the padding.
     pub length: usize,
 }
 
@@ -38,10 +42,15 @@ pub fn decode_intact<T: DeserializeOwned>(record: &[u8]) -> Result<Option<T>, De
 fn parse_record<T: DeserializeOwned>(content: &[u8], offset: usize) -> Result<Option<(Extent, T)>, DecodeError> {
     let find_record = || {
         let (prefix, body) = content.get(offset..)?.split_first_chunk::<PREFIX_BYTES>()?;
-        body.get(..usize::try_from(u64::from_le_bytes(*prefix)).ok()?)
+        let prefix = u64::from_le_bytes(*prefix);
+        let (record, rest) = body.split_at_checked(prefix as u32 as usize)?;
+        let padding = rest.get(..(prefix >> u32::BITS) as usize).filter(|padding| padding.len() < DISK_PAGE_BYTES)?;
+        let length = record.len() + padding.len();
+        let is_aligned = (offset + PREFIX_BYTES + length).is_multiple_of(DISK_PAGE_BYTES);
+        padding.iter().all(|&byte| is_aligned && byte == 0).then_some((record, length))
     };
-    let Some(record) = find_record() else { return Ok(None) };
-    let extent = Extent { offset: (offset + PREFIX_BYTES) as u64, length: record.len() };
+    let Some((record, length)) = find_record() else { return Ok(None) };
+    let extent = Extent { offset: (offset + PREFIX_BYTES) as u64, length };
     Ok(decode_intact(record)?.map(|value| (extent, value)))
 }
 
@@ -80,16 +89,23 @@ impl Log {
 
     /// Appends `value` and fsyncs.
     pub fn append_record(&mut self, value: &impl Serialize) -> io::Result<Extent> {
-        let extent = self.append_unsynced_record(value)?;
+        let extent = self.write_record(value, DISK_PAGE_BYTES as u64)?;
         self.file.sync()?;
         Ok(extent)
     }
 
     /// Appends `value`, which a crash may tear.
     pub fn append_unsynced_record(&mut self, value: &impl Serialize) -> io::Result<Extent> {
-        let record = encode_record(FORMAT_VERSION, value);
-        self.file.write_at(self.length, &[&(record.len() as u64).to_le_bytes()[..], &record].concat())?;
-        let extent = Extent { offset: self.length + PREFIX_BYTES as u64, length: record.len() };
+        self.write_record(value, 1)
+    }
+
+    fn write_record(&mut self, value: &impl Serialize, end_alignment: u64) -> io::Result<Extent> {
+        let (record, offset) = (encode_record(FORMAT_VERSION, value), self.length + PREFIX_BYTES as u64);
+        let end = offset + record.len() as u64;
+        let padding = vec![0; (end.next_multiple_of(end_alignment) - end) as usize];
+        let prefix = [&record, &padding].map(|part| (part.len() as u32).to_le_bytes());
+        self.file.write_at(self.length, &[prefix.as_flattened(), &record, &padding].concat())?;
+        let extent = Extent { offset, length: record.len() + padding.len() };
         self.length = extent.get_end();
         Ok(extent)
     }
@@ -102,9 +118,10 @@ impl Log {
 
     /// Reads the record at `extent`. Returns `None` if it is damaged.
     pub fn read_record<T: DeserializeOwned>(&self, extent: Extent) -> io::Result<Option<T>> {
-        let mut record = vec![0; extent.length];
-        self.file.read_at(extent.offset, &mut record)?;
-        Ok(decode_record(FORMAT_VERSION, &record).ok())
+        let page_offset = (extent.offset as usize - PREFIX_BYTES) % DISK_PAGE_BYTES;
+        let mut content = vec![0; page_offset + PREFIX_BYTES + extent.length];
+        self.file.read_at(extent.get_end() - content.len() as u64, &mut content)?;
+        Ok(parse_record(&content, page_offset).ok().flatten().map(|(_, value)| value))
     }
 }
 

@@ -164,4 +164,16 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn garbled_pages_of_unsynced_appends_are_not_damage() {
+        let disk = MemoryDisk::new();
+        let mut log = WriteAheadLog::open_log(&disk, &Recovery::parse_log(&[], HEIGHT).unwrap()).unwrap();
+        log.append_batch(&Batch { height: HEIGHT, inputs: vec![Input::Start; 64], votes: Vec::new() }).unwrap();
+        let [mut content, record] = [WAL_NAME, WAL_LENGTH_NAME].map(|name| disk.read_file(name).unwrap().unwrap());
+        let last_page_offset = (content.len() - 1) / 4096 * 4096;
+        content[last_page_offset..].fill(0xa5);
+        let recovery = Recovery::parse_log(&content, HEIGHT).unwrap().check_length(&record, HEIGHT).unwrap();
+        assert_eq!((recovery.damaged_height, recovery.batches.len()), (None, 1));
+    }
 }
