@@ -14,6 +14,15 @@
 **Failed attempt.** The first version kept doubling the restart delay after each salvaged file, and did not recover from a bad sector in
 every file within 20 rounds. A salvage now resets the delay.
 
+**A regression, found by a model that tested the fix.** With `dropbox/` on its own volume, an outage of 8 s that ended during a salvage
+replaced intact rows with zeros, because the probe tested only the top directory. A page now counts as bad only if it fails again between
+two probes of its own directory. The dropbox had the same mistake: it forgot rows, and for H23 removed a segment, without testing the
+volume. The tests are `outage_of_a_volume_changes_no_file_whenever_it_ends` and `outage_of_the_volume_forgets_no_row_whenever_it_ends`.
+
+The same model found that a file which could not be overwritten still caused the loop, and that neither the probe nor `server status` saw a
+full volume under `dropbox/`. Failed writes and erasures are now tracked like reads (`recovery_waits_for_the_volume_of_a_failed_write`), and
+the status has the least free space of all volumes.
+
 **Rejected.** Treating a read error as damage at once would destroy intact files during a brief failure of the whole disk.
 `identity.key` is never replaced.
 

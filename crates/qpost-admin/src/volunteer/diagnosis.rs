@@ -42,7 +42,7 @@ pub struct ServerDiagnosis {
     pub findings: Vec<Finding>,
     /// The size of the directory.
     pub disk_bytes: u64,
-    /// The free space of its file system.
+    /// The least free space among the file systems of it and its subdirectories.
     pub available_disk_bytes: Option<u64>,
     /// The traffic of the last 30 days, across restarts.
     pub monthly_bytes: ByteCounts,
@@ -68,7 +68,8 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
         }
         None => vec![create_stopped_finding()],
     };
-    let available_disk_bytes = fs4::available_space(directory).ok();
+    let volumes = walkdir::WalkDir::new(directory).max_depth(1).into_iter().flatten();
+    let available_disk_bytes = volumes.filter_map(|entry| fs4::available_space(entry.path()).ok()).min();
     findings.extend(available_disk_bytes.and_then(find_disk_finding));
     findings.sort_by_key(|finding| !finding.is_blocking);
     let entries =

@@ -131,20 +131,37 @@ impl CodeStore {
 
     /// Opens a segment. If that fails because of the file, removes it and forgets its rows, so that repair replaces them.
     fn open_held_segment(&self, segment_index: u64) -> io::Result<Segment> {
-        let error = match Segment::open(&*self.disk, self.geometry, segment_index) {
+        let open_segment = || Segment::open(&*self.disk, self.geometry, segment_index);
+        if let Ok(segment) = open_segment() {
+            return Ok(segment);
+        }
+        let (_has_files, segment_rows) = (self.has_files.lock(), self.geometry.get_segment_rows());
+        self.probe_volume()?;
+        let error = match open_segment() {
             Err(error) if !matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::OutOfMemory) => error,
             result => return result,
         };
         tracing::warn!(%error, "removing a dropbox segment that cannot be opened");
-        let (_has_files, segment_rows) = (self.has_files.lock(), self.geometry.get_segment_rows());
         self.index.lock().held_rows.remove(segment_index * segment_rows..(segment_index + 1) * segment_rows);
         self.disk.remove_file(&self.geometry.get_segment_name(segment_index))?;
         Err(error)
     }
 
+    /// Fails during an outage of the whole volume, after which its rows are intact. The caller locks `has_files`.
+    fn probe_volume(&self) -> io::Result<()> {
+        let index = self.index.lock().clone();
+        match index.save(&*self.disk, self.geometry) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+            result => result,
+        }
+    }
+
     fn forget_corrupt_rows(&self, segment: &Segment, rows: Range<u64>) {
         // Without the lock, a row that is written meanwhile would be forgotten.
         let _has_files = self.has_files.lock();
+        if self.probe_volume().is_err() {
+            return;
+        }
         segment.visit_slots(rows, |row, content| {
             if content.is_none() {
                 self.index.lock().held_rows.remove(row..row + 1);

@@ -230,3 +230,19 @@ fn segment_that_cannot_be_opened_counts_as_missing_and_is_replaced() {
     }
     check_range(&open_dropbox(&disk), 250..260).unwrap();
 }
+
+#[test]
+fn outage_of_the_volume_forgets_no_row_whenever_it_ends() {
+    let disk = MemoryDisk::new();
+    let dropbox = open_dropbox(&disk);
+    write_range(&dropbox, 0..4).unwrap();
+    for failure_count in 1..12 {
+        // The second store has no open segment.
+        for dropbox in [dropbox.clone(), open_dropbox(&disk)] {
+            disk.start_outage("dropbox/", failure_count);
+            _ = check_range(&dropbox, 0..4);
+            disk.start_outage("dropbox/", 0);
+            check_range(&dropbox, 0..4).unwrap_or_else(|error| panic!("failure_count is {failure_count}: {error}"));
+        }
+    }
+}

@@ -23,6 +23,8 @@ struct DiskState {
     files: BTreeMap<String, Arc<Mutex<Content>>>,
     capacity: Option<u64>,
     power_loss_count: u64,
+    /// A prefix of names, and the number of further operations under it that fail.
+    outage: (String, usize),
 }
 
 #[derive(Clone, Default)]
@@ -88,6 +90,15 @@ impl Content {
 }
 
 impl DiskState {
+    fn check_outage(&mut self, name: &str) -> io::Result<()> {
+        let (prefix, failure_count) = &mut self.outage;
+        if *failure_count == 0 || !name.starts_with(&*prefix) {
+            return Ok(());
+        }
+        *failure_count -= 1;
+        Err(io::Error::other(format!("the volume of {name} is unavailable")))
+    }
+
     fn get_used_bytes(&self) -> u64 {
         self.files.values().map(|content| content.lock().current.get_length() as u64).sum()
     }
@@ -132,7 +143,7 @@ impl MemoryDisk {
         let files = state.files.iter().map(|(name, content)| {
             (name.clone(), Arc::new(Mutex::new(Content { lock_owner: Weak::new(), ..content.lock().clone() })))
         });
-        Self(Arc::new(Mutex::new(DiskState { files: files.collect(), ..*state })))
+        Self(Arc::new(Mutex::new(DiskState { files: files.collect(), outage: state.outage.clone(), ..*state })))
     }
 
     /// Makes operations that raise the total length of all files above `capacity` bytes fail with
@@ -149,6 +160,11 @@ impl MemoryDisk {
     /// Makes [`Disk::open_file`] fail with `kind` for the existing file `name`, until it is replaced or removed.
     pub fn set_open_error(&self, name: &str, kind: io::ErrorKind) {
         self.0.lock().files[name].lock().open_error = Some(kind);
+    }
+
+    /// Simulates an outage of a volume: the next `failure_count` opens, reads and replacements under `prefix` fail.
+    pub fn start_outage(&self, prefix: &str, failure_count: usize) {
+        self.0.lock().outage = (prefix.to_owned(), failure_count);
     }
 
     /// Simulates a failed fsync on Linux: the unsynced writes stay readable, but no later sync makes them durable.
@@ -173,14 +189,22 @@ impl Disk for MemoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         validate_name(name)?;
         let mut state = self.0.lock();
+        state.check_outage(name)?;
         let content = state.files.entry(name.to_owned()).or_default().clone();
         content.lock().open_error.map_or(Ok(()), Err)?;
         let power_loss_count = state.power_loss_count;
-        Ok(Arc::new(MemoryFile { disk: self.clone(), content, power_loss_count, lock_token: Arc::new(()) }))
+        Ok(Arc::new(MemoryFile {
+            disk: self.clone(),
+            name: name.to_owned(),
+            content,
+            power_loss_count,
+            lock_token: Arc::new(()),
+        }))
     }
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         validate_name(name)?;
+        self.0.lock().check_outage(name)?;
         let read_content = |content: &Content| content.check_readable(0..usize::MAX).map(|()| content.current.to_vec());
         self.0.lock().files.get(name).map(|content| read_content(&content.lock())).transpose()
     }
@@ -188,6 +212,7 @@ impl Disk for MemoryDisk {
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
         validate_name(name)?;
         let mut state = self.0.lock();
+        state.check_outage(name)?;
         state.check_free_space(content.len() as u64)?;
         let bytes = PagedBytes::from_slice(content);
         let content = Content { current: bytes.clone(), durable: bytes, ..Content::default() };
@@ -213,6 +238,7 @@ impl Disk for MemoryDisk {
 
 struct MemoryFile {
     disk: MemoryDisk,
+    name: String,
     content: Arc<Mutex<Content>>,
     /// The disk's count when this handle was opened.
     power_loss_count: u64,
@@ -240,6 +266,7 @@ impl MemoryFile {
 
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.disk.0.lock().check_outage(&self.name)?;
         let (content, offset) = (self.content.lock(), offset as usize);
         content.check_readable(offset..offset.saturating_add(output.len()))?;
         Ok(content.current.read_at(offset, output).ok_or(io::ErrorKind::UnexpectedEof)?)

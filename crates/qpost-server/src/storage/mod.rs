@@ -44,10 +44,13 @@ pub fn get_position_name(directory: &str, position: ChainPosition) -> String {
 
 /// Checks that the disk accepts writes and reads, and has some free space.
 pub fn probe_disk(disk: &dyn Disk) -> io::Result<()> {
-    disk.remove_file(PROBE_FILE)?;
-    disk.replace_file(PROBE_FILE, &vec![1; PROBE_BYTES])?;
-    disk.read_file(PROBE_FILE)?;
-    disk.remove_file(PROBE_FILE)
+    probe_file(disk, PROBE_FILE)
+}
+
+fn probe_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    disk.remove_file(name)?;
+    let result = disk.replace_file(name, &vec![1; PROBE_BYTES]).and_then(|()| disk.read_file(name));
+    disk.remove_file(name).and(result.map(drop))
 }
 
 /// Moves the damaged file `name` to `damaged/`. It fails on a full disk, which may be the only

@@ -1,6 +1,6 @@
-//! A disk that records whether one run of the server's tasks still uses it, and which files that run could not read.
+//! A disk that records whether one run of the server's tasks still uses it, and on which files its operations failed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use qpost_runtime::{Disk, Environment, File};
 
 /// Each user of the tracked disk, and each of its open files, holds a reference.
 #[derive(Clone, Default)]
-pub struct DiskTracker(Arc<Mutex<BTreeSet<String>>>);
+pub struct DiskTracker(Arc<Mutex<BTreeMap<String, io::ErrorKind>>>);
 
 impl DiskTracker {
     /// Returns whether a task or a blocking call still holds the disk or an open file.
@@ -17,13 +17,15 @@ impl DiskTracker {
         Arc::strong_count(&self.0) > 1
     }
 
-    pub fn list_unreadable_files(&self) -> BTreeSet<String> {
+    pub fn list_failed_files(&self) -> BTreeMap<String, io::ErrorKind> {
         self.0.lock().clone()
     }
 
-    fn record_read<T>(&self, name: &str, result: io::Result<T>) -> io::Result<T> {
-        if result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::UnexpectedEof) {
-            self.0.lock().insert(name.to_owned());
+    fn record_result<T>(&self, name: &str, result: io::Result<T>) -> io::Result<T> {
+        if let Err(error) = &result
+            && error.kind() != io::ErrorKind::UnexpectedEof
+        {
+            self.0.lock().insert(name.to_owned(), error.kind());
         }
         result
     }
@@ -37,11 +39,11 @@ impl Disk for TrackedDisk {
     }
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        self.1.record_read(name, self.0.read_file(name))
+        self.1.record_result(name, self.0.read_file(name))
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        self.0.replace_file(name, content)
+        self.1.record_result(name, self.0.replace_file(name, content))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -49,7 +51,7 @@ impl Disk for TrackedDisk {
     }
 
     fn erase_file(&self, name: &str) -> io::Result<()> {
-        self.0.erase_file(name)
+        self.1.record_result(name, self.0.erase_file(name))
     }
 
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -70,11 +72,11 @@ struct TrackedFile {
 
 impl File for TrackedFile {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        self.tracker.record_read(&self.name, self.file.read_at(offset, output))
+        self.tracker.record_result(&self.name, self.file.read_at(offset, output))
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.file.write_at(offset, data)
+        self.tracker.record_result(&self.name, self.file.write_at(offset, data))
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -82,11 +84,11 @@ impl File for TrackedFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.file.set_length(length)
+        self.tracker.record_result(&self.name, self.file.set_length(length))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync()
+        self.tracker.record_result(&self.name, self.file.sync())
     }
 
     fn try_lock(&self) -> io::Result<()> {
