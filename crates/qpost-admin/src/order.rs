@@ -74,6 +74,9 @@ pub fn describe_order(order: &Order) -> String {
         Order::RevokeServerGrant(target) => format!("the revocation of server {} of {:?}", target.id, target.name),
         Order::RevokeClientGrant(target, _) => format!("the revocation of client {:?} (id {})", target.name, target.id),
         Order::RevokeOnlineKey(_) => "the revocation of an online key".into(),
+        Order::RevokeOnlineKeysBefore(_) => "the revocation of every earlier online key".into(),
+        Order::RevokeOperatorKey(_) => "the revocation of an operator grant".into(),
+        Order::RegisterOnlineKey(..) => "the registration of the revocation key".into(),
         _ => "the order".into(),
     }
 }
@@ -143,15 +146,21 @@ async fn submit_to_server(
     endpoint: &Endpoint,
     orders: &[Signed<Order>],
 ) -> Result<Vec<Result<(), Refusal>>, String> {
-    let hello = encode(&Hello::Orders(orders.to_vec()));
-    let connection = connect(environment, credentials, endpoint, &hello, &Traffic::default()).await;
-    let (_sender, mut receiver) = connection.map_err(|error| error.to_string())?.split();
+    let mut restart = orders.first().and_then(|order| Some((order, order.value.get_restart()?)));
+    let hello = restart
+        .map_or_else(|| Hello::Orders(orders.to_vec()), |(_, restart)| Hello::Restart(restart.parameters.clone()));
+    let connection = connect(environment, credentials, endpoint, &encode(&hello), &Traffic::default()).await;
+    let (mut sender, mut receiver) = connection.map_err(|error| error.to_string())?.split();
     let mut results = Vec::new();
-    for _ in orders {
+    while results.len() < orders.len() {
         let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await.map_err(|error| error.to_string())?;
         results.push(match decode(&frame).map_err(|error| error.to_string())? {
             Response::OrderApplied => Ok(()),
             Response::Refused(refusal) => Err(refusal),
+            Response::OrderRequested if let Some((order, _)) = restart.take() => {
+                sender.send_frame(&encode(order)).await.map_err(|error| error.to_string())?;
+                continue;
+            }
             _ => return Err("the server sent a response that does not answer an order".into()),
         });
     }
@@ -166,7 +175,7 @@ pub async fn list_remaining_namesakes(environment: &Environment, file: &OrderFil
         match &order.value {
             Order::RevokeClientGrant(target, _) => _ = client_keys.insert(compute_name_key(&target.name)),
             Order::RevokeServerGrant(target) => _ = operators.insert(&target.name),
-            Order::RevokeOnlineKey(_) => {}
+            Order::RevokeOnlineKey(_) | Order::RevokeOnlineKeysBefore(_) | Order::RevokeOperatorKey(_) => {}
             _ => return Ok(Vec::new()),
         }
     }

@@ -3,30 +3,35 @@
 //! The organizer signs a [`SurveyRequest`] offline. An online machine runs [`survey_network`], and the
 //! organizer signs the restart from the resulting [`Survey`].
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use futures::StreamExt;
 use qpost_net::{Credentials, Traffic, connect};
-use qpost_protocol::admission::Endpoint;
+use qpost_protocol::admission::{Endpoint, ServerAdmission};
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::{decode, encode, hash_value};
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, NetworkId, Secret, Signed};
 use qpost_protocol::parameters::{MIN_SERVERS, get_dealer_quorum, get_round_quorum, get_threshold};
-use qpost_protocol::restart::{Holdings, LedgerSummary, ServerReport, SurveyPermit};
+use qpost_protocol::restart::{Holdings, LedgerSummary, MAX_VOIDED_RANGES, ServerReport, SurveyPermit};
 use qpost_protocol::wire::{Hello, MAX_RESPONSE_BYTES, Response};
 use qpost_protocol::{ServerId, ServerSet};
 use qpost_runtime::Environment;
+use qpost_server::fetch_proven_summary;
 use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
 use crate::token::Token;
 
 const SERVER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time in which a server must send the chain of signer sets and its snapshot.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(900);
+const CONCURRENT_PROOFS: usize = 4;
 const CONCURRENT_SERVERS: usize = 128;
-/// The fewest key holders that clients accept.
+/// The fewest members that have a privacy threshold of 1.
 const MIN_SURVIVORS: usize = MIN_SERVERS / 2;
 
 /// The organizer's permit for a survey, and the servers to ask first. It holds no secret key.
@@ -49,17 +54,19 @@ impl Token for SurveyRequest {
 pub struct Survey {
     /// The organizer's public key.
     pub network: NetworkId,
-    /// The state that most servers reported.
+    /// The latest state that a server proved, or that most servers reported.
     pub ledger: LedgerSummary,
-    /// The members that answered.
+    /// The members that answered, and `returning_servers`.
     pub holdings: BTreeMap<ServerId, Holdings>,
+    /// The former members that answered, if the members alone are too few to decide a block that admits them.
+    pub returning_servers: Vec<ServerAdmission>,
 }
 
 impl Token for Survey {
     const KIND: &'static str = "survey";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 
-    /// A survey of 0.1.0 describes a ledger before its upgrade, and must be taken again.
+    /// A survey of an earlier release may describe an outdated state, and must be taken again.
     fn decode_released(record: &[u8]) -> Result<Self, qpost_protocol::codec::DecodeError> {
         Self::decode_current(record)
     }
@@ -69,7 +76,7 @@ async fn request_reports(
     environment: &Environment,
     request: &SurveyRequest,
     endpoints: Vec<Endpoint>,
-) -> BTreeMap<ExchangeKey, ServerReport> {
+) -> BTreeMap<ExchangeKey, (Endpoint, ServerReport)> {
     let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
     let credentials = &Credentials { network: request.network, secret };
     let hello = &encode(&Hello::Survey(request.permit.clone()));
@@ -78,7 +85,7 @@ async fn request_reports(
         let (_sender, mut receiver) = connection.split();
         let frame = receiver.receive_frame(MAX_RESPONSE_BYTES).await.ok()?;
         let Response::Report(report) = decode(&frame).ok()? else { return None };
-        Some((endpoint.transport_key, *report))
+        Some((endpoint.transport_key, (endpoint, *report)))
     };
     let results = futures::stream::iter(endpoints)
         .map(|endpoint| tokio::time::timeout(SERVER_TIMEOUT, request_report(endpoint)))
@@ -87,35 +94,92 @@ async fn request_reports(
 }
 
 /// Returns the state that more than half of `reports` name.
-fn find_agreed_summary(reports: &BTreeMap<ExchangeKey, ServerReport>) -> Result<LedgerSummary, AdminError> {
+fn find_agreed_summary(reports: &BTreeMap<ExchangeKey, (Endpoint, ServerReport)>) -> Option<LedgerSummary> {
     let mut counts = BTreeMap::new();
-    for report in reports.values() {
+    for (_, report) in reports.values() {
         counts.entry(hash_value("ledger summary", &report.ledger)).or_insert((0, &report.ledger)).0 += 1;
     }
-    let agreed = counts.into_values().find(|(count, _)| 2 * count > reports.len());
-    agreed.map(|(_, summary)| summary.clone()).ok_or_else(|| {
+    counts.into_values().find(|(count, _)| 2 * count > reports.len()).map(|(_, summary)| summary.clone())
+}
+
+/// Returns the highest state that a server proves or a majority reports. Servers that have been offline can be the
+/// majority, so one proof overrides any number of reports.
+async fn find_latest_summary(
+    environment: &Environment,
+    request: &SurveyRequest,
+    reports: &BTreeMap<ExchangeKey, (Endpoint, ServerReport)>,
+    known_summary: Option<LedgerSummary>,
+) -> Result<LedgerSummary, AdminError> {
+    let get_height = |summary: &LedgerSummary| summary.id.height;
+    let mut latest = known_summary.into_iter().chain(find_agreed_summary(reports)).max_by_key(get_height);
+    let mut claims =
+        Vec::from_iter(reports.values().map(|(endpoint, report)| (get_height(&report.ledger), endpoint.clone())));
+    claims.retain(|&(height, _)| Some(height) > latest.as_ref().map(get_height));
+    claims.sort_by_key(|&(height, _)| Reverse(height));
+    let mut unchecked_heights = Vec::from_iter(claims.iter().map(|&(height, _)| Some(height)));
+    let mut proofs = futures::stream::iter(claims.into_iter().enumerate())
+        .map(|(index, (_, endpoint))| async move {
+            let proof = fetch_proven_summary(environment, request.network, &request.permit, &endpoint);
+            (index, tokio::time::timeout(PROOF_TIMEOUT, proof).await.ok().flatten())
+        })
+        .buffer_unordered(CONCURRENT_PROOFS);
+    while unchecked_heights.iter().any(|&height| height > latest.as_ref().map(get_height))
+        && let Some((index, proven)) = proofs.next().await
+    {
+        unchecked_heights[index] = None;
+        latest = latest.into_iter().chain(proven).max_by_key(get_height);
+    }
+    latest.ok_or_else(|| {
         AdminError::Unavailable(match reports.len() {
             0 => "no server answered the survey: check the connection, and that the request has not expired; if its \
                   servers have been replaced, run `qpost network import-members` and sign a new request"
                 .into(),
-            count => format!("no majority of the {count} servers that answered has the same ledger state: try again"),
+            count => format!("none of the {count} servers that answered proved its ledger state, and no majority agrees on one: try again"),
         })
     })
 }
 
-/// Asks the confirmed servers, and then all other members, for their state.
+/// Asks the confirmed servers for their state, and then all other members of the latest state.
 pub async fn survey_network(environment: &Environment, request: &SurveyRequest) -> Result<Survey, AdminError> {
-    let mut reports = request_reports(environment, request, request.bootstrap.clone()).await;
-    let ledger = find_agreed_summary(&reports)?;
-    let unconfirmed = ledger.members.iter().map(|(_, endpoint)| endpoint).filter(|&e| !request.bootstrap.contains(e));
-    reports.extend(request_reports(environment, request, unconfirmed.cloned().collect()).await);
-    let holdings = ledger.members.iter().filter_map(|(id, endpoint)| {
-        let report = reports.remove(&endpoint.transport_key)?;
+    let (mut reports, mut asked, mut endpoints) = (BTreeMap::new(), BTreeSet::new(), request.bootstrap.clone());
+    let get_key = |endpoint: &Endpoint| (endpoint.address.clone(), endpoint.transport_key);
+    let mut known_summary = None;
+    let ledger = loop {
+        asked.extend(endpoints.iter().map(get_key));
+        reports.extend(request_reports(environment, request, endpoints).await);
+        let ledger = find_latest_summary(environment, request, &reports, known_summary).await?;
+        let members = ledger.members.iter().map(|(_, endpoint)| endpoint);
+        endpoints = members.filter(|endpoint| !asked.contains(&get_key(endpoint))).cloned().collect();
+        if endpoints.is_empty() {
+            break ledger;
+        }
+        known_summary = Some(ledger);
+    };
+    let mut holdings = BTreeMap::from_iter(ledger.members.iter().filter_map(|(id, endpoint)| {
+        let (_, report) = reports.remove(&endpoint.transport_key)?;
         // The holdings of another stage say nothing about this one.
         let unknown = Holdings { missing_rows: vec![ledger.rows.clone()], ..Holdings::default() };
         Some((*id, if report.ledger.stage == ledger.stage { report.holdings } else { unknown }))
-    });
-    Ok(Survey { network: request.network, holdings: holdings.collect(), ledger })
+    }));
+    let mut returning_servers = Vec::new();
+    if !has_consensus_quorum(holdings.len(), &ledger) {
+        for (endpoint, report) in reports.into_values().filter(|(_, report)| report.ledger.id == ledger.id) {
+            if let Some(admission) = report.returning_admission
+                && admission.keys.value.endpoint == endpoint
+                && admission.is_authentic(request.network)
+                && !holdings.contains_key(&admission.get_id())
+                && ledger.members.iter().all(|&(id, _)| id != admission.get_id())
+            {
+                holdings.insert(admission.get_id(), report.holdings);
+                returning_servers.push(admission);
+            }
+        }
+    }
+    Ok(Survey { network: request.network, holdings, ledger, returning_servers })
+}
+
+fn has_consensus_quorum(member_count: usize, ledger: &LedgerSummary) -> bool {
+    3 * member_count > 2 * ledger.members.len()
 }
 
 /// The organizer's choices for a restart.
@@ -142,14 +206,16 @@ pub struct RestartPlan {
     pub is_sealed_round_voided: bool,
     /// Whether the mailboxes are reset.
     pub are_mailboxes_reset: bool,
-    /// The dropbox rows that are given up.
+    /// The oldest dropbox rows, which leave retention.
     pub discarded_rows: Range<u64>,
+    /// The later rows that become zeros, apart from those of the latest round.
+    pub voided_rows: Vec<Range<u64>>,
     /// Whether the survivors must re-encode the dropbox before they answer polls again.
     pub is_reencoding_needed: bool,
 }
 
-/// Returns the end of the last row in `rows` that more than `max_gap_count` of `holdings` lack.
-fn find_first_recoverable_row(holdings: &[&Holdings], rows: &Range<u64>, max_gap_count: usize) -> u64 {
+/// Returns the maximal ranges in `rows` that more than `max_gap_count` of `holdings` lack, in ascending order.
+fn list_lost_rows(holdings: &[&Holdings], rows: &Range<u64>, max_gap_count: usize) -> Vec<Range<u64>> {
     let mut changes: BTreeMap<u64, isize> = BTreeMap::new();
     for holding in holdings {
         // The clamp keeps one server from counting twice for a row.
@@ -161,14 +227,35 @@ fn find_first_recoverable_row(holdings: &[&Holdings], rows: &Range<u64>, max_gap
             *changes.entry(previous_end).or_default() -= 1;
         }
     }
-    let (mut gap_count, mut first_row) = (0, rows.start);
+    let (mut gap_count, mut first_lost_row, mut lost_rows) = (0, None, Vec::new());
     for (row, change) in changes {
-        if gap_count > max_gap_count as isize {
-            first_row = row;
-        }
         gap_count += change;
+        if gap_count > max_gap_count as isize {
+            first_lost_row.get_or_insert(row);
+        } else {
+            lost_rows.extend(first_lost_row.take().map(|start| start..row));
+        }
     }
-    first_row
+    lost_rows
+}
+
+/// Merges the ascending `ranges` across their shortest gaps, until at most `max_count` remain.
+fn merge_nearest_ranges(ranges: &[Range<u64>], max_count: usize) -> Vec<Range<u64>> {
+    let mut gaps = Vec::from_iter(ranges.windows(2).map(|pair| pair[0].end..pair[1].start));
+    gaps.sort_by_key(|gap| Reverse(gap.end - gap.start));
+    gaps.truncate(max_count - 1);
+    let groups = ranges.chunk_by(|left, right| left.end == right.start || !gaps.contains(&(left.end..right.start)));
+    groups.map(|group| group[0].start..group[group.len() - 1].end).collect()
+}
+
+impl RestartPlan {
+    /// Returns the number of rows of `ledger` that the restart gives up.
+    pub fn count_lost_rows(&self, ledger: &LedgerSummary) -> u64 {
+        let latest_row_count =
+            if self.is_sealed_round_voided && self.are_mailboxes_reset { ledger.latest_row_count } else { 0 };
+        let ranges = self.voided_rows.iter().chain([&self.discarded_rows]);
+        ranges.map(|rows| rows.end.saturating_sub(rows.start)).fold(latest_row_count, u64::saturating_add)
+    }
 }
 
 impl Survey {
@@ -215,20 +302,29 @@ impl Survey {
         };
         // Repair verifies a row against k + t shares.
         let max_gap_count = survivor_count.checked_sub(ledger.code_lanes.saturating_add(threshold));
-        let find_first_row = |rows: Range<u64>| {
-            max_gap_count.map_or(rows.end, |count| find_first_recoverable_row(&holdings, &rows, count))
+        let find_lost_rows = |rows: Range<u64>| match max_gap_count {
+            Some(count) => list_lost_rows(&holdings, &rows, count),
+            None => Vec::from_iter((!rows.is_empty()).then_some(rows)),
         };
         let first_latest_row = ledger.rows.end.saturating_sub(ledger.latest_row_count).max(ledger.rows.start);
         let are_mailboxes_reset = is_lost(ledger.mailbox_degree, |holding| holding.has_mailbox_shares);
-        let are_latest_rows_lost =
-            are_mailboxes_reset && find_first_row(first_latest_row..ledger.rows.end) > first_latest_row;
+        let are_latest_rows_lost = are_mailboxes_reset && !find_lost_rows(first_latest_row..ledger.rows.end).is_empty();
+        // The first range leaves retention. The upgrade of a ledger of 0.1.0 renumbers its rows, so that has no other.
+        let mut lost_rows = find_lost_rows(ledger.rows.start..first_latest_row);
+        lost_rows.insert(0, ledger.rows.start..ledger.rows.start);
+        let mut voided_rows =
+            merge_nearest_ranges(&lost_rows, 1 + if ledger.is_upgraded { MAX_VOIDED_RANGES } else { 0 });
         Ok(RestartPlan {
             threshold,
-            has_consensus_quorum: 3 * self.holdings.len() > 2 * ledger.members.len(),
+            has_consensus_quorum: has_consensus_quorum(
+                self.holdings.len().saturating_sub(self.returning_servers.len()),
+                ledger,
+            ),
             is_sealed_round_voided: are_latest_rows_lost
                 || is_lost(ledger.sealed_degree, |holding| holding.has_sealed_shares),
             are_mailboxes_reset,
-            discarded_rows: ledger.rows.start..find_first_row(ledger.rows.start..first_latest_row),
+            discarded_rows: voided_rows.remove(0),
+            voided_rows,
             is_reencoding_needed: !Code::from_lanes(ledger.code_lanes).is_usable(survivor_count, threshold),
             survivors,
         })
@@ -238,7 +334,8 @@ impl Survey {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use qpost_protocol::keys::VerifyingKey;
+    use qpost_protocol::keys::SigningKey;
+    use qpost_protocol::parameters::Parameters;
     use qpost_protocol::restart::StateId;
 
     use super::*;
@@ -247,9 +344,14 @@ mod tests {
     /// Returns the survey of 500 members, of which `answer_count` answered and `holder_count` hold everything.
     fn create_survey(answer_count: u16, holder_count: u16) -> Survey {
         let endpoint = Endpoint { address: String::new(), transport_key: ExchangeKey([0; 32]) };
+        let key = SigningKey::from_seed(&decode(&[1; 32]).unwrap());
+        let network = key.get_verifying_key();
         let ledger = LedgerSummary {
             id: StateId { height: 9, digest: [0; 32] },
             stage: 5,
+            round: 5,
+            is_upgraded: true,
+            parameters: key.sign_value(network, Parameters::derive_defaults(500, 100, Duration::from_secs(60), 0)),
             threshold: 100,
             code_lanes: 72,
             members: (0..500).map(|id| (ServerId(id), endpoint.clone())).collect(),
@@ -266,7 +368,12 @@ mod tests {
                 Holdings { has_sealed_shares: is_holder, has_mailbox_shares: is_holder, missing_rows, chain_key: None },
             )
         };
-        Survey { network: VerifyingKey([0; 32]), ledger, holdings: (0..answer_count).map(create_holdings).collect() }
+        Survey {
+            network,
+            returning_servers: Vec::new(),
+            ledger,
+            holdings: (0..answer_count).map(create_holdings).collect(),
+        }
     }
 
     fn plan_restart(survey: &Survey, min_threshold: Option<usize>) -> Result<RestartPlan, AdminError> {
@@ -312,11 +419,25 @@ mod tests {
     }
 
     #[test]
+    fn rows_that_too_few_servers_hold_discard_no_older_row() {
+        for (missing_rows, expected) in [
+            (vec![60..61, 70..72], (10..10, vec![60..61, 70..72], 3)),
+            (vec![10..12, 30..31, 32..33, 50..51, 70..71], (10..12, vec![30..33, 50..51, 70..71], 7)),
+        ] {
+            let mut survey = create_survey(300, 300);
+            survey.holdings.values_mut().skip(131).for_each(|holdings| holdings.missing_rows = missing_rows.clone());
+            let plan = plan_restart(&survey, Some(60)).unwrap();
+            let lost_count = plan.count_lost_rows(&survey.ledger);
+            assert_eq!((plan.discarded_rows, plan.voided_rows, lost_count), expected);
+        }
+    }
+
+    #[test]
     fn fuzz_report_of_one_server_discards_no_row() {
         let mut survey = create_survey(300, 133);
         qpost_simulation::fuzz_values(&[survey.holdings[&ServerId(0)].clone()], 300, |holdings| {
             survey.holdings.insert(ServerId(0), holdings);
-            assert!(plan_restart(&survey, Some(60)).unwrap().discarded_rows.is_empty());
+            assert_eq!(plan_restart(&survey, Some(60)).unwrap().count_lost_rows(&survey.ledger), 0);
         });
     }
 
@@ -327,7 +448,7 @@ mod tests {
         fn one_false_report_discards_no_row(ranges in prop::collection::vec((0..100u64, 0..100u64), 0..400)) {
             let mut survey = create_survey(300, 133);
             survey.holdings.get_mut(&ServerId(0)).unwrap().missing_rows = ranges.iter().map(|&(a, b)| a..b).collect();
-            prop_assert!(plan_restart(&survey, Some(60)).unwrap().discarded_rows.is_empty());
+            prop_assert_eq!(plan_restart(&survey, Some(60)).unwrap().count_lost_rows(&survey.ledger), 0);
         }
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
 use crate::monitor::{MonitorCredential, query_admissions};
-use crate::order::{Confirmers, OrderFile};
+use crate::order::{Confirmers, OrderFile, submit_order};
 
 const MAX_SUGGESTIONS: usize = 5;
 
@@ -22,10 +22,12 @@ pub struct RevocationKey {
     pub(crate) seed: Secret,
     /// Finds the servers and the admitted clients.
     pub credential: MonitorCredential,
+    /// Exempts the key from earlier revocations of all online keys. A key of 0.2.0 precedes all of those.
+    pub(crate) registration: Option<Signed<Order>>,
 }
 
 impl RevocationKey {
-    /// Asks the servers which clients have `names`, and signs their revocation.
+    /// Asks the servers which clients have `names`, registers the key with the ledger, and signs their revocation.
     pub async fn revoke_clients(
         &mut self,
         environment: &Environment,
@@ -44,7 +46,15 @@ impl RevocationKey {
                 return Err(AdminError::InvalidInput(describe_unknown_name(name, admitted_names.collect())));
             }
         }
-        Ok(OrderFile { network, orders, confirmers: Confirmers::Membership(Box::new(self.credential.clone())) })
+        let confirmers = Confirmers::Membership(Box::new(self.credential.clone()));
+        if let Some(registration) = self.registration.clone() {
+            submit_order(
+                environment,
+                &OrderFile { network, orders: vec![registration], confirmers: confirmers.clone() },
+            )
+            .await?;
+        }
+        Ok(OrderFile { network, orders, confirmers })
     }
 }
 

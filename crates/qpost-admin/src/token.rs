@@ -91,6 +91,12 @@ impl Token for OperatorGrant {
 
 impl Token for RevocationKey {
     const KIND: &'static str = "revocation-key";
+    const VERSION: u8 = 3;
+
+    fn decode_released(record: &[u8]) -> Result<Self, DecodeError> {
+        let (permit, seed, credential) = decode_record(RELEASED_VERSION, record)?;
+        Ok(Self { permit, seed, credential, registration: None })
+    }
 }
 
 impl Token for MonitorCredential {

@@ -9,7 +9,7 @@ use crate::admission::{Endpoint, Order, ServerAdmission};
 use crate::chain::SignerSet;
 use crate::keys::{Signable, Signed, VerifyingKey};
 use crate::parameters::Parameters;
-use crate::{Digest, ServerId, ServerSet};
+use crate::{Digest, Round, ServerId, ServerSet};
 
 /// The most ranges of missing rows in a [`ServerReport`].
 pub const MAX_REPORTED_RANGES: usize = 1024;
@@ -45,6 +45,12 @@ pub struct LedgerSummary {
     pub id: StateId,
     /// The number of the ledger's actions and restarts so far.
     pub stage: u64,
+    /// The round of the last block.
+    pub round: Round,
+    /// Whether the ledger has left the rules and the rows of 0.1.0.
+    pub is_upgraded: bool,
+    /// The parameters that are in effect.
+    pub parameters: Signed<Parameters>,
     /// t, the privacy threshold.
     pub threshold: usize,
     /// The most lanes of a stored dropbox code.
@@ -81,6 +87,8 @@ pub struct ServerReport {
     pub ledger: LedgerSummary,
     /// Its data.
     pub holdings: Holdings,
+    /// Its admission, if it is no member and may join again.
+    pub returning_admission: Option<ServerAdmission>,
 }
 
 /// Reduces the membership to the surviving servers, and discards what they cannot reconstruct.
@@ -147,7 +155,7 @@ impl Order {
     /// Returns the restart that the order holds, if it is one.
     pub fn get_restart(&self) -> Option<&Restart> {
         match self {
-            Self::Restart(restart) => Some(restart),
+            Self::Restart(restart) | Self::ExtendedRestart(restart, _) => Some(restart),
             _ => None,
         }
     }

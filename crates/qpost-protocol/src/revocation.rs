@@ -70,7 +70,9 @@ impl Signed<Order> {
             Order::RevokeClientGrant(_, Some(permit)) => {
                 permit.is_signed_by(network, &network) && self.is_signed_by(network, &permit.value.key)
             }
-            Order::SetParameters(parameters) | Order::Restart(Restart { parameters, .. }) => {
+            Order::SetParameters(parameters)
+            | Order::Restart(Restart { parameters, .. })
+            | Order::ExtendedRestart(Restart { parameters, .. }, _) => {
                 parameters.is_signed_by(network, &network) && self.is_signed_by(network, &network)
             }
             _ => self.is_signed_by(network, &network),

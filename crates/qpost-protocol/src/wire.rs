@@ -9,6 +9,7 @@ use crate::admission::{ClientAdmission, KeyAnnouncement, Order, ServerAdmission}
 use crate::chain::{ChainPosition, EpochProof};
 use crate::delegation::ServerCredential;
 use crate::keys::Signed;
+use crate::parameters::Parameters;
 use crate::poll::FetchUpload;
 use crate::query::Query;
 use crate::reply::{MailboxReply, PollReply};
@@ -22,6 +23,8 @@ pub const MAX_REQUEST_BYTES: usize = 256 << 10;
 pub const MAX_RESPONSE_BYTES: usize = 1 << 20;
 /// The size limit of a response to a joining server.
 pub const MAX_SNAPSHOT_BYTES: usize = 128 << 20;
+/// The size limit of a restart order. It is the content of the largest token that a command reads.
+pub const MAX_RESTART_ORDER_BYTES: usize = 48 << 20;
 /// The admissions in one page of the directory.
 pub const DIRECTORY_PAGE_ENTRIES: usize = 1024;
 
@@ -40,10 +43,14 @@ pub enum Hello {
     Orders(Vec<Signed<Order>>),
     /// A member that tells an absent server its own address. No frame follows.
     Introduction(Box<ServerAdmission>),
-    /// The bearer of the organizer's permit, with any static key. The server sends [`Response::Report`].
+    /// The bearer of the organizer's permit, with any static key. The server sends [`Response::Report`], and then
+    /// proves it by answering [`Request::GetEpoch`] for ascending positions, and one [`Request::GetSnapshot`].
     Survey(Signed<SurveyPermit>),
     /// Another server or the organizer's monitor. The server sends the answer that the query names.
     Query(Query),
+    /// The bearer of the restart order with these parameters, with any static key. The order can exceed a hello, so it
+    /// follows in a frame if the server sends [`Response::OrderRequested`]. The answer is that of [`Self::Orders`].
+    Restart(Signed<Parameters>),
 }
 
 /// How a member of the entry committee gets its share.
@@ -175,6 +182,8 @@ pub enum Response {
         /// The server's public state.
         status: PublicStatus,
     },
+    /// Answers [`Hello::Restart`] if its parameters are newer than the ledger's.
+    OrderRequested,
 }
 
 /// What a server knows of the public state.

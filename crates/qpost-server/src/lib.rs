@@ -25,7 +25,7 @@ pub use identity::{GENESIS_FILE, IDENTITY_FILE, install_genesis};
 pub use inbound::INBOUND_STEPS;
 pub use init::{change_address, init_server, init_slot_server, prefill_dropbox, read_admission};
 pub use membership::REACHABILITY_ACTION;
-pub use monitoring::{ContactSummary, probe_bootstrap};
+pub use monitoring::{ContactSummary, fetch_proven_summary, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};
 pub use server::{ServerOptions, run_server};
 pub use storage::PROBE_BYTES;

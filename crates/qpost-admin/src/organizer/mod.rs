@@ -22,7 +22,7 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Grant, Invit
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey};
-use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
+use qpost_protocol::parameters::{MIN_SERVERS, Parameters, get_threshold};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 use rand::seq::IndexedRandom;
@@ -89,9 +89,13 @@ impl Organizer {
         Ok(Self { environment: environment.clone(), signing_key: SigningKey::from_seed(&seed), seed, registry })
     }
 
-    /// Sets, replaces or removes the passphrase of the key, and overwrites the key's previous file.
+    /// Sets, replaces or removes the passphrase of the key, and overwrites a copy that lacks the new one.
     pub fn change_passphrase(&self, passphrase: Option<&Passphrase>) -> Result<(), AdminError> {
-        storage::replace_key(&self.environment, &self.seed, passphrase)
+        match passphrase {
+            Some(_) => storage::replace_key(&self.environment, &self.seed, passphrase),
+            // A hard link to the old file must keep its passphrase.
+            None => storage::write_key(&self.environment, &self.seed, None),
+        }
     }
 
     /// Returns the organizer's public key.
@@ -249,10 +253,25 @@ impl Organizer {
         })
     }
 
-    /// Signs the latest parameters with `changes` and the next serial number.
+    /// Signs the latest parameters with `changes` and the next serial number. It refuses to repeat a fall of the privacy
+    /// threshold that may never have been submitted.
     pub fn set_parameters(&mut self, changes: &ParameterChanges) -> Result<OrderFile, AdminError> {
+        let mut parameters = self.registry.get_parameters()?.clone();
+        let confirmed = self.read_confirmed_parameters()?;
+        if changes.min_threshold.is_none() && parameters.threshold_serial > confirmed.serial {
+            // Omitting a rise changes no threshold, since the ledger keeps its own. A client that has missed a fall
+            // needs it repeated.
+            if parameters.min_threshold < confirmed.min_threshold.max(get_threshold(self.registry.servers.len())) {
+                return Err(AdminError::InvalidInput(format!(
+                    "an earlier order lets the privacy threshold fall to {}, and may not have been submitted: run `qpost \
+                     network import-members` if it is in effect, or pass --min-threshold",
+                    parameters.min_threshold
+                )));
+            }
+            (parameters.min_threshold, parameters.threshold_serial) =
+                (confirmed.min_threshold, confirmed.threshold_serial);
+        }
         let parameters = self.update_registry(|registry| {
-            let mut parameters = registry.get_parameters()?.clone();
             parameters.serial = parameters.serial.saturating_add(1);
             let invited_count = registry.servers.iter().filter(|server| !server.is_revoked()).count();
             changes.apply_changes(&mut parameters, registry.list_endpoints().len(), invited_count)?;
@@ -268,8 +287,18 @@ impl Organizer {
         OrderFile { network, orders, confirmers }
     }
 
+    /// Returns the latest parameters that are known to have been in effect.
+    fn read_confirmed_parameters(&self) -> Result<Parameters, AdminError> {
+        match self.registry.membership.get_epoch() {
+            Some(epoch) => Ok(epoch.parameters.value.clone()),
+            None => Ok(self.read_genesis()?.value.parameters.value),
+        }
+    }
+
+    /// Returns a bound that the network meets whether or not the latest order is in effect.
     fn get_min_threshold(&self) -> usize {
-        self.registry.parameters.as_ref().map_or(get_threshold(MIN_SERVERS), |parameters| parameters.min_threshold)
+        let parameters = self.registry.parameters.clone().into_iter().chain(self.read_confirmed_parameters());
+        parameters.map(|parameters| parameters.min_threshold).min().unwrap_or(get_threshold(MIN_SERVERS))
     }
 
     fn compute_expiry(&self, lifetime: Duration) -> u64 {
@@ -282,7 +311,7 @@ impl Organizer {
         Grant<Id>: Signable,
     {
         let (network, endpoints) = (self.get_network(), self.registry.list_endpoints());
-        let mut rng = self.environment.entropy.create_rng();
+        let (mut rng, min_threshold) = (self.environment.entropy.create_rng(), self.get_min_threshold());
         let sign_invitation = |&id: &Id| {
             let Invitee { name, expiry_unix_millis, .. } = invitees[id.to_index()].clone();
             let invitation_seed = self.seed.derive_secret(Grant::<Id>::DOMAIN, &(id, &name, expiry_unix_millis));
@@ -291,7 +320,7 @@ impl Organizer {
                 network,
                 grant: self.signing_key.sign_value(network, Grant { id, name, invitation_key, expiry_unix_millis }),
                 invitation_seed,
-                min_threshold: self.get_min_threshold(),
+                min_threshold,
                 checkpoint: self.registry.membership.get_checkpoint(),
                 bootstrap: sample_bootstrap(&endpoints, &mut rng),
                 extra_grants: Vec::new(),

@@ -123,10 +123,15 @@ impl Registry {
 
     /// Returns an order for each revocation that is signed but not confirmed.
     pub fn list_unconfirmed_revocations(&self) -> Vec<Order> {
-        let keys = self.online_keys.iter().filter(|(_, revocation)| *revocation == Revocation::Signed);
+        self.list_revocations(Revocation::Signed)
+    }
+
+    /// Returns an order for each revocation that is in `state`.
+    pub(super) fn list_revocations(&self, state: Revocation) -> Vec<Order> {
+        let keys = self.online_keys.iter().filter(|(_, revocation)| *revocation == state);
         (keys.map(|&(key, _)| Order::RevokeOnlineKey(key)))
-            .chain(iter_unconfirmed_targets(&self.clients).map(|target| Order::RevokeClientGrant(target, None)))
-            .chain(iter_unconfirmed_targets(&self.servers).map(Order::RevokeServerGrant))
+            .chain(iter_revoked_targets(&self.clients, state).map(|target| Order::RevokeClientGrant(target, None)))
+            .chain(iter_revoked_targets(&self.servers, state).map(Order::RevokeServerGrant))
             .collect()
     }
 
@@ -224,9 +229,9 @@ pub(super) fn iter_with_ids<Id: DenseId>(invitees: &[Invitee]) -> impl Iterator<
     invitees.iter().enumerate().filter_map(|(index, invitee)| Some((Id::from_index(index)?, invitee)))
 }
 
-fn iter_unconfirmed_targets<Id: DenseId>(invitees: &[Invitee]) -> impl Iterator<Item = Target<Id>> {
-    let unconfirmed = iter_with_ids(invitees).filter(|(_, invitee)| invitee.revocation == Revocation::Signed);
-    unconfirmed.map(|(id, invitee)| Target { id, name: invitee.name.clone() })
+fn iter_revoked_targets<Id: DenseId>(invitees: &[Invitee], state: Revocation) -> impl Iterator<Item = Target<Id>> {
+    let revoked = iter_with_ids(invitees).filter(move |(_, invitee)| invitee.revocation == state);
+    revoked.map(|(id, invitee)| Target { id, name: invitee.name.clone() })
 }
 
 fn find_by_name<Id: DenseId>(invitees: &[Invitee], name: &str, kind: &str) -> Result<Vec<Id>, AdminError> {

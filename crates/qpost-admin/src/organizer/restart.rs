@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qpost_protocol::admission::Order;
-use qpost_protocol::restart::{Restart, SurveyPermit};
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::parameters::Parameters;
+use qpost_protocol::restart::{LedgerSummary, Restart, RestartExtension, SurveyPermit};
 use qpost_protocol::{ServerId, ServerSet};
 
-use super::Organizer;
 use super::name::compute_name_key;
+use super::{Organizer, Revocation};
 use crate::error::AdminError;
 use crate::order::{Confirmers, OrderFile};
 use crate::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest};
@@ -43,6 +45,32 @@ impl Organizer {
         )))
     }
 
+    /// Returns the imported epoch if its certificate proves a later state than `ledger`, which a restart then rolls back.
+    pub fn find_later_epoch(&self, ledger: &LedgerSummary) -> Option<&Epoch> {
+        let membership = &self.registry.membership;
+        membership.get_epoch().filter(|_| membership.get_height() > Some(ledger.id.height))
+    }
+
+    /// Returns the parameters with which the restart of `ledger` has exactly `threshold`. All other values are those in
+    /// effect, because the registry's may come from an order that was never submitted.
+    fn assign_restart_parameters(
+        &mut self,
+        ledger: &LedgerSummary,
+        threshold: usize,
+        may_lower_threshold: bool,
+    ) -> Result<Parameters, AdminError> {
+        let mut parameters =
+            self.find_later_epoch(ledger).map_or(&ledger.parameters, |epoch| &epoch.parameters).value.clone();
+        self.update_registry(|registry| {
+            let signed = registry.get_parameters()?.clone();
+            let serial = signed.serial.max(ledger.parameters.value.serial).saturating_add(1);
+            let threshold_serial = if may_lower_threshold { serial } else { parameters.threshold_serial };
+            parameters = Parameters { serial, min_threshold: threshold, threshold_serial, ..parameters };
+            registry.parameters = Some(Parameters { serial, min_threshold: threshold, threshold_serial, ..signed });
+            Ok(parameters)
+        })
+    }
+
     /// Signs the restart of the network among the servers that answered `survey`.
     pub fn restart_network(
         &mut self,
@@ -50,25 +78,30 @@ impl Organizer {
         options: &RestartOptions,
     ) -> Result<(OrderFile, RestartPlan), AdminError> {
         let network = self.get_network();
-        if survey.network != network {
+        if survey.network != network || !survey.ledger.parameters.is_signed_by(network, &network) {
             return Err(AdminError::InvalidInput("the survey belongs to another network".into()));
+        }
+        if self.registry.membership.get_checkpoint().is_some_and(|head| head.position.generation > survey.ledger.stage)
+        {
+            return Err(AdminError::InvalidInput(
+                "the surveyed state precedes an earlier restart, so clients would refuse it: start a server that took part \
+                 in that restart, and repeat the survey".into(),
+            ));
         }
         let servers = self.registry.servers.iter().zip(0..=u16::MAX);
         let revoked: ServerSet =
             servers.filter(|(server, _)| server.is_revoked()).map(|(_, id)| ServerId(id)).collect();
-        let plan = survey.plan_restart(&revoked, options)?;
+        let later_threshold = self.find_later_epoch(&survey.ledger).map(|epoch| epoch.threshold);
+        let min_threshold = options.min_threshold.or(later_threshold);
+        let mut plan = survey.plan_restart(&revoked, &RestartOptions { min_threshold, ..*options })?;
+        // A vote would decide a height for the second time.
+        plan.has_consensus_quorum &= later_threshold.is_none();
         if !options.is_trusting_large_operators {
             self.check_surviving_operators(&plan.survivors, plan.threshold)?;
         }
         let (signers, signer_ids) = survey.build_signers(&plan)?;
-        let parameters = self.update_registry(|registry| {
-            let mut parameters = registry.get_parameters()?.clone();
-            parameters.serial = parameters.serial.saturating_add(1);
-            if options.min_threshold.is_some() {
-                (parameters.min_threshold, parameters.threshold_serial) = (plan.threshold, parameters.serial);
-            }
-            Ok(registry.parameters.insert(parameters).clone())
-        })?;
+        let may_lower_threshold = options.min_threshold.is_some() || plan.threshold < survey.ledger.threshold;
+        let parameters = self.assign_restart_parameters(&survey.ledger, plan.threshold, may_lower_threshold)?;
         let restart = Restart {
             parameters: self.signing_key.sign_value(network, parameters),
             stage: survey.ledger.stage,
@@ -81,9 +114,25 @@ impl Organizer {
             first_row: plan.discarded_rows.end,
         };
         let survivors = survey.ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id));
-        let endpoints = survivors.map(|(_, endpoint)| endpoint.clone()).collect();
+        let returning = survey.returning_servers.iter().filter(|server| plan.survivors.contains(server.get_id()));
+        // A quorum of the members has every decided block, and so every revocation.
+        let repeated_states =
+            [Revocation::Signed, Revocation::Confirmed].into_iter().filter(|_| !plan.has_consensus_quorum);
+        let extension = RestartExtension {
+            revocations: repeated_states
+                .flat_map(|state| self.registry.list_revocations(state))
+                .map(|order| self.signing_key.sign_value(network, order))
+                .collect(),
+            returning_servers: returning.clone().cloned().collect(),
+            voided_rows: plan.voided_rows.clone(),
+        };
+        let endpoints = survivors
+            .map(|(_, endpoint)| endpoint)
+            .chain(returning.map(|server| &server.keys.value.endpoint))
+            .cloned()
+            .collect();
         let confirmers = Confirmers::Survivors { endpoints, threshold: plan.threshold };
-        let order = self.signing_key.sign_value(network, Order::Restart(restart));
+        let order = self.signing_key.sign_value(network, Order::ExtendedRestart(restart, Box::new(extension)));
         Ok((OrderFile { network, orders: vec![order], confirmers }, plan))
     }
 }

@@ -1,12 +1,15 @@
 //! The signatures of revocations, and of the online keys that may revoke clients.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use qpost_protocol::admission::Order;
 use qpost_protocol::keys::{Secret, SigningKey};
 use qpost_protocol::revocation::RevocationPermit;
 use qpost_protocol::{ClientId, ServerId};
 
 use super::Organizer;
+use super::operators::derive_operator_seed;
 use super::registry::Revocation;
 use crate::error::AdminError;
 use crate::order::OrderFile;
@@ -17,6 +20,8 @@ use crate::revocation_key::RevocationKey;
 pub struct RevocationTargets {
     /// Servers and slots.
     pub servers: Vec<ServerId>,
+    /// Servers and slots, each with every other slot of its operator grant.
+    pub operators: Vec<ServerId>,
     /// Clients, each with all of its mailboxes.
     pub clients: Vec<ClientId>,
     /// Whether it revokes every online key.
@@ -27,8 +32,8 @@ impl Organizer {
     /// Signs the revocation of `targets`. The order also has every earlier revocation that is not confirmed, in case that
     /// was never submitted.
     pub fn revoke_targets(&mut self, targets: &RevocationTargets) -> Result<OrderFile, AdminError> {
-        let orders = self.update_registry(|registry| {
-            for &id in &targets.servers {
+        let mut orders = self.update_registry(|registry| {
+            for &id in targets.servers.iter().chain(&targets.operators) {
                 registry.get_server_mut(id)?.revocation = Revocation::Signed;
             }
             for &id in &targets.clients {
@@ -41,6 +46,18 @@ impl Organizer {
             }
             Ok(registry.list_unconfirmed_revocations())
         })?;
+        // Another copy of the directory may have signed further online keys, and further slots of a grant.
+        orders.extend(
+            targets.has_online_keys.then(|| Order::RevokeOnlineKeysBefore(self.environment.clock.get_unix_millis())),
+        );
+        let slots = targets
+            .operators
+            .iter()
+            .map(|id| &self.registry.servers[usize::from(id.0)])
+            .filter(|server| server.is_slot);
+        let seeds = slots.map(|slot| derive_operator_seed(&self.seed, &slot.name, slot.expiry_unix_millis));
+        let operator_keys = BTreeSet::from_iter(seeds.map(|seed| SigningKey::from_seed(&seed).get_verifying_key()));
+        orders.extend(operator_keys.into_iter().map(Order::RevokeOperatorKey));
         if orders.is_empty() {
             return Err(AdminError::InvalidInput("there is nothing to revoke".into()));
         }
@@ -67,6 +84,8 @@ impl Organizer {
         })?;
         let permit = RevocationPermit { key, expiry_unix_millis: self.compute_expiry(lifetime), max_order_count };
         let permit = self.signing_key.sign_value(self.get_network(), permit);
-        Ok(RevocationKey { permit, seed, credential: self.authorize_monitor(lifetime) })
+        let registration = Order::RegisterOnlineKey(key, self.environment.clock.get_unix_millis());
+        let registration = Some(self.signing_key.sign_value(self.get_network(), registration));
+        Ok(RevocationKey { permit, seed, registration, credential: self.authorize_monitor(lifetime) })
     }
 }

@@ -280,3 +280,13 @@ fn passphrase_change_overwrites_the_plaintext_key_also_after_a_crash() {
     let reopened = Organizer::open_protected(&organizer.environment, create_passphrase).unwrap();
     assert!(reopened.get_network() == organizer.get_network() && !has_plaintext());
 }
+
+#[test]
+fn unconfirmed_rise_of_the_threshold_reaches_no_later_order_or_invitation() {
+    let mut organizer = create_founded_organizer();
+    organizer.set_parameters(&ParameterChanges { min_threshold: Some(3), ..Default::default() }).unwrap();
+    assert_eq!(organizer.invite_clients(&split_names("ana"), LIFETIME).unwrap()[0].min_threshold, 2);
+    let file = organizer.set_parameters(&ParameterChanges::default()).unwrap();
+    let Order::SetParameters(parameters) = &file.orders[0].value else { panic!("expected SetParameters") };
+    assert_eq!((parameters.value.serial, parameters.value.min_threshold, parameters.value.threshold_serial), (2, 2, 0));
+}

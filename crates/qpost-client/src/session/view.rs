@@ -6,7 +6,7 @@ use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::{ChainError, ChainVerifier, EpochProof, EpochStatement};
 use qpost_protocol::epoch::{Committees, Epoch, KeyHolder, ThresholdBound};
 use qpost_protocol::keys::LinkKey;
-use qpost_protocol::parameters::{MIN_SERVERS, Parameters};
+use qpost_protocol::parameters::{Parameters, get_product_quorum};
 use qpost_protocol::{ClientId, Round, ServerId};
 
 use crate::identity::Identity;
@@ -76,11 +76,12 @@ pub fn verify_proof(
         verifier.follow_proof(identity.network, proof, current.map_or(invitation_bound, ThresholdBound::from_epoch))?;
     let Some(epoch) = &proof.epoch else { return Ok(verifier) };
     let parameters = &epoch.parameters.value;
-    if current.is_some_and(|old| epoch.number < old.number || parameters.serial < old.parameters.value.serial) {
+    // Every restart has new parameters, and one of 0.2.0 can repeat epoch numbers.
+    if current.is_some_and(|old| (parameters.serial, epoch.number) < (old.parameters.value.serial, old.number)) {
         return Err(EpochError::Outdated);
     }
     let has_valid_sizes = parameters.round_millis > 0
-        && epoch.holders.len() >= MIN_SERVERS / 2
+        && epoch.holders.len() >= get_product_quorum(1, 1)
         && epoch.holders.is_sorted_by(|left, right| left.id < right.id)
         && epoch.input_lanes > 0
         && epoch.threshold.saturating_add(epoch.input_lanes) <= epoch.holders.len();

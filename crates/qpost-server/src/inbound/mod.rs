@@ -141,7 +141,10 @@ async fn serve_connection(inbound: &Inbound, quotas: &Quotas, accepted: InboundC
         Hello::Survey(permit) if permit.is_signed_by(network, &network) => {
             organizer::serve_survey(inbound, quotas, &permit.value, connection).await
         }
-        Hello::Orders(_) | Hello::Survey(_) => Err(InboundError::Unauthorized),
+        Hello::Restart(parameters) if parameters.is_signed_by(network, &network) => {
+            organizer::serve_restart(inbound, quotas, &parameters.value, connection).await
+        }
+        Hello::Orders(_) | Hello::Survey(_) | Hello::Restart(_) => Err(InboundError::Unauthorized),
         Hello::Query(query) => query::serve_query(inbound, quotas, remote_key, query, connection).await,
         Hello::Introduction(member) => inbound
             .presence

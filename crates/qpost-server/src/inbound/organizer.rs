@@ -4,29 +4,32 @@ use futures::future::join_all;
 use qpost_net::Connection;
 use qpost_protocol::admission::Order;
 use qpost_protocol::chain::ChainPosition;
+use qpost_protocol::codec::decode;
 use qpost_protocol::keys::Signed;
+use qpost_protocol::parameters::Parameters;
 use qpost_protocol::restart::{Holdings, MAX_REPORTED_RANGES, ServerReport, SurveyPermit};
-use qpost_protocol::wire::{Refusal, Response};
+use qpost_protocol::wire::{MAX_RESTART_ORDER_BYTES, Refusal, Request, Response};
 use tokio::time::timeout;
 
 use super::Inbound;
+use super::client::build_epoch_response;
 use super::quota::{Quotas, Resource};
-use super::{InboundError, SEND_TIMEOUT, send_response};
+use super::{InboundError, SEND_TIMEOUT, receive_request, send_response};
 use crate::epochs::ensure_chain_key;
 use crate::ledger::{LedgerView, Transaction};
 use crate::migration::find_absent_rows;
 
 /// The limit per permit and round.
 const MAX_SURVEYS: usize = 8;
+/// The limit per order and round.
+const MAX_RESTART_UPLOADS: usize = 8;
 
 /// Passes `order` to the ledger: as a transaction, or directly if it is a restart without a vote.
 async fn offer_order(inbound: &Inbound, view: &LedgerView, order: &Signed<Order>) -> Result<(), Refusal> {
-    if let Order::Restart(restart) = &order.value
-        && let Some(base) = restart.base
-    {
+    if let Some(base) = order.value.get_restart().and_then(|restart| restart.base) {
         // A server that is behind first fetches the missing blocks from its peers.
         if view.state.height >= base.height {
-            view.state.force_restart(restart)?;
+            view.state.force_restart_order(&order.value)?;
             inbound.context.ledger.consensus.offer_snapshot(view.encode_restart_snapshot(order.clone()).into());
         }
         return Ok(());
@@ -65,6 +68,34 @@ pub async fn serve_orders(
     Ok(())
 }
 
+/// Receives and applies the restart order that has the authentic `parameters`.
+pub async fn serve_restart(
+    inbound: &Inbound,
+    quotas: &Quotas,
+    parameters: &Parameters,
+    connection: Connection,
+) -> Result<(), InboundError> {
+    let (context, (mut sender, mut receiver)) = (&inbound.context, connection.split());
+    let (current, resource) =
+        (context.get_view().state.get_parameters().clone(), Resource::RestartOrder(parameters.serial));
+    let result = if *parameters == current {
+        Ok(Response::OrderApplied)
+    } else if parameters.serial <= current.serial {
+        Err(Refusal::Rejected)
+    } else if !quotas.use_resource(context.get_round(), resource, 1, MAX_RESTART_UPLOADS) {
+        Err(Refusal::OverQuota)
+    } else {
+        send_response(&*context.observer, &mut sender, &Response::OrderRequested).await?;
+        let order: Signed<Order> =
+            decode(&timeout(SEND_TIMEOUT, receiver.receive_frame(MAX_RESTART_ORDER_BYTES)).await??)?;
+        if !order.is_authentic(context.identity.network) {
+            return Err(InboundError::Unauthorized);
+        }
+        timeout(SEND_TIMEOUT, apply_order(inbound, order)).await.unwrap_or(Err(Refusal::Unavailable))
+    };
+    send_response(&*context.observer, &mut sender, &result.unwrap_or_else(Response::Refused)).await
+}
+
 async fn build_report(inbound: &Inbound) -> ServerReport {
     let state = &inbound.context.get_view().state;
     let mut missing_rows = find_absent_rows(&inbound.dropbox, state);
@@ -80,7 +111,9 @@ async fn build_report(inbound: &Inbound) -> ServerReport {
         has_mailbox_shares: inbound.results.load_mailboxes(state).await.is_some(),
         missing_rows,
     };
-    ServerReport { ledger: state.build_summary(), holdings }
+    let returning_admission =
+        Some(&inbound.context.identity.admission).filter(|own| state.is_return_allowed(own)).cloned();
+    ServerReport { ledger: state.build_summary(), holdings, returning_admission }
 }
 
 /// Answers an authentic `permit`, whether or not the network has a quorum.
@@ -102,5 +135,27 @@ pub async fn serve_survey(
     } else {
         Response::Report(Box::new(build_report(inbound).await))
     };
-    send_response(&*inbound.context.observer, &mut connection.split().0, &response).await
+    let (observer, (mut sender, mut receiver)) = (&*inbound.context.observer, connection.split());
+    send_response(observer, &mut sender, &response).await?;
+    if matches!(response, Response::Refused(_)) {
+        return Ok(());
+    }
+    // Ascending positions bound the pages of one survey by the length of the chain.
+    let (page_quota, mut last_position) = ((Resource::SurveyPage(permit.expiry_unix_millis), usize::MAX), None);
+    loop {
+        match receive_request(inbound, &mut receiver).await? {
+            Request::GetEpoch { next_position } if last_position.replace(next_position) < Some(next_position) => {
+                let page = build_epoch_response(inbound, quotas, page_quota, next_position).await;
+                send_response(observer, &mut sender, &page.unwrap_or_else(Response::Refused)).await?;
+                if next_position > inbound.context.get_view().state.chain.get_position().get_successor() {
+                    return Ok(());
+                }
+            }
+            Request::GetSnapshot => {
+                let snapshot = Response::Snapshot(inbound.context.get_view().encode_snapshot());
+                return send_response(observer, &mut sender, &snapshot).await;
+            }
+            _ => return Err(InboundError::Unauthorized),
+        }
+    }
 }

@@ -19,6 +19,9 @@ pub enum Resource {
     ChainPage(ServerId),
     /// Counted per permit, which its expiry identifies.
     Survey(u64),
+    SurveyPage(u64),
+    /// Counted per serial number of the parameters.
+    RestartOrder(u32),
     Probe(ServerId),
     Monitor(ExchangeKey),
 }

@@ -1,11 +1,15 @@
 //! The organizer's restart: the rules of the order, and the summary from which it is planned.
 
-use qpost_protocol::admission::Order;
+use std::sync::Arc;
+
+use qpost_protocol::admission::{Order, ServerAdmission};
 use qpost_protocol::chain::ChainPosition;
 use qpost_protocol::restart::{LedgerSummary, MAX_RESTART_RECORDS, Restart, RestartLog, RestartRecord, StateId};
 use qpost_protocol::wire::Refusal;
 
+use super::block::Transaction;
 use super::chain::ChainState;
+use super::members::Member;
 use super::state::LedgerState;
 use super::transactions::require_condition;
 
@@ -24,6 +28,9 @@ impl LedgerState {
         LedgerSummary {
             id: self.compute_id(),
             stage: self.stage,
+            round: self.round,
+            is_upgraded: self.is_upgraded(),
+            parameters: self.parameters.clone(),
             threshold: self.threshold,
             code_lanes: released_lanes.chain(self.codes.stored_lanes.iter().copied()).fold(1, usize::max),
             members: self.members.iter().map(|(&id, member)| (id, member.get_endpoint().clone())).collect(),
@@ -40,13 +47,35 @@ impl LedgerState {
 
     /// Returns the records that mailbox replies state.
     pub fn build_restart_log(&self) -> RestartLog {
-        let records = Vec::from_iter(self.extension.voided_rows.iter().map(|rows| RestartRecord {
+        let records = &self.activation.restarts;
+        // An order of 0.2.0 leaves no record.
+        let unrecorded = self
+            .extension
+            .voided_rows
+            .iter()
+            .filter(|&rows| records.iter().all(|record| record.get_voided_rows() != *rows));
+        let unrecorded = unrecorded.map(|rows| RestartRecord {
             first_voided_row: rows.start,
             end_voided_row: rows.end,
             row_count: rows.end,
             ..RestartRecord::default()
-        }));
-        records[records.len().saturating_sub(MAX_RESTART_RECORDS)..].iter().copied().collect()
+        });
+        self.select_restart_records(unrecorded.chain(records.iter().copied()).collect()).into_iter().collect()
+    }
+
+    /// Returns the latest [`MAX_RESTART_RECORDS`] of `records`, with preference for those that void a retained row.
+    fn select_restart_records(&self, mut records: Vec<RestartRecord>) -> Vec<RestartRecord> {
+        while records.len() > MAX_RESTART_RECORDS {
+            let is_dispensable =
+                |record: &RestartRecord| record.end_voided_row <= record.first_voided_row.max(self.rows.start);
+            records.remove(records[..MAX_RESTART_RECORDS].iter().position(is_dispensable).unwrap_or(0));
+        }
+        records
+    }
+
+    /// Returns whether a restart may make the holder of the authentic admission `server` a member again.
+    pub fn is_return_allowed(&self, server: &ServerAdmission) -> bool {
+        !self.members.contains_key(&server.get_id()) && self.check_server_admission(server, None, self.round).is_ok()
     }
 
     /// Refuses a restart of a network that has made progress since the survey, or after which no
@@ -93,12 +122,56 @@ impl LedgerState {
 
     /// Returns whether `order` is an allowed restart whose base is `base`.
     pub(super) fn is_restart_order_allowed(&self, order: &Order, base: Option<StateId>) -> bool {
-        order.get_restart().is_some_and(|restart| restart.base == base && self.is_restart_allowed(restart))
+        let mut state = self.clone();
+        if let Order::ExtendedRestart(_, extension) = order {
+            if extension.voided_rows.iter().any(|rows| rows.end > self.rows.end)
+                || !extension.returning_servers.iter().all(|server| self.is_return_allowed(server))
+            {
+                return false;
+            }
+            state.readmit_servers(&extension.returning_servers);
+        }
+        order.get_restart().is_some_and(|restart| restart.base == base && state.is_restart_allowed(restart))
+    }
+
+    /// Adds members without the limits of a join, because the order sets the threshold for its survivors.
+    fn readmit_servers(&mut self, servers: &[ServerAdmission]) {
+        for server in servers {
+            self.departed_servers.remove(&server.get_id());
+            Arc::make_mut(&mut self.extension.former_grants).remove(&server.get_id());
+            self.members.insert(server.get_id(), Member::from_admission(server.clone()));
+        }
     }
 
     /// Applies an allowed restart order.
     pub(super) fn apply_restart_order(&mut self, order: &Order) {
-        order.get_restart().into_iter().for_each(|restart| self.apply_restart(restart));
+        let Order::ExtendedRestart(restart, extension) = order else {
+            return order.get_restart().into_iter().for_each(|restart| self.apply_restart(restart));
+        };
+        let (has_discarded_rows, old_voided_rows) =
+            (restart.first_row > self.rows.start, self.extension.voided_rows.clone());
+        self.readmit_servers(&extension.returning_servers);
+        self.extension.voided_rows.extend_from_slice(&extension.voided_rows);
+        self.apply_restart(restart);
+        self.apply_activation();
+        self.activation.is_epoch_number_stale = true;
+        for revocation in &extension.revocations {
+            if self.check_transaction(&Transaction::ApplyOrder(Box::new(revocation.clone())), self.round).is_ok() {
+                self.apply_order(revocation);
+            }
+        }
+        let mut voided_rows = self.extension.voided_rows.clone();
+        voided_rows.retain(|rows| !old_voided_rows.contains(rows));
+        voided_rows.extend(voided_rows.is_empty().then_some(self.rows.end..self.rows.end));
+        let records = voided_rows.into_iter().map(|rows| RestartRecord {
+            generation: restart.signers.value.position.generation,
+            first_kept_row: if has_discarded_rows { self.rows.start } else { 0 },
+            first_voided_row: rows.start,
+            end_voided_row: rows.end,
+            row_count: self.rows.end,
+        });
+        self.activation.restarts =
+            self.select_restart_records(self.activation.restarts.iter().copied().chain(records).collect());
     }
 
     /// Returns the state after an authentic restart `order` whose base is this state.
@@ -109,6 +182,7 @@ impl LedgerState {
         Ok(state)
     }
 
+    #[cfg(test)]
     pub fn force_restart(&self, restart: &Restart) -> Result<Self, Refusal> {
         self.force_restart_order(&Order::Restart(restart.clone()))
     }

@@ -1,6 +1,6 @@
 //! Introductions: members dial absent servers, which may know no address that is still in use.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -8,15 +8,17 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use qpost_net::connect;
 use qpost_protocol::admission::{Endpoint, MAX_NAME_BYTES, ServerAdmission};
-use qpost_protocol::codec::encode;
+use qpost_protocol::codec::{encode, hash_value};
+use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::keys::{ExchangeKey, NetworkId};
 use qpost_protocol::schedule::INTRODUCTION_TIME;
 use qpost_protocol::wire::Hello;
 use qpost_protocol::{Round, ServerId};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Membership;
+use super::join::{BootstrapPeer, JoinError};
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::LedgerState;
@@ -31,6 +33,8 @@ pub struct Presence {
     is_leaving: AtomicBool,
     /// Oldest first, and at most one per server.
     introductions: Mutex<VecDeque<(ServerId, Endpoint)>>,
+    /// The senders of the introductions of the latest round.
+    recent_introducers: Mutex<BTreeMap<ServerId, Endpoint>>,
     introduction_added: Notify,
 }
 
@@ -50,6 +54,7 @@ impl Presence {
         let is_valid = endpoint.transport_key == remote_key
             && endpoint.address.len() <= MAX_NAME_BYTES
             && member.is_authentic(network);
+        self.recent_introducers.lock().extend(is_valid.then(|| (member.get_id(), endpoint.clone())));
         let mut introductions = self.introductions.lock();
         if is_valid && introductions.iter().all(|(id, _)| *id != member.get_id()) {
             if introductions.len() == MAX_INTRODUCTIONS {
@@ -103,8 +108,50 @@ pub async fn send_introduction(context: &Context, endpoint: &Endpoint) -> bool {
     timeout(INTRODUCTION_TIMEOUT, dial).await.is_ok_and(|result| result.is_ok())
 }
 
-/// Introduces this server to one absent server per round at most.
+/// Installs the state of the server at `endpoint` if that proves a later restart.
+async fn adopt_later_generation(membership: &Membership, endpoint: &Endpoint) -> Result<(), JoinError> {
+    let (Membership { context, chain_store, .. }, view) = (membership, membership.context.get_view());
+    let mut peer =
+        BootstrapPeer::connect_to(&context.environment, &context.identity, endpoint, &context.traffic).await?;
+    peer.fetch_elements(&context.environment, chain_store).await?;
+    if chain_store.get_next_position().generation > view.state.chain.get_position().generation {
+        let bound = ThresholdBound::from_epoch(&view.state.epoch);
+        let restarted =
+            peer.fetch_view(&context.environment, chain_store, Some(&view), bound, &Default::default()).await?;
+        context.ledger.consensus.offer_snapshot(restarted.encode_snapshot().into());
+    }
+    Ok(())
+}
+
+/// Only members send introductions. One from outside the membership can thus come from a part of the network that the
+/// organizer restarted while this part was cut off and kept running.
+async fn follow_restarts(membership: &Membership) -> Infallible {
+    let context = &membership.context;
+    loop {
+        sleep(context.parameters.get_round_duration()).await;
+        let (view, introducers) =
+            (context.get_view(), std::mem::take(&mut *membership.presence.recent_introducers.lock()));
+        let outsiders = introducers.into_iter().filter(|(id, _)| !view.state.members.contains_key(id));
+        if let Some((_, endpoint)) =
+            outsiders.min_by_key(|(id, _)| hash_value("introducer", &(context.get_round(), context.id, id)))
+            && let Err(error) = adopt_later_generation(membership, &endpoint).await
+        {
+            tracing::debug!(address = endpoint.address, %error, "cannot get the chain of a server outside the membership");
+        }
+    }
+}
+
+/// Sends introductions, and follows those of a restarted network.
 pub async fn run_introductions(membership: &Membership) -> Result<Infallible, ServerError> {
+    tokio::select! {
+        biased;
+        result = send_introductions(membership) => result,
+        never = follow_restarts(membership) => Ok(never),
+    }
+}
+
+/// Introduces this server to one absent server per round at most.
+async fn send_introductions(membership: &Membership) -> Result<Infallible, ServerError> {
     let context = &membership.context;
     loop {
         let round = context.get_round() + 1;

@@ -3,6 +3,7 @@
 mod history;
 mod probe;
 mod status;
+mod survey;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use self::history::{CommitHistory, record_commits};
 pub use self::probe::{ContactSummary, probe_bootstrap};
 use self::probe::{Contacts, run_probes};
 pub use self::status::{build_status, report_status, run_status_reports};
+pub use self::survey::fetch_proven_summary;
 use crate::attempt::AttemptHistory;
 use crate::context::Context;
 use crate::membership::EpochKeys;

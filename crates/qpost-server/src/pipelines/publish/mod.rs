@@ -1,6 +1,7 @@
 //! The work after a commit: the exchange of its rows, and the update of this server's stores.
 
 mod reencoding;
+mod rollback;
 mod rows;
 mod settle;
 

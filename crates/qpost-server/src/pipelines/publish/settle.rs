@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::Publisher;
 use super::reencoding::settle_codes;
+use super::rollback::RollbackState;
 use super::rows::wait_for_rows;
 use crate::entry::release_epochs;
 use crate::ledger::{Confirmations, LedgerState};
@@ -94,9 +95,11 @@ pub async fn run_settlement(
     let initial_digest = get_commit_digest(&publisher.context.get_view().state);
     let (mut reported_digest, mut stored_digest): (Option<Digest>, Option<Digest>) = (initial_digest, None);
     let mut row_count = publisher.received_row_count.subscribe();
+    let mut rollback = RollbackState::default();
     loop {
         let view = publisher.context.get_view();
         let (state, digest) = (&view.state, get_commit_digest(&view.state));
+        rollback.follow_state(publisher, state).await?;
         if digest != reported_digest {
             reported_digest = digest;
             report_commit(publisher, state);

@@ -93,9 +93,9 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
             ))
         }),
         NetworkCommand::RevokeOnline { key, client, members } => orders::revoke_online(&key, &client, members),
-        NetworkCommand::SetParameters { signing, changes } => write_signed(&signing, |organizer| {
-            Ok((encode_token(&organizer.set_parameters(&changes.into())?), ORDER_REMARK.into()))
-        }),
+        NetworkCommand::SetParameters { signing, changes } => {
+            write_signed(&signing, |organizer| orders::sign_parameters(organizer, &changes.into()))
+        }
         NetworkCommand::Restart(command) => restart::run_restart(command),
         NetworkCommand::Submit { order, members } => orders::run_submit(&order, members),
         NetworkCommand::AuthorizeMonitor { signing, valid_days } => write_signed(&signing, |organizer| {

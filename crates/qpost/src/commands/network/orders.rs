@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use qpost_admin::{
-    Confirmers, OrderFile, Organizer, RevocationKey, RevocationTargets, describe_order, encode_token,
+    Confirmers, OrderFile, Organizer, ParameterChanges, RevocationKey, RevocationTargets, describe_order, encode_token,
     list_remaining_namesakes, load_token, submit_order,
 };
 use qpost_protocol::{ClientId, ServerId};
@@ -19,10 +19,11 @@ pub fn sign_revocation(organizer: &mut Organizer, args: &RevokeArgs) -> Result<(
     let mut targets = RevocationTargets {
         servers: args.server.iter().copied().map(ServerId).collect(),
         clients: args.client_id.iter().copied().map(ClientId).collect(),
+        operators: Vec::new(),
         has_online_keys: args.online_keys,
     };
     for operator in &args.operator {
-        targets.servers.extend(organizer.get_registry().find_servers(operator)?);
+        targets.operators.extend(organizer.get_registry().find_servers(operator)?);
     }
     for name in &args.client {
         targets.clients.extend(organizer.get_registry().find_clients(name)?);
@@ -31,6 +32,22 @@ pub fn sign_revocation(organizer: &mut Organizer, args: &RevokeArgs) -> Result<(
     warn_of_operator_limit(organizer);
     let lines: String = file.orders.iter().map(|order| format!("Signed {}.\n", describe_order(&order.value))).collect();
     Ok((encode_token(&file), lines + ORDER_REMARK))
+}
+
+/// Returns the order, and a remark with every value that it sets, including those of earlier orders.
+pub fn sign_parameters(organizer: &mut Organizer, changes: &ParameterChanges) -> Result<(String, String)> {
+    let file = organizer.set_parameters(changes)?;
+    let parameters = organizer.get_registry().get_parameters()?;
+    let remark = format!(
+        "Signed --min-threshold {} --epoch-rounds {} --retention-rounds {} --storage-budget-bytes {} --client-capacity {}.\n\
+         {ORDER_REMARK}",
+        parameters.min_threshold,
+        parameters.epoch_rounds,
+        parameters.retention_rounds,
+        parameters.storage_budget_bytes,
+        parameters.client_capacity
+    );
+    Ok((encode_token(&file), remark))
 }
 
 pub fn revoke_online(key: &str, names: &[String], members: Option<PathBuf>) -> Result<()> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Subcommand;
 use qpost_admin::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest, survey_network};
-use qpost_admin::{OutputFile, encode_token, load_token};
+use qpost_admin::{Organizer, OutputFile, describe_order, encode_token, load_token};
 use qpost_protocol::parameters::get_round_quorum;
 use qpost_runtime::{Environment, MemoryDisk};
 
@@ -58,10 +58,13 @@ pub fn run_restart(command: RestartCommand) -> Result<()> {
             let survey = run_interruptibly(survey_network(&environment, &request))?;
             drop(spinner);
             output.commit_content(&format!("{}\n", encode_token(&survey)))?;
-            let (answer_count, member_count) = (survey.holdings.len(), survey.ledger.members.len());
+            let (former_count, member_count) = (survey.returning_servers.len(), survey.ledger.members.len());
+            let answer_count = survey.holdings.len() - former_count;
+            let former_members =
+                if former_count > 0 { format!(", and {former_count} former members") } else { String::new() };
             print_line(format!(
-                "{answer_count} of {member_count} members answered. Run `qpost network restart sign` with this survey on the \
-                 offline machine."
+                "{answer_count} of {member_count} members answered{former_members}. Run `qpost network restart sign` with \
+                 this survey on the offline machine."
             ))
         }
         RestartCommand::Sign { signing, survey, min_threshold, discard_shares, trust_large_operators } => {
@@ -73,20 +76,26 @@ pub fn run_restart(command: RestartCommand) -> Result<()> {
                     is_trusting_large_operators: trust_large_operators,
                 };
                 let (order, plan) = organizer.restart_network(&survey, &options)?;
-                Ok((encode_token(&order), describe_plan(&survey, &plan)))
+                Ok((encode_token(&order), describe_plan(organizer, &survey, &plan)))
             })
         }
     }
 }
 
-fn describe_plan(survey: &Survey, plan: &RestartPlan) -> String {
-    let (ledger, row_count) = (&survey.ledger, plan.discarded_rows.end.saturating_sub(plan.discarded_rows.start));
+fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan) -> String {
+    let (ledger, row_count) = (&survey.ledger, plan.count_lost_rows(&survey.ledger));
+    let later_epoch = organizer.find_later_epoch(ledger);
+    let staying_count = ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id)).count();
     let describe_shares =
         |degree: Option<usize>, is_lost, loss| degree.map_or("none", |_| if is_lost { loss } else { "kept" });
     let spare_count = plan.survivors.len().saturating_sub(get_round_quorum(plan.survivors.len(), plan.threshold));
     let mut lines = vec![
-        format!("Members: {} of {} stay", plan.survivors.len(), ledger.members.len()),
-        format!("Privacy threshold: {}, was {}", plan.threshold, ledger.threshold),
+        format!("Members: {staying_count} of {} stay", ledger.members.len()),
+        format!(
+            "Privacy threshold: {}, was {}",
+            plan.threshold,
+            later_epoch.map_or(ledger.threshold, |epoch| epoch.threshold)
+        ),
         format!("Further servers that may fail: {spare_count}"),
         format!(
             "Latest round: {}",
@@ -106,6 +115,26 @@ fn describe_plan(survey: &Survey, plan: &RestartPlan) -> String {
         ),
         format!("Dropbox: {row_count} of {} rows discarded", ledger.rows.end.saturating_sub(ledger.rows.start)),
     ];
+    if plan.survivors.len() > staying_count {
+        lines.insert(1, format!("Former members that return: {}", plan.survivors.len() - staying_count));
+    }
+    if !plan.has_consensus_quorum {
+        lines.push(match later_epoch {
+            Some(_) => format!(
+                "warning: the survivors' ledger ends in round {}, but the imported members file proves later blocks. All \
+                 mail delivered since is discarded too, and its senders resend. To keep it, start servers that ran later, and \
+                 repeat the survey.",
+                ledger.round
+            ),
+            None => format!(
+                "Ledger: continues from round {}. Any mail that other servers delivered later is discarded, and its senders \
+                 resend.",
+                ledger.round
+            ),
+        });
+        let revocations = organizer.get_registry().list_unconfirmed_revocations();
+        lines.extend(revocations.iter().map(|order| format!("Includes {}.", describe_order(order))));
+    }
     if plan.is_reencoding_needed {
         lines.push(
             "warning: messages can be read again only as the survivors re-encode the dropbox, newest first".into(),
