@@ -68,8 +68,10 @@ fn line_from_a_terminal_is_whole_or_refused() {
 fn text_of_a_slow_pipe_is_sent_or_refused() {
     let directory = create_stopped_client();
     let root = directory.path();
-    let output = run_script(root, "(sleep 2; echo report) | SEND note");
-    assert!(String::from_utf8_lossy(&output.stderr).contains("nothing was queued"), "{output:?}");
+    for wrapper in ["", "timeout 60"] {
+        let output = run_script(root, &format!("(sleep 2; echo report) | {wrapper} SEND note"));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("nothing was queued"), "{output:?}");
+    }
     assert!(run_script(root, "(sleep 1; echo report) | SEND -").status.success());
     assert_eq!(find_texts(root, "report"), ["report\n"]);
 
@@ -158,4 +160,16 @@ fn first_run_pads_the_files_of_a_released_client() {
         ["identity.key", "requests.state"].map(|name| root.join("client").join(name).metadata().unwrap().len());
     assert!(lengths[0] > 128 << 10 && lengths[1] == 4 << 20, "{lengths:?}");
     assert!(run_successfully(&mut create_unlocked_command("inbox --dir client")).contains("Stored by release"));
+}
+
+#[test]
+fn passphrase_change_of_a_read_only_identity_has_a_true_result() {
+    let directory = create_stopped_client();
+    // The superuser would ignore the mode.
+    let script = r#"chmod 400 client/identity.key
+        [ "$(id -u)" != 0 ] || prefix="setpriv --bounding-set=-dac_override --inh-caps=-dac_override"
+        QPOST_NEW_PASSPHRASE=words $prefix "$0" client passphrase --dir client"#;
+    let output = run_script(directory.path(), script);
+    let is_changed = !create_command(directory.path(), "inbox --dir client").output().unwrap().status.success();
+    assert_eq!(output.status.success(), is_changed, "{output:?}");
 }

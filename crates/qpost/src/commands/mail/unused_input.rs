@@ -36,15 +36,27 @@ pub fn has_unused_input(is_text_a_name: impl FnOnce() -> bool) -> io::Result<boo
 }
 
 fn is_input_of_parent(metadata: &Metadata) -> bool {
-    is_same_file(format!("/proc/{}/fd/0", parent_id()), metadata)
+    is_same_file(format!("/proc/{}/fd/0", find_caller_id()), metadata)
 }
 
-/// Returns whether the input is a pipe that the parent does not hold, as in a shell's pipeline. Its producer
+/// Returns whether the input is a pipe that the caller does not hold, as in a shell's pipeline. Its producer
 /// eventually writes or exits.
 fn has_separate_producer(metadata: &Metadata) -> bool {
     metadata.file_type().is_fifo()
-        && fs::read_dir(format!("/proc/{}/fd", parent_id()))
+        && fs::read_dir(format!("/proc/{}/fd", find_caller_id()))
             .is_ok_and(|entries| !entries.flatten().any(|entry| is_same_file(entry.path(), metadata)))
+}
+
+/// Returns the nearest ancestor that is no wrapper such as `timeout`, whose arguments end with those of this process.
+fn find_caller_id() -> u32 {
+    let arguments =
+        Vec::from_iter(std::env::args_os().skip(1).flat_map(|argument| [argument.as_encoded_bytes(), &[0]].concat()));
+    let find_parent_of_wrapper = |id: &u32| {
+        fs::read(format!("/proc/{id}/cmdline")).ok().filter(|command_line| command_line.ends_with(&arguments))?;
+        let status = fs::read_to_string(format!("/proc/{id}/status")).ok()?;
+        status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok())
+    };
+    std::iter::successors(Some(parent_id()), find_parent_of_wrapper).last().unwrap_or_default()
 }
 
 fn is_same_file(path: impl AsRef<Path>, metadata: &Metadata) -> bool {
