@@ -1,6 +1,7 @@
 //! The handle through which a program uses a client.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -15,17 +16,29 @@ use crate::passphrase::Passphrase;
 use crate::polling::ReadingProfile;
 use crate::session::{Builder, Worker, run_session};
 use crate::store::{
-    COUNTERS, FORECAST, IS_REVOKED, NEW_CLIENT_FILE, PROXY_ADDRESS, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY, Store,
-    Transaction, UNKNOWN_PROXY, USAGE, has_file,
+    COUNTERS, FORECAST, IS_REVOKED, NEW_CLIENT_FILE, PROXY_ADDRESS, READING_PROFILE, ROUND_MILLIS, SINGLE_KEY,
+    SpaceReserve, Store, Transaction, UNKNOWN_PROXY, USAGE, has_file,
 };
 use crate::usage::UsageMeter;
 use crate::{ClientStatus, NetworkStatus, Observer};
+
+pub(crate) struct DownloadDisk {
+    disk: Arc<WriteBackDisk>,
+    reserve: SpaceReserve,
+}
+
+impl DownloadDisk {
+    /// Stores the files that are only in memory, if necessary in reserved space.
+    pub fn flush_files(&self) -> io::Result<()> {
+        self.reserve.run_with_space(|| self.disk.flush_files())
+    }
+}
 
 /// What all parts of one client share.
 pub(crate) struct Context {
     pub environment: Environment,
     /// The disk of the epoch and the directory. Repeated downloads would show when it is full, which depends on mail.
-    pub download_disk: Arc<WriteBackDisk>,
+    pub download_disk: DownloadDisk,
     pub identity: Arc<Identity>,
     pub store: Store,
     pub observer: Arc<dyn Observer>,
@@ -51,7 +64,7 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn get_download_environment(&self) -> Environment {
-        Environment { disk: self.download_disk.clone(), ..self.environment.clone() }
+        Environment { disk: self.download_disk.disk.clone(), ..self.environment.clone() }
     }
 
     pub fn open_directory(&self) -> Result<Directory> {
@@ -176,7 +189,10 @@ impl Client {
             context: Arc::new(Context {
                 #[cfg(feature = "lab")]
                 interceptor: Default::default(),
-                download_disk: Arc::new(WriteBackDisk::new(environment.disk.clone())),
+                download_disk: DownloadDisk {
+                    disk: Arc::new(WriteBackDisk::new(environment.disk.clone())),
+                    reserve: store.reserve.clone(),
+                },
                 environment,
                 identity,
                 store,

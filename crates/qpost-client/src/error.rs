@@ -150,6 +150,10 @@ impl From<io::Error> for ClientError {
     }
 }
 
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 impl ClientError {
     pub(crate) fn from_database(error: impl Into<redb::Error>) -> Self {
         Self::Database(Box::new(error.into()))

@@ -21,8 +21,8 @@ use super::{
     API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, is_acquired, open_environment,
     open_identity_environment, open_private_file,
 };
-use crate::error::{ClientError, Result};
-use crate::store::enable_mirrors;
+use crate::error::{ClientError, Result, is_disk_full};
+use crate::store::{enable_mirrors, enable_reserve};
 use crate::{Client, Identity, Passphrase, PassphraseSource};
 
 /// The time that requests in progress get to finish at shutdown.
@@ -69,6 +69,7 @@ pub async fn run_daemon(
     let (identity, mut shutdown) = (Arc::new(identity), Box::pin(shutdown));
     let open_client = || {
         enable_mirrors(&*environment.disk)?;
+        enable_reserve(&*environment.disk)?;
         Client::open_unlocked(environment.clone(), identity.clone(), Arc::new(()))
     };
     let client = tokio::select! {
@@ -113,9 +114,7 @@ async fn retry_while_disk_is_full<T>(operation: impl Fn() -> Result<T>) -> Resul
     let mut is_reported = false;
     loop {
         match operation() {
-            Err(ClientError::Io(error))
-                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
-            {
+            Err(ClientError::Io(error)) if is_disk_full(&error) => {
                 if !std::mem::replace(&mut is_reported, true) {
                     tracing::warn!("{error}; the client keeps trying");
                 }

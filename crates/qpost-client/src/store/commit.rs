@@ -20,6 +20,7 @@ impl Store {
     pub fn update<T>(&self, function: impl FnOnce(&mut Transaction) -> Result<T>) -> Result<T> {
         let mut unerased_slots = self.unerased_slots.lock();
         self.retry_erasures(&mut unerased_slots);
+        self.reserve.allocate_space()?;
         let mut prepared = None;
         let result = self.database.run_operation(Access::Write, |database| {
             let mut transaction = database.begin_write().map_err(ClientError::from_database)?;

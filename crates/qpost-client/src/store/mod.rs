@@ -16,6 +16,7 @@ mod pages;
 mod ratchets;
 mod receiving;
 mod request_file;
+mod reserve;
 mod sending;
 mod task_index;
 #[cfg(test)]
@@ -43,6 +44,7 @@ pub use export::ExportedRecord;
 pub use key_file::KEY_FILE;
 pub use mirror::enable_mirrors;
 pub use receiving::DeferredCell;
+pub use reserve::{SpaceReserve, enable_reserve};
 pub use sending::{Counters, SubmittedPayload};
 
 use crate::conversation::{Fragment, Ratchet, Receipt};
@@ -233,6 +235,7 @@ pub struct Store {
     /// The slots that may hold an older key than the database names. Its lock serializes the updates.
     unerased_slots: Mutex<BTreeSet<Slot>>,
     pub request_file: RequestFile,
+    pub reserve: SpaceReserve,
     environment: Environment,
     /// Random, and new at each opening.
     run_id: u64,
@@ -262,6 +265,7 @@ impl Store {
             key_file,
             unerased_slots: Mutex::default(),
             request_file,
+            reserve: SpaceReserve::open(environment)?,
             environment: environment.clone(),
             run_id,
             observer,

@@ -11,9 +11,10 @@ use qpost_runtime::Environment;
 use rand::Rng as _;
 use zeroize::Zeroizing;
 
+use super::SpaceReserve;
 use crate::Identity;
 use crate::cipher::{OVERHEAD_BYTES, decrypt_bytes, encrypt_bytes};
-use crate::error::{ClientError, Result};
+use crate::error::{ClientError, Result, is_disk_full};
 use crate::session::RequestState;
 
 pub const REQUEST_FILE: &str = "requests.state";
@@ -48,6 +49,16 @@ impl RequestFile {
 
     /// Stores `state` atomically and durably. Allocates the file if it is absent or too short.
     pub fn write_state(&self, state: &RequestState) -> Result<()> {
+        Ok(match self.write_halves(state) {
+            // A copy-on-write file system needs space even for an overwrite.
+            Err(error) if is_disk_full(&error) => {
+                SpaceReserve::open(&self.environment)?.run_with_space(|| self.write_halves(state))
+            }
+            result => result,
+        }?)
+    }
+
+    fn write_halves(&self, state: &RequestState) -> std::io::Result<()> {
         let (_guard, disk, mut rng) = (self.lock.lock(), &self.environment.disk, self.environment.entropy.create_rng());
         let ciphertext = encrypt_bytes(&self.key, &[], &encode_record(FILE_VERSION, state), &mut rng);
         let content =
@@ -67,7 +78,7 @@ impl RequestFile {
                 Err(_)
                     if half_length >= content.len()
                         && disk.open_file(REQUEST_FILE)?.get_length()? == stored.len() as u64 => {}
-                result => return Ok(result?),
+                result => return result,
             }
         }
         // The only intact half is never overwritten first.

@@ -8,16 +8,21 @@ use super::servers::Observation;
 use super::*;
 use crate::testing::BLOCKING_DELAY;
 
-/// A disk or a file on which each write of a conversation's key takes `delay`. Only mail causes such a write.
+/// A disk or a file on which each write of file `slow_name` takes `delay`.
 struct SlowStorage<Inner: ?Sized> {
     inner: Arc<Inner>,
+    slow_name: &'static str,
     delay: Arc<Mutex<Duration>>,
 }
 
 impl Disk for SlowStorage<dyn Disk> {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let (inner, delay) = (self.inner.open_file(name)?, self.delay.clone());
-        Ok(if name == "conversations.key" { Arc::new(SlowStorage { inner, delay }) } else { inner })
+        Ok(if name == self.slow_name {
+            Arc::new(SlowStorage { inner, slow_name: self.slow_name, delay })
+        } else {
+            inner
+        })
     }
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -70,10 +75,15 @@ impl File for SlowStorage<dyn File> {
 
 /// Returns a network with faults in three rounds, and the delay of the [`SlowStorage`] of client 1.
 fn create_network() -> (Network, Arc<Mutex<Duration>>) {
+    // Only mail causes a write of this file.
+    create_network_with_slow_file("conversations.key")
+}
+
+fn create_network_with_slow_file(slow_name: &'static str) -> (Network, Arc<Mutex<Duration>>) {
     let (mut network, delay) = (Network::new(1), Arc::<Mutex<Duration>>::default());
     let disk_delay = delay.clone();
     let wrap_environment = move |environment: Environment| Environment {
-        disk: Arc::new(SlowStorage { inner: environment.disk.clone(), delay: disk_delay.clone() }),
+        disk: Arc::new(SlowStorage { inner: environment.disk.clone(), slow_name, delay: disk_delay.clone() }),
         entropy: environment.entropy.split_by_caller(),
         ..environment
     };
@@ -188,17 +198,37 @@ fn traffic_on_a_full_disk_is_that_of_an_idle_client_and_no_mail_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "a restart on a full disk changes the traffic")]
 fn traffic_after_a_restart_on_a_full_disk_is_that_of_an_idle_client() {
-    let [idle, full] = [None, Some(0)].map(|capacity| {
+    let [idle, full] = [false, true].map(|is_full| {
         let mut network = create_network().0;
-        network.simulation.get_disk(network.clients[1].host).set_capacity(capacity);
-        network.start_epoch();
-        network.add_client();
-        network.run_rounds(6.0);
+        let disk = network.simulation.get_disk(network.clients[1].host);
+        crate::store::enable_reserve(&disk).unwrap();
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(2.0);
+        disk.set_capacity(is_full.then(|| disk.get_used_bytes()));
+        for _ in 0..3 {
+            let queue_text = async |client: &Client| client.queue_message("client0", &"x".repeat(2000)).await;
+            while is_full && network.call_client(1, queue_text).is_ok() {}
+            network.start_epoch();
+            network.add_client();
+            network.run_rounds(6.0);
+        }
         network.simulation.restart_host(network.clients[1].host);
         network.run_rounds(6.0);
         list_frames(&network)
     });
     assert_same_frames(&full, &idle, "a restart on a full disk changes the traffic");
+}
+
+/// A commit of mail can delay the writes of another file on the same device.
+#[test]
+#[should_panic(expected = "a slow request file delays requests")]
+fn traffic_is_independent_of_delayed_writes_of_the_request_file() {
+    let [idle, delayed] = [0.0, 0.05].map(|delay_rounds| {
+        let (mut network, delay) = create_network_with_slow_file("requests.state");
+        *delay.lock() = create_parameters().get_round_duration().mul_f64(delay_rounds);
+        network.run_rounds(4.0);
+        list_frames(&network)
+    });
+    assert_same_frames(&delayed, &idle, "a slow request file delays requests");
 }

@@ -1,8 +1,6 @@
-use std::io;
-use std::sync::atomic::{AtomicI64, Ordering};
+use qpost_runtime::Disk;
 
-use qpost_runtime::{Disk, File};
-
+use super::integrity::FaultyFile;
 use super::*;
 
 fn count_outbox(client: &Client) -> Result<usize> {
@@ -74,41 +72,6 @@ fn a_crashed_database_is_readable_without_a_write() {
     assert!(disk.read_file(DATABASE_FILE).unwrap() == alice.disk.read_file(DATABASE_FILE).unwrap());
 }
 
-/// A file whose syncs fail, and have no effect, after `remaining_sync_count` of them.
-struct InterruptedFile {
-    file: Arc<dyn File>,
-    remaining_sync_count: AtomicI64,
-}
-
-impl File for InterruptedFile {
-    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        self.file.read_at(offset, output)
-    }
-
-    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.file.write_at(offset, data)
-    }
-
-    fn get_length(&self) -> io::Result<u64> {
-        self.file.get_length()
-    }
-
-    fn set_length(&self, length: u64) -> io::Result<()> {
-        self.file.set_length(length)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        match self.remaining_sync_count.fetch_sub(1, Ordering::Relaxed) {
-            1.. => self.file.sync(),
-            _ => Err(io::Error::other("power loss")),
-        }
-    }
-
-    fn try_lock(&self) -> io::Result<()> {
-        self.file.try_lock()
-    }
-}
-
 #[test]
 fn a_power_loss_before_any_sync_of_a_commit_keeps_a_whole_commit() {
     let key = Secret::from_bytes([1; 32]);
@@ -118,15 +81,12 @@ fn a_power_loss_before_any_sync_of_a_commit_keeps_a_whole_commit() {
     };
     for seed in 0..384 {
         let disk = MemoryDisk::new();
-        let file = Arc::new(InterruptedFile {
-            file: disk.open_file(DATABASE_FILE).unwrap(),
-            remaining_sync_count: i64::MAX.into(),
-        });
+        let file = FaultyFile::open_database(&disk);
         let database =
             DatabaseHandle::open(file.clone(), key.derive_secret("pages", &()), Entropy::from_seed(seed)).unwrap();
         let store = Store { database, ..open_store(&MemoryDisk::new()) };
         (1..=3).for_each(|value| write_values(&store, value).unwrap());
-        file.remaining_sync_count.store(seed as i64 % 3, Ordering::Relaxed);
+        file.fail_syncs(seed as usize % 3, usize::MAX);
         let is_committed = write_values(&store, 4).is_ok();
         disk.lose_random_unsynced_writes(&mut Rng::seed_from_u64(seed));
         let values =

@@ -129,14 +129,22 @@ fn opening_completes_an_interrupted_erasure() {
 }
 
 /// A file whose syncs succeed or fail as `sync_results` yields, and succeed after its end.
-struct FaultyFile {
+pub struct FaultyFile {
     file: Arc<dyn File>,
     sync_results: Mutex<Box<dyn Iterator<Item = bool> + Send>>,
 }
 
 impl FaultyFile {
-    fn fail_syncs(&self, first_index: usize, count: usize) {
-        *self.sync_results.lock() = Box::new((0..first_index + count).map(move |index| index < first_index));
+    pub fn open_database(disk: &MemoryDisk) -> Arc<Self> {
+        Arc::new(Self {
+            file: disk.open_file(DATABASE_FILE).unwrap(),
+            sync_results: Mutex::new(Box::new(std::iter::empty())),
+        })
+    }
+
+    pub fn fail_syncs(&self, first_index: usize, count: usize) {
+        *self.sync_results.lock() =
+            Box::new((0..first_index.saturating_add(count)).map(move |index| index < first_index));
     }
 }
 
@@ -171,8 +179,8 @@ impl File for FaultyFile {
 
 /// Returns a copy of the store of `party`, and its database file.
 fn open_faulty_store(party: &Party) -> (Store, Arc<FaultyFile>) {
-    let (key, file) = (&party.client.context.identity.storage_key, party.disk.copy_contents().open_file(DATABASE_FILE));
-    let file = Arc::new(FaultyFile { file: file.unwrap(), sync_results: Mutex::new(Box::new(std::iter::empty())) });
+    let (key, file) =
+        (&party.client.context.identity.storage_key, FaultyFile::open_database(&party.disk.copy_contents()));
     let database = DatabaseHandle::open(file.clone(), key.derive_secret("pages", &()), Entropy::from_seed(1)).unwrap();
     let store = Store::open(&create_environment(&party.disk.copy_contents(), 7), key, Arc::new(())).unwrap();
     (Store { database, ..store }, file)
