@@ -1,0 +1,16 @@
+# A full disk stopped a client
+
+**Found.** A model that tested the programs found that on a full disk a client did not start, backups failed, and a first start
+left a store that never opened. A failed restore could not be repeated.
+
+**Cause.** The database was created in place, and `api.json` needed a new file. A failed write makes `redb` fail the reads in
+progress.
+
+**Fix.** The first database is built in memory and renamed into place. `api.json` is overwritten if it cannot be replaced, and a
+start that needs space waits for it. A failed read is repeated while writers are excluded. A marker file identifies the remains
+of a restore, which the next one replaces.
+
+**Tests.** `first_opening_and_restore_can_be_repeated_after_a_full_disk`, `daemon_restarts_although_it_cannot_create_a_file`,
+`read_succeeds_although_a_concurrent_write_fails`.
+
+**Cost.** The repeated read delays commits of mail.

@@ -1,0 +1,21 @@
+# `send` accepted part of a text
+
+**Found.** A model that tested the programs found that a paragraph of 6,000 bytes that was pasted at the prompt arrived with
+4,096, and that `PRODUCER | qpost send NAME -` delivered `-` if the producer took over 250 ms.
+
+**Cause.** Linux discards the excess of a line in canonical mode. The check for unused input had a timeout, because a caller may
+keep an idle pipe open.
+
+**Fix.** `send` reads the terminal in non-canonical mode, and handles the editing keys itself. It consumes an overlong paste
+before it refuses it, since the shell would run the rest. `-` means standard input. With a text argument, it waits for data or
+the end of a pipe that its caller does not hold, also behind a wrapper such as `timeout`.
+
+Refusing lines of 4,095 bytes was rejected: a backspace after the paste conceals the truncation. Waiting for every pipe would
+hang callers that leave one open.
+
+**Tests.** `line_from_a_terminal_is_whole_or_refused`, `text_of_a_slow_pipe_is_sent_or_refused`.
+
+**Cost.** Ctrl+Z is ignored at the prompt. The text `-` needs standard input.
+
+**Open.** A caller that passes a text argument, and itself writes to the pipe over 250 ms later, gets `EPIPE` instead of a
+refusal. The argument is sent whole.
