@@ -14,6 +14,9 @@ of 10 servers, `wal-length` revealed the lost votes, all 4 abstained, and the he
 blocks is now padded to the end of its page. The test is `garbled_pages_of_unsynced_appends_are_not_damage`. A power loss during the rewrite at
 a start can still damage that server's file, which it then detects.
 
+**A second regression.** The rewrite filled the holes of `submissions.redb`, so a server that restarted on a full disk never got far enough to
+delete its expired rows. A page of zeros that finds no space is now skipped (`sparse_file_is_rewritten_on_a_full_disk`).
+
 **Rejected.** Aligning slots to pages would multiply the dropbox by 5 at k = 72, where a slot has about 760 bytes. Abstaining after every
 torn tail would stop the ledger for good once a power loss tears the logs of a third of the servers.
 

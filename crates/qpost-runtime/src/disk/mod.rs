@@ -14,7 +14,6 @@ pub use write_back::WriteBackDisk;
 
 /// The unit in which the operating system reads and writes a file.
 pub const DISK_PAGE_BYTES: usize = 4096;
-const REWRITE_BYTES: usize = 16 * DISK_PAGE_BYTES;
 
 /// A set of named files. Every operation blocks, and is durable when it returns.
 ///
@@ -66,11 +65,15 @@ pub trait File: Send + Sync {
     /// Makes the whole content durable by writing it again. After a failed sync, even that of another process, Linux
     /// returns the unwritten pages to readers, and a later [`Self::sync`] skips them.
     fn rewrite_content(&self) -> io::Result<()> {
-        let (length, mut buffer) = (self.get_length()?, vec![0; REWRITE_BYTES]);
-        for offset in (0..length).step_by(REWRITE_BYTES) {
-            let chunk = &mut buffer[..(length - offset).min(REWRITE_BYTES as u64) as usize];
+        let (length, mut buffer) = (self.get_length()?, vec![0; DISK_PAGE_BYTES]);
+        for offset in (0..length).step_by(DISK_PAGE_BYTES) {
+            let chunk = &mut buffer[..(length - offset).min(DISK_PAGE_BYTES as u64) as usize];
             self.read_at(offset, chunk)?;
-            self.write_at(offset, chunk)?;
+            match self.write_at(offset, chunk) {
+                // The page is a hole.
+                Err(error) if error.kind() == io::ErrorKind::StorageFull && chunk.iter().all(|&byte| byte == 0) => {}
+                result => result?,
+            }
         }
         self.sync()
     }
@@ -178,5 +181,40 @@ mod tests {
         assert_eq!(disk.read_file("keys/link").unwrap().unwrap(), [0; 6]);
         assert_eq!(std::fs::read_dir(root.path().join("keys")).unwrap().count(), 1);
         assert!(other_paths.iter().all(|path| std::fs::read(path).unwrap() == b"kept"));
+    }
+
+    /// A file on a full disk whose second page is a hole.
+    struct SparseFile;
+
+    impl File for SparseFile {
+        fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+            output.iter_mut().zip(offset..).for_each(|(byte, offset)| *byte = u8::from(offset < 4096));
+            Ok(())
+        }
+
+        fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+            if offset + data.len() as u64 > 4096 { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        }
+
+        fn get_length(&self) -> io::Result<u64> {
+            Ok(8192)
+        }
+
+        fn set_length(&self, _: u64) -> io::Result<()> {
+            unreachable!()
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn try_lock(&self) -> io::Result<()> {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    fn sparse_file_is_rewritten_on_a_full_disk() {
+        SparseFile.rewrite_content().unwrap();
     }
 }
