@@ -5,13 +5,15 @@
 **Cause.** Mail decides when the disk fills. Downloads then stayed in memory, and were repeated after a restart. A copy-on-write
 file system may also refuse to overwrite `requests.state`.
 
-**Fix.** The daemon keeps a file of 4 MiB, which it shrinks when the epoch, the directory or `requests.state` finds no space.
+**Fix.** The daemon keeps a spare file, which it shrinks when the epoch, the directory or `requests.state` finds no space.
 The store writes only after that file has its full length again, so mail gets no released space. No copy-on-write file system
 was tested.
 
 **Tests.** `traffic_after_a_restart_on_a_full_disk_is_that_of_an_idle_client`.
 
-**Cost.** 4 MiB. While the reserve is incomplete on a full disk, cancelling, blocking and deleting fail like sending, and no
+**Cost.** 256 KiB and twice the size of the directory. A first version reserved a fixed 4 MiB, which left a client on a volume of
+that size no space for mail.
+While the reserve is incomplete on a full disk, cancelling, blocking and deleting fail like sending, and no
 mail leaves.
 
 **Open.** A request is still late if a commit of mail delays the fsyncs of `requests.state` by nearly 0.08 rounds:

@@ -3,15 +3,16 @@
 use std::io;
 use std::sync::Arc;
 
-use qpost_runtime::{Disk, Entropy, Environment, File};
+use qpost_runtime::{Disk, Environment, File};
 use rand::Rng as _;
 
 use super::has_file;
+use crate::DIRECTORY_FILE;
 use crate::error::is_disk_full;
 
 const RESERVE_FILE: &str = "reserved-space";
-/// More than twice the directory of 5,000 clients.
-const RESERVE_BYTES: u64 = 4 << 20;
+/// For the epoch, the recent admissions and the request file. Twice the length of [`DIRECTORY_FILE`] is added.
+const MIN_RESERVE_BYTES: u64 = 256 << 10;
 const STEP_BYTES: u64 = 64 << 10;
 
 /// Makes every later opening of the store on `disk` maintain the reserve.
@@ -23,24 +24,25 @@ pub fn enable_reserve(disk: &dyn Disk) -> io::Result<()> {
 pub struct SpaceReserve {
     /// `None` unless the reserve is enabled.
     file: Option<Arc<dyn File>>,
-    entropy: Entropy,
+    environment: Environment,
 }
 
 impl SpaceReserve {
     pub fn open(environment: &Environment) -> io::Result<Self> {
         let disk = &*environment.disk;
         let file = has_file(disk, RESERVE_FILE)?.then(|| disk.open_file(RESERVE_FILE)).transpose()?;
-        Ok(Self { file, entropy: environment.entropy.clone() })
+        Ok(Self { file, environment: environment.clone() })
     }
 
     /// Extends the reserve to its full length. It precedes each write of mail, which thus gets no released space.
     pub fn allocate_space(&self) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
-        while let length @ ..RESERVE_BYTES = file.get_length()? {
+        let full_length = MIN_RESERVE_BYTES + 2 * self.environment.disk.open_file(DIRECTORY_FILE)?.get_length()?;
+        for offset in (file.get_length()?..full_length).step_by(STEP_BYTES as usize) {
             // A file system may allocate no blocks for zeros.
-            let mut chunk = vec![0; STEP_BYTES.min(RESERVE_BYTES - length) as usize];
-            self.entropy.create_rng().fill_bytes(&mut chunk);
-            file.write_at(length, &chunk)?;
+            let mut chunk = vec![0; STEP_BYTES.min(full_length - offset) as usize];
+            self.environment.entropy.create_rng().fill_bytes(&mut chunk);
+            file.write_at(offset, &chunk)?;
         }
         Ok(())
     }

@@ -317,3 +317,13 @@ fn mirror_replaces_a_truncated_file_also_after_failed_commands() {
         }
     }
 }
+
+#[test]
+fn client_with_mirrors_and_a_reserve_fits_on_a_small_disk() {
+    let disk = create_mirrored_party().disk.copy_contents();
+    enable_reserve(&disk).unwrap();
+    disk.set_capacity(Some(1 << 20));
+    let alice = Party::open(disk, 7);
+    alice.queue_message(&Party::create(1), "text");
+    assert_eq!(alice.list_states().len(), 2);
+}
