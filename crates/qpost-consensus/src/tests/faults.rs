@@ -113,3 +113,27 @@ fn byzantine_validators() {
         run_fault_schedule(&mut cluster, server_count, |_, _| {});
     });
 }
+
+/// The server's first votes have reached no peer that reports them, so it cannot tell that it has voted.
+#[test]
+#[should_panic(expected = "the server voted again")]
+fn server_that_loses_its_disk_within_a_height_votes_only_once() {
+    let mut cluster = Cluster::new(0, 4);
+    cluster.decide_blocks(2);
+    cluster.run_for(1000);
+    let id = cluster.get_next_proposer();
+    let has_voted = |cluster: &Cluster| {
+        cluster.interceptor.lock().votes.keys().any(|key| (key.0, key.1, key.2) == (ServerId(id), 3, 0))
+    };
+    cluster.interceptor.lock().is_dropped = |_, _| true;
+    cluster.update_world(|world| world.target_height = 3);
+    cluster.run_for(100);
+    assert!(has_voted(&cluster));
+
+    cluster.simulation.restart_host_with_disk(get_host(id), MemoryDisk::new());
+    cluster.run_for(100);
+    cluster.interceptor.lock().votes.clear();
+    cluster.interceptor.lock().is_dropped = |_, _| false;
+    cluster.wait_for_height(3);
+    assert!(!has_voted(&cluster), "the server voted again in round 0 of height 3");
+}

@@ -1,6 +1,7 @@
 //! How long the steps of recent attempts waited, and for which servers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use parking_lot::Mutex;
 use qpost_mpc::{MpcError, Step};
@@ -13,6 +14,10 @@ const LAGGING_ROUNDS: Round = 8;
 /// The rounds after a lack of receivers in which all pipelines allow for servers that go silent. Polls often have no time for
 /// a retry.
 const RECENT_FAILURE_ROUNDS: Round = 4;
+/// A failure within this multiple of the previous allowance multiplies it by as much. Byzantine servers would otherwise
+/// cause one whenever it ends.
+const FAILURE_ROUNDS_FACTOR: Round = 8;
+const MAX_FAILURE_ROUNDS: Round = 2048;
 
 /// The work of an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,8 +64,8 @@ pub struct AttemptHistory {
     traces: Mutex<BTreeMap<Pipeline, Vec<AttemptTrace>>>,
     /// The latest round in which this server paused, or was late for most layers of an attempt.
     lagging_round: Mutex<Option<Round>>,
-    /// The latest round in which an attempt failed for lack of receivers.
-    failure_round: Mutex<Option<Round>>,
+    /// The rounds that allow for silent servers, from the latest in which an attempt failed for lack of receivers.
+    failure_rounds: Mutex<Range<Round>>,
     /// The connected servers that missed an attempt, and have sent nothing since. A machine that loses power closes no
     /// connection, and would otherwise delay every attempt until the idle timeout.
     pub(super) silent_servers: Mutex<ServerSet>,
@@ -84,12 +89,23 @@ impl AttemptHistory {
     /// Records the failure if more receivers could have prevented it: some left the attempt, or withheld their checks.
     pub(super) fn record_failure(&self, round: Round, error: &MpcError) {
         if matches!(error, MpcError::QuorumLost { .. } | MpcError::Timeout { step: Step::DegreeCheck, .. }) {
-            *self.failure_round.lock() = Some(round);
+            self.extend_allowance(round);
         }
     }
 
+    /// Makes the attempts from `round` on allow for silent servers.
+    pub(super) fn extend_allowance(&self, round: Round) {
+        let mut rounds = self.failure_rounds.lock();
+        let length = match rounds.end - rounds.start {
+            length if round < rounds.end => length,
+            length if round < rounds.start + FAILURE_ROUNDS_FACTOR * length => FAILURE_ROUNDS_FACTOR * length,
+            _ => RECENT_FAILURE_ROUNDS,
+        };
+        *rounds = round..round + length.min(MAX_FAILURE_ROUNDS);
+    }
+
     pub(super) fn has_recent_failure(&self, round: Round) -> bool {
-        self.failure_round.lock().is_some_and(|failure_round| round < failure_round + RECENT_FAILURE_ROUNDS)
+        round < self.failure_rounds.lock().end
     }
 
     pub(super) fn record_lag(&self, round: Round) {
@@ -104,6 +120,17 @@ impl AttemptHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn failures_at_the_end_of_each_allowance_become_rare_and_single_ones_are_forgotten() {
+        let (history, error) =
+            (AttemptHistory::default(), MpcError::QuorumLost { step: Step::DegreeCheck, required: 2, available: 1 });
+        let unprotected_rounds = (0..5000).filter(|&round| !history.has_recent_failure(round));
+        let failure_rounds = Vec::from_iter(unprotected_rounds.inspect(|&round| history.record_failure(round, &error)));
+        assert_eq!(failure_rounds, [0, 4, 36, 292, 2340, 4388]);
+        history.record_failure(100_000, &error);
+        assert!(!history.has_recent_failure(100_000 + RECENT_FAILURE_ROUNDS));
+    }
 
     #[test]
     fn only_a_lack_of_receivers_is_a_recent_failure() {

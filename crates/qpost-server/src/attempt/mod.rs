@@ -156,7 +156,11 @@ impl<'a> Attempt<'a> {
             never = self.announce_attempt() => match never {},
             result = run => result,
             never = self.answer_queries() => match never {},
-            _ = driver::wait_for_peer_attempt(self.driver, self.id.get_successor()) => {
+            next = driver::wait_for_peer_attempt(self.driver, self.id.get_successor()) => {
+                // The others have timed out first, so this server does not learn the cause. It may lead the next round.
+                if next.round == self.id.round && self.driver.topic == Topic::Poll && self.trace.lock().leader.is_some() {
+                    self.driver.history.extend_allowance(self.context.get_round());
+                }
                 Err(AttemptError::Superseded)
             }
         };

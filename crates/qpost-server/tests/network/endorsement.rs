@@ -58,3 +58,106 @@ fn server_endorses_one_transcript_per_round_although_the_membership_changes_befo
     let rounds = BTreeSet::from_iter(answered.map(|(round, _)| round));
     assert!(!rounds.contains(&FAULTY_ROUND) && rounds.contains(&(FAULTY_ROUND + 1)), "rounds is {rounds:?}");
 }
+
+/// Discards the messages of polls for which the predicate holds, given their receiver and step.
+struct PollMessageEraser(fn(ServerId, &str) -> bool);
+
+impl Observer for PollMessageEraser {
+    fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        // Shuffles have a positive stage.
+        if payload.first() == Some(&0) && self.0(to, step) {
+            payload.clear();
+        }
+    }
+}
+
+/// Records the latest round in which its server has dealt selectors.
+struct PollStartRecorder(Arc<Mutex<Round>>);
+
+impl Observer for PollStartRecorder {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if step == "poll_selectors" {
+            ((_, *self.0.lock()), _) = postcard::take_from_bytes::<(u64, Round)>(payload).unwrap();
+        }
+    }
+}
+
+/// Returns those of `rounds` in which no gateway has decoded a reply to polls.
+fn list_unanswered_rounds(cluster: &Cluster, rounds: std::ops::Range<Round>) -> Vec<Round> {
+    let answered = cluster.servers.iter().flat_map(|server| server.log.lock().answered_polls.clone());
+    let answered = BTreeSet::from_iter(answered.map(|(round, _)| round));
+    rounds.filter(|round| !answered.contains(round)).collect()
+}
+
+/// Three honest servers are late for the first layer of each round's polls, and four others withhold their checks.
+#[test]
+fn receivers_that_withhold_their_checks_fail_ever_fewer_polls() {
+    let mut cluster = Cluster::start_network(2, 20, ParameterChanges::default());
+    for server in &cluster.servers[..4] {
+        *server.interceptor.lock() = Some(Box::new(PollMessageEraser(|_, step| step == "degree_check")));
+    }
+    let poll_round = Arc::<Mutex<Round>>::default();
+    for server in &cluster.servers[4..] {
+        *server.interceptor.lock() = Some(Box::new(PollStartRecorder(poll_round.clone())));
+    }
+    for round in 3..23 {
+        cluster.simulation.run_until(3 * ROUND, || *poll_round.lock() >= round).unwrap();
+        cluster.servers[17..].iter().for_each(|server| cluster.simulation.pause_host(server.host));
+        cluster.simulation.run_for(ROUND / 20).unwrap();
+        cluster.servers[17..].iter().for_each(|server| cluster.simulation.resume_host(server.host));
+    }
+    let reasons = cluster.servers[5].log.lock().abort_reasons.clone();
+    assert!((1..=2).contains(&reasons.len()), "abort_reasons is {reasons:?}");
+}
+
+#[test]
+fn polls_that_start_late_are_retried_after_a_failure() {
+    /// Prevents every commit, and fails the first poll attempt of each round.
+    struct FirstAttemptEraser;
+
+    impl Observer for FirstAttemptEraser {
+        fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+            let attempt = postcard::take_from_bytes::<(u64, Round, u8)>(payload);
+            if step == "decision" && attempt.is_ok_and(|((stage, _, index), _)| stage > 0 || index == 0) {
+                payload.clear();
+            }
+        }
+    }
+
+    let mut cluster = Cluster::start_network(3, 10, ParameterChanges::default());
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(FirstAttemptEraser)));
+    cluster.run_rounds(6);
+    assert_eq!(list_unanswered_rounds(&cluster, 3..7), [0; 0]);
+}
+
+/// A leader runs the attempt with exactly a quorum, and withholds its endorsement. The endorsers must join no retry.
+#[test]
+#[should_panic(expected = "nobody read in rounds")]
+fn polls_are_answered_although_their_leader_withholds_its_endorsement() {
+    let mut cluster = Cluster::start_network(4, 10, ParameterChanges::default());
+    let eraser = PollMessageEraser(|to, step| step == "poll_endorsement" || (step == "decision" && to.0 >= 7));
+    *cluster.servers[0].interceptor.lock() = Some(Box::new(eraser));
+    cluster.run_rounds(30);
+    let rounds = list_unanswered_rounds(&cluster, 3..30);
+    assert!(rounds.is_empty(), "nobody read in rounds {rounds:?}");
+}
+
+/// A wrong share may be the client's fault, so nobody is accused for it.
+#[test]
+#[should_panic(expected = "corrections continue")]
+fn server_with_wrong_input_shares_stops_causing_corrections() {
+    struct CorrectionCounter(Arc<Mutex<usize>>);
+
+    impl Observer for CorrectionCounter {
+        fn intercept_payload(&self, _: ServerId, step: &str, _: &mut Vec<u8>) {
+            *self.0.lock() += usize::from(step == "input_shares");
+        }
+    }
+
+    let (mut cluster, message_count) = (Cluster::start_network(5, 10, ParameterChanges::default()), Arc::default());
+    cluster.servers[0].log.lock().corrupts_input_shares = true;
+    cluster.run_rounds(8);
+    *cluster.servers[1].interceptor.lock() = Some(Box::new(CorrectionCounter(Arc::clone(&message_count))));
+    cluster.run_rounds(4);
+    assert_eq!(*message_count.lock(), 0, "corrections continue after 8 rounds");
+}
