@@ -1,0 +1,53 @@
+# H1: rounds never resumed after a stall
+
+**Found by** two models, on real processes. A third calculated further instances from the code.
+
+## How it showed
+
+With every server back, each attempt aborted, and logs said "discarded a frame above its topic's limit". The triggers were a
+stall over several epochs, a membership at its quorum, and an epoch with one input lane after graceful stops.
+
+## Cause
+
+- The limit came from a formula of its own, which assumed 3t / 16 lanes, one epoch and no mailboxes.
+- Each epoch's input group dealt the whole grid.
+- The leader had to select the whole backlog, so each retry sent the same frames. Reports, batches and the block grew with it.
+- Four quotas were smaller than one permitted frame, and dropped messages silently.
+
+## Fix
+
+| part | change |
+|---|---|
+| Epochs and rounds | An attempt has a [window](../docs/protocol/selection.md#the-work-of-one-attempt) that follows from the ledger, and is sized to fit a block. |
+| Cells | A key holder reports at most 1.5 to 3 per mailbox. A member cuts its batch to the receiver's budget. |
+| Input layer | A group deals only the sharings in which it has a cell. The slots are assigned as before. |
+| Limits | Those of shuffles, preparations and rows come from the cost model's tensors, at the fewest lanes of the membership and of its open epochs. They fall only two commits later. |
+| Quotas | Each admits at least one frame of any permitted size, and logs what it drops. |
+
+A batch states which rounds it covers. Otherwise a key holder would take a submission outside it for undeliverable.
+
+| rejected on paper | reason |
+|---|---|
+| The leader truncates its selection | Servers cannot tell that from an omission, so it could choose the submissions. Bad clients could get honest manifests refused. |
+| Strictly the oldest pending submissions | Those that stay pending for good would displace all others. |
+| Planes of its own for each group | It changes which cells share a block. |
+
+## Tests
+
+- `stalls::backlog_of_many_epochs_is_delivered` read none of 20 messages before the fix.
+- `transport::limits` and `qpost_mpc::sizes` compare the limits with the cost model at every membership from the quorum up, for
+  thresholds from 1 to 100. `sizes::shuffle_of_many_groups_with_a_correction_stays_within_its_bound` compares the model with
+  real messages, on 7 and 20 servers.
+- `inputs::window` drains a week, and `entry::forward` cuts a batch at 500 servers.
+- The three triggers pass on processes. Ten servers that 0.2.0 had wedged resumed after the upgrade, and all 30 saved messages
+  were read.
+
+## Cost and what remains
+
+A long backlog takes one commit per 4 epochs. While over 8 epochs are open, a submission older than 16 rounds waits for its window.
+Near the quorum, limits are several times higher than before, and so is the memory that flooding members can hold.
+
+No network of 500 servers was run. By calculation, 374 to 381 members with 6,250 mailboxes send about 0.5 GB per server in one
+layer. That now fits the limits, but not an attempt's deadline at 20 Mbit/s, so such a network needs faster links, more members or a
+lower t. The limit of polls gained terms for corrections and small epochs, but is still a formula beside their code. No frame
+exceeds 256 MiB, which bounds the mailboxes of a very small network.
