@@ -46,6 +46,8 @@ pub struct Context {
     pub traffic: Traffic,
     pub ledger: Ledger,
     pub progress: Mutex<Progress>,
+    /// The latest submissions of which this server has verified two sharings.
+    pub copied_submissions: tokio::sync::watch::Sender<Vec<qpost_protocol::SubmissionId>>,
     /// The highest round that [`Self::get_round`] has returned.
     pub highest_round: AtomicU64,
 }

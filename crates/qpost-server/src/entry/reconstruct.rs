@@ -122,6 +122,7 @@ fn open_batches(
     let batches = entry.forwarded_pieces.decode_batches(round);
     let senders: ServerSet = batches.iter().map(|&(member, _)| member).collect();
     let (mut reconstructed, mut missing) = (ReconstructedShares::default(), MissingShares::new());
+    let mut copied_ids = Vec::new();
     let window = view.state.get_submission_window(round);
     for epoch in view.state.iter_open_epochs().filter(|epoch| window.contains_epoch(epoch.number)) {
         let Some((holder_index, epoch_key)) = entry.epoch_keys.find_epoch_key(epoch) else { continue };
@@ -139,8 +140,12 @@ fn open_batches(
                 continue;
             };
             let Some(link_key) = epoch_key.get_submission_key(&view.state, id) else { continue };
-            let outcome = match parts.iter().find_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part)) {
-                Some(share) => Outcome::Reconstructed(share),
+            let mut shares = parts.iter().filter_map(|(_, part)| open_part(epoch, id, holder_index, &link_key, part));
+            let outcome = match shares.next() {
+                Some(share) => {
+                    copied_ids.extend(shares.any(|other| other.nonce != share.nonce).then_some(id));
+                    Outcome::Reconstructed(share)
+                }
                 None => {
                     rotate_pieces(&mut pieces, round);
                     listings.reconstruct_pieces(
@@ -175,6 +180,9 @@ fn open_batches(
     }
     for (id, (epoch, share)) in entry.verified_shares.list_due_shares(&view.state, round) {
         reconstructed.held.entry(epoch).or_default().insert(id, share);
+    }
+    if !copied_ids.is_empty() {
+        entry.context.copied_submissions.send_replace(copied_ids);
     }
     (reconstructed, missing)
 }

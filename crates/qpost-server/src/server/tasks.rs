@@ -83,6 +83,7 @@ pub(super) async fn start_tasks(
         traffic,
         ledger: Ledger::new(&application, consensus),
         progress: Default::default(),
+        copied_submissions: Default::default(),
         highest_round: Default::default(),
         parameters,
         environment: environment.clone(),

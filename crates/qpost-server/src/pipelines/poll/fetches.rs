@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::poll::{FetchPart, FetchShare, list_gateways};
 use qpost_protocol::schedule::BATCH_PULL_TIME;
+use qpost_protocol::wire::{Refusal, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 
 use super::Polls;
@@ -78,9 +79,36 @@ pub fn forward_fetches(polls: &Polls, state: &LedgerState, round: Round) {
     }
 }
 
+/// Forwards fetches, and reports other copies to their clients.
+pub async fn run_forwarding(polls: &Polls) -> Infallible {
+    tokio::select! {
+        biased;
+        never = forward_at_deadlines(polls) => never,
+        never = report_copied_submissions(polls) => never,
+    }
+}
+
+/// Tells a client that fetches here if the commit of that round may hold another copy's submission. Copies with different
+/// gateways learn it only in this way.
+async fn report_copied_submissions(polls: &Polls) -> Infallible {
+    let mut copied_ids = polls.context.copied_submissions.subscribe();
+    loop {
+        copied_ids.changed().await.expect("the context owns the sender");
+        let mut rounds = polls.rounds.lock();
+        for id in copied_ids.borrow_and_update().iter() {
+            if let Some(relayed) = rounds.get_mut(&id.round)
+                && let Some(fetch) = relayed.fetches.get(&id.client)
+                && relayed.conflicting_clients.insert(id.client)
+            {
+                _ = fetch.responses.try_send(Response::Refused(Refusal::OverQuota));
+            }
+        }
+    }
+}
+
 /// Forwards the fetches at each deadline, and then pulls the batches that stalled connections hold back. A batch that
 /// only some key holders have when the polls start costs a correction.
-pub async fn run_forwarding(polls: &Polls) -> Infallible {
+async fn forward_at_deadlines(polls: &Polls) -> Infallible {
     loop {
         polls.context.wait_for_membership().await;
         let round = polls.context.get_round();
