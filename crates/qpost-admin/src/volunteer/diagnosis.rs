@@ -8,8 +8,8 @@ use qpost_server::{ByteCounts, ServerStatus};
 use serde::Serialize;
 
 use super::findings::{
-    Finding, STALE_ROUNDS, create_stopped_finding, find_disk_finding, find_reachability, list_joining_findings,
-    list_status_findings,
+    Finding, STALE_ROUNDS, create_stopped_finding, find_disk_finding, find_poll_problem, find_reachability,
+    list_joining_findings, list_status_findings,
 };
 use super::traffic_log::TrafficLog;
 use super::{ServerConfig, StatusFile, open_server_directory};
@@ -34,7 +34,7 @@ pub struct ServerDiagnosis {
     pub protocol_version: u16,
     /// Whether a process holds the directory's lock.
     pub is_running: bool,
-    /// Whether the server takes part in rounds that commit, and clients can reach it.
+    /// Whether the server takes part in rounds that commit, answers polls, and clients can reach it.
     pub is_helping: bool,
     /// Whether other servers have dialed it recently, or `None` if that is not known yet.
     pub is_reachable: Option<bool>,
@@ -71,6 +71,9 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
     let volumes = walkdir::WalkDir::new(directory).max_depth(1).into_iter().flatten();
     let available_disk_bytes = volumes.filter_map(|entry| fs4::available_space(entry.path()).ok()).min();
     findings.extend(available_disk_bytes.and_then(find_disk_finding));
+    if let Some(file) = file.as_ref().filter(|_| findings.iter().all(|finding| !finding.is_blocking)) {
+        findings.extend(find_poll_problem(&file.status, file.last_complete_round));
+    }
     findings.sort_by_key(|finding| !finding.is_blocking);
     let entries =
         walkdir::WalkDir::new(directory).follow_links(true).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());

@@ -2,7 +2,7 @@
 
 use qpost_protocol::codec::PROTOCOL_VERSION;
 use qpost_protocol::wire::Refusal;
-use qpost_server::{ContactSummary, PROBE_BYTES, REACHABILITY_ACTION, ServerStatus};
+use qpost_server::{ContactSummary, PROBE_BYTES, Pipeline, REACHABILITY_ACTION, ServerStatus};
 use serde::Serialize;
 
 /// The rounds without a status, or without a commit, after which the absence is reported.
@@ -96,12 +96,27 @@ fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
     } else if idle_rounds > STALE_ROUNDS {
         let condition = format!("no round has committed for {idle_rounds} rounds{reason}");
         create_problem(condition, "keep the server running, and send this output to the organizer")
+    } else if let Some(reason) = reason.strip_prefix(": ").filter(|reason| reason.contains("no current certificate")) {
+        create_problem(reason, "keep the server running, and send this output to the organizer")
     } else if status.rounds_served == 0 {
         let action = "wait two rounds; if this lasts, check this machine's bandwidth and CPU load";
         create_problem("the server has not yet taken part in a committed round", action)
     } else {
         return None;
     })
+}
+
+/// Returns the reason that a server which takes part in rounds does not answer all polls.
+pub(super) fn find_poll_problem(status: &ServerStatus, last_complete_round: Option<u64>) -> Option<Finding> {
+    let is_recent = |round: u64, max_age| round.abs_diff(status.round) <= max_age;
+    let mut polls = status.attempts.iter().filter(|attempt| attempt.pipeline == Pipeline::Poll);
+    if status.missing_row_count > 0 && !last_complete_round.is_some_and(|round| is_recent(round, 1)) {
+        Some(create_problem("the server's repair is incomplete", "keep it running; if this lasts, tell the organizer"))
+    } else if status.rounds_served > STALE_ROUNDS && !polls.any(|attempt| is_recent(attempt.round, STALE_ROUNDS)) {
+        Some(create_problem("the server answers no polls", "check this machine's clock, then restart the server"))
+    } else {
+        None
+    }
 }
 
 /// Returns the findings about a running server, most important first. `address` is its admitted address.
@@ -264,5 +279,23 @@ mod tests {
     fn full_disk_is_a_problem_without_a_status() {
         assert_finding(find_disk_finding(0).as_slice(), true, "the disk is full");
         assert_finding(find_disk_finding(PROBE_BYTES as u64).as_slice(), false, "of the disk is free");
+    }
+
+    #[test]
+    fn server_does_not_help_while_it_refuses_clients_or_answers_no_polls() {
+        let findings = list_changed_findings(|status| {
+            status.waiting_reason = Some("the epoch has no current certificate: 7 of 10 signers".into());
+        });
+        assert_finding(&findings, true, "no current certificate");
+
+        let mut status = create_healthy_status();
+        assert_finding(find_poll_problem(&status, Some(10)).as_slice(), true, "answers no polls");
+        let (pipeline, leader, waits) = (Pipeline::Poll, None, Vec::new());
+        status.attempts.push(qpost_server::AttemptTrace { pipeline, round: 9, index: 0, leader, waits });
+        status.missing_row_count = 1;
+        assert_eq!(find_poll_problem(&status, Some(9)), None);
+        for last_complete_round in [None, Some(8)] {
+            assert_finding(find_poll_problem(&status, last_complete_round).as_slice(), true, "repair is incomplete");
+        }
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct StatusFile {
     pub pid: u32,
     pub start_unix_millis: u64,
     pub status: ServerStatus,
+    /// The latest round in which the process held every row. Each status at a commit lacks that commit's rows.
+    pub last_complete_round: Option<u64>,
 }
 
 impl StatusFile {
@@ -53,11 +55,18 @@ pub(super) async fn write_updates(
     start_unix_millis: u64,
     mut receiver: watch::Receiver<Option<ServerStatus>>,
 ) {
-    let mut traffic_log = TrafficLog::read_file(&directory);
+    let (mut traffic_log, mut last_complete_round) = (TrafficLog::read_file(&directory), None);
     while receiver.changed().await.is_ok() {
         let Some(status) = receiver.borrow_and_update().clone() else { continue };
         traffic_log.record_status(&status);
-        let file = StatusFile { version: FORMAT_VERSION, pid: std::process::id(), start_unix_millis, status };
+        last_complete_round = (status.missing_row_count == 0).then_some(status.round).or(last_complete_round);
+        let file = StatusFile {
+            version: FORMAT_VERSION,
+            pid: std::process::id(),
+            start_unix_millis,
+            status,
+            last_complete_round,
+        };
         let (directory, traffic_log) = (directory.clone(), traffic_log.clone());
         let write_files = move || {
             traffic_log.write_file(&directory)?;
@@ -104,7 +113,13 @@ mod tests {
         let (directory, mut rng) = (directory.path(), <qpost_runtime::Rng as rand::SeedableRng>::seed_from_u64(1));
         let mut log = TrafficLog::read_file(directory);
         log.record_status(&status);
-        let file = StatusFile { version: FORMAT_VERSION, pid: 1, start_unix_millis: 1, status: status.clone() };
+        let file = StatusFile {
+            version: FORMAT_VERSION,
+            pid: 1,
+            start_unix_millis: 1,
+            status: status.clone(),
+            last_complete_round: None,
+        };
         let files =
             [(STATUS_FILE, serde_json::to_vec(&file).unwrap()), (TRAFFIC_FILE, serde_json::to_vec(&log).unwrap())];
         let mut parsed_count = 0;

@@ -1,0 +1,13 @@
+# W1: a server "is helping" while it serves no client
+
+**Found by** models, on real processes. `server status` reported no problem while the epoch had no certificate, while the server
+answered no polls after a wrong clock, and before its repair. The manual paces replacements by that answer.
+
+**Cause.** It looked only at commits.
+
+**Fix.** Each of the three is a blocking finding. Missing rows count once they have been missing for two rounds, or since the start, because the
+status at each commit lacks that commit's rows.
+
+**Test.** `server_does_not_help_while_it_refuses_clients_or_answers_no_polls`.
+
+**Cost.** A new server of the reference network helps only after its repair, about an hour, and not after two rounds.
