@@ -115,8 +115,9 @@ fn byzantine_validators() {
 }
 
 /// The server's first votes have reached no peer that reports them, so it cannot tell that it has voted.
+/// It proposes another block, which the interceptor detects.
 #[test]
-#[should_panic(expected = "the server voted again")]
+#[should_panic(expected = "two proposals at (3, 0)")]
 fn server_that_loses_its_disk_within_a_height_votes_only_once() {
     let mut cluster = Cluster::new(0, 4);
     cluster.decide_blocks(2);
