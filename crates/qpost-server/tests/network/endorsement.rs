@@ -161,3 +161,19 @@ fn server_with_wrong_input_shares_stops_causing_corrections() {
     cluster.run_rounds(4);
     assert_eq!(*message_count.lock(), 0, "corrections continue after 8 rounds");
 }
+
+#[test]
+#[should_panic(expected = "polls starve")]
+fn polls_are_answered_on_overloaded_servers() {
+    let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
+    for (message_millis, first_round) in [11, 12, 13, 14, 20, 30, 40].into_iter().zip((3..).step_by(8)) {
+        let time = qpost_simulation::ProcessingTime {
+            per_message: std::time::Duration::from_millis(message_millis),
+            ..Default::default()
+        };
+        cluster.servers.iter().for_each(|server| cluster.simulation.set_host_processing_time(server.host, time));
+        cluster.run_rounds(8);
+        let rounds = list_unanswered_rounds(&cluster, first_round..first_round + 5);
+        assert!(rounds.len() < 2, "polls starve in {rounds:?} at {message_millis} ms");
+    }
+}
