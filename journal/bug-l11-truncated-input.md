@@ -19,3 +19,8 @@ hang callers that leave one open.
 
 **Open.** A caller that passes a text argument, and itself writes to the pipe over 250 ms later, gets `EPIPE` instead of a
 refusal. The argument is sent whole.
+
+**Second test.** Another model found that the first version ignored a Ctrl+D from before the prompt. That is fixed:
+`end_of_file_key_before_the_prompt_ends_the_text`. It also piped a text into a shell function that passes a text argument. The
+pipe is still ignored there, because the process has the same input and parent as in a `while read` loop, which must keep
+working. `text_argument_is_refused_with_a_pipe_into_a_shell_function` is expected to fail.

@@ -17,6 +17,12 @@ was rejected: it loses the damaged page's records, and cannot tell free pages fr
 `damage_to_any_page_of_either_copy_is_repaired`, `outdated_mirror_never_replaces_a_page`,
 `mirror_replaces_a_truncated_file_also_after_failed_commands`, `client_that_has_run_survives_a_damaged_first_block`.
 
-**Cost.** Twice the store's space, reads, writes and fsyncs, by construction. A crash between the two headers costs one copy of
+**Cost.** Twice the store's space, reads, writes and fsyncs, by construction. An outdated mirror costs one copy of
 the file. A client without `epoch.bin` follows the chain from its invitation again. The lab's clients run without the daemon,
 and have no mirrors.
+
+**Second test.** Another model made the first version destroy its mirror: by truncating a file under the daemon, and by a crash
+between the two headers with a damaged page. It also cut off only the ratchet keys, which went unnoticed. The longer copy now
+gives the length. A mirror with another header is still used if it has every authentic page of the primary, and is rebuilt only
+from a primary whose records are all readable. Tests: `truncation_of_an_open_file_does_not_destroy_its_mirror`,
+`damaged_page_is_repaired_after_a_crash_between_the_two_headers`, `key_file_without_its_ratchet_keys_is_repaired_or_reported`.

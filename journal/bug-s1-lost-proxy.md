@@ -18,3 +18,6 @@ Storing the proxy in `identity.key` would not have covered an older backup.
 never opened.
 
 **Open.** A plain copy of the directory from before `--socks5` equals a client that never had a proxy, so it connects directly.
+
+**Second test.** Another model found that the first version also refused a backup that has a proxy. That is fixed:
+`backup_with_a_proxy_needs_no_further_choice`.

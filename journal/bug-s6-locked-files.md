@@ -16,3 +16,6 @@ length.
 
 **Open.** The end of the list, like the files' times, shows when the client was last online. That narrows down a client that
 stopped directly after it joined.
+
+**Second test.** Another model found that padding replaced an identity of 0.2.0 without erasing it, also ahead of a passphrase
+change. That is fixed: `passphrase_change_erases_the_identity_of_a_released_client`.

@@ -15,7 +15,7 @@ use crate::error::{ClientError, Result};
 use crate::identity::{Identity, RESTORE_MARKER_FILE, read_protected_identity, refuse_existing_client};
 use crate::passphrase::Protected;
 use crate::public_files::{PUBLIC_FILES, export_public_files};
-use crate::store::{DATABASE_FILE, ExportedRecord, KEY_FILE, Store};
+use crate::store::{DATABASE_FILE, ExportedRecord, KEY_FILE, SINGLE_KEY, Store, UNKNOWN_PROXY};
 
 const BACKUP_VERSION: u8 = 1;
 
@@ -71,6 +71,8 @@ pub fn restore_backup(
     // An interrupted restore may have left these.
     [DATABASE_FILE, KEY_FILE].iter().chain(&PUBLIC_FILES).try_for_each(|name| environment.disk.remove_file(name))?;
     let incomplete_contacts = Store::open(environment, &identity.storage_key, Arc::new(()))?.update(|store| {
+        // The import sets this marker of the new store again if the backup has no proxy.
+        store.remove(UNKNOWN_PROXY, SINGLE_KEY)?;
         store.import_records(records)?;
         store.delete_conversations_without_texts(identity.get_id())
     })?;

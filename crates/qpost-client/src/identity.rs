@@ -57,9 +57,11 @@ impl Identity {
         Self::decrypt(read_protected_identity(environment)?, get_passphrase)
     }
 
-    /// Like [`Self::unlock`], but also pads an encrypted identity that a release up to 0.2.0 wrote.
+    /// Like [`Self::unlock`], but also pads an encrypted identity that a release up to 0.2.0 wrote. The old file is
+    /// erased unless it `has_other_links`.
     pub(crate) fn unlock_and_pad(
         environment: &Environment,
+        has_other_links: bool,
         get_passphrase: impl FnOnce() -> Result<Passphrase>,
     ) -> Result<Self> {
         let (content, mut passphrase) = (read_identity_bytes(environment)?, None);
@@ -67,10 +69,10 @@ impl Identity {
         let rewrite_identity = || {
             let _lock = lock_identity(environment)?;
             // Another process may have changed the passphrase.
-            if read_identity_bytes(environment)? == content {
-                identity.write(environment, passphrase.as_ref())
-            } else {
-                Ok(())
+            match read_identity_bytes(environment)? == content {
+                true if has_other_links => identity.write(environment, passphrase.as_ref()),
+                true => replace_and_erase_identity(environment, &identity, passphrase.as_ref()),
+                false => Ok(()),
             }
         };
         if passphrase.is_some()
@@ -185,6 +187,14 @@ pub fn change_passphrase(
     passphrase: Option<&Passphrase>,
 ) -> Result<()> {
     let _lock = lock_identity(environment)?;
+    replace_and_erase_identity(environment, identity, passphrase)
+}
+
+fn replace_and_erase_identity(
+    environment: &Environment,
+    identity: &Identity,
+    passphrase: Option<&Passphrase>,
+) -> Result<()> {
     let (old_file, old_content) = (environment.disk.open_file(IDENTITY_FILE)?, read_identity_bytes(environment)?);
     // A file that cannot be erased fails before any change.
     old_file.write_at(0, &[])?;

@@ -18,8 +18,8 @@ use tokio::sync::oneshot;
 use super::api::create_router;
 use super::http::serve_connections;
 use super::{
-    API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, is_acquired, open_environment,
-    open_identity_environment, open_private_file,
+    API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, has_linked_identity, is_acquired,
+    open_environment, open_identity_environment, open_private_file,
 };
 use crate::error::{ClientError, Result, is_disk_full};
 use crate::store::{enable_mirrors, enable_reserve};
@@ -44,10 +44,15 @@ pub struct DaemonOptions {
 
 /// Decrypts the identity of the client in `directory`. Blocks.
 pub fn unlock_identity(directory: &Path, passphrase_source: PassphraseSource) -> Result<Identity> {
-    Identity::unlock_and_pad(
-        &open_identity_environment(directory).or_else(|_| open_environment(directory))?,
-        passphrase_source,
-    )
+    Identity::unlock(&open_environment(directory)?, passphrase_source)
+}
+
+/// Like [`unlock_identity`], but also pads an encrypted identity that a release up to 0.2.0 wrote.
+pub fn unlock_and_pad_identity(directory: &Path, passphrase_source: PassphraseSource) -> Result<Identity> {
+    match open_identity_environment(directory) {
+        Ok(environment) => Identity::unlock_and_pad(&environment, has_linked_identity(directory)?, passphrase_source),
+        Err(_) => unlock_identity(directory, passphrase_source),
+    }
 }
 
 /// Runs the client in `directory` and serves its local API until `shutdown` completes.

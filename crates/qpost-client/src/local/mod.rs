@@ -31,7 +31,7 @@ use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 
 pub use access::LocalClient;
-pub use daemon::{DaemonOptions, run_daemon, unlock_identity};
+pub use daemon::{DaemonOptions, run_daemon, unlock_and_pad_identity, unlock_identity};
 pub use http::serve_connections;
 
 use crate::error::{ClientError, Result};
@@ -69,6 +69,11 @@ fn open_identity_environment(directory: &Path) -> Result<Environment> {
     }
 }
 
+fn has_linked_identity(directory: &Path) -> io::Result<bool> {
+    let path = directory.join(IDENTITY_FILE);
+    Ok(path.metadata().map_err(|error| add_path(error, &path))?.nlink() > 1)
+}
+
 /// Calls [`crate::change_passphrase`] for the client in `directory`. Returns whether the identity file had other hard
 /// links, which keep the old content.
 pub fn change_directory_passphrase(
@@ -76,8 +81,7 @@ pub fn change_directory_passphrase(
     identity: &Identity,
     passphrase: Option<&Passphrase>,
 ) -> Result<bool> {
-    let (environment, path) = (open_identity_environment(directory)?, directory.join(IDENTITY_FILE));
-    let has_other_links = path.metadata().map_err(|error| add_path(error, &path))?.nlink() > 1;
+    let (environment, has_other_links) = (open_identity_environment(directory)?, has_linked_identity(directory)?);
     let replace_identity = if has_other_links { change_linked_passphrase } else { change_passphrase };
     replace_identity(&environment, identity, passphrase).map(|()| has_other_links)
 }

@@ -12,7 +12,7 @@ use crate::error::Result;
 
 /// By peer. Each has a record in [`PEERS`], which pins the approved key.
 const APPROVALS: Table<KeyApproval> = Table::new(63);
-/// By blocked peer: the next inbox index at the time of the block.
+/// By blocked peer: the inbox index of the first message that arrived during the block.
 const FIRST_HIDDEN_INDICES: Table<u64> = Table::new(24);
 
 /// What a [`crate::ContactCard`] shows of a conversation.
@@ -59,16 +59,20 @@ impl Transaction<'_> {
 
     pub fn set_blocked(&mut self, contact: &Contact, is_blocked: bool) -> Result<()> {
         let key = (contact.id.0.into(), 0, 0);
-        match (self.get_peer_flags(contact.id)?.is_blocked, is_blocked) {
-            (false, true) => self.insert(FIRST_HIDDEN_INDICES, key, &self.get_single(COUNTERS)?.next_inbox_index)?,
-            (true, false) => {
-                // Releases up to 0.2.0 did not store the index.
-                self.move_to_inbox_end(contact.id, self.get(FIRST_HIDDEN_INDICES, key)?.unwrap_or(0))?;
-                self.remove(FIRST_HIDDEN_INDICES, key)?;
-            }
-            _ => {}
+        if !is_blocked && let Some(first_index) = self.get(FIRST_HIDDEN_INDICES, key)? {
+            self.move_to_inbox_end(contact.id, first_index)?;
+            self.remove(FIRST_HIDDEN_INDICES, key)?;
         }
         self.update_peer_state(contact, |state| state.is_blocked = is_blocked)
+    }
+
+    /// Stores inbox `index` if it is that of the first message from `peer` during a block.
+    pub(super) fn record_hidden_message(&mut self, peer: ClientId, index: u64) -> Result<()> {
+        let key = (peer.0.into(), 0, 0);
+        if self.get_peer_state(peer)?.is_blocked && self.get(FIRST_HIDDEN_INDICES, key)?.is_none() {
+            self.insert(FIRST_HIDDEN_INDICES, key, &index)?;
+        }
+        Ok(())
     }
 
     /// Gives new inbox indices to the messages of `peer` from `first_index` on, because followers have passed the old ones.

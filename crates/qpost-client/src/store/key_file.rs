@@ -80,10 +80,10 @@ impl KeyFile {
         Self { file: Mutex::new(file), key, caches: Mutex::default() }
     }
 
-    /// Refuses a file that ends before the text key of `last_index`, so that no write conceals its truncation.
+    /// Refuses a file that ends before the keys of `last_index`, so that no write conceals its truncation.
     pub fn check_length(&self, last_index: Option<u32>) -> Result<()> {
         let Some(index) = last_index else { return Ok(()) };
-        if self.file.lock().get_length()? < (Slot { index, kind: KeyKind::Text }).get_offset() + SLOT_BYTES as u64 {
+        if self.file.lock().get_length()? < (Slot { index, kind: KeyKind::Ratchet }).get_offset() + SLOT_BYTES as u64 {
             return Err(ClientError::Damaged { name: KEY_FILE, cause: DecodeError::ChecksumMismatch });
         }
         Ok(())

@@ -8,10 +8,12 @@ use std::sync::Arc;
 
 use qpost_protocol::keys::Secret;
 use qpost_runtime::{Disk, Environment, File};
+use redb::{ReadableDatabase, ReadableTable};
 
-use super::has_file;
 use super::pages::{count_pages, is_authentic_page, locate_page, open_encrypted_database};
+use super::{RECORDS, has_file};
 use crate::cipher::decrypt_bytes;
+use crate::error::{ClientError, Result};
 
 const DATABASE_MIRROR_FILE: &str = "messages.redb.mirror";
 const KEY_MIRROR_FILE: &str = "conversations.key.mirror";
@@ -45,15 +47,17 @@ pub fn attach_database_mirror(
     let read_copies = |index| [&file.primary, &file.mirror].map(|copy| file.read_authentic_page(&**copy, index));
     // Nonces are random, so equal pages come from the same write.
     let has_equal_copies = |index| matches!(read_copies(index), [Some(page), Some(copy)] if page == copy);
-    let can_open_primary = || {
-        open_encrypted_database(file.primary.clone(), file.key.clone(), environment.entropy.create_rng(), false).is_ok()
-    };
+    // A crash between the writes of the two headers leaves all other pages equal.
+    let is_page_mirrored = |index| matches!(read_copies(index), [page, copy] if page.is_none() || page == copy);
+    let is_primary_complete = file.mirror.get_length()? <= file.primary.get_length()?;
     match read_copies(0) {
-        [Some(header), Some(copy)] if header == copy && file.mirror.get_length()? <= file.get_length()? => {}
+        [Some(header), copy]
+            if is_primary_complete
+                && (copy.as_ref() == Some(&header) || (1..count_pages(&*file.primary)?).all(is_page_mirrored)) => {}
         [None, Some(_)] if (1..count_pages(&*file.primary)?).any(has_equal_copies) => {}
         [None, _] => return Ok(file.primary),
         // The mirror may be the only intact copy.
-        [Some(_), _] if !can_open_primary() => return Ok(file.primary),
+        [Some(_), _] if file.verify_primary_database(environment).is_err() => return Ok(file.primary),
         [Some(_), _] => {
             if let Err(error) = file.rebuild_database_mirror() {
                 tracing::warn!("the store has no mirror until the next start: {error}");
@@ -73,7 +77,10 @@ pub fn attach_key_mirror(disk: &dyn Disk, primary: Arc<dyn File>, key: Secret) -
     let is_authentic =
         |key: &Secret, offset: u64, bytes: &[u8]| decrypt_bytes(key, &offset.to_le_bytes(), bytes).is_some();
     let file = MirroredFile { primary, mirror: disk.open_file(KEY_MIRROR_FILE)?, key, is_authentic };
-    let result = file.copy_to_mirror(file.mirror.get_length()?..file.primary.get_length()?);
+    let (primary_length, mirror_length) = (file.primary.get_length()?, file.mirror.get_length()?);
+    // If this fails, reads use the mirror.
+    let _ = copy_range(&*file.mirror, &*file.primary, primary_length..mirror_length);
+    let result = copy_range(&*file.primary, &*file.mirror, mirror_length..primary_length);
     // A mirror that holds any key must receive every erasure.
     Ok(if result.is_err() && file.mirror.get_length()? == 0 { file.primary } else { Arc::new(file) })
 }
@@ -94,27 +101,40 @@ impl MirroredFile {
         (copy.read_at(offset, &mut page).is_ok() && is_authentic_page(&self.key, offset, &page)).then_some(page)
     }
 
+    /// Reads every record of the primary, without a write.
+    fn verify_primary_database(&self, environment: &Environment) -> Result<()> {
+        let database =
+            open_encrypted_database(self.primary.clone(), self.key.clone(), environment.entropy.create_rng(), false)?;
+        let read_records = || -> Result<(), redb::Error> {
+            match database.begin_read()?.open_table(RECORDS) {
+                Err(redb::TableError::TableDoesNotExist(_)) => Ok(()),
+                table => Ok(table?.iter()?.try_for_each(|entry| entry.map(drop))?),
+            }
+        };
+        read_records().map_err(ClientError::from_database)
+    }
+
     /// The header is last, so an incomplete mirror is never used.
     fn rebuild_database_mirror(&self) -> io::Result<()> {
         let (header_length, length) = (locate_page(0).1 as u64, self.primary.get_length()?);
         self.mirror.set_length(0)?;
         self.mirror.sync()?;
         self.mirror.set_length(length)?;
-        self.copy_to_mirror(header_length..length)?;
-        self.copy_to_mirror(0..header_length)
+        copy_range(&*self.primary, &*self.mirror, header_length..length)?;
+        copy_range(&*self.primary, &*self.mirror, 0..header_length)
     }
+}
 
-    /// Durably copies `offsets`, which the mirror has not written yet. It keeps holes.
-    fn copy_to_mirror(&self, offsets: Range<u64>) -> io::Result<()> {
-        for offset in offsets.clone().step_by(COPY_BYTES) {
-            let mut chunk = vec![0; (offsets.end - offset).min(COPY_BYTES as u64) as usize];
-            self.primary.read_at(offset, &mut chunk)?;
-            if chunk.iter().any(|&byte| byte != 0) {
-                self.mirror.write_at(offset, &chunk)?;
-            }
+/// Durably copies `offsets`, which `target` has not written yet. It keeps holes.
+fn copy_range(source: &dyn File, target: &dyn File, offsets: Range<u64>) -> io::Result<()> {
+    for offset in offsets.clone().step_by(COPY_BYTES) {
+        let mut chunk = vec![0; (offsets.end - offset).min(COPY_BYTES as u64) as usize];
+        source.read_at(offset, &mut chunk)?;
+        if chunk.iter().any(|&byte| byte != 0) {
+            target.write_at(offset, &chunk)?;
         }
-        if offsets.is_empty() { Ok(()) } else { self.mirror.sync() }
     }
+    if offsets.is_empty() { Ok(()) } else { target.sync() }
 }
 
 impl File for MirroredFile {
@@ -144,13 +164,14 @@ impl File for MirroredFile {
         self.mirror.write_at(offset, data)
     }
 
+    /// The truncated part of either copy counts as damaged, so no caller treats it as free space.
     fn get_length(&self) -> io::Result<u64> {
-        self.primary.get_length()
+        Ok(self.primary.get_length()?.max(self.mirror.get_length()?))
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        // New space must read as zeros, also if a crash has left the mirror longer.
-        self.mirror.set_length(length.min(self.primary.get_length()?))?;
+        // In this order the mirror is never longer, which would indicate a truncated primary.
+        self.mirror.set_length(length.min(self.mirror.get_length()?))?;
         self.primary.set_length(length)?;
         self.mirror.set_length(length)
     }

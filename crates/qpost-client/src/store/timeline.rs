@@ -179,6 +179,9 @@ impl Transaction<'_> {
     }
 
     pub(super) fn append_to_timeline(&mut self, peer: &Contact, reference: MessageReference) -> Result<()> {
+        if let MessageReference::Inbox(index) = reference {
+            self.record_hidden_message(peer.id, index)?;
+        }
         let position = self.update_summary(peer, |summary| {
             summary.unread_count += u64::from(matches!(reference, MessageReference::Inbox(_)));
             summary.end_position += 1;

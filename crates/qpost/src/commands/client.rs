@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use qpost_admin::load_token;
-use qpost_client::local::{DaemonOptions, change_directory_passphrase, run_daemon, unlock_identity};
+use qpost_client::local::{
+    DaemonOptions, change_directory_passphrase, run_daemon, unlock_and_pad_identity, unlock_identity,
+};
 use qpost_client::{
     ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client, restore_backup,
 };
@@ -131,7 +133,7 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
         }
         ClientCommand::Run { directory, api_port, socks5, no_proxy } => {
             // The prompt precedes the signal handler, so that SIGINT ends it.
-            let identity = Some(unlock_identity(&directory, read_passphrase)?);
+            let identity = Some(unlock_and_pad_identity(&directory, read_passphrase)?);
             let options = DaemonOptions { port: api_port, socks5_address: socks5, removes_proxy: no_proxy, identity };
             let _log_guard = init_logging(LogFormat::Text);
             super::run_future(async { Ok(run_daemon(&directory, options, super::listen_for_graceful_stop()?).await?) })

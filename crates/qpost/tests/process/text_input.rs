@@ -173,3 +173,34 @@ fn passphrase_change_of_a_read_only_identity_has_a_true_result() {
     let is_changed = !create_command(directory.path(), "inbox --dir client").output().unwrap().status.success();
     assert_eq!(output.status.success(), is_changed, "{output:?}");
 }
+
+#[test]
+fn end_of_file_key_before_the_prompt_ends_the_text() {
+    let (directory, terminal) = (create_stopped_client(), nix::pty::openpty(None, None).unwrap());
+    let mut master = File::from(terminal.master);
+    master.write_all(b"report\r\x04!").unwrap();
+    // The echo shows that the terminal has processed the input.
+    BufReader::new(&master).read_until(b'!', &mut Vec::new()).unwrap();
+    let mut command = create_command(directory.path(), "send --dir client client0");
+    let mut child = KillOnDrop(command.stdin(terminal.slave).spawn().unwrap());
+    wait_until("send exits", || child.0.try_wait().unwrap().is_some());
+    assert_eq!(find_texts(directory.path(), "report"), ["report\n"]);
+}
+
+#[test]
+fn passphrase_change_erases_the_identity_of_a_released_client() {
+    let directory = copy_stored_directories("0.2.0");
+    let old_file = File::open(directory.path().join("client/identity.key")).unwrap();
+    let mut command = create_command(directory.path(), "client passphrase --dir client");
+    run_successfully(command.env("QPOST_PASSPHRASE", "stored format test").env("QPOST_NEW_PASSPHRASE", "words"));
+    assert!(BufReader::new(old_file).fill_buf().unwrap() == [0; 924]);
+}
+
+/// The process has the same input as in a `while read` loop, in which it must send its argument.
+#[test]
+#[should_panic(expected = "the piped text is ignored")]
+fn text_argument_is_refused_with_a_pipe_into_a_shell_function() {
+    let directory = create_stopped_client();
+    let output = run_script(directory.path(), "send_note() { SEND note || exit 1; }; echo report | send_note");
+    assert!(!output.status.success(), "the piped text is ignored");
+}

@@ -97,3 +97,16 @@ fn abandoned_profile_change_is_shown() {
     });
     assert_eq!(status.unwrap().reading_profile, ReadingProfile::Long);
 }
+
+#[test]
+fn end_of_a_released_block_repeats_no_earlier_message() {
+    let [alice, bob] = [0, 1].map(Party::create);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "first", 1), None);
+    // Release 0.2.0 stores only this flag.
+    alice.update(|records| {
+        records.update_peer(bob.contact.id, |_, peer| Ok(std::mem::replace(&mut peer.state.is_blocked, true)))
+    });
+    alice.receive_cell(&bob, &bob.send_message(&alice, "second", 2), None);
+    run_call(alice.client.set_blocked(bob.contact.id, false));
+    assert_eq!(Vec::from_iter(run_call(alice.client.list_inbox(2)).iter().map(|message| &message.text)), ["second"]);
+}

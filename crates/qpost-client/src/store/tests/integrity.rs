@@ -327,3 +327,45 @@ fn client_with_mirrors_and_a_reserve_fits_on_a_small_disk() {
     alice.queue_message(&Party::create(1), "text");
     assert_eq!(alice.list_states().len(), 2);
 }
+
+#[test]
+fn truncation_of_an_open_file_does_not_destroy_its_mirror() {
+    for name in [KEY_FILE, DATABASE_FILE] {
+        let alice = create_mirrored_party();
+        alice.disk.open_file(name).unwrap().set_length(0).unwrap();
+        (0..4).for_each(|_| alice.queue_message(&Party::create(2), &"x".repeat(60_000)));
+        assert_eq!(Party::open(alice.disk.copy_contents(), 7).list_texts(), ["kept", "later"], "{name}");
+    }
+}
+
+#[test]
+fn key_file_without_its_ratchet_keys_is_repaired_or_reported() {
+    let truncate_and_open = |party: Party| {
+        party.disk.open_file(KEY_FILE).unwrap().set_length(4096).unwrap();
+        open_client(&party.disk.copy_contents())
+    };
+    assert!(truncate_and_open(create_conversation().0).is_err_and(|error| error.to_string().contains(KEY_FILE)));
+    let store = &truncate_and_open(create_mirrored_party()).unwrap().context.store;
+    assert!(store.read(|records| records.get_erasable(RATCHETS, (1, 0, 0))).unwrap().is_some());
+}
+
+#[test]
+fn damaged_page_is_repaired_after_a_crash_between_the_two_headers() {
+    let (alice, mirror_name) = (create_mirrored_party(), format!("{DATABASE_FILE}.mirror"));
+    alice.queue_message(&Party::create(1), &"x".repeat(20_000));
+    let old_mirror = alice.disk.read_file(&mirror_name).unwrap().unwrap();
+    alice.queue_message(&Party::create(1), "text");
+    for offset in (4096..old_mirror.len() as u64).step_by(4136) {
+        let disk = alice.disk.copy_contents();
+        disk.open_file(&mirror_name).unwrap().write_at(0, &old_mirror[..512]).unwrap();
+        disk.open_file(DATABASE_FILE).unwrap().write_at(offset, b"damage").unwrap();
+        run_call(Party::open(disk, 7).client.create_backup());
+    }
+}
+
+#[test]
+fn backup_with_a_proxy_needs_no_further_choice() {
+    let alice = Party::create(0);
+    run_call(alice.client.set_proxy_address(Some("proxy.invalid:1".to_owned())));
+    run_call(restore_party(&run_call(alice.client.create_backup())).client.check_proxy_setting());
+}

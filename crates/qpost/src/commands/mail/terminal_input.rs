@@ -16,20 +16,23 @@ const INPUT_BUFFER_BYTES: u64 = 4095;
 pub struct TerminalInput {
     terminal: File,
     original_settings: Termios,
+    /// The bytes that were typed in canonical mode, which has echoed them and stored the end-of-file key as 0.
+    buffered_byte_count: u64,
 }
 
 impl TerminalInput {
     pub fn open() -> Result<Self> {
         let terminal = File::from(io::stdin().as_fd().try_clone_to_owned()?);
-        let input = Self { original_settings: tcgetattr(&terminal)?, terminal };
+        let mut input = Self { original_settings: tcgetattr(&terminal)?, terminal, buffered_byte_count: 0 };
         let mut settings = input.original_settings.clone();
         // A signal would end the process before it restores the settings.
         settings.local_modes -= LocalModes::ICANON | LocalModes::ECHO | LocalModes::ISIG;
         settings.special_codes[SpecialCodeIndex::VMIN] = 1;
         settings.special_codes[SpecialCodeIndex::VTIME] = 0;
         tcsetattr(&input.terminal, OptionalActions::Now, &settings)?;
+        input.buffered_byte_count = rustix::io::ioctl_fionread(&input.terminal)?;
         ensure!(
-            rustix::io::ioctl_fionread(&input.terminal)? < INPUT_BUFFER_BYTES,
+            input.buffered_byte_count < INPUT_BUFFER_BYTES,
             "nothing was queued, because the terminal keeps only {INPUT_BUFFER_BYTES} bytes before the prompt; paste the \
              text after the prompt"
         );
@@ -39,13 +42,13 @@ impl TerminalInput {
     /// Reads until the end-of-file key, with the editing keys of canonical mode.
     pub fn read_bytes(self) -> Result<Vec<u8>> {
         let (mut bytes, mut line_start, mut is_too_long) = (Vec::new(), 0, false);
-        for byte in io::stdin().lock().bytes() {
-            let byte = byte?;
+        for (byte, offset) in io::stdin().lock().bytes().zip(0..) {
+            let (byte, is_buffered) = (byte?, offset < self.buffered_byte_count);
             let is_key = |index| byte != 0 && byte == self.original_settings.special_codes[index];
             let line: &[u8] = &bytes[line_start..];
             let kept_length = if is_key(SpecialCodeIndex::VINTR) || is_key(SpecialCodeIndex::VQUIT) {
                 bail!("interrupted, so nothing was queued");
-            } else if is_key(SpecialCodeIndex::VEOF) {
+            } else if is_key(SpecialCodeIndex::VEOF) || (is_buffered && byte == 0) {
                 if line.is_empty() {
                     return if is_too_long { Err(ClientError::TextTooLong.into()) } else { Ok(bytes) };
                 }
@@ -60,11 +63,13 @@ impl TerminalInput {
             } else if is_key(SpecialCodeIndex::VWERASE) {
                 line.trim_ascii_end().iter().rposition(u8::is_ascii_whitespace).map_or(0, |index| index + 1)
             } else {
-                self.echo_bytes(&if byte.is_ascii_control() && !byte.is_ascii_whitespace() {
-                    vec![b'?']
-                } else {
-                    vec![byte]
-                });
+                if !is_buffered {
+                    self.echo_bytes(&[if byte.is_ascii_control() && !byte.is_ascii_whitespace() {
+                        b'?'
+                    } else {
+                        byte
+                    }]);
+                }
                 // The excess is consumed too, because the shell would run it.
                 is_too_long |= bytes.len() > MAX_TEXT_BYTES;
                 bytes.extend((!is_too_long).then_some(byte));
