@@ -1,8 +1,9 @@
 //! Saved mail is decrypted and shown in order after outages, cancellations and restarts.
 
 use qpost_admin::ParameterChanges;
+use qpost_protocol::ClientId;
 
-use crate::cluster::{Cluster, ROUND};
+use crate::cluster::{Cluster, ClusterOptions, ROUND};
 
 #[test]
 fn saved_message_is_read_without_its_sender_after_fifty_refused_rounds() {
@@ -24,4 +25,38 @@ fn saved_message_is_read_without_its_sender_after_fifty_refused_rounds() {
     cluster.simulation.run_until(12 * ROUND, || log.lock().delivered_count == 2).unwrap();
     cluster.stop_client(0);
     cluster.assert_all_read(6);
+}
+
+#[test]
+fn copies_that_reach_disjoint_servers_show_only_their_own_deliveries() {
+    let options = ClusterOptions { client_count: 3, has_jitter: false, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(1, 30, ParameterChanges::default(), options);
+    cluster.run_rounds(4);
+    cluster.servers.iter().for_each(|server| server.log.lock().submitters = Default::default());
+    cluster.run_rounds(1);
+    let [committee, others] = [true, false].map(|is_member| {
+        let servers =
+            cluster.servers.iter().filter(|server| server.log.lock().submitters.contains(ClientId(0)) == is_member);
+        Vec::from_iter(servers.map(|server| server.host))
+    });
+    let (original, copy) = (cluster.clients[0].0, cluster.simulation.add_host("copy"));
+    cluster.simulation.restart_host_with_disk(copy, cluster.simulation.get_disk(original).copy_contents());
+    cluster.simulation.partition_hosts(&[original], &others);
+    cluster.simulation.partition_hosts(&[copy], &committee);
+    cluster.install_client(copy);
+    cluster.run_rounds(6);
+    for _ in 0..3 {
+        cluster.send_text(0, 1);
+        cluster.send_text(3, 2);
+        cluster.run_rounds(1);
+    }
+    cluster.run_rounds(4);
+    assert!(cluster.servers.iter().all(|server| server.log.lock().submitters.contains(ClientId(0))));
+    // Each copy then runs alone, and sends what it has not taken for delivered.
+    cluster.simulation.heal_partitions();
+    cluster.stop_client(3);
+    cluster.run_rounds(12);
+    cluster.stop_client(0);
+    cluster.start_client(3);
+    cluster.assert_all_read(12);
 }
