@@ -1,8 +1,14 @@
 # L12: one running copy takes the other's delivery for its own
 
-**Found by** a model's review, and shown on processes by a model that tested release 0.2.0. It is open, and no fix has been built.
+**Found by** a model's review, and shown on processes by a model that tested release 0.2.0. It is partly fixed.
 
 **Cause.** A confirmation names a round, not a cell. Copies that reach disjoint committees and gateways get no notice of each other.
+
+**Fix.** Every gateway is a key holder, and gets its part from each committee. If two parts have valid MACs and different nonces, it
+sends the existing notice to the client that has fetched from it. No server can forge that evidence, and no byte is added.
+`copies_that_reach_disjoint_servers_show_only_their_own_deliveries` failed before.
+
+**Open.** A copy whose gateway fails, lacks a part or withholds the notice still trusts the confirmation.
 
 | option | verdict on paper |
 |---|---|
