@@ -4,9 +4,10 @@
 
 **Cause.** A client reserved each round that its clock showed, even without a connection, and may never use a round twice.
 
-**Fix.** It reserves a round only if it has a recent status or a connection to its committee, and that status shows no fast clock
-beyond correction. Otherwise it tries its next committee. All of that is public.
+**Fix.** It reserves a round only if a recent status confirms its clock, or if it has none but enough connections for one. Otherwise
+it tries its next committee. All of that is public. The first version accepted one connection, and a model's test showed that this
+gives no status.
 
 **Test.** `client_uses_every_round_that_its_fast_clock_has_shown`.
 
-**Cost.** A client that reaches no committee member does not fetch in that round either.
+**Cost.** A client that reaches too few committee members does not fetch in that round either.

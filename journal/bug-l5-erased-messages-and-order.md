@@ -21,3 +21,11 @@ and `deleted_saved_message_does_not_wait_for_its_unsaved_predecessor`.
 
 **Cost.** A tombstone takes 35 bytes, and thus a cell of its own before a full fragment. The sender stays online until the outcome of
 an erased message that has a successor.
+
+**What failed.** A model that tested the first version found three flaws.
+
+| flaw | fix | test |
+|---|---|---|
+| A partly sent message gave its number to its successor, which its fragment then hid after a gap. | It becomes a tombstone, and an incomplete message blocks no gap. | `fragment_of_a_cancelled_message_does_not_hide_its_successor_after_a_gap` |
+| A floor update stated nothing while an earlier message held the floor. | The recipient marks the named message. | `floor_update_counts_although_an_earlier_message_has_no_receipt` |
+| A floor discarded fragments, although an overdue cell or one from before a restore could complete them. | Only a timeout discards them. | `overdue_fragment_completes_a_message_that_was_reported_as_missing` |

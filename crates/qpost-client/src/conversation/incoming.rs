@@ -15,6 +15,8 @@ const RECEIPT_DELAY_ROUNDS: u64 = 4;
 const RECEIPT_INTERVAL_ROUNDS: u64 = 16;
 /// The most messages of one peer that wait for a fragment or a predecessor. Further ones get no receipt.
 const MAX_BUFFERED_MESSAGES: usize = 1 << 16;
+/// The bit of a `fragment_mask` that records a floor update.
+const ABANDONED_BIT: u32 = 1 << 31;
 
 /// When and where a cell was fetched.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -56,8 +58,16 @@ struct BufferedMessage {
 }
 
 impl BufferedMessage {
+    /// A sender that is online resends after one retention period. A backlog may hold that resend.
+    fn has_timed_out(&self, watermark: Watermark) -> bool {
+        let period_count = if watermark.lowest_pending_row.is_none() { 1 } else { 2 };
+        let timeout_rounds =
+            watermark.retention_rounds.saturating_mul(period_count).saturating_add(RECEIPT_INTERVAL_ROUNDS);
+        watermark.round.saturating_sub(self.last_arrival_round) > timeout_rounds
+    }
+
     fn is_complete(&self) -> bool {
-        self.fragment_mask.count_ones() == u32::from(self.header.fragment_count)
+        (self.fragment_mask & !ABANDONED_BIT).count_ones() == u32::from(self.header.fragment_count)
     }
 }
 
@@ -123,9 +133,7 @@ impl Incoming {
             self.floor = Floor { sequence: payload.floor, submission_round: payload.round, row };
         }
         let (mut new_fragments, mut duplicate_run) = (Vec::new(), None);
-        for fragment in
-            payload.fragments.iter().filter(|fragment| fragment.header.fragment_count != FLOOR_UPDATE_FRAGMENT_COUNT)
-        {
+        for fragment in &payload.fragments {
             if let Some(receipt) = find_in_history(fragment.header.id)? {
                 // The peer lacks the receipt. If it was restored, it does not know the latest message either.
                 // The cell's first unbroken run is confirmed, because the latest receipt covers only the last run.
@@ -154,6 +162,14 @@ impl Incoming {
         let new_message =
             BufferedMessage { header: *header, fragment_mask: 0, submission_round, last_arrival_round: arrival.round };
         let message = self.buffered.entry(key).or_insert(new_message);
+        if header.fragment_count == FLOOR_UPDATE_FRAGMENT_COUNT {
+            message.fragment_mask |= ABANDONED_BIT;
+            self.floor.row = self.floor.row.max(arrival.row);
+            return false;
+        }
+        if message.header.fragment_count == FLOOR_UPDATE_FRAGMENT_COUNT {
+            (message.header, message.submission_round) = (*header, submission_round);
+        }
         if header.fragment_count == TOMBSTONE_FRAGMENT_COUNT {
             if !message.is_complete() {
                 (message.header, message.fragment_mask) = (*header, 0);
@@ -192,7 +208,9 @@ impl Incoming {
         }
         let (header, first_sequence) = match readable.into_iter().min_by_key(|&(round, ..)| round) {
             Some((_, header, first_sequence)) => (header, Some(first_sequence)),
-            None => match self.buffered.values().next().filter(|first| self.is_gap_final(first, watermark)) {
+            None if let Some(header) = self.find_message_after_gap(watermark) => (header, None),
+            // An overdue fragment can still be committed, so only a timeout discards the others.
+            None => match self.buffered.values().next().filter(|first| first.has_timed_out(watermark)) {
                 None => return Ok(None),
                 Some(first) if first.is_complete() => (first.header, None),
                 Some(&BufferedMessage { header, .. }) => {
@@ -217,16 +235,18 @@ impl Incoming {
         headers.find(|header| header.id >> 32 < next.id >> 32)
     }
 
-    /// Returns whether the fragment or predecessor that `message` waits for will not arrive.
-    fn is_gap_final(&self, message: &BufferedMessage, watermark: Watermark) -> bool {
-        let missing_sequence = message.header.sequence.saturating_sub(message.is_complete().into());
-        let is_below_floor = missing_sequence < self.floor.sequence
-            && watermark.lowest_pending_row.is_none_or(|row| row > self.floor.row);
-        // A sender that is online resends after one retention period. A backlog may hold that resend.
-        let period_count = if watermark.lowest_pending_row.is_none() { 1 } else { 2 };
-        let timeout_rounds =
-            watermark.retention_rounds.saturating_mul(period_count).saturating_add(RECEIPT_INTERVAL_ROUNDS);
-        is_below_floor || watermark.round.saturating_sub(message.last_arrival_round) > timeout_rounds
+    /// Returns the first complete message if the sender resends none of its missing predecessors, and no row before that
+    /// statement is left to read.
+    fn find_message_after_gap(&self, watermark: Watermark) -> Option<MessageHeader> {
+        let header = self.buffered.values().find(|message| message.is_complete())?.header;
+        let find_abandoned_predecessor = |header: &MessageHeader| {
+            let message = self.buffered.get(&(header.sequence.checked_sub(1)?, header.previous_id?))?;
+            (message.fragment_mask & ABANDONED_BIT != 0).then_some(message.header)
+        };
+        let first_sequence = std::iter::successors(Some(header), find_abandoned_predecessor).last()?.sequence;
+        let is_final = first_sequence.saturating_sub(1) < self.floor.sequence
+            || (first_sequence < header.sequence && first_sequence <= self.next_sequence);
+        (is_final && watermark.lowest_pending_row.is_none_or(|row| row > self.floor.row)).then_some(header)
     }
 
     fn read_message(&mut self, header: MessageHeader, first_sequence: u64, missing_count: u64, round: Round) -> Step {

@@ -36,7 +36,7 @@ const MAX_FRAGMENTS: usize = MAX_TEXT_BYTES.div_ceil(CELL_TEXT_BYTES);
 /// reads whichever of the two is complete first, and drops the other as a repeat.
 const TOMBSTONE_FRAGMENT_COUNT: u8 = 0;
 /// The `fragment_count` of a floor update, which replaces a saved message that is erased and may be lost. The recipient
-/// ignores it, and takes only the floor from its cell.
+/// stops waiting for the message, but still reads it if it arrives.
 const FLOOR_UPDATE_FRAGMENT_COUNT: u8 = u8::MAX;
 /// Olm derives its IV from the message key, which a restored copy repeats. A random prefix makes the first block unique.
 const RANDOM_PREFIX_BYTES: usize = 15;

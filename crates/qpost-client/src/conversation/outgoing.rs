@@ -201,16 +201,15 @@ impl Outgoing {
     /// Stops sending the message with `outbox_id`. `is_resending` is its state, and `was_saved` states that it was saved
     /// before that.
     ///
-    /// If it cannot arrive, its successors take its sequence number. Otherwise it stays in the chain, because it can be
+    /// If no fragment has left, its successors take its sequence number. Otherwise it stays in the chain, because it can be
     /// committed after them.
     pub fn remove_message(&mut self, outbox_id: u64, is_resending: bool, was_saved: bool) {
         let Some((&sequence, _)) = self.messages.iter().rfind(|(_, message)| message.outbox_id == outbox_id) else {
             return;
         };
-        let has_submitted_successor =
-            self.messages.range(sequence + 1..).any(|(_, message)| message.iter_rounds().next().is_some());
+        let has_submission = self.messages.range(sequence..).any(|(_, message)| message.iter_rounds().next().is_some());
         let Some(mut message) = self.messages.remove(&sequence) else { return };
-        if message.get_stage().is_none() && !is_resending && !has_submitted_successor {
+        if !is_resending && !has_submission {
             return self.unlink_message(message.header);
         }
         message.outbox_id = ERASED_OUTBOX_ID;

@@ -302,9 +302,13 @@ impl RoundLoop {
     /// Returns whether `round` may be the servers' round. A reserved round cannot be used again, so a fast clock must not
     /// reserve future ones.
     fn may_reserve_round(&self, round: Round) -> bool {
-        match self.find_recent_status(round) {
-            Some(_) => self.clock_error_millis.is_none_or(i64::is_positive),
-            None => self.count_members(ConnectionState::Connected) > 0,
+        let (parameters, sizes) = (self.view.get_parameters(), self.view.epoch.get_committee_sizes());
+        match self.find_recent_status(round).and(self.latest_status) {
+            Some((status_round, status)) => {
+                status_round <= parameters.get_round_at(status.unix_millis).saturating_add(1)
+            }
+            // A slow link can delay the status.
+            None => self.count_members(ConnectionState::Connected) >= sizes.reconstruct_count,
         }
     }
 
@@ -367,7 +371,8 @@ impl RoundLoop {
             if self.clock_error_millis.take().is_none() {
                 let problem = describe_missing_acknowledgements(0, self.view.epoch.get_committee_sizes().save_count);
                 self.session.set_problem(Some(problem));
-                self.session.context.update_status(|status| status.connected_count = 0);
+                let connected_count = self.count_members(ConnectionState::Connected);
+                self.session.context.update_status(|status| status.connected_count = connected_count);
             }
             return BTreeMap::new();
         }

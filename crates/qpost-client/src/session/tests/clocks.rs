@@ -5,24 +5,24 @@ use super::*;
 #[test]
 fn client_uses_every_round_that_its_fast_clock_has_shown() {
     let round_millis = create_parameters().round_millis;
-    // The second error is too large to be corrected.
-    for (ahead_rounds, is_connected) in [(20, false), (3_600_000 / round_millis + 20, true)] {
+    // The last error is too large to be corrected.
+    for (ahead_rounds, listener_count) in [(20, 0), (20, 1), (20, 5), (3_600_000 / round_millis + 20, 10)] {
         let mut network = Network::new(1);
         let host = network.clients[0].host;
         network.run_rounds(2.0);
-        if !is_connected {
-            network.simulation.power_off_host(network.server_host);
-        }
+        network.servers.lock().listener_count = listener_count;
+        network.simulation.restart_host(network.server_host);
         network.simulation.set_clock_offset(host, (ahead_rounds * round_millis) as i64);
         network.simulation.restart_host(host);
         network.run_rounds(10.0);
+        network.servers.lock().listener_count = 10;
         network.simulation.restart_host(network.server_host);
         network.simulation.set_clock_offset(host, 0);
         network.simulation.restart_host(host);
         network.run_rounds(ahead_rounds as f64 + 3.0);
         let rounds = BTreeSet::from_iter(network.servers.lock().outcomes.keys().map(|id| id.round));
         let skipped_rounds = Vec::from_iter((15..ahead_rounds + 14).filter(|round| !rounds.contains(round)));
-        assert!(skipped_rounds.is_empty(), "skipped_rounds is {skipped_rounds:?}, is_connected is {is_connected}");
+        assert!(skipped_rounds.is_empty(), "skipped_rounds is {skipped_rounds:?}, listener_count is {listener_count}");
     }
 }
 

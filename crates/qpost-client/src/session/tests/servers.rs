@@ -88,6 +88,8 @@ pub struct Servers {
     pub revoked: ClientSet,
     /// The mailboxes that servers do not admit.
     pub refused: ClientSet,
+    /// The other servers do not listen after the next start.
+    pub listener_count: u16,
     /// Whether a second or late submission of one client and round is refused. Otherwise it fails the test.
     pub expects_repeats: bool,
     /// The clients that servers report as revoked, under their own signatures, instead of `revoked`.
@@ -200,6 +202,7 @@ impl Servers {
         let epochs = vec![create_epoch(0, parameters)];
         Self {
             refused: ClientSet::default(),
+            listener_count: SERVER_COUNT,
             mailbox_first_row: 0,
             restarts: RestartLog::default(),
             epochs,
@@ -477,7 +480,8 @@ fn generate_fillers(row: u64) -> Vec<Vec<Fp>> {
 
 /// Listens on every server's port, and commits each round at 0.3 of the next.
 pub async fn run_servers(environment: Environment, servers: Arc<Mutex<Servers>>) -> std::io::Result<()> {
-    for id in 0..SERVER_COUNT {
+    let listener_count = servers.lock().listener_count;
+    for id in 0..listener_count {
         let credentials = Credentials { network: get_network(), secret: get_seed(id).get_transport_secret() };
         let (address, handler) = (get_endpoint(id).address, Arc::new(|_, _, _| {}));
         let (mesh, mut inbound_queue) =

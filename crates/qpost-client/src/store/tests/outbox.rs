@@ -261,3 +261,37 @@ fn successor_does_not_wait_for_an_expired_message_whose_resend_is_cancelled() {
     exchange_cells(&alice, &bob, 6..7);
     assert_eq!(list_inbox(&bob), [("second".to_owned(), 1)]);
 }
+
+#[test]
+fn fragment_of_a_cancelled_message_does_not_hide_its_successor_after_a_gap() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "expired", 0);
+    alice.delete_conversation(&bob);
+    alice.update(|records| records.queue_message(bob.contact.clone(), "x".repeat(3 * CELL_TEXT_BYTES), 0));
+    exchange_cells(&alice, &bob, 1..2);
+    run_call(alice.client.cancel_message(1));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "urgent", 2), None);
+    assert_eq!(list_inbox(&bob), [("urgent".to_owned(), 1)]);
+}
+
+#[test]
+fn floor_update_counts_although_an_earlier_message_has_no_receipt() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    ["first", "second"].iter().for_each(|text| drop(alice.send_message(&bob, text, 0)));
+    alice.apply_retention(0);
+    run_call(alice.client.cancel_message(1));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "third", 1), None);
+    assert_eq!(list_inbox(&bob), [("first".to_owned(), 0), ("third".to_owned(), 1)]);
+}
+
+#[test]
+fn overdue_fragment_completes_a_message_that_was_reported_as_missing() {
+    let (alice, bob, report) = (Party::create(0), Party::create(1), "x".repeat(6000));
+    bob.receive_cell(&alice, &alice.send_message(&bob, &report, 0), None);
+    let ((_, late_frame), record_result) = take_cell(&alice, 1);
+    [CellResult::Saved, CellResult::Failed].into_iter().for_each(record_result);
+    alice.delete_conversation(&bob);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "next", 2), None);
+    bob.receive_cell(&alice, &(50, late_frame), None);
+    assert!(list_inbox(&bob) == [("next".to_owned(), 1), (report, 0)]);
+}
