@@ -20,6 +20,9 @@ use crate::monitor::{Answer, MonitorCredential, query_admissions, run_health_que
 const SERVER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The servers that hold the order at the same time.
 const CONCURRENT_SERVERS: usize = 4;
+/// The time for which a server is asked again while it is unavailable. The ledger postpones some orders until a commit.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(200);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The revocations that fit in one hello.
 const BATCH_ORDERS: usize = 48;
 
@@ -107,13 +110,20 @@ async fn submit_batch(
     (servers, threshold): (&[Endpoint], usize),
     orders: &[Signed<Order>],
 ) -> Vec<String> {
+    let retry_deadline = tokio::time::Instant::now() + RETRY_TIMEOUT;
     let mut answers = futures::stream::iter(servers.to_vec())
         .map(|endpoint| async move {
-            let results =
-                tokio::time::timeout(SERVER_TIMEOUT, submit_to_server(environment, credentials, &endpoint, orders))
-                    .await
-                    .unwrap_or_else(|_| Err(format!("no confirmation within {SERVER_TIMEOUT:?}")));
-            (endpoint.address, results)
+            loop {
+                let results =
+                    tokio::time::timeout(SERVER_TIMEOUT, submit_to_server(environment, credentials, &endpoint, orders))
+                        .await
+                        .unwrap_or_else(|_| Err(format!("no confirmation within {SERVER_TIMEOUT:?}")));
+                let is_postponed = results.as_ref().is_ok_and(|results| results.contains(&Err(Refusal::Unavailable)));
+                if !is_postponed || tokio::time::Instant::now() >= retry_deadline {
+                    break (endpoint.address, results);
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
         })
         .buffer_unordered(threshold.saturating_add(CONCURRENT_SERVERS));
 

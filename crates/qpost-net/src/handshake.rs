@@ -16,6 +16,7 @@ use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver, RingResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 
+use crate::discovery::derive_discovery_credentials;
 use crate::record::{RecordReader, RecordWriter, split_stream};
 use crate::{Connection, NetError, PeerFault, Traffic};
 
@@ -192,7 +193,10 @@ pub(crate) async fn accept_handshake(
     let message = message?;
     wait_for_turn.await;
     let mut state = create_state(entropy, credentials, None)?;
-    decrypt_message(&mut state, &message)?;
+    if decrypt_message(&mut state, &message).is_err() {
+        state = create_state(entropy, &derive_discovery_credentials(credentials.network), None)?;
+        decrypt_message(&mut state, &message)?;
+    }
     write_first_record(&mut writer, Some(&mut state)).await?;
 
     let payload =

@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod connection;
+mod discovery;
 mod error;
 mod frame;
 mod handshake;
@@ -10,6 +11,7 @@ mod recovery;
 mod traffic;
 
 pub use connection::{Connection, FrameReceiver, FrameSender, InboundConnection, connect};
+pub use discovery::discover_endpoint;
 pub use error::{NetError, PeerFault};
 pub use frame::{MAX_FRAME_BYTES, Priority, Topic};
 pub use handshake::{Credentials, MAX_HELLO_BYTES};

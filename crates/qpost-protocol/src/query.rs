@@ -6,10 +6,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::admission::{Endpoint, Grant};
-use crate::chain::{ChainPosition, EpochProof};
+use crate::chain::{ChainPosition, ChainVerifier, EpochProof};
 use crate::codec::hash_value;
 use crate::delegation::ServerCredential;
-use crate::keys::{ExchangeKey, Signable, Signed};
+use crate::keys::{ExchangeKey, NetworkId, Signable, Signed};
+use crate::parameters::Parameters;
 use crate::revocation::RevokedTargets;
 use crate::wire::Refusal;
 use crate::{ClientId, Digest, Round, ServerId};
@@ -48,6 +49,50 @@ pub enum Query {
     DialBack(Box<ServerCredential>),
     /// From a monitor, with its permit. The answer is an [`AdmissionList`].
     ListAdmissions(Signed<MonitorPermit>),
+    /// From anyone, with any static key. The answer is a [`SignerProof`].
+    ProveSigner {
+        /// The first element that the initiator lacks.
+        next_position: ChainPosition,
+    },
+}
+
+/// A server's transport key, which it signs with its key of the current signer set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignerTransportKey(pub ExchangeKey);
+
+impl Signable for SignerTransportKey {
+    const DOMAIN: &'static str = "signer's transport key";
+}
+
+/// One page of the proof that a transport key belongs to a current server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignerProof {
+    /// The page of the chain, without an epoch.
+    pub page: EpochProof,
+    /// The parameters by which a statement expires.
+    pub parameters: Signed<Parameters>,
+    /// The transport key.
+    pub transport_key: Signed<SignerTransportKey>,
+}
+
+impl SignerProof {
+    /// Returns `verifier` after a valid page. If a key of an unexpired signer set has signed the transport key, it also
+    /// returns that.
+    pub fn verify_signer(
+        &self,
+        network: NetworkId,
+        verifier: &ChainVerifier,
+        unix_millis: u64,
+    ) -> Option<(ChainVerifier, Option<ExchangeKey>)> {
+        let verifier = verifier.follow_elements(network, &self.page.elements, self.page.certificate.as_ref()).ok()?;
+        let parameters = self.parameters.is_signed_by(network, &network).then_some(&self.parameters.value)?;
+        let is_current = verifier
+            .get_statement()
+            .is_some_and(|statement| !statement.is_expired(parameters, parameters.get_round_at(unix_millis)));
+        let is_signer =
+            is_current && verifier.iter_signer_keys().any(|key| self.transport_key.is_signed_by(network, key));
+        Some((verifier, is_signer.then_some(self.transport_key.value.0)))
+    }
 }
 
 /// The server's Unix time in milliseconds, or the reason that the initiator cannot be a member.
@@ -94,6 +139,14 @@ pub struct HealthReport {
     pub required_budget_percent: u64,
     /// The rows within retention that the server lacks.
     pub missing_row_count: u64,
+    /// Whether it lacks one of the recent rows before the latest commit. The newest mail cannot be polled without them.
+    pub lacks_recent_rows: bool,
+    /// The fewest servers whose replies answer a poll.
+    pub reply_quorum: usize,
+    /// The rounds since the latest one in which the server agreed with a quorum on the polls.
+    pub idle_poll_round_count: u64,
+    /// Whether it refuses the latest certified epoch, because a later one lacks its certificate.
+    pub is_certified_epoch_refused: bool,
     /// The round from which `commits` is complete, or `None` if the server has not caught up yet.
     pub first_observed_round: Option<Round>,
     /// The commits of the last [`HISTORY_ROUNDS`] rounds, in ascending order.

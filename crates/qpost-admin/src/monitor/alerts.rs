@@ -72,6 +72,20 @@ pub(super) fn is_stalled(health: &NetworkHealth, totals: &NetworkTotals) -> bool
     count_idle_rounds(health, totals) > STALLED_ROUNDS
 }
 
+/// Returns the condition that keeps clients from sending or reading although rounds commit, and the action against it.
+pub(super) fn find_client_outage(totals: &NetworkTotals) -> Option<(String, &'static str)> {
+    let action = "ask a few volunteers for the output of `qpost server status`";
+    if totals.is_certified_epoch_refused {
+        let action = "if too many servers have lost their disks, see `qpost network restart`";
+        Some(("the current epoch has no certificate, so servers refuse every client".into(), action))
+    } else if totals.lacks_row_holders {
+        Some(("too few servers hold the recent dropbox rows, so clients read nothing".into(), action))
+    } else {
+        let round_count = totals.idle_poll_round_count;
+        (round_count > STALLED_ROUNDS).then(|| (format!("no poll has been answered for {round_count} rounds"), action))
+    }
+}
+
 /// Counts the servers that stopped within a day, less those that the history shows to have been replaced.
 fn count_lost_servers(health: &NetworkHealth, member_count: usize) -> usize {
     let first_round = health.round.saturating_sub(DAY_MILLIS / health.round_millis.max(1));
@@ -119,6 +133,8 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
     let action = "ask a few volunteers for the output of `qpost server status`";
     if is_stalled(health, totals) {
         alerts.push((Severity::Critical, format!("no round has committed for {idle_rounds} rounds"), action));
+    } else if let Some((condition, action)) = find_client_outage(totals) {
+        alerts.push((Severity::Critical, condition, action));
     } else if abort_count > ABORT_WINDOW_ROUNDS / 10 {
         let condition = format!("{abort_count} of the last {} rounds aborted", recent_rounds.len());
         alerts.push((Severity::Warning, condition, action));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use indicatif::HumanDuration;
 use qpost_protocol::Round;
 
-use super::alerts::is_stalled;
+use super::alerts::{find_client_outage, is_stalled};
 use super::health::{NetworkHealth, NetworkTotals};
 use super::servers::{ServerHealth, ServerState};
 
@@ -63,7 +63,10 @@ impl NetworkHealth {
         match &self.totals {
             None => "The state of the network is unknown.",
             Some(totals)
-                if totals.live_count < totals.quorum || is_stalled(self, totals) || self.is_certificate_expired =>
+                if totals.live_count < totals.quorum
+                    || is_stalled(self, totals)
+                    || self.is_certificate_expired
+                    || find_client_outage(totals).is_some() =>
             {
                 "The network is not delivering mail."
             }

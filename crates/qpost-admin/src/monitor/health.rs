@@ -36,6 +36,12 @@ pub struct NetworkTotals {
     pub retention_rounds: u64,
     /// The percentage of the budget that the minimum retention needs.
     pub required_budget_percent: u64,
+    /// The rounds since the servers last agreed on the polls of one.
+    pub idle_poll_round_count: u64,
+    /// Whether too few servers hold the recent rows to answer a poll.
+    pub lacks_row_holders: bool,
+    /// Whether the servers refuse the latest epoch that clients can verify.
+    pub is_certified_epoch_refused: bool,
 }
 
 impl NetworkTotals {
@@ -113,8 +119,13 @@ fn find_median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
     values.into_iter().nth(index)
 }
 
-fn compute_totals(reports: &[&HealthReport]) -> Option<NetworkTotals> {
+fn compute_totals(reports: &[&HealthReport], threshold: usize) -> Option<NetworkTotals> {
+    let incomplete_count = reports.iter().filter(|report| report.lacks_recent_rows).count();
+    let reply_quorum = find_median(reports.iter().map(|report| report.reply_quorum))?;
     Some(NetworkTotals {
+        idle_poll_round_count: find_median(reports.iter().map(|report| report.idle_poll_round_count))?,
+        lacks_row_holders: incomplete_count > threshold && reports.len() - incomplete_count < reply_quorum,
+        is_certified_epoch_refused: find_median(reports.iter().map(|report| report.is_certified_epoch_refused))?,
         member_count: find_median(reports.iter().map(|report| report.member_count))?,
         live_count: find_median(reports.iter().map(|report| report.connected_count))?,
         quorum: find_median(reports.iter().map(|report| report.quorum))?,
@@ -179,7 +190,7 @@ impl NetworkHealth {
             threshold,
             holder_count: epoch.holders.len(),
             report_count: reports.len(),
-            totals: compute_totals(&reports).filter(|_| has_honest_majority),
+            totals: compute_totals(&reports, threshold).filter(|_| has_honest_majority),
             rounds: list_rounds(&reports, round, threshold),
             queries: Vec::new(),
             spare_count: None,

@@ -63,7 +63,7 @@ impl StatusPage {
         Ok(format!("http://{}/{}", self.listener.local_addr().with_operation("read the page's address")?, self.token))
     }
 
-    /// Serves the page, and repeats the query once per round. It returns only if the listener fails.
+    /// Serves the page, and repeats the query once per round. It never returns.
     pub async fn serve_page(self) -> Result<(), AdminError> {
         let Self { mut monitor, health, listener, token } = self;
         let interval = Duration::from_millis(health.round_millis).clamp(QUERY_INTERVALS.0, QUERY_INTERVALS.1);
@@ -86,7 +86,7 @@ impl StatusPage {
         };
         tokio::select! {
             biased;
-            result = axum::serve(listener, router) => result.with_operation("serve the status page"),
+            () = qpost_client::local::serve_connections(listener, router, std::future::pending::<()>()) => Ok(()),
             never = run_queries => never,
         }
     }

@@ -1,11 +1,11 @@
 //! Finds the current membership, and collects one report from each of its servers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qpost_net::{Credentials, NetError, Traffic, connect};
+use qpost_net::{Credentials, NetError, Traffic, connect, discover_endpoint};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::EpochProof;
 use qpost_protocol::codec::{decode, encode};
@@ -79,9 +79,9 @@ fn list_member_endpoints(credential: &MonitorCredential) -> Vec<Endpoint> {
     holders.map(|holder| holder.endpoint.clone()).collect()
 }
 
-/// The answers by endpoint. `None` marks a query in progress.
+/// The answers by endpoint, and the addresses at which a server has another key. `None` marks a query in progress.
 #[derive(Default)]
-struct Answers(BTreeMap<(String, ExchangeKey), Option<Answer>>);
+struct Answers(BTreeMap<(String, ExchangeKey), Option<Answer>>, BTreeSet<String>);
 
 impl Answers {
     fn find_answer(&self, endpoint: &Endpoint) -> Option<&Answer> {
@@ -124,6 +124,10 @@ impl Answers {
                 );
             }
             let Some(((mut answer, proof), endpoint, key)) = queries.next().await else { return };
+            let refusal = NetError::HandshakeRefused { address: endpoint.address.clone() };
+            if matches!(&answer, Answer::Failure(cause) if *cause == refusal.to_string()) {
+                self.1.insert(endpoint.address.clone());
+            }
             if let Some(proof) = proof {
                 let has_epoch = proof.epoch.is_some();
                 match credential.membership.accept_proof(credential.network, proof) {
@@ -179,6 +183,15 @@ pub(crate) async fn run_health_query(
         || credential.membership.get_epoch().is_none_or(|epoch| report_count / 2 <= epoch.threshold)
     {
         answers.query_servers(environment, credential, credential.bootstrap.clone()).await;
+    }
+    for address in std::mem::take(&mut answers.1) {
+        let verifier = credential.membership.get_verifier().clone();
+        if credential.membership.is_expired(environment.clock.get_unix_millis())
+            && let Some(endpoint) =
+                discover_endpoint(environment, credential.network, address, verifier, &Traffic::default()).await
+        {
+            answers.query_servers(environment, credential, vec![endpoint]).await;
+        }
     }
     let epoch = credential
         .membership

@@ -326,6 +326,22 @@ async fn proof_above_the_size_limit_is_imported_in_pages() {
 }
 
 #[tokio::test]
+async fn postponed_order_is_submitted_again() {
+    let mut cluster = Cluster::create_cluster(10).await;
+    let (mut server, mut order) =
+        (cluster.servers.remove(&1).unwrap(), cluster.organizer.revoke_server(ServerId(0)).unwrap());
+    order.confirmers =
+        crate::Confirmers::Survivors { endpoints: vec![server.admission.keys.value.endpoint], threshold: 0 };
+    tokio::spawn(async move {
+        for response in [Response::Refused(Refusal::Unavailable), Response::OrderApplied] {
+            let connection = server.inbound_queue.recv().await.unwrap().connection;
+            connection.split().0.send_frame(&encode(&response)).await.unwrap();
+        }
+    });
+    submit_order(&create_memory_environment(), &order).await.unwrap();
+}
+
+#[tokio::test]
 async fn altered_or_expired_order_is_refused_before_any_connection() {
     let mut cluster = Cluster::create_cluster(10).await;
     let (mut environment, mut order) =
@@ -393,6 +409,24 @@ fn each_fault_gives_its_alert() {
 
     let health = summarize_reports(&membership, &vec![create_report(); 4]);
     assert_eq!((health.describe_verdict(), &health.totals), ("The state of the network is unknown.", &None));
+}
+
+#[test]
+fn network_that_commits_but_serves_no_client_is_not_delivering_mail() {
+    let (membership, healthy) = (create_membership(), HealthReport { reply_quorum: 6, ..create_report() });
+    for (failing, expected) in [
+        (HealthReport { is_certified_epoch_refused: true, ..healthy.clone() }, "refuse every client"),
+        (HealthReport { lacks_recent_rows: true, ..healthy.clone() }, "recent dropbox rows"),
+        (HealthReport { idle_poll_round_count: 5, ..healthy.clone() }, "no poll has been answered for 5 rounds"),
+    ] {
+        let summarize_failures = |count| {
+            summarize_reports(&membership, &[vec![failing.clone(); count], vec![healthy.clone(); 10 - count]].concat())
+        };
+        let health = summarize_failures(6);
+        assert_eq!(health.describe_verdict(), "The network is not delivering mail.");
+        assert!(health.alerts[0].condition.contains(expected), "{:?}", health.alerts);
+        assert_eq!(summarize_failures(2).alerts, []);
+    }
 }
 
 #[test]

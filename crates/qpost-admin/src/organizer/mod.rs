@@ -22,7 +22,7 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Grant, Invit
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey};
-use qpost_protocol::parameters::{MIN_SERVERS, Parameters, get_threshold};
+use qpost_protocol::parameters::{MIN_SERVERS, Parameters, get_max_client_capacity, get_threshold};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 use rand::seq::IndexedRandom;
@@ -219,6 +219,13 @@ impl Organizer {
         servers: Vec<ServerAdmission>,
         options: &FoundingOptions,
     ) -> Result<Signed<Genesis>, AdminError> {
+        let (server_count, capacity) = (servers.len(), options.client_capacity);
+        let max_capacity = get_max_client_capacity(server_count);
+        if capacity > max_capacity {
+            return Err(AdminError::InvalidInput(format!(
+                "the client capacity must be 1 to {max_capacity} for {server_count} servers, but is {capacity}"
+            )));
+        }
         self.sign_genesis(servers, Vec::new(), options)
     }
 
@@ -270,6 +277,10 @@ impl Organizer {
             }
             (parameters.min_threshold, parameters.threshold_serial) =
                 (confirmed.min_threshold, confirmed.threshold_serial);
+        }
+        if changes.client_capacity.is_some() {
+            // An unconfirmed rise can be replaced by a smaller one.
+            parameters.client_capacity = confirmed.client_capacity.max(self.registry.clients.len());
         }
         let parameters = self.update_registry(|registry| {
             parameters.serial = parameters.serial.saturating_add(1);

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::{MAX_CLIENT_CAPACITY, MIN_SERVERS, Parameters, get_threshold};
+use qpost_protocol::parameters::{
+    MAX_CLIENT_CAPACITY, MIN_SERVERS, Parameters, get_max_client_capacity, get_threshold,
+};
 
 use crate::error::AdminError;
 
@@ -65,7 +67,8 @@ impl ParameterChanges {
         parameters.epoch_rounds = self.epoch_rounds.unwrap_or(parameters.epoch_rounds);
         parameters.retention_rounds = self.retention_rounds.unwrap_or(parameters.retention_rounds);
         parameters.storage_budget_bytes = self.storage_budget_bytes.unwrap_or(parameters.storage_budget_bytes);
-        let capacities = parameters.client_capacity..=MAX_CLIENT_CAPACITY;
+        let capacities =
+            parameters.client_capacity..=get_max_client_capacity(server_count).max(parameters.client_capacity);
         parameters.client_capacity = self.client_capacity.unwrap_or(parameters.client_capacity);
 
         let code = Code::from_membership(server_count, get_threshold(server_count));

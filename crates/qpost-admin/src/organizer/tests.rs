@@ -290,3 +290,22 @@ fn unconfirmed_rise_of_the_threshold_reaches_no_later_order_or_invitation() {
     let Order::SetParameters(parameters) = &file.orders[0].value else { panic!("expected SetParameters") };
     assert_eq!((parameters.value.serial, parameters.value.min_threshold, parameters.value.threshold_serial), (2, 2, 0));
 }
+
+#[test]
+fn capacity_is_bounded_by_the_servers_and_an_unconfirmed_rise_can_be_replaced() {
+    let mut organizer = create_founded_organizer();
+    let mut set_capacity = |capacity| {
+        organizer.set_parameters(&ParameterChanges { client_capacity: Some(capacity), ..Default::default() })
+    };
+    assert_error(set_capacity(1_000_000), "but is 1000000");
+    set_capacity(5000).unwrap();
+    set_capacity(500).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "no expired server id is reused")]
+fn expired_server_ids_are_reused() {
+    let mut organizer = create_founded_organizer();
+    organizer.registry.servers.resize(1 << 16, Invitee::new("former operator".into(), 0));
+    assert!(organizer.invite_servers(&split_names("f"), LIFETIME).is_ok(), "no expired server id is reused");
+}

@@ -1,11 +1,13 @@
 //! One request, sent to servers in random order over short-lived connections until the caller is satisfied.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use qpost_net::NetError;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::wire::{MAX_RESPONSE_BYTES, Refusal, Request, Response};
@@ -44,16 +46,21 @@ impl Exchange {
     }
 }
 
+/// A server's address, and the reason that it sent no response.
+type Failure = (String, Box<dyn std::error::Error + Send + Sync>);
+
 pub struct ServerQuery<'a> {
     session: &'a Session,
     request: Vec<u8>,
     /// Contacted from the end.
     candidates: Vec<Endpoint>,
     hedge_delay: Duration,
-    running: FuturesUnordered<BoxFuture<'a, Result<Exchange, String>>>,
+    running: FuturesUnordered<BoxFuture<'a, Result<Exchange, Failure>>>,
+    /// The addresses at which a server has another key than the known one.
+    pub changed_addresses: BTreeSet<String>,
     pub refusals: Vec<Refusal>,
     max_refusal_count: usize,
-    has_response: bool,
+    pub has_response: bool,
     last_error: Option<String>,
 }
 
@@ -70,6 +77,7 @@ impl<'a> ServerQuery<'a> {
             candidates,
             hedge_delay: hedge_delay.min(MAX_HEDGE_DELAY),
             running,
+            changed_addresses: BTreeSet::new(),
             refusals,
             max_refusal_count: MAX_REFUSALS,
             has_response,
@@ -120,7 +128,12 @@ impl<'a> ServerQuery<'a> {
                     self.has_response = true;
                     return Some(exchange);
                 }
-                Err(error) => self.last_error = Some(error),
+                Err((address, error)) => {
+                    self.last_error = Some(format!("server {address}: {error}"));
+                    if let Some(NetError::HandshakeRefused { .. }) = error.downcast_ref() {
+                        self.changed_addresses.insert(address);
+                    }
+                }
             }
         }
         None
@@ -149,7 +162,7 @@ async fn limit_idle_time<T>(
     tokio::time::timeout(timeout, future).await
 }
 
-async fn send_request(session: &Session, endpoint: Endpoint, request: Vec<u8>) -> Result<Exchange, String> {
+async fn send_request(session: &Session, endpoint: Endpoint, request: Vec<u8>) -> Result<Exchange, Failure> {
     let exchange = async {
         let (mut sender, mut receiver) = session.connect(&endpoint).await?.split();
         let sent_unix_millis = session.get_local_time();
@@ -159,5 +172,5 @@ async fn send_request(session: &Session, endpoint: Endpoint, request: Vec<u8>) -
         Ok(Exchange { endpoint: endpoint.clone(), response: decode(&frame)?, sent_unix_millis, received_unix_millis })
     };
     let result: Result<_, Box<dyn std::error::Error + Send + Sync>> = exchange.await;
-    result.map_err(|error| format!("server {}: {error}", endpoint.address))
+    result.map_err(|error| (endpoint.address, error))
 }

@@ -1,14 +1,18 @@
 //! Downloads of the epoch and the directory, whenever the public status shows that they have changed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use qpost_net::discover_endpoint;
 use qpost_protocol::ClientSet;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::chain::{ChainVerifier, EpochProof, EpochStatement};
-use qpost_protocol::epoch::Epoch;
+use qpost_protocol::epoch::{Epoch, ThresholdBound};
 use qpost_protocol::wire::{PublicStatus, Request, Response};
+use qpost_runtime::Environment;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -21,7 +25,7 @@ use super::view::{View, verify_proof};
 use super::{ProblemSource, Session};
 use crate::client::Context;
 use crate::directory::Directory;
-use crate::error::Result;
+use crate::error::{ClientError, Result};
 use crate::identity::{BOOTSTRAP_FILE, EPOCH_FILE, read_record_file, write_record_file};
 
 /// The longest delay between requests for the first epoch, while servers refuse them.
@@ -32,6 +36,12 @@ const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(15);
 const MAX_STORAGE_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A download of the directory is stored after this many admissions (1.1 MB), so that short sessions complete it.
 const MAX_UNSTORED_ADMISSIONS: usize = 4096;
+
+/// An accepted epoch, without its key holders, once the threshold has fallen below the bound of the invitation. It
+/// replaces that bound if [`EPOCH_FILE`] is lost.
+const THRESHOLD_FILE: &str = "threshold.bin";
+/// The generation of a restarted network, and how many of its admissions and revocations the client has downloaded.
+const RESTART_FILE: &str = "restart.bin";
 
 /// The content of [`EPOCH_FILE`].
 #[derive(Serialize, Deserialize)]
@@ -98,12 +108,13 @@ async fn follow_statuses(
         }
         if let Some((status, view)) = agreed_status.or(status).zip(synchronizer.get_view()) {
             let has_all_revocations = synchronizer.refresh_directory(&view, status).await?;
+            let restart_count = synchronizer.refresh_restarted_directory(&view, status).await?;
             let checked_count = (synchronizer.directory_counts.1 as u32).max(if has_all_revocations {
                 status.revoked_count
             } else {
                 0
             });
-            session.shared.checked_revoked_count.store(checked_count, Ordering::Relaxed);
+            session.shared.checked_revoked_count.store(restart_count.unwrap_or(checked_count), Ordering::Relaxed);
         }
         match session.context.run_blocking(|context| context.download_disk.flush_files()).await {
             Ok(()) => session.report_problem(ProblemSource::PublicFiles, None),
@@ -150,6 +161,7 @@ impl Synchronizer<'_> {
     /// that server's status. It gives up after a query without a new chain element, unless the client has no epoch at all.
     async fn refresh_epoch(&mut self, min_number: u64) -> Result<Option<PublicStatus>> {
         let (mut backoff, mut page_source) = (Backoff::new(self.session), None);
+        let mut tried_addresses = BTreeSet::new();
         'pages: loop {
             let bootstrap = self.session.context.run_blocking(read_bootstrap).await?;
             let next_position = self.verifier.get_next_position();
@@ -182,6 +194,23 @@ impl Synchronizer<'_> {
                     continue 'pages;
                 }
             }
+            if query.refusals.is_empty() && !query.has_response {
+                // A restart may have discarded the block that admitted this client.
+                self.session.is_admitted.store(false, Ordering::Relaxed);
+            }
+            while (!query.has_response || self.is_view_expired())
+                && let Some(address) = query.changed_addresses.pop_first()
+            {
+                let Session { environment, credentials, traffic, .. } = self.session;
+                if tried_addresses.insert(address.clone())
+                    && let Some(endpoint) =
+                        discover_endpoint(environment, credentials.network, address, self.verifier.clone(), traffic)
+                            .await
+                {
+                    page_source = Some(endpoint);
+                    continue 'pages;
+                }
+            }
             let cause = query.refusals.last().copied().map(crate::advice::describe_refusal).or(rejection);
             let mut cause = cause.unwrap_or_else(|| query.describe_failure());
             if query.refusals.is_empty() && self.is_view_expired() {
@@ -191,6 +220,7 @@ impl Synchronizer<'_> {
             if self.get_view().is_some() {
                 return Ok(None);
             }
+            tried_addresses.clear();
             backoff.sleep(if query.refusals.is_empty() { MAX_UNREACHABLE_DELAY } else { MAX_REFUSED_DELAY }).await;
         }
     }
@@ -200,15 +230,23 @@ impl Synchronizer<'_> {
         let (current, known_verifier) = (self.get_view(), self.verifier.clone());
         let store_proof = move |context: &Context| -> Result<_> {
             let (environment, identity) = (&context.get_download_environment(), &context.identity);
-            let verifier =
-                match verify_proof(identity, &known_verifier, current.as_ref().map(|view| &view.epoch), &proof) {
-                    Ok(verifier) => verifier,
-                    Err(error) => return Ok(Err(error.to_string())),
-                };
+            let bound_epoch: Option<Epoch> = read_replaceable_record(environment, THRESHOLD_FILE)?;
+            let known_epoch = current.as_ref().map(|view| &view.epoch).or(bound_epoch.as_ref());
+            let verifier = match verify_proof(identity, &known_verifier, known_epoch, &proof) {
+                Ok(verifier) => verifier,
+                Err(error) => return Ok(Err(error.to_string())),
+            };
             let view = (proof.epoch.zip(verifier.get_statement().copied()))
                 .filter(|(_, statement)| current.as_ref().is_none_or(|view| view.statement != *statement))
                 .map(|(epoch, statement)| View::new(identity, epoch, statement, current.as_deref()));
             let epoch = view.as_ref().or(current.as_deref()).map(|view| (view.epoch.clone(), view.statement));
+            if let Some((epoch, _)) = &epoch
+                && bound_epoch.map_or(epoch.threshold < identity.min_threshold, |old| {
+                    ThresholdBound::from_epoch(&old) != ThresholdBound::from_epoch(epoch)
+                })
+            {
+                write_record_file(environment, THRESHOLD_FILE, &Epoch { holders: Vec::new(), ..epoch.clone() })?;
+            }
             let record = EpochRecord { verifier, epoch };
             if view.is_some() || record.verifier != known_verifier {
                 write_record_file(environment, EPOCH_FILE, &record)?;
@@ -262,7 +300,7 @@ impl Synchronizer<'_> {
             return Ok(true);
         }
         let directory = context.run_blocking(Context::open_directory).await?;
-        let (old_length, mut revoked) = (directory.get_length(), directory.get_revoked().clone());
+        let (old_length, revoked) = (directory.get_length(), directory.get_revoked().clone());
         let old_revoked_count = revoked.len();
         self.directory_counts = (old_length, old_revoked_count);
         if is_complete(self.directory_counts) {
@@ -276,10 +314,61 @@ impl Synchronizer<'_> {
         if old_revoked_count >= target_revoked_count {
             return Ok(true);
         }
+        self.store_revocations(view, revoked, target_revoked_count).await
+    }
+
+    /// In a restarted network, the directory can hold entries that the ledger lacks, so its counts conceal new ones. This
+    /// downloads by the ledger's counts instead, and returns how many of its revocations are known.
+    async fn refresh_restarted_directory(&self, view: &View, status: PublicStatus) -> Result<Option<u32>> {
+        let (context, generation @ 1..) = (&self.session.context, self.verifier.get_next_position().generation) else {
+            return Ok(None);
+        };
+        let read_counts = |context: &Context| {
+            read_replaceable_record::<(u64, (u32, u32))>(&context.get_download_environment(), RESTART_FILE)
+        };
+        let stored =
+            context.run_blocking(read_counts).await?.filter(|&(stored_generation, _)| stored_generation == generation);
+        let old_counts @ (mut length, mut revoked_count) = stored.map_or((0, 0), |(_, counts)| counts);
+        let capacity = view.get_parameters().client_capacity as u32;
+        while length < status.directory_length.min(capacity)
+            && let Some(mut page) = self.download_page(view, length as usize).await
+        {
+            length = status.directory_length.min(length + page.len() as u32);
+            let mut known_ids = context.run_blocking(Context::open_directory).await?.list_ids();
+            page.retain(|admission| known_ids.insert(admission.get_id()));
+            if !page.is_empty() {
+                self.store_admissions(page).await?;
+            }
+        }
+        let mut checked_count = revoked_count;
+        if revoked_count < status.revoked_count
+            && self.store_revocations(view, ClientSet::default(), status.revoked_count.min(capacity) as usize).await?
+        {
+            checked_count = status.revoked_count;
+        }
+        // A false status must not conceal the entries that later reach its counts.
+        (length, revoked_count) = (length.min(status.directory_length), checked_count.min(status.revoked_count));
+        if (length, revoked_count) != old_counts {
+            let record = (generation, (length, revoked_count));
+            context
+                .run_blocking(move |context| {
+                    write_record_file(&context.get_download_environment(), RESTART_FILE, &record)
+                })
+                .await?;
+        }
+        Ok(Some(checked_count))
+    }
+
+    /// Downloads revocations until `revoked` has `target_count`, and adds them to the directory. Returns whether no server
+    /// has a further one.
+    async fn store_revocations(&self, view: &View, mut revoked: ClientSet, target_count: usize) -> Result<bool> {
+        let context = &self.session.context;
         let admissions = context.run_blocking(|context| context.open_directory()?.read_admissions()).await?;
         let has_all_revocations =
-            download_revocations(self.session, view, &admissions, &mut revoked, target_revoked_count).await;
-        if revoked.len() != old_revoked_count {
+            download_revocations(self.session, view, &admissions, &mut revoked, target_count).await;
+        let old_revoked = context.run_blocking(Context::open_directory).await?.get_revoked().clone();
+        let revoked = revoked.union(&old_revoked);
+        if revoked != old_revoked {
             context
                 .run_blocking(move |context| {
                     Directory::replace(&context.get_download_environment(), &admissions, revoked)
@@ -338,6 +427,14 @@ impl Synchronizer<'_> {
                 return Some(page);
             }
         }
+    }
+}
+
+/// Reads a file whose absence is safe: it makes the client stricter, or repeats a download.
+fn read_replaceable_record<T: DeserializeOwned>(environment: &Environment, name: &'static str) -> Result<Option<T>> {
+    match read_record_file(environment, name) {
+        Err(ClientError::Damaged { .. }) => Ok(None),
+        result => result,
     }
 }
 

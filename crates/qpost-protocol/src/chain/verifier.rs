@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ChainElement, ChainPosition, Checkpoint, EpochCertificate, EpochProof, EpochStatement, SignerSet};
 use crate::epoch::{Epoch, ThresholdBound};
-use crate::keys::NetworkId;
+use crate::keys::{NetworkId, VerifyingKey};
 use crate::parameters::get_threshold;
 
 /// The reason that a chain element, a certificate or an epoch is refused.
@@ -68,6 +68,11 @@ impl ChainVerifier {
     /// Returns the checkpoint of the latest element.
     pub fn get_head(&self) -> Option<Checkpoint> {
         self.head.as_ref().map(|&(_, checkpoint)| checkpoint)
+    }
+
+    /// Iterates over the keys of the latest signer set.
+    pub fn iter_signer_keys(&self) -> impl Iterator<Item = &VerifyingKey> {
+        self.head.iter().flat_map(|(signers, _)| &signers.keys)
     }
 
     /// Returns whether the latest element is the verifier's checkpoint or a later one.

@@ -1,17 +1,17 @@
 //! Answers the probes of other servers, and the organizer's monitor.
 
 use qpost_net::Connection;
-use qpost_protocol::chain::ChainPosition;
+use qpost_protocol::chain::{ChainPosition, EpochProof};
 use qpost_protocol::codec::encode;
 use qpost_protocol::delegation::ServerCredential;
 use qpost_protocol::keys::{ExchangeKey, Signed};
-use qpost_protocol::query::{MonitorAnswer, MonitorPermit, ProbeAnswer, Query};
+use qpost_protocol::query::{MonitorAnswer, MonitorPermit, ProbeAnswer, Query, SignerProof, SignerTransportKey};
 use qpost_protocol::wire::Refusal;
 
 use super::Inbound;
 use super::quota::{Quotas, Resource};
 use super::{InboundError, send_payload};
-use crate::epochs::read_proof;
+use crate::epochs::{read_chain_key, read_proof};
 use crate::membership::send_introduction;
 use crate::monitoring::build_health_report;
 
@@ -52,7 +52,20 @@ async fn answer_monitor(inbound: &Inbound, next_position: ChainPosition, known_h
     Ok((build_health_report(&inbound.monitoring), proof))
 }
 
-/// Answers `query` if the organizer has authorized `remote_key` for it, and otherwise sends nothing.
+/// Returns `None` if this server has no key of the current signer set.
+async fn build_signer_proof(inbound: &Inbound, next_position: ChainPosition) -> Option<SignerProof> {
+    let (context, view) = (&inbound.context, inbound.context.get_view());
+    let (environment, position) = (context.environment.clone(), view.state.chain.get_position());
+    let key = context.environment.run_blocking(move || read_chain_key(&environment, position)).await.ok()??;
+    let transport_key = SignerTransportKey(context.identity.admission.keys.value.endpoint.transport_key);
+    Some(SignerProof {
+        parameters: view.state.parameters.clone(),
+        transport_key: key.sign_value(view.state.network, transport_key),
+        page: EpochProof { epoch: None, ..read_proof(&inbound.chain, view, next_position).await.ok()? },
+    })
+}
+
+/// Answers `query` if it is public or the organizer has authorized `remote_key` for it, and otherwise sends nothing.
 pub async fn serve_query(
     inbound: &Inbound,
     quotas: &Quotas,
@@ -83,6 +96,11 @@ pub async fn serve_query(
         Query::ListAdmissions(permit) if is_monitor_authentic(inbound, remote_key, &permit) => {
             has_quota(Resource::Monitor(remote_key)).then_some(()).ok_or(InboundError::OverQuota)?;
             encode(&inbound.context.get_view().state.build_admission_list())
+        }
+        Query::ProveSigner { next_position } => {
+            has_quota(Resource::SignerProof).then_some(()).ok_or(InboundError::OverQuota)?;
+            let Some(proof) = build_signer_proof(inbound, next_position).await else { return Ok(()) };
+            encode(&proof)
         }
         _ => return Err(InboundError::Unauthorized),
     };

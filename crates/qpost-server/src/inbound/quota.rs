@@ -23,6 +23,8 @@ pub enum Resource {
     /// Counted per serial number of the parameters.
     RestartOrder(u32),
     Probe(ServerId),
+    /// Counted over all initiators, since they are anonymous.
+    SignerProof,
     Monitor(ExchangeKey),
 }
 

@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
+use qpost_protocol::Round;
+use qpost_protocol::poll::FetchScheme;
 use qpost_protocol::query::HealthReport;
 
 use self::history::{CommitHistory, record_commits};
@@ -17,10 +19,15 @@ pub use self::probe::{ContactSummary, probe_bootstrap};
 use self::probe::{Contacts, run_probes};
 pub use self::status::{build_status, report_status, run_status_reports};
 pub use self::survey::fetch_proven_summary;
-use crate::attempt::AttemptHistory;
+use crate::attempt::{AttemptHistory, Pipeline};
 use crate::context::Context;
+use crate::entry::find_accepting_epoch;
+use crate::ledger::LedgerState;
 use crate::membership::EpochKeys;
 use crate::migration::count_missing_rows;
+
+/// The newest rows, which every window includes.
+const RECENT_ROWS: u64 = 4096;
 
 /// The measurements of one run of the server's tasks.
 pub struct Monitoring {
@@ -30,6 +37,8 @@ pub struct Monitoring {
     pub contacts: Mutex<Contacts>,
     history: Mutex<CommitHistory>,
     attempts: Arc<AttemptHistory>,
+    /// The latest round whose polls had a manifest, or else the round of the start.
+    last_poll_round: Mutex<Round>,
 }
 
 impl Monitoring {
@@ -39,7 +48,25 @@ impl Monitoring {
         dropbox: Dropbox,
         attempts: Arc<AttemptHistory>,
     ) -> Self {
-        Self { context, epoch_keys, dropbox, contacts: Mutex::default(), history: Mutex::default(), attempts }
+        let (contacts, history, last_poll_round) = (Mutex::default(), Mutex::default(), context.get_round().into());
+        Self { context, epoch_keys, dropbox, contacts, history, attempts, last_poll_round }
+    }
+
+    /// Updates `last_poll_round`, and returns its age. The traces cover one round, so this must run in each.
+    fn count_idle_poll_rounds(&self) -> u64 {
+        let (traces, round, mut last_round) =
+            (self.attempts.list_traces(), self.context.get_round(), self.last_poll_round.lock());
+        let agreed = traces
+            .iter()
+            .filter(|trace| trace.pipeline == Pipeline::Poll && trace.leader.is_some() && trace.round <= round);
+        *last_round = agreed.map(|trace| trace.round).fold(round.min(*last_round), Round::max);
+        round - *last_round
+    }
+
+    /// Returns whether clients cannot know an epoch that this server accepts.
+    fn is_certified_epoch_refused(&self, state: &LedgerState) -> bool {
+        let is_refused = |number| find_accepting_epoch(state, number, self.context.get_round()).is_err();
+        state.chain.certified.as_ref().is_none_or(|certified| is_refused(certified.epoch_number))
     }
 }
 
@@ -55,7 +82,14 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
     let state = &monitoring.context.get_view().state;
     let parameters = state.get_parameters();
     let (first_observed_round, commits) = monitoring.history.lock().list_commits();
+    let end_row =
+        state.rows.end.saturating_sub(state.find_committed_bodies().map_or(0, |(_, layout)| layout.get_row_count()));
+    let recent_rows = state.rows.start.max(end_row.saturating_sub(RECENT_ROWS)).min(end_row)..end_row;
     HealthReport {
+        lacks_recent_rows: monitoring.dropbox.count_missing_rows(state.epoch.get_code(), recent_rows) > 0,
+        reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true),
+        idle_poll_round_count: monitoring.count_idle_poll_rounds(),
+        is_certified_epoch_refused: monitoring.is_certified_epoch_refused(state),
         unix_millis: monitoring.context.environment.clock.get_unix_millis(),
         is_caught_up: monitoring.context.ledger.is_caught_up(),
         member_count: state.members.len(),

@@ -37,7 +37,8 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         let progress = monitoring.context.progress.lock();
         (progress.rounds_served, progress.waiting_reason.clone(), monitoring.contacts.lock().build_summary())
     };
-    let waiting_reason = match state.has_current_certificate(monitoring.context.get_round())
+    let waiting_reason = match (state.has_current_certificate(monitoring.context.get_round())
+        && !monitoring.is_certified_epoch_refused(state))
         || !monitoring.context.ledger.is_caught_up()
     {
         true => waiting_reason,
@@ -87,6 +88,7 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
 async fn report_periodically(monitoring: &Monitoring) -> Infallible {
     loop {
         report_status(monitoring);
+        monitoring.count_idle_poll_rounds();
         let round = monitoring.context.get_round();
         let is_past_middle = monitoring.context.environment.clock.get_unix_millis()
             >= monitoring.context.parameters.get_round_time(round, STATUS_TIME);

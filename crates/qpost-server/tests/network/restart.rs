@@ -1,12 +1,17 @@
 //! The organizer's restart.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
+use qpost_admin::monitor::{Monitor, MonitorCredential, NetworkHealth};
 use qpost_admin::restart::{RestartOptions, RestartPlan, survey_network};
 use qpost_admin::{AdminError, OrderFile, ParameterChanges, RevocationKey, RevocationTargets};
-use qpost_net::MAX_HELLO_BYTES;
+use qpost_net::{MAX_HELLO_BYTES, discover_endpoint};
+use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::encode;
+use qpost_protocol::keys::{ExchangeSecret, Secret};
 use qpost_protocol::{ClientId, ServerId};
+use qpost_runtime::{Disk, Environment};
 use qpost_server::{Observer, Phase};
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
@@ -286,4 +291,204 @@ fn old_copy_of_the_directory_revokes_later_online_keys_and_no_future_one() {
     assert!(revoke_online(&mut cluster, key, "client1").unwrap_err().to_string().contains("is revoked"));
     let key = cluster.network.organizer.authorize_revoker(2, 1000 * ROUND).unwrap();
     revoke_online(&mut cluster, key, "client1").unwrap();
+}
+
+#[test]
+fn client_without_its_epoch_file_accepts_the_lowered_threshold_and_four_key_holders() {
+    let mut cluster = Cluster::start_network(11, 10, ParameterChanges::default());
+    cluster.crash_servers(0..5);
+    cluster.run_rounds(2);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(20);
+    cluster.stop_client(1);
+    cluster.simulation.get_disk(cluster.clients[1].0).remove_file("epoch.bin").unwrap();
+    cluster.crash_servers(5..6);
+    cluster.run_rounds(8);
+    cluster.start_client(1);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(10);
+}
+
+/// Makes `endpoints` those of servers that have all been replaced at their addresses.
+fn replace_transport_keys(endpoints: &mut [Endpoint]) {
+    let transport_key = ExchangeSecret(Secret::from_bytes([1; 32])).get_public_key();
+    endpoints.iter_mut().for_each(|endpoint| endpoint.transport_key = transport_key);
+}
+
+#[test]
+fn client_and_monitor_find_servers_with_unknown_keys_at_known_addresses() {
+    let mut cluster =
+        Cluster::start_network(12, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
+    let mut invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
+    replace_transport_keys(&mut invitation.bootstrap);
+    let host = cluster.simulation.add_host("client2");
+    qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
+    cluster.install_client(host);
+    cluster.run_rounds(4);
+    cluster.send_text(0, 2);
+    cluster.assert_all_read(10);
+
+    let mut credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    replace_transport_keys(&mut credential.bootstrap);
+    let (network, address) = (credential.network, credential.bootstrap[0].address.clone());
+    assert_eq!(query_health(&mut cluster, credential, None).unwrap().report_count, 10);
+
+    // To a later initiator, these are former servers.
+    let discover_later = move |environment: Environment| async move {
+        let clock = environment.clock.with_offset(100 * ROUND.as_millis() as i64);
+        discover_endpoint(
+            &Environment { clock, ..environment },
+            network,
+            address,
+            Default::default(),
+            &Default::default(),
+        )
+        .await
+    };
+    assert_eq!(cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, discover_later).unwrap(), None);
+}
+
+fn query_health(
+    cluster: &mut Cluster,
+    credential: MonitorCredential,
+    members_path: Option<PathBuf>,
+) -> Result<NetworkHealth, AdminError> {
+    let run_monitor =
+        |environment| async move { Monitor::open(environment, credential, members_path)?.query_health().await };
+    cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_monitor).unwrap()
+}
+
+#[test]
+fn monitor_reports_an_outage_while_the_epoch_cannot_be_certified() {
+    let mut cluster = Cluster::start_network(13, 10, ParameterChanges::default());
+    let credential = cluster.network.organizer.authorize_monitor(Duration::MAX);
+    let directory = tempfile::tempdir().unwrap();
+    let members_path = Some(directory.path().join("members.txt"));
+    (0..2).for_each(|client| cluster.stop_client(client));
+    cluster.run_rounds(8);
+    assert_eq!(query_health(&mut cluster, credential.clone(), members_path.clone()).unwrap().alerts, []);
+    (0..4).for_each(|server| cluster.wipe_server(server));
+    cluster.run_rounds(12);
+    let health = query_health(&mut cluster, credential, members_path).unwrap();
+    assert_eq!(health.describe_verdict(), "The network is not delivering mail.");
+    assert!(health.alerts[0].condition.contains("refuse every client"), "{:?}", health.alerts);
+}
+
+#[test]
+fn lost_rows_are_resent_and_older_ones_stay_readable() {
+    let options = ClusterOptions { client_count: 3, has_jitter: true, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(14, 10, ParameterChanges::default(), options);
+    cluster.stop_client(1);
+    cluster.send_text(2, 1);
+    cluster.run_rounds(4);
+    cluster.stop_client(2);
+    let first_lost_row = cluster.get_status(9).retained_row_count;
+    cluster.send_text(0, 1);
+    cluster.run_rounds(8);
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(2);
+    let request = cluster.network.organizer.request_survey().unwrap();
+    let run_survey = |environment| async move { survey_network(&environment, &request).await };
+    let mut survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    survey
+        .holdings
+        .values_mut()
+        .for_each(|holdings| holdings.missing_rows.insert(0, first_lost_row..first_lost_row + 5));
+    let options = RestartOptions { min_threshold: Some(1), ..Default::default() };
+    let (order, plan) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
+    assert_eq!(plan.count_lost_rows(&survey.ledger), 5);
+    cluster.submit_order(order).unwrap();
+    cluster.start_client(1);
+    cluster.assert_all_read(30);
+}
+
+#[test]
+fn client_that_knows_a_discarded_revocation_learns_of_the_next_one() {
+    let mut cluster = start_network_with_former_members(15);
+    let key = cluster.network.organizer.authorize_revoker(1, 1000 * ROUND).unwrap();
+    revoke_online(&mut cluster, key, "client2").unwrap();
+    cluster.run_rounds(3);
+    cluster.crash_servers(5..16);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    let (restart, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    for order in [restart, cluster.network.organizer.revoke_client(ClientId(1)).unwrap()] {
+        cluster.submit_order(order).unwrap();
+        cluster.run_rounds(6);
+    }
+    let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
+    let result =
+        cluster.simulation.run_task(host, ROUND, |_| async move { client.queue_message("client1", "text").await });
+    assert!(matches!(result.unwrap(), Err(qpost_client::ClientError::RevokedRecipient(_))));
+}
+
+#[test]
+fn old_copy_of_the_directory_revokes_the_later_slots_of_an_operator() {
+    let mut cluster = Cluster::start_network(16, 10, ParameterChanges::default());
+    let organizer = &mut cluster.network.organizer;
+    organizer.invite_operators(&[("college".into(), 1)]).unwrap();
+    let old_registry = organizer.get_registry().clone();
+    let grant = organizer.invite_operators(&[("college".into(), 2)]).unwrap().remove(0);
+    organizer.restore_registry(old_registry).unwrap();
+    let order = organizer.revoke_targets(&RevocationTargets { operators: vec![ServerId(10)], ..Default::default() });
+    cluster.submit_order(order.unwrap()).unwrap();
+    let host = cluster.simulation.add_host("college");
+    let slot = grant.select_slot(Some(ServerId(11))).unwrap();
+    qpost_server::init_slot_server(&cluster.simulation.get_environment(host), &slot, "college:7400").unwrap();
+    let run_server = |environment| async move {
+        let options = qpost_server::ServerOptions {
+            listen_address: None,
+            upload_mbit_per_second: None,
+            bootstrap: Vec::new(),
+            observer: std::sync::Arc::new(()),
+        };
+        qpost_server::run_server(environment, options, tokio::time::sleep(3 * ROUND)).await
+    };
+    assert!(
+        cluster.simulation.run_task(host, 10 * ROUND, run_server).unwrap().unwrap_err().to_string().contains("revoked")
+    );
+}
+
+#[test]
+#[should_panic(expected = "the replaced invitation admits a client")]
+fn reissue_voids_the_earlier_invitation() {
+    let mut cluster =
+        Cluster::start_network(17, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
+    let invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
+    cluster.network.organizer.reissue_client(ClientId(2), 2000 * ROUND).unwrap();
+    let host = cluster.simulation.add_host("client2");
+    qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
+    cluster.install_client(host);
+    cluster.run_rounds(5);
+    let delivered = cluster.servers[0].log.lock().delivered.clone();
+    assert!(delivered.iter().all(|id| id.client != ClientId(2)), "the replaced invitation admits a client");
+}
+
+#[test]
+#[should_panic(expected = "the old credential still reads the status")]
+fn monitoring_credential_can_be_revoked() {
+    let mut cluster = Cluster::start_network(18, 10, ParameterChanges::default());
+    let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    cluster.run_rounds(1);
+    let order =
+        cluster.network.organizer.revoke_targets(&RevocationTargets { has_online_keys: true, ..Default::default() });
+    cluster.submit_order(order.unwrap()).unwrap();
+    assert!(query_health(&mut cluster, credential, None).is_err(), "the old credential still reads the status");
+}
+
+#[test]
+#[should_panic(expected = "the client is stranded")]
+fn client_finds_the_network_although_no_known_address_has_a_server() {
+    let mut cluster =
+        Cluster::start_network(19, 10, ParameterChanges { client_capacity: Some(3), ..Default::default() });
+    let mut invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
+    invitation.bootstrap.iter_mut().for_each(|endpoint| endpoint.address = endpoint.address.replace(":7400", ":7399"));
+    let host = cluster.simulation.add_host("client2");
+    qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
+    cluster.install_client(host);
+    cluster.run_rounds(5);
+    let delivered = cluster.servers[0].log.lock().delivered.clone();
+    assert!(delivered.iter().any(|id| id.client == ClientId(2)), "the client is stranded");
 }

@@ -1,0 +1,22 @@
+# A restart rolled the ledger back
+
+**Found.** Models that tested the programs started former members before a survey. Delivered mail vanished and a revoked client
+sent again, with "0 rows discarded", or the survey found no majority. After a restart from lagging survivors, clients refused the
+network, and returning servers kept divergent rows (L20).
+
+**Cause.** The survey took the most frequent state. Epoch and row numbers were reused after a rollback.
+
+**Fix.** The survey takes the highest state that a server proves with the chain of signer sets and decided blocks. The order
+readmits former members that hold that state, and repeats the registry's revocations in the same step. The next epoch's number is
+its round, which exceeds every earlier number. Servers remove the rows of discarded blocks, and propose their client revocations
+again. Clients of a restarted network download the directory by the ledger's counts.
+
+**Alternatives and limits.** A proof alone would leave two current members and five former ones without a restart, hence the
+readmission. A revocation by an online key that neither a server nor the organizer still has cannot be repeated.
+
+**Tests.** `two_current_members_and_five_former_ones_restart_from_the_latest_state`,
+`restart_from_lagging_survivors_repeats_revocations_and_replaces_the_discarded_rows`,
+`client_that_knows_a_discarded_revocation_learns_of_the_next_one`.
+
+**Cost.** If reports differ, the survey downloads the chain from its root and a snapshot, which its permit now authorizes. Each
+client downloads the directory once more per restart.

@@ -1,0 +1,20 @@
+# Orders inherited the values of unsubmitted ones
+
+**Found.** Models that tested the programs found three cases. A restart lowered t while `sign` printed "3, was 3". A restart
+applied a deleted retention order, which expired mail (L25). A refused rise of t made later orders fail and new invitations
+unusable (W11).
+
+**Cause.** The registry stored each order's parameters at signing, and every later token started from them.
+
+**Fix.** A restart takes its parameters from the surveyed ledger, and always states its threshold. `set-parameters` prints every
+value, omits an unconfirmed rise of t, and refuses to repeat an unconfirmed fall. Invitations take the lower of the signed and the
+confirmed bound. A capacity that the ledger would refuse is refused at signing (H17).
+
+**Alternatives and limits.** Dropping an unconfirmed fall as well was rejected: if it is in effect, a client that was offline
+meanwhile needs its `threshold_serial` in all later parameters.
+
+**Tests.** `later_orders_do_not_inherit_the_threshold_of_an_unsubmitted_restart`,
+`unconfirmed_rise_of_the_threshold_reaches_no_later_order_or_invitation`,
+`capacity_is_bounded_by_the_servers_and_an_unconfirmed_rise_can_be_replaced`.
+
+**Cost.** After lowering t, the next parameter order needs an import or the option again.

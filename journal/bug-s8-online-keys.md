@@ -1,0 +1,14 @@
+# An old directory missed online keys and slots
+
+**Found.** Models that tested the programs restored the organizer's backup. `revoke --online-keys` was "in effect" while a later
+key still revoked, and a revoked operator used a later slot (S14).
+
+**Cause.** Each order listed only what that registry knew.
+
+**Fix.** One order revokes all online keys issued before its time. A new key carries the organizer's statement of its time, which
+`revoke-online` submits first. Revoking an operator also revokes its grant's key.
+
+**Tests.** `old_copy_of_the_directory_revokes_later_online_keys_and_no_future_one`,
+`old_copy_of_the_directory_revokes_the_later_slots_of_an_operator`.
+
+**Cost.** The first use of a key takes one more block. The order relies on the offline machine's clock.
