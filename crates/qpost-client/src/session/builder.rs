@@ -53,6 +53,7 @@ pub struct Plan {
     pub fetch: FetchPlan,
     /// Whether the following rounds should use the next committee.
     pub needs_other_committee: bool,
+    pub committed_revoked_count: u32,
 }
 
 /// A fetch that has been built.
@@ -101,6 +102,8 @@ pub struct Builder {
     pub(super) state: RequestState,
     /// The latest submission of each mailbox whose reservation is durable.
     reservations: BTreeMap<ClientId, SubmissionId>,
+    /// The revocations that the latest authentic mailbox reply counts. An entry committee cannot conceal these.
+    committed_revoked_count: u32,
     /// Each recent fetch, and whether a reply to it had cells.
     fetches: BTreeMap<SubmissionId, (Arc<Fetch>, bool)>,
 }
@@ -115,7 +118,7 @@ impl Builder {
 
     fn load(context: &Context) -> Result<Self> {
         let (secret, state) = (context.identity.derive_message_secret(), RequestState::load(context)?);
-        Ok(Self { secret, state, reservations: BTreeMap::new(), fetches: BTreeMap::new() })
+        Ok(Self { secret, state, reservations: BTreeMap::new(), committed_revoked_count: 0, fetches: BTreeMap::new() })
     }
 
     /// Runs `job`. If it has a reply, returns the worker's job for that reply.
@@ -171,7 +174,14 @@ impl Builder {
         let schedules = self.state.mailboxes.values().map(|mailbox| &mailbox.schedule);
         let rows = schedules.clone().map(Schedule::get_rows).max_by_key(|rows| rows.end).unwrap_or_default();
         let oldest_owed_row = schedules.map(Schedule::get_oldest_owed_row).min().unwrap_or(0);
-        Some(Plan { view, id, inputs, fetch: FetchPlan { header, rows, oldest_owed_row }, needs_other_committee })
+        Some(Plan {
+            view,
+            id,
+            inputs,
+            fetch: FetchPlan { header, rows, oldest_owed_row },
+            committed_revoked_count: self.committed_revoked_count,
+            needs_other_committee,
+        })
     }
 
     /// Returns each member's `Submit`, and the `Relay`. A dummy is encrypted and shared like a real cell.
@@ -234,6 +244,7 @@ impl Builder {
         let sums = fetch.secrets.open_mailbox(&fetch.view.epoch, &fetch.view.keys[&id.client], reply);
         if sums.is_some() {
             self.state.apply_restarts(&format).then_some(())?;
+            self.committed_revoked_count = format.revoked_count;
             let mailbox = self.state.get_mailbox(id.client);
             #[cfg(feature = "lab")]
             mailbox.schedule.skip_rows_before(

@@ -64,6 +64,8 @@ struct RoundLoop {
     deliveries: mpsc::Receiver<Box<Delivery>>,
     members: BTreeMap<ServerId, Member>,
     choice: u8,
+    /// The lower bound of a status's `revoked_count`.
+    committed_revoked_count: u32,
     needs_other_committee: bool,
     acknowledgements: Option<AcknowledgementSet>,
     /// The latest submission's round, from the `save_count`-th acknowledgement until the worker is told.
@@ -113,6 +115,7 @@ pub async fn run_rounds(
         members,
         choice,
         needs_other_committee: false,
+        committed_revoked_count: 0,
         acknowledgements,
         unreported_saved_round: None,
         status_acknowledgements: None,
@@ -294,7 +297,8 @@ impl RoundLoop {
     /// round, and no other copy forks its conversations.
     fn may_send_mail(&self, round: Round) -> bool {
         let checked_count = self.session.shared.checked_revoked_count.load(Ordering::Relaxed);
-        self.find_recent_status(round).is_some_and(|status| status.revoked_count <= checked_count)
+        self.find_recent_status(round)
+            .is_some_and(|status| status.revoked_count.max(self.committed_revoked_count) <= checked_count)
             && self.clock_error_millis.is_none()
             && !self.session.health.lock().has_other_copy(round)
     }
@@ -344,7 +348,8 @@ impl RoundLoop {
         if let Some(offset) = acknowledgements.find_clock_offset(self.session.get_clock_offset()) {
             self.session.set_clock_offset(offset);
         }
-        let status = acknowledgements.find_status()?;
+        let mut status = acknowledgements.find_status()?;
+        status.revoked_count = status.revoked_count.max(self.committed_revoked_count);
         self.latest_status = Some((acknowledgements.round, status));
         self.clock_error_millis = acknowledgements.find_clock_error();
         Some(status)
@@ -394,6 +399,7 @@ impl RoundLoop {
 
         let (response, mut polls) = oneshot::channel();
         self.queue_job(Job::ChoosePolls { view, id, plan: plan.fetch.clone(), response });
+        self.committed_revoked_count = plan.committed_revoked_count;
         // A committee that has lost a submission gets one more, which must not be the resend.
         let may_send_mail = self.may_send_mail(round) && !plan.needs_other_committee;
         let mut cell = early_cell.unwrap_or_else(|| self.request_cell(round, may_send_mail));

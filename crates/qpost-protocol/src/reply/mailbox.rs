@@ -41,6 +41,8 @@ pub struct MailboxFormat {
     pub degree: usize,
     /// The secrets per row.
     pub lanes: usize,
+    /// The number of revoked clients at that commit, which an entry committee could conceal.
+    pub revoked_count: u32,
     /// What the organizer's restarts have discarded.
     pub restarts: RestartLog,
 }

@@ -17,6 +17,7 @@ fn create_mailbox_format() -> MailboxFormat {
         confirmation,
         degree: 6,
         lanes: 3,
+        revoked_count: 0,
         restarts: Default::default(),
     }
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use qpost_net::Traffic;
+use qpost_net::{NetError, Traffic, discover_endpoint};
 use qpost_protocol::admission::Endpoint;
+use qpost_protocol::chain::ChainVerifier;
 use qpost_protocol::codec::DecodeError;
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::wire::Refusal;
@@ -66,11 +67,12 @@ pub async fn download_base_view(
     presence: &Presence,
     traffic: &Traffic,
 ) -> Result<LedgerView, ServerError> {
-    let mut backoff = Backoff::new(RETRY_DELAYS.0);
+    let (mut backoff, mut discovered) = (Backoff::new(RETRY_DELAYS.0), None);
     loop {
         let mut remaining = bootstrap.to_vec();
         remaining.shuffle(&mut environment.entropy.create_rng());
         let downloads = &Downloads::default();
+        remaining.extend(discovered.take());
         let fetch_view = |endpoint| async move {
             let mut bootstrap_peer = BootstrapPeer::connect_to(environment, identity, &endpoint, traffic).await?;
             bootstrap_peer
@@ -101,6 +103,10 @@ pub async fn download_base_view(
                 && bootstrap.contains(endpoint)
             {
                 return Err(ServerError::Refused(refusal));
+            }
+            if discovered.is_none() && matches!(error, JoinError::Connection(NetError::HandshakeRefused { .. })) {
+                let (address, verifier) = (endpoint.address.clone(), ChainVerifier::new(identity.checkpoint));
+                discovered = discover_endpoint(environment, identity.network, address, verifier, traffic).await;
             }
         }
         if let Some((endpoint, error)) = failures.last() {

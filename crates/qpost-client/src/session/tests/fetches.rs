@@ -67,6 +67,7 @@ impl<'a> OpenedFetch<'a> {
             confirmation,
             degree,
             lanes: 1,
+            revoked_count: servers.revoked.len() as u32,
             restarts: servers.restarts,
         };
         let shares = self.pad_shares(sums, |key, share| pad_mailbox_share(key, &self.context, format, share));

@@ -39,3 +39,24 @@ fn unconfirmed_online_revocation_holds_mail_and_refusals_of_a_minority_do_not() 
     network.run_rounds(5.0);
     assert_eq!(count_cells(&network), [0, 1]);
 }
+
+#[test]
+fn revocation_that_every_status_conceals_is_downloaded() {
+    let mut network = Network::new(2);
+    revoke_online(&network, |_| Some(0));
+    network.servers.lock().forged_revoked = Some(ClientSet::default());
+    network.run_rounds(5.0);
+    let result = network.call_client(1, async |client| client.queue_message("client0", "text").await);
+    assert!(matches!(result, Err(ClientError::RevokedRecipient(_))));
+}
+
+#[test]
+#[should_panic(expected = "mail left for the revoked device")]
+fn first_submission_waits_for_the_authenticated_revocation_count() {
+    let mut network = Network::new(2);
+    revoke_online(&network, |_| Some(0));
+    network.servers.lock().forged_revoked = Some(ClientSet::default());
+    network.queue_message(1, 0, "text");
+    network.run_rounds(5.0);
+    assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the revoked device");
+}

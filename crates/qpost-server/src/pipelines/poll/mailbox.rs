@@ -28,6 +28,7 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         confirmation: Default::default(),
         degree: layout.degree,
         lanes: layout.lanes,
+        revoked_count: mailboxes.revoked_count,
         restarts: mailboxes.restarts,
     };
     let shares = opened.fetches.keys().map(|&client| {

@@ -27,6 +27,7 @@ pub struct CommittedMailboxes {
     pub first_row: u64,
     pub first_retained_row: u64,
     pub confirmations: Confirmations,
+    pub revoked_count: u32,
     pub restarts: RestartLog,
     pub shares: MailboxShares,
 }
@@ -60,6 +61,7 @@ async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Opti
         first_row: state.mailbox_first_row,
         first_retained_row: state.extension.first_retained_row,
         confirmations: Confirmations::from_state(state),
+        revoked_count: state.activation.committed_revoked_count,
         restarts: state.build_restart_log(),
         shares,
     }))
