@@ -1,6 +1,8 @@
 //! Servers that join, leave, return and are revoked.
 
-use qpost_admin::ParameterChanges;
+use std::num::NonZeroU64;
+
+use qpost_admin::{ParameterChanges, RevocationTargets};
 use qpost_protocol::ServerId;
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
@@ -232,4 +234,18 @@ fn new_servers_replace_the_dead_ones_during_a_stall() {
     (38..status.quorum).for_each(|_| _ = cluster.add_server());
     cluster.assert_all_read(10);
     assert_eq!(cluster.get_status(0).threshold, 11);
+}
+
+#[test]
+fn joining_server_downloads_a_snapshot_that_takes_longer_than_the_response_timeout() {
+    let mut cluster = start_network(14, 10);
+    // Each revoked slot adds its operator's name to the state.
+    cluster.network.organizer.invite_operators(&[("x".repeat(128), 2000)]).unwrap();
+    let servers = (10..2010).map(ServerId).collect();
+    let order = cluster.network.organizer.revoke_targets(&RevocationTargets { servers, ..Default::default() });
+    cluster.submit_order(order.unwrap()).unwrap();
+    let joined = cluster.add_server();
+    cluster.simulation.set_host_bandwidth(cluster.servers[joined].host, NonZeroU64::new(100_000));
+    cluster.run_rounds(30);
+    assert!(cluster.servers[joined].log.lock().status.is_some(), "the server has no snapshot");
 }
