@@ -12,3 +12,6 @@ most 65,536. The bound is calculated, not measured.
 **Tests.** `capacity_beyond_the_frames_of_a_round_is_refused`.
 
 **Cost.** 10 servers can raise the capacity to 13,107. A capacity that is already in effect stays, and still cannot fall.
+
+**Rejected or failed.** The first version derived t from the number of members. A model that tested it found that one departure
+from 10 servers quadrupled the bound (`departure_does_not_admit_a_much_larger_capacity`).

@@ -10,4 +10,7 @@
 
 **Tests.** `revocation_waits_for_a_commit_if_too_few_holders_of_the_mailboxes_would_remain`.
 
-**Cost.** A revocation of over about a quarter of the servers takes more than one round.
+**Cost.** A revocation of over about a fifth of the servers takes more than one round.
+
+**Rejected or failed.** The first version kept a margin of 5%, and counted inactive members towards 3t + 1. A model that tested it
+stopped the rounds with two crashes beside the revocation. The margin is now 20%, and only active members count.

@@ -207,12 +207,17 @@ pub fn get_lanes(live_count: usize, threshold: usize) -> usize {
     ((9 * live_count).saturating_sub(30 * threshold) / 20).max(1)
 }
 
+/// Returns [`derive_capacity_limit`] under the default threshold of `server_count` servers.
+pub fn get_max_client_capacity(server_count: usize) -> usize {
+    derive_capacity_limit(server_count, get_threshold(server_count))
+}
+
 /// Returns the most mailboxes that an order may set for `server_count` servers. In each round, a server deals its shares
 /// of all mailboxes to all others, and a snapshot of the ledger holds all clients.
-pub fn get_max_client_capacity(server_count: usize) -> usize {
+pub fn derive_capacity_limit(server_count: usize, threshold: usize) -> usize {
     const MAX_DEALT_BYTES: usize = 256 << 20;
     const MAX_SNAPSHOT_CLIENTS: usize = 1 << 16;
-    let lanes = get_lanes(server_count, get_threshold(server_count));
+    let lanes = get_lanes(server_count, threshold);
     let mailbox_bytes = (server_count.max(1) * MAILBOX_ELEMENTS * size_of::<u32>()).div_ceil(lanes * lanes);
     (MAX_DEALT_BYTES / mailbox_bytes).min(MAX_SNAPSHOT_CLIENTS)
 }

@@ -25,6 +25,8 @@ pub struct Activation {
     pub row_reports: BTreeMap<ServerId, RowReport>,
     /// The members and departed servers that have held all rows at some time.
     pub repaired_servers: ServerSet,
+    /// The departed servers of which only the key is kept.
+    pub pruned_servers: ServerSet,
     /// The rounds of the latest two probes since the latest commit, newest first.
     pub probe_rounds: [Option<Round>; 2],
     /// The epoch number and the round at which the next selection from a backlog starts.

@@ -93,6 +93,11 @@ impl LedgerState {
         holder_count.checked_sub(get_dealer_quorum(threshold, degree.min(holder_count)))
     }
 
+    /// Returns the holders of the latest commit that may still fail after a change of the membership.
+    pub(super) fn get_commit_margin(&self) -> usize {
+        self.committed.as_ref().map_or(0, |committed| committed.participants.len() / 5)
+    }
+
     /// Returns whether the submissions of `epoch` can be reshared under `threshold` without a fifth of its key holders,
     /// and by those in `present` if these can reshare them now.
     fn has_input_holders(&self, epoch: &Epoch, present: &ServerSet, threshold: usize) -> bool {
@@ -109,12 +114,11 @@ impl LedgerState {
             return true;
         }
         let present = self.get_present_members();
-        let margin = self.committed.as_ref().map_or(0, |committed| committed.participants.len() / 5);
         let is_probe_pending =
             self.committed.is_some() && self.is_stalled(self.round) && self.find_unresponsive_members().is_none();
         !is_probe_pending
             && self.has_row_holders(threshold)
-            && self.count_spare_commit_holders(&present, threshold) >= Some(margin)
+            && self.count_spare_commit_holders(&present, threshold) >= Some(self.get_commit_margin())
             && self.iter_open_epochs().all(|epoch| self.has_input_holders(epoch, &present, threshold))
     }
 }

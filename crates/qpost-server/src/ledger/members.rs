@@ -151,6 +151,7 @@ impl LedgerState {
             self.activation.repaired_servers.remove(server.get_id());
         }
         self.departed_servers.remove(&server.get_id());
+        self.activation.pruned_servers.remove(server.get_id());
         Arc::make_mut(&mut self.extension.former_grants).remove(&server.get_id());
         self.members.insert(server.get_id(), Member::from_admission(server.clone()));
         self.threshold = self.threshold.max(get_threshold(self.members.len()));
@@ -206,8 +207,8 @@ impl LedgerState {
         }
     }
 
-    /// Forgets each server that left over a retention period ago, and whose grant has expired. A new grant can then use
-    /// its identifier. The key holders of open epochs and the servers in operators' slots stay.
+    /// Forgets the expired grant of each server that left over a retention period ago. It can return until a new grant
+    /// uses its identifier. The key holders of open epochs and the servers in operators' slots stay.
     pub(super) fn prune_departed_servers(&mut self) {
         let unix_millis = self.get_parameters().get_round_time(self.round, 0.0);
         let is_obsolete = |&(&id, departed): &(&ServerId, &DepartedServer)| {
@@ -217,7 +218,7 @@ impl LedgerState {
                 && self.iter_open_epochs().all(|epoch| epoch.find_holder_index(id).is_none())
         };
         for id in Vec::from_iter(self.departed_servers.iter().filter(is_obsolete).map(|(&id, _)| id)) {
-            self.departed_servers.remove(&id);
+            self.activation.pruned_servers.insert(id);
             self.activation.repaired_servers.remove(id);
             Arc::make_mut(&mut self.extension.former_grants).remove(&id);
         }

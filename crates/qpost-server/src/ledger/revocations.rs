@@ -26,9 +26,11 @@ impl LedgerState {
         require_condition(has_spare_member || !self.members.contains_key(&id), Refusal::TooFewServers)?;
         let mut present = self.get_present_members();
         let spare_count = self.count_spare_commit_holders(&present, self.threshold);
+        let is_essential = present.contains(id) && present.len() == get_product_quorum(self.threshold, 1);
+        require_condition(!(self.is_activated() && is_essential), Refusal::TooFewServers)?;
         present.remove(id);
         let remaining_count = self.count_spare_commit_holders(&present, self.threshold);
-        let is_dispensable = remaining_count == spare_count || remaining_count >= Some(self.members.len().div_ceil(20));
+        let is_dispensable = remaining_count == spare_count || remaining_count >= Some(self.get_commit_margin());
         require_condition(!self.is_activated() || is_dispensable, Refusal::Unavailable)
     }
 

@@ -31,7 +31,7 @@ impl LedgerState {
         }
         let is_own_slot = match self.find_server_grant(id) {
             Some(grant) => grant.invitation_key == server.grant.value.invitation_key,
-            None => !self.departed_servers.contains_key(&id),
+            None => !self.departed_servers.contains_key(&id) || self.activation.pruned_servers.contains(id),
         };
         require_condition(is_own_slot, Refusal::InvitationUsed)?;
         let unix_millis = delegation.ok_or(Refusal::SlotReassigned)?.assignment.value.unix_millis;

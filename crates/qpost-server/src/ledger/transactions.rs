@@ -7,7 +7,7 @@ use qpost_protocol::admission::{ClientAdmission, Grant, KeyAnnouncement, MAX_NAM
 use qpost_protocol::delegation::Delegation;
 use qpost_protocol::keys::{Signable, Signed, VerifyingKey};
 use qpost_protocol::parameters::{
-    MAX_CLIENT_CAPACITY, Parameters, get_max_client_capacity, get_product_quorum, get_round_quorum, get_threshold,
+    MAX_CLIENT_CAPACITY, Parameters, derive_capacity_limit, get_product_quorum, get_round_quorum, get_threshold,
 };
 use qpost_protocol::restart::Restart;
 use qpost_protocol::wire::Refusal;
@@ -158,8 +158,11 @@ impl LedgerState {
         }
         let member_key = self.members.get(&id).map(|member| &member.admission.keys.value.verifying_key);
         match member_key.or(self.departed_servers.get(&id).map(|departed| &departed.verifying_key)) {
-            Some(known_key) => require_condition(*known_key == keys.verifying_key, Refusal::InvitationUsed),
-            None => self.check_grant(&server.grant.value, round),
+            Some(known_key) if *known_key == keys.verifying_key => Ok(()),
+            Some(_) if member_key.is_some() || !self.activation.pruned_servers.contains(id) => {
+                Err(Refusal::InvitationUsed)
+            }
+            _ => self.check_grant(&server.grant.value, round),
         }
     }
 
@@ -235,9 +238,9 @@ impl LedgerState {
     fn check_parameters(&self, new: &Parameters) -> Result<(), Refusal> {
         let member_count = self.members.len();
         require_condition(self.are_parameters_allowed(new, member_count, self.get_quorum_lanes()), Refusal::Rejected)?;
-        let max_capacity = get_max_client_capacity(member_count).max(self.get_parameters().client_capacity);
-        require_condition(!self.is_activated() || new.client_capacity <= max_capacity, Refusal::CapacityTooLarge)?;
         let threshold = self.get_next_threshold(new, member_count);
+        let max_capacity = derive_capacity_limit(member_count, threshold).max(self.get_parameters().client_capacity);
+        require_condition(!self.is_activated() || new.client_capacity <= max_capacity, Refusal::CapacityTooLarge)?;
         require_condition(self.is_threshold_supported(threshold), Refusal::ThresholdDelayed)
     }
 

@@ -187,3 +187,14 @@ fn every_consensus_quorum_of_a_shrinking_network_can_certify() {
         }
     }
 }
+
+#[test]
+fn member_that_misses_a_few_commits_stays_a_signer() {
+    let mut state = create_certified_state(15);
+    state.hand_over_chain();
+    state.run_rounds(4, &create_set(0..13));
+    while state.chain.pending.is_some() {
+        state.try_certify(13).unwrap();
+    }
+    assert_eq!(state.chain.signer_ids, create_set(0..15));
+}

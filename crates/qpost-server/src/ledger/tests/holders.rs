@@ -170,8 +170,18 @@ fn revocation_waits_for_a_commit_if_too_few_holders_of_the_mailboxes_would_remai
     state.run_rounds(1, &create_set(0..14));
     state.committed.as_mut().unwrap().mailbox_layout.degree = 6;
     let create_revocation = |id| create_order(Order::RevokeServer(ServerId(id)));
-    (0..4).for_each(|id| state.try_transaction(create_revocation(id)).unwrap());
-    assert_eq!(state.try_transaction(create_revocation(4)), Err(Refusal::Unavailable.into()));
-    state.run_rounds(1, &create_set(4..14));
-    (4..6).for_each(|id| state.try_transaction(create_revocation(id)).unwrap());
+    (0..3).for_each(|id| state.try_transaction(create_revocation(id)).unwrap());
+    assert_eq!(state.try_transaction(create_revocation(3)), Err(Refusal::Unavailable.into()));
+    state.run_rounds(1, &create_set(3..13));
+    (3..6).for_each(|id| state.try_transaction(create_revocation(id)).unwrap());
+    assert_eq!(state.try_transaction(create_revocation(6)), Err(Refusal::TooFewServers.into()));
+}
+
+#[test]
+fn departure_does_not_admit_a_much_larger_capacity() {
+    let mut state = create_genesis_state(10);
+    state.run_rounds(5, &create_set(0..9));
+    let parameters = Parameters { client_capacity: 50_000, ..state.sign_next_parameters(None).value };
+    let order = create_order(Order::SetParameters(sign_value(ORGANIZER, parameters)));
+    assert_eq!(state.try_transaction(order), Err(Refusal::CapacityTooLarge.into()));
 }

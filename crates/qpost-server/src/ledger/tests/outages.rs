@@ -98,7 +98,8 @@ fn departed_server_is_pruned_after_its_grant_and_a_retention_period_have_ended()
     state.run_rounds(55, &create_set(0..10));
     assert!(state.check_server_admission(&admission, None, state.round).is_ok() && state.try_join(10).is_err());
     state.run_rounds(1, &create_set(0..10));
-    assert!(state.departed_servers.is_empty() && state.extension.former_grants.is_empty());
-    assert!(state.check_server_admission(&admission, None, state.round).is_err());
+    assert!(state.extension.former_grants.is_empty());
+    assert_eq!(state.check_server_admission(&admission, None, state.round), Ok(()));
     state.try_join(10).unwrap();
+    assert!(state.check_server_admission(&admission, None, state.round).is_err());
 }
