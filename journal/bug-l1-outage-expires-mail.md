@@ -21,3 +21,8 @@ processes were upgraded when healthy, with a fallen k, stalled, and before a res
 **Cost.** A shrunken network with a large dropbox keeps its wide code. With 400 of 500 members, a fetch needs 342 of them, and a
 narrow one corrects 59 wrong shares instead of 80 or more. A larger budget restores that. Below the reply quorum, k must still
 fall, and the budget then expires rows older than 7 days.
+
+**What remains.** A model that tested the fix shrank a network until its code needed every member, and then lost mail in a brief
+outage of one. The budget now expires nothing for a day after its code becomes unusable, and refuses mail if it is full. The code
+returns with the servers. A longer outage still expires rows, which `outage_of_a_shrunken_network_for_two_days_expires_no_row`
+shows as an expected failure.

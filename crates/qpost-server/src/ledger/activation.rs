@@ -21,6 +21,8 @@ pub struct Activation {
     is_activated: bool,
     /// The lanes of the code in which the storage budget is counted.
     pub budget_lanes: usize,
+    /// The budget lanes that have become unusable within the last day, and the round at which they did.
+    pub suspended_budget: Option<(usize, Round)>,
     /// The latest report of each member.
     pub row_reports: BTreeMap<ServerId, RowReport>,
     /// The members and departed servers that have held all rows at some time.

@@ -11,6 +11,8 @@ use super::state::LedgerState;
 const MAX_START_PERCENT: u64 = 50;
 /// The percentage at which the budget code becomes the target again. The rest is for the rows that arrive meanwhile.
 const MAX_KEEP_PERCENT: u64 = 75;
+/// The time for which the budget expires no row after its code has become unusable, since the servers may return.
+const SUSPENSION_MILLIS: u64 = 24 * 3600 * 1000;
 
 impl LedgerState {
     /// Returns the code in which the storage budget is counted.
@@ -41,7 +43,14 @@ impl LedgerState {
     /// Updates the budget code, and returns the target lanes: `preferred_lanes`, if the budget allows them.
     pub(super) fn limit_target_lanes(&mut self, preferred_lanes: usize) -> usize {
         let (member_count, threshold, target_lanes) = (self.members.len(), self.threshold, self.codes.target_lanes);
+        let (round, max_rounds) = (self.round, SUSPENSION_MILLIS / self.get_parameters().round_millis);
+        let is_usable = |lanes| Code::from_lanes(lanes).is_usable(member_count, threshold);
+        if let Some((lanes, _)) = self.activation.suspended_budget.take_if(|(lanes, _)| is_usable(*lanes)) {
+            self.activation.budget_lanes = lanes;
+        }
+        self.activation.suspended_budget.take_if(|(_, start_round)| round - *start_round > max_rounds);
         if !self.get_budget_code().is_usable(member_count, threshold) {
+            self.activation.suspended_budget.get_or_insert((self.activation.budget_lanes, round));
             let replier_count = self.get_round_quorum().min(member_count);
             self.activation.budget_lanes =
                 Code::find_widest(|code| code.is_usable(replier_count, threshold)).get_lanes();

@@ -98,6 +98,7 @@ impl LedgerState {
         let first_row = self.find_first_pollable_row(self.round);
         let &(round, row_count) = self.row_checkpoints.iter().find(|&&(_, row_count)| row_count > first_row)?;
         let is_old = self.round - round > self.get_parameters().get_min_retention_rounds();
-        (self.is_upgraded() && self.is_over_budget() && is_old).then_some(row_count)
+        let is_enforced = self.is_upgraded() && self.activation.suspended_budget.is_none();
+        (is_enforced && self.is_over_budget() && is_old).then_some(row_count)
     }
 }

@@ -30,7 +30,6 @@ impl LedgerState {
     fn commit_rows(&mut self, row_count: u64, participants: &ServerSet) {
         self.rows.end += row_count - 1;
         self.reencoding.complete_members = participants.clone();
-        // No statement is certified, so the state is not hashed again.
         self.run_rounds(1, participants);
     }
 
@@ -102,4 +101,28 @@ fn departed_server_is_pruned_after_its_grant_and_a_retention_period_have_ended()
     assert_eq!(state.check_server_admission(&admission, None, state.round), Ok(()));
     state.try_join(10).unwrap();
     assert!(state.check_server_admission(&admission, None, state.round).is_err());
+}
+
+/// Shrinks 14 servers to the 8 that their code needs, and stops one more for `hour_count` hours on day 9.
+fn assert_outage_of_shrunken_network_expires_no_row(hour_count: usize) {
+    let defaults = Parameters::derive_defaults(14, 8, Duration::from_secs(3600), 0);
+    let storage_budget_bytes = BUDGET_ROWS * Code::from_lanes(2).get_row_bytes();
+    let mut state = create_state_with_parameters(14, Parameters { storage_budget_bytes, ..defaults });
+    state.commit_rows(BUDGET_ROWS * 6 / 10, &create_set(0..14));
+    (0..8 * 24).for_each(|_| state.commit_rows(1, &create_set(0..8)));
+    (0..hour_count).for_each(|_| state.commit_rows(1, &create_set(0..7)));
+    state.try_join(7).unwrap();
+    (0..48).for_each(|_| state.commit_rows(1, &create_set(0..8)));
+    assert_eq!((state.rows.start, state.is_storage_full()), (0, false), "the outage has expired rows");
+}
+
+#[test]
+fn brief_outage_of_a_shrunken_network_expires_no_row() {
+    assert_outage_of_shrunken_network_expires_no_row(8);
+}
+
+#[test]
+#[should_panic(expected = "the outage has expired rows")]
+fn outage_of_a_shrunken_network_for_two_days_expires_no_row() {
+    assert_outage_of_shrunken_network_expires_no_row(48);
 }
