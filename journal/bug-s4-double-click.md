@@ -7,6 +7,9 @@ the draft, and one on a recipient removed two. With a suspended client, text ent
 
 **Fix.** The page ignores the second and later clicks of a series on every button. A conversation is inert while another one is opening.
 
-**Tests.** The two tests of double-clicks and that of the suspended client in `composing.test.js`.
+A model that tested the fix found the same mistake in the search: with 3,000 stored texts, typing a name and pressing Enter twice opened the
+first entry of the previous list. The list is now inert until it matches the query.
+
+**Tests.** Those of double-clicks, the slow search and the suspended client in `composing.test.js`.
 
 **Cost.** Quickly repeated clicks on one button, such as "Show earlier messages", count once.

@@ -110,6 +110,20 @@ test("a double-click on a search result opens only that contact", async () => {
   assert.equal(await page.locator("#contact-name").textContent(), "Cem");
 });
 
+test("Enter selects no entry of the previous query while a search is slow", async () => {
+  const page = await openConversation("Ben");
+  daemon.kill("SIGSTOP");
+  try {
+    await page.getByRole("searchbox").fill("Cem");
+    for (let count = 0; count < 2; count++) await page.keyboard.press("Enter");
+  } finally {
+    daemon.kill("SIGCONT");
+  }
+  await waitForRefresh(page);
+  assert.equal(await page.locator("#contact-name").textContent(), "Ben");
+  await page.locator(".entry:focus", { hasText: "Cem" }).waitFor();
+});
+
 test("a double-click on Unblock does not send the draft, which stays readable during the block", async () => {
   const page = await openConversation("Ana");
   await writeDraft(page, "Not ready");
