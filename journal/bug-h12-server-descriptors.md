@@ -14,3 +14,6 @@ timeouts and limit of 256 connections.
 **Tests.** `inbound_connections_leave_descriptors_for_files` and `idle_connection_is_closed`.
 
 **Cost.** Inbound connections get three quarters of the descriptors.
+
+**Still open.** A mailbox, even a revoked one, can keep 4 rounds of connections open, with about 200 MB of incomplete requests
+(`mailbox_cannot_accumulate_connections_over_several_rounds`). 4,096 pending handshakes can hold about 320 MB. No fix was tried yet.

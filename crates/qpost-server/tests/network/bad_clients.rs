@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
+use qpost_net::{Traffic, connect};
 use qpost_protocol::ClientId;
+use qpost_protocol::codec::encode;
 use qpost_protocol::parameters::get_input_lanes;
+use qpost_protocol::wire::Hello;
 
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
-use crate::crafted_client::{Malformation, run_crafted_client};
+use crate::crafted_client::{Malformation, read_credentials, run_crafted_client};
 
 /// The rounds from queueing a message at the start of a round until it is read, without bad clients.
 const LATENCY_ROUNDS: u32 = 4;
@@ -163,4 +166,26 @@ fn bad_clients_harm_no_other_client_among_several_committees() {
 #[ignore = "takes minutes"]
 fn one_bad_client_harms_no_other_client_among_several_committees() {
     assert_only_bad_clients_are_harmed(30, 1, 6);
+}
+
+/// Each open connection can hold incomplete requests of 768 KiB.
+#[test]
+#[should_panic(expected = "connections of one mailbox are open")]
+fn mailbox_cannot_accumulate_connections_over_several_rounds() {
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+    let endpoint = cluster.network.genesis.value.servers[0].keys.value.endpoint.clone();
+    let count_open_connections = |environment| async move {
+        let (credentials, hello) = (read_credentials(&environment), encode(&Hello::Client(ClientId(0))));
+        let mut connections = Vec::new();
+        for _ in 0..100 {
+            connections
+                .push(connect(&environment, &credentials, &endpoint, &hello, &Traffic::new()).await.unwrap().split());
+            tokio::time::sleep(ROUND / 40).await;
+        }
+        let receive_frames =
+            connections.iter_mut().map(|(_, receiver)| tokio::time::timeout(ROUND / 10, receiver.receive_frame(0)));
+        futures::future::join_all(receive_frames).await.iter().filter(|result| result.is_err()).count()
+    };
+    let open_count = cluster.simulation.run_task(cluster.clients[0].0, 10 * ROUND, count_open_connections).unwrap();
+    assert!(open_count <= 64, "{open_count} connections of one mailbox are open");
 }
