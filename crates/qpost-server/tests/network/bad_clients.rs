@@ -175,7 +175,7 @@ fn mailbox_cannot_accumulate_connections_over_several_rounds() {
     let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
     let endpoint = cluster.network.genesis.value.servers[0].keys.value.endpoint.clone();
     let count_open_connections = |environment| async move {
-        let (credentials, hello) = (read_credentials(&environment), encode(&Hello::Client(ClientId(0))));
+        let (credentials, hello) = (read_credentials(&environment).0, encode(&Hello::Client(ClientId(0))));
         let mut connections = Vec::new();
         for _ in 0..100 {
             connections

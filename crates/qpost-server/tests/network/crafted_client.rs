@@ -220,10 +220,10 @@ impl Crafter<'_> {
     }
 }
 
-pub fn read_credentials(environment: &Environment) -> Credentials {
+pub fn read_credentials(environment: &Environment) -> (Credentials, IdentitySeed) {
     let identity = qpost_client::Identity::unlock(environment, qpost_client::Passphrase::refuse_request).unwrap();
     let (network, seed): (NetworkId, IdentitySeed) = postcard::from_bytes(&encode(&identity)).unwrap();
-    Credentials { network, secret: seed.get_transport_secret() }
+    (Credentials { network, secret: seed.get_transport_secret() }, seed)
 }
 
 /// Sends one submission and fetch with the current `malformation` in each round.
@@ -233,7 +233,7 @@ pub async fn run_crafted_client(
     bootstrap: Endpoint,
     malformation: Arc<Mutex<Malformation>>,
 ) -> Result<Infallible, NetError> {
-    let (credentials, hello) = (read_credentials(&environment), encode(&Hello::Client(client)));
+    let ((credentials, seed), hello) = (read_credentials(&environment), encode(&Hello::Client(client)));
     let send_requests = async |endpoint: Endpoint, requests: Vec<Request>| {
         let (mut sender, mut receiver) =
             connect(&environment, &credentials, &endpoint, &hello, &Traffic::new()).await?.split();
