@@ -240,9 +240,9 @@ fn new_servers_replace_the_dead_ones_during_a_stall() {
 fn joining_server_downloads_a_snapshot_that_takes_longer_than_the_response_timeout() {
     let mut cluster = start_network(14, 10);
     // Each revoked slot adds its operator's name to the state.
-    let operators = Vec::from_iter((0..1000).map(|index| (format!("{index:x<128}"), 2)));
+    let operators = Vec::from_iter((0..2000).map(|index| (format!("{index:x<128}"), 2)));
     cluster.network.organizer.invite_operators(&operators).unwrap();
-    let servers = (10..2010).map(ServerId).collect();
+    let servers = (10..4010).map(ServerId).collect();
     let order = cluster.network.organizer.revoke_targets(&RevocationTargets { servers, ..Default::default() });
     cluster.submit_order(order.unwrap()).unwrap();
     let joined = cluster.add_server();
