@@ -14,7 +14,11 @@ again. Clients of a restarted network download the directory by the ledger's cou
 **Alternatives and limits.** A proof alone would leave two current members and five former ones without a restart, hence the
 readmission. A revocation by an online key that neither a server nor the organizer still has cannot be repeated.
 
-**Tests.** `two_current_members_and_five_former_ones_restart_from_the_latest_state`,
+Nor can one whose key has since been revoked. A model that tested the fix showed that, and that a restart by 0.2.0 has no record.
+After such a restart, a returning server now removes its rows from the last row checkpoint that both ledgers have.
+
+**Tests.** `returning_servers_replace_the_rows_that_a_released_restart_order_discarded`,
+`two_current_members_and_five_former_ones_restart_from_the_latest_state`,
 `restart_from_lagging_survivors_repeats_revocations_and_replaces_the_discarded_rows`,
 `client_that_knows_a_discarded_revocation_learns_of_the_next_one`.
 

@@ -7,14 +7,22 @@ unusable (W11).
 **Cause.** The registry stored each order's parameters at signing, and every later token started from them.
 
 **Fix.** A restart takes its parameters from the surveyed ledger, and always states its threshold. `set-parameters` prints every
-value, omits an unconfirmed rise of t, and refuses to repeat an unconfirmed fall. Invitations take the lower of the signed and the
+value, omits an infeasible rise of t, and refuses to repeat an unconfirmed fall. Invitations take the lower of the signed and the
 confirmed bound. A capacity that the ledger would refuse is refused at signing (H17).
 
 **Alternatives and limits.** Dropping an unconfirmed fall as well was rejected: if it is in effect, a client that was offline
 meanwhile needs its `threshold_serial` in all later parameters.
 
-**Tests.** `later_orders_do_not_inherit_the_threshold_of_an_unsubmitted_restart`,
-`unconfirmed_rise_of_the_threshold_reaches_no_later_order_or_invitation`,
+A first version dropped every unconfirmed rise. A model that tested it lost a valid rise that way, and locked an offline client
+out with a fall that followed a rise. The registry now records falls, and `threshold_serial` never decreases.
+
+It also showed that a rollback undid a longer retention. Without a quorum, the restart now keeps the larger retention, budget and
+capacity, and prints its parameters. Invitations also allow an unconfirmed fall that a refused rise followed.
+
+**Tests.** `restart_without_a_quorum_never_shortens_the_retention`,
+`later_orders_do_not_inherit_the_threshold_of_an_unsubmitted_restart`,
+`unconfirmed_rise_of_the_threshold_reaches_only_later_orders_that_the_servers_can_apply`,
+`unconfirmed_fall_after_a_rise_is_repeated_only_on_request`,
 `capacity_is_bounded_by_the_servers_and_an_unconfirmed_rise_can_be_replaced`.
 
 **Cost.** After lowering t, the next parameter order needs an import or the option again.

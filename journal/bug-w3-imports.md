@@ -10,7 +10,11 @@ restores the registry if its output fails. The refusal of an email names base64.
 
 **Alternatives and limits.** After a crash between the two writes, the names still need `reissue`.
 
-**Tests.** `import_refuses_an_unclosed_quote_in_any_column`, `import_refuses_a_name_that_differs_only_in_spaces`,
+The same holds after a partial write to standard output: a model that tested the fix showed that restoring the registry then
+leaves valid invitations unrecorded.
+
+**Tests.** `import_whose_output_is_cut_keeps_the_invitations_that_may_have_left`,
+`import_refuses_an_unclosed_quote_in_any_column`, `import_refuses_a_name_that_differs_only_in_spaces`,
 `import_whose_output_fails_invites_nobody`, `refusal_of_an_email_names_its_base64_encoding`.
 
 **Cost.** A sheet must keep the spacing of an invited name.

@@ -22,7 +22,7 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Grant, Invit
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey};
-use qpost_protocol::parameters::{MIN_SERVERS, Parameters, get_max_client_capacity, get_threshold};
+use qpost_protocol::parameters::{MIN_SERVERS, Parameters, get_max_client_capacity, get_round_quorum, get_threshold};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
 use rand::seq::IndexedRandom;
@@ -266,17 +266,20 @@ impl Organizer {
         let mut parameters = self.registry.get_parameters()?.clone();
         let confirmed = self.read_confirmed_parameters()?;
         if changes.min_threshold.is_none() && parameters.threshold_serial > confirmed.serial {
-            // Omitting a rise changes no threshold, since the ledger keeps its own. A client that has missed a fall
-            // needs it repeated.
-            if parameters.min_threshold < confirmed.min_threshold.max(get_threshold(self.registry.servers.len())) {
+            // The ledger's threshold is at most this, unless an unconfirmed order has raised it.
+            let max_threshold = confirmed.min_threshold.max(get_threshold(self.registry.servers.len()));
+            if self.registry.lowered_threshold.is_some() || parameters.min_threshold < max_threshold {
                 return Err(AdminError::InvalidInput(format!(
                     "an earlier order lets the privacy threshold fall to {}, and may not have been submitted: run `qpost \
                      network import-members` if it is in effect, or pass --min-threshold",
                     parameters.min_threshold
                 )));
             }
-            (parameters.min_threshold, parameters.threshold_serial) =
-                (confirmed.min_threshold, confirmed.threshold_serial);
+            // The ledger refuses such a rise. `threshold_serial` stays, since clients that have missed a fall need it.
+            let server_count = self.registry.list_endpoints().len();
+            if get_round_quorum(server_count, parameters.min_threshold.min(server_count)) > server_count {
+                parameters.min_threshold = max_threshold;
+            }
         }
         if changes.client_capacity.is_some() {
             // An unconfirmed rise can be replaced by a smaller one.
@@ -284,6 +287,11 @@ impl Organizer {
         }
         let parameters = self.update_registry(|registry| {
             parameters.serial = parameters.serial.saturating_add(1);
+            if let Some(threshold) = changes.min_threshold {
+                let pending = registry.lowered_threshold.filter(|_| parameters.threshold_serial > confirmed.serial);
+                registry.lowered_threshold =
+                    pending.into_iter().chain((threshold < parameters.min_threshold).then_some(threshold)).min();
+            }
             let invited_count = registry.servers.iter().filter(|server| !server.is_revoked()).count();
             changes.apply_changes(&mut parameters, registry.list_endpoints().len(), invited_count)?;
             Ok(registry.parameters.insert(parameters).clone())
@@ -308,8 +316,11 @@ impl Organizer {
 
     /// Returns a bound that the network meets whether or not the latest order is in effect.
     fn get_min_threshold(&self) -> usize {
-        let parameters = self.registry.parameters.clone().into_iter().chain(self.read_confirmed_parameters());
-        parameters.map(|parameters| parameters.min_threshold).min().unwrap_or(get_threshold(MIN_SERVERS))
+        let (Some(signed), Ok(confirmed)) = (&self.registry.parameters, self.read_confirmed_parameters()) else {
+            return self.registry.parameters.as_ref().map_or(get_threshold(MIN_SERVERS), |signed| signed.min_threshold);
+        };
+        let lowered = self.registry.lowered_threshold.filter(|_| signed.threshold_serial > confirmed.serial);
+        lowered.into_iter().fold(signed.min_threshold.min(confirmed.min_threshold), usize::min)
     }
 
     fn compute_expiry(&self, lifetime: Duration) -> u64 {

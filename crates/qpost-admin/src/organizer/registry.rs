@@ -80,6 +80,12 @@ pub struct Registry {
     pub membership: Membership,
     /// The online keys that may revoke clients.
     pub online_keys: Vec<(VerifyingKey, Revocation)>,
+    /// The Unix time of the latest revocation of all online keys, or 0. No later key is registered with an earlier time.
+    pub online_key_cutoff_unix_millis: u64,
+    /// The keys of the revoked operator grants.
+    pub revoked_operator_keys: BTreeSet<VerifyingKey>,
+    /// The lowest value to which an order has let `min_threshold` fall. It counts until an import confirms the latest change.
+    pub lowered_threshold: Option<usize>,
 }
 
 impl Registry {
@@ -123,7 +129,12 @@ impl Registry {
 
     /// Returns an order for each revocation that is signed but not confirmed.
     pub fn list_unconfirmed_revocations(&self) -> Vec<Order> {
-        self.list_revocations(Revocation::Signed)
+        let mut orders = self.list_revocations(Revocation::Signed);
+        // A members file confirms neither kind, so every order repeats them.
+        let cutoff = Some(self.online_key_cutoff_unix_millis).filter(|&unix_millis| unix_millis > 0);
+        orders.extend(cutoff.map(Order::RevokeOnlineKeysBefore));
+        orders.extend(self.revoked_operator_keys.iter().copied().map(Order::RevokeOperatorKey));
+        orders
     }
 
     /// Returns an order for each revocation that is in `state`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qpost_protocol::admission::Order;
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::parameters::Parameters;
+use qpost_protocol::parameters::{Parameters, get_max_client_capacity};
 use qpost_protocol::restart::{LedgerSummary, Restart, RestartExtension, SurveyPermit};
 use qpost_protocol::{ServerId, ServerSet};
 
@@ -52,20 +52,29 @@ impl Organizer {
     }
 
     /// Returns the parameters with which the restart of `ledger` has exactly `threshold`. All other values are those in
-    /// effect, because the registry's may come from an order that was never submitted.
+    /// effect, because the registry's may come from an order that was never submitted. Without a consensus quorum, a
+    /// lost block may have applied that order, so the values on which stored mail and invited clients rely are kept.
     fn assign_restart_parameters(
         &mut self,
         ledger: &LedgerSummary,
-        threshold: usize,
+        &RestartPlan { threshold, has_consensus_quorum, ref survivors, .. }: &RestartPlan,
         may_lower_threshold: bool,
     ) -> Result<Parameters, AdminError> {
         let mut parameters =
             self.find_later_epoch(ledger).map_or(&ledger.parameters, |epoch| &epoch.parameters).value.clone();
         self.update_registry(|registry| {
             let signed = registry.get_parameters()?.clone();
+            if !has_consensus_quorum {
+                parameters.retention_rounds = parameters.retention_rounds.max(signed.retention_rounds);
+                parameters.storage_budget_bytes = parameters.storage_budget_bytes.max(signed.storage_budget_bytes);
+                if signed.client_capacity <= get_max_client_capacity(survivors.len()) {
+                    parameters.client_capacity = parameters.client_capacity.max(signed.client_capacity);
+                }
+            }
             let serial = signed.serial.max(ledger.parameters.value.serial).saturating_add(1);
             let threshold_serial = if may_lower_threshold { serial } else { parameters.threshold_serial };
             parameters = Parameters { serial, min_threshold: threshold, threshold_serial, ..parameters };
+            registry.lowered_threshold = may_lower_threshold.then_some(threshold);
             registry.parameters = Some(Parameters { serial, min_threshold: threshold, threshold_serial, ..signed });
             Ok(parameters)
         })
@@ -101,7 +110,7 @@ impl Organizer {
         }
         let (signers, signer_ids) = survey.build_signers(&plan)?;
         let may_lower_threshold = options.min_threshold.is_some() || plan.threshold < survey.ledger.threshold;
-        let parameters = self.assign_restart_parameters(&survey.ledger, plan.threshold, may_lower_threshold)?;
+        let parameters = self.assign_restart_parameters(&survey.ledger, &plan, may_lower_threshold)?;
         let restart = Restart {
             parameters: self.signing_key.sign_value(network, parameters),
             stage: survey.ledger.stage,
@@ -116,11 +125,13 @@ impl Organizer {
         let survivors = survey.ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id));
         let returning = survey.returning_servers.iter().filter(|server| plan.survivors.contains(server.get_id()));
         // A quorum of the members has every decided block, and so every revocation.
-        let repeated_states =
-            [Revocation::Signed, Revocation::Confirmed].into_iter().filter(|_| !plan.has_consensus_quorum);
+        let revocations =
+            [self.registry.list_unconfirmed_revocations(), self.registry.list_revocations(Revocation::Confirmed)];
         let extension = RestartExtension {
-            revocations: repeated_states
-                .flat_map(|state| self.registry.list_revocations(state))
+            revocations: revocations
+                .into_iter()
+                .flatten()
+                .filter(|_| !plan.has_consensus_quorum)
                 .map(|order| self.signing_key.sign_value(network, order))
                 .collect(),
             returning_servers: returning.clone().cloned().collect(),

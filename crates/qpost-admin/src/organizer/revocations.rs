@@ -1,6 +1,5 @@
 //! The signatures of revocations, and of the online keys that may revoke clients.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qpost_protocol::admission::Order;
@@ -32,7 +31,8 @@ impl Organizer {
     /// Signs the revocation of `targets`. The order also has every earlier revocation that is not confirmed, in case that
     /// was never submitted.
     pub fn revoke_targets(&mut self, targets: &RevocationTargets) -> Result<OrderFile, AdminError> {
-        let mut orders = self.update_registry(|registry| {
+        let (unix_millis, seed) = (self.environment.clock.get_unix_millis(), self.seed.clone());
+        let orders = self.update_registry(|registry| {
             for &id in targets.servers.iter().chain(&targets.operators) {
                 registry.get_server_mut(id)?.revocation = Revocation::Signed;
             }
@@ -41,23 +41,20 @@ impl Organizer {
                 let mailboxes = registry.find_mailboxes(id);
                 registry.clients[mailboxes].iter_mut().for_each(|client| client.revocation = Revocation::Signed);
             }
+            // Another copy of the directory may have signed further slots of a grant, and further online keys.
+            for slot in
+                targets.operators.iter().map(|id| &registry.servers[usize::from(id.0)]).filter(|server| server.is_slot)
+            {
+                let operator_seed = derive_operator_seed(&seed, &slot.name, slot.expiry_unix_millis);
+                registry.revoked_operator_keys.insert(SigningKey::from_seed(&operator_seed).get_verifying_key());
+            }
             if targets.has_online_keys {
+                registry.online_key_cutoff_unix_millis =
+                    unix_millis.max(registry.online_key_cutoff_unix_millis.saturating_add(1));
                 registry.online_keys.iter_mut().for_each(|(_, revocation)| *revocation = Revocation::Signed);
             }
             Ok(registry.list_unconfirmed_revocations())
         })?;
-        // Another copy of the directory may have signed further online keys, and further slots of a grant.
-        orders.extend(
-            targets.has_online_keys.then(|| Order::RevokeOnlineKeysBefore(self.environment.clock.get_unix_millis())),
-        );
-        let slots = targets
-            .operators
-            .iter()
-            .map(|id| &self.registry.servers[usize::from(id.0)])
-            .filter(|server| server.is_slot);
-        let seeds = slots.map(|slot| derive_operator_seed(&self.seed, &slot.name, slot.expiry_unix_millis));
-        let operator_keys = BTreeSet::from_iter(seeds.map(|seed| SigningKey::from_seed(&seed).get_verifying_key()));
-        orders.extend(operator_keys.into_iter().map(Order::RevokeOperatorKey));
         if orders.is_empty() {
             return Err(AdminError::InvalidInput("there is nothing to revoke".into()));
         }
@@ -84,7 +81,8 @@ impl Organizer {
         })?;
         let permit = RevocationPermit { key, expiry_unix_millis: self.compute_expiry(lifetime), max_order_count };
         let permit = self.signing_key.sign_value(self.get_network(), permit);
-        let registration = Order::RegisterOnlineKey(key, self.environment.clock.get_unix_millis());
+        let unix_millis = self.environment.clock.get_unix_millis().max(self.registry.online_key_cutoff_unix_millis);
+        let registration = Order::RegisterOnlineKey(key, unix_millis);
         let registration = Some(self.signing_key.sign_value(self.get_network(), registration));
         Ok(RevocationKey { permit, seed, registration, credential: self.authorize_monitor(lifetime) })
     }

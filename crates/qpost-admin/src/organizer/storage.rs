@@ -22,7 +22,9 @@ pub(super) const GENESIS_FILE: &str = "genesis.bin";
 /// The version of all three files in 0.1.0.
 const RELEASED_VERSION: u8 = 2;
 const KEY_VERSION: u8 = 3;
-const REGISTRY_VERSION: u8 = 3;
+const REGISTRY_VERSION: u8 = 4;
+/// The version of the registry in 0.2.0.
+const PREVIOUS_REGISTRY_VERSION: u8 = 3;
 const GENESIS_VERSION: u8 = 2;
 
 /// The name, expiry, revocation, endpoint and absence.
@@ -35,7 +37,7 @@ fn migrate_registry((parameters, servers, clients, membership): ReleasedRegistry
         Invitee { name, expiry_unix_millis, revocation, endpoint, is_absent, ..Invitee::default() }
     };
     let [servers, clients] = [servers, clients].map(|invitees| invitees.into_iter().map(migrate_invitee).collect());
-    Registry { parameters, servers, clients, membership, online_keys: Vec::new() }
+    Registry { parameters, servers, clients, membership, ..Registry::default() }
 }
 
 fn write_record<T: Serialize>(environment: &Environment, name: &str, version: u8, value: &T) -> Result<(), AdminError> {
@@ -146,6 +148,12 @@ pub(super) fn write_registry(environment: &Environment, registry: &Registry) -> 
 }
 
 pub(super) fn read_registry(environment: &Environment) -> Result<Registry, AdminError> {
+    if let Some(record) = read_file(environment, REGISTRY_FILE)?
+        && let Ok((parameters, servers, clients, membership, online_keys)) =
+            decode_record(PREVIOUS_REGISTRY_VERSION, &record)
+    {
+        return Ok(Registry { parameters, servers, clients, membership, online_keys, ..Registry::default() });
+    }
     read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_registry)
 }
 

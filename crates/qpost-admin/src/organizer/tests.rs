@@ -281,14 +281,46 @@ fn passphrase_change_overwrites_the_plaintext_key_also_after_a_crash() {
     assert!(reopened.get_network() == organizer.get_network() && !has_plaintext());
 }
 
-#[test]
-fn unconfirmed_rise_of_the_threshold_reaches_no_later_order_or_invitation() {
-    let mut organizer = create_founded_organizer();
-    organizer.set_parameters(&ParameterChanges { min_threshold: Some(3), ..Default::default() }).unwrap();
-    assert_eq!(organizer.invite_clients(&split_names("ana"), LIFETIME).unwrap()[0].min_threshold, 2);
-    let file = organizer.set_parameters(&ParameterChanges::default()).unwrap();
+/// Returns the `min_threshold` and `threshold_serial` of the order with `min_threshold`.
+fn sign_threshold(organizer: &mut Organizer, min_threshold: Option<usize>) -> Result<(usize, u32), AdminError> {
+    let file = organizer.set_parameters(&ParameterChanges { min_threshold, ..Default::default() })?;
     let Order::SetParameters(parameters) = &file.orders[0].value else { panic!("expected SetParameters") };
-    assert_eq!((parameters.value.serial, parameters.value.min_threshold, parameters.value.threshold_serial), (2, 2, 0));
+    Ok((parameters.value.min_threshold, parameters.value.threshold_serial))
+}
+
+#[test]
+fn unconfirmed_rise_of_the_threshold_reaches_only_later_orders_that_the_servers_can_apply() {
+    let mut organizer = create_founded_organizer();
+    sign_threshold(&mut organizer, Some(3)).unwrap();
+    assert_eq!(organizer.invite_clients(&split_names("ana"), LIFETIME).unwrap()[0].min_threshold, 2);
+    assert_eq!(sign_threshold(&mut organizer, None).unwrap(), (3, 1));
+    organizer.revoke_server(ServerId(0)).unwrap();
+    assert_eq!(sign_threshold(&mut organizer, None).unwrap(), (2, 1));
+}
+
+#[test]
+fn unconfirmed_fall_after_a_rise_is_repeated_only_on_request() {
+    let mut organizer = create_founded_organizer();
+    [3, 2].into_iter().for_each(|threshold| _ = sign_threshold(&mut organizer, Some(threshold)).unwrap());
+    assert_error(sign_threshold(&mut organizer, None), "may not have been submitted");
+    assert_eq!(sign_threshold(&mut organizer, Some(2)).unwrap(), (2, 3));
+}
+
+#[test]
+fn revocations_of_keys_and_grants_are_repeated_and_spare_a_later_key_after_a_fast_clock() {
+    let environment = create_founded_organizer().environment;
+    let fast = Environment { clock: environment.clock.with_offset(3_600_000), ..environment.clone() };
+    let mut organizer = Organizer::open(&fast).unwrap();
+    organizer.invite_operators(&[("f".into(), 1)]).unwrap();
+    let targets = RevocationTargets { operators: vec![ServerId(10)], has_online_keys: true, ..Default::default() };
+    let first_orders = organizer.revoke_targets(&targets).unwrap().orders;
+    let mut organizer = Organizer::open(&environment).unwrap();
+    let later_orders = organizer.revoke_server(ServerId(0)).unwrap().orders;
+    assert!(first_orders.len() == 3 && first_orders.iter().all(|order| later_orders.contains(order)));
+    let registration = organizer.authorize_revoker(1, LIFETIME).unwrap().registration.unwrap().value;
+    assert!(
+        matches!((&first_orders[1].value, &registration), (Order::RevokeOnlineKeysBefore(cutoff), Order::RegisterOnlineKey(_, time)) if time >= cutoff)
+    );
 }
 
 #[test]
@@ -308,4 +340,11 @@ fn expired_server_ids_are_reused() {
     let mut organizer = create_founded_organizer();
     organizer.registry.servers.resize(1 << 16, Invitee::new("former operator".into(), 0));
     assert!(organizer.invite_servers(&split_names("f"), LIFETIME).is_ok(), "no expired server id is reused");
+}
+
+#[test]
+fn invitation_allows_a_fall_that_precedes_an_unconfirmed_rise() {
+    let mut organizer = create_founded_organizer();
+    [1, 3].into_iter().for_each(|threshold| _ = sign_threshold(&mut organizer, Some(threshold)).unwrap());
+    assert_eq!(organizer.invite_clients(&split_names("ana"), LIFETIME).unwrap()[0].min_threshold, 1);
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use qpost_admin::monitor::{Monitor, MonitorCredential, NetworkHealth};
 use qpost_admin::restart::{RestartOptions, RestartPlan, survey_network};
 use qpost_admin::{AdminError, OrderFile, ParameterChanges, RevocationKey, RevocationTargets};
+use qpost_client::Protected;
 use qpost_net::{MAX_HELLO_BYTES, discover_endpoint};
-use qpost_protocol::admission::Endpoint;
-use qpost_protocol::codec::encode;
-use qpost_protocol::keys::{ExchangeSecret, Secret};
+use qpost_protocol::admission::{Endpoint, Order};
+use qpost_protocol::codec::{decode, decode_record, encode};
+use qpost_protocol::keys::{ExchangeSecret, Secret, SigningKey};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::{Disk, Environment};
 use qpost_server::{Observer, Phase};
@@ -404,8 +405,8 @@ fn lost_rows_are_resent_and_older_ones_stay_readable() {
     cluster.assert_all_read(30);
 }
 
-#[test]
-fn client_that_knows_a_discarded_revocation_learns_of_the_next_one() {
+/// Returns a network whose restart has discarded the revocation of client 2 by an online key.
+fn discard_online_revocation() -> Cluster {
     let mut cluster = start_network_with_former_members(15);
     let key = cluster.network.organizer.authorize_revoker(1, 1000 * ROUND).unwrap();
     revoke_online(&mut cluster, key, "client2").unwrap();
@@ -413,11 +414,39 @@ fn client_that_knows_a_discarded_revocation_learns_of_the_next_one() {
     cluster.crash_servers(5..16);
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(3);
-    let (restart, _) = sign_restart(&mut cluster, Some(1)).unwrap();
-    for order in [restart, cluster.network.organizer.revoke_client(ClientId(1)).unwrap()] {
-        cluster.submit_order(order).unwrap();
-        cluster.run_rounds(6);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(6);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the revoked client submits")]
+fn restart_keeps_an_online_revocation_that_only_lost_servers_recorded() {
+    let delivered = discard_online_revocation().servers[0].log.lock().delivered.clone();
+    let (_, latest_clients) = delivered.iter_rounds().next_back().unwrap();
+    assert!(!latest_clients.contains(ClientId(2)), "the revoked client submits");
+}
+
+#[test]
+fn restart_without_a_quorum_never_shortens_the_retention() {
+    let changes =
+        |rounds| ParameterChanges { retention_rounds: Some(rounds), min_threshold: Some(2), ..Default::default() };
+    let mut cluster = Cluster::start_network(20, 10, changes(100));
+    cluster.crash_servers(0..4);
+    for (signed_rounds, expected) in [(30, 100), (1000, 1000)] {
+        cluster.network.organizer.set_parameters(&changes(signed_rounds)).unwrap();
+        let (file, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+        assert_eq!(file.orders[0].value.get_restart().unwrap().parameters.value.retention_rounds, expected);
     }
+}
+
+#[test]
+fn client_that_knows_a_discarded_revocation_learns_of_the_next_one() {
+    let mut cluster = discard_online_revocation();
+    let order = cluster.network.organizer.revoke_client(ClientId(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(6);
     let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
     let result =
         cluster.simulation.run_task(host, ROUND, |_| async move { client.queue_message("client1", "text").await });
@@ -491,4 +520,24 @@ fn client_finds_the_network_although_no_known_address_has_a_server() {
     cluster.run_rounds(5);
     let delivered = cluster.servers[0].log.lock().delivered.clone();
     assert!(delivered.iter().any(|id| id.client == ClientId(2)), "the client is stranded");
+}
+
+#[test]
+fn returning_servers_replace_the_rows_that_a_released_restart_order_discarded() {
+    let mut cluster = start_network_with_former_members(7);
+    (0..3).for_each(|client| cluster.stop_client(client));
+    cluster.crash_servers(5..16);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(3);
+    let (mut file, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    let record = cluster.simulation.get_disk(cluster.organizer_host).read_file("organizer.key").unwrap().unwrap();
+    let Protected::Plain(seed) = decode_record(record[0], &record).unwrap() else { panic!("expected a plain key") };
+    let restart = Order::Restart(file.orders[0].value.get_restart().unwrap().clone());
+    file.orders = vec![SigningKey::from_seed(&decode(&seed).unwrap()).sign_value(file.network, restart)];
+    cluster.submit_order(file).unwrap();
+    (0..3).for_each(|client| cluster.start_client(client));
+    cluster.run_rounds(8);
+    cluster.restart_server(5);
+    cluster.wait_until_serving(5, 20);
+    assert!(cluster.get_status(5).received_repair_bytes > 100_000, "{}", cluster.get_status(5).received_repair_bytes);
 }

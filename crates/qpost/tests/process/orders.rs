@@ -1,7 +1,9 @@
 //! The organizer's offline commands.
 
 use std::fs;
+use std::io::Read;
 use std::path::Path;
+use std::process::Stdio;
 
 use tempfile::TempDir;
 
@@ -73,4 +75,15 @@ fn refusal_of_an_email_names_its_base64_encoding() {
     let email = "Subject: Invitation\r\nContent-Transfer-Encoding: BASE64\r\n\r\ncXBvc3QtY2xpZW50LWludml0YXRpb246\r\n";
     fs::write(directory.path().join("invitation.eml"), email).unwrap();
     assert_failure(directory.path(), "client init --dir client invitation.eml", "encoded in base64");
+}
+
+#[test]
+fn import_whose_output_is_cut_keeps_the_invitations_that_may_have_left() {
+    let directory = found_network();
+    let root = directory.path();
+    let command = write_sheet(root, &format!("name,notes\nAna,\nBen,{}\n", "x".repeat(2 << 20)));
+    let mut child = create_command(root, command).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.take().unwrap().read_exact(&mut [0; 4096]).unwrap();
+    assert!(!child.wait().unwrap().success());
+    run_qpost(root, "network revoke --dir organizer --client Ana");
 }

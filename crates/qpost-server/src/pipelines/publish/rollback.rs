@@ -1,7 +1,9 @@
 //! What a server does when a restart has discarded blocks that it had applied.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use qpost_protocol::Round;
 use qpost_protocol::admission::Order;
 use qpost_protocol::keys::Signed;
 
@@ -18,6 +20,8 @@ const GENERATION_VERSION: u8 = 1;
 #[derive(Default)]
 pub struct RollbackState {
     generation: u64,
+    stage: u64,
+    row_checkpoints: VecDeque<(Round, u64)>,
     client_revocations: Arc<Vec<Signed<Order>>>,
     /// The revocations of earlier generations that the ledger may lack. The organizer cannot repeat those of online keys.
     pending_revocations: Vec<Transaction>,
@@ -30,10 +34,19 @@ impl RollbackState {
         let revocations = std::mem::replace(&mut self.client_revocations, state.client_revocations.clone());
         if std::mem::replace(&mut self.generation, generation) != generation {
             remove_discarded_rows(publisher, state).await?;
+            // A restart of 0.2.0 has no record. It kept the stages below `generation`, and so each common checkpoint's rows.
+            if self.stage >= generation
+                && state.activation.restarts.iter().all(|record| record.generation != generation)
+            {
+                let common = self.row_checkpoints.iter().rfind(|checkpoint| state.row_checkpoints.contains(checkpoint));
+                let (dropbox, first_row) = (publisher.dropbox.clone(), common.map_or(0, |&(_, row_count)| row_count));
+                publisher.context.environment.run_blocking(move || dropbox.remove_rows_from(first_row)).await?;
+            }
             publisher.received_row_count.send_modify(|row_count| *row_count = state.rows.end.min(*row_count));
             self.pending_revocations
                 .extend(revocations.iter().map(|order| Transaction::ApplyOrder(Box::new(order.clone()))));
         }
+        (self.stage, self.row_checkpoints) = (state.stage, state.row_checkpoints.clone());
         self.pending_revocations.retain(|revocation| publisher.context.propose_transaction(revocation).is_ok());
         Ok(())
     }

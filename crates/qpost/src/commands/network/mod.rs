@@ -6,6 +6,9 @@ mod orders;
 mod restart;
 mod status;
 
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -188,9 +191,22 @@ fn write_signed(args: &SigningArgs, sign: impl FnOnce(&mut Organizer) -> Result<
     let output = args.output.as_deref().map(OutputFile::create).transpose()?;
     let old_registry = organizer.get_registry().clone();
     let (content, remark) = sign(&mut organizer)?;
-    let result = match output {
+    let result: Result<()> = match output {
         Some(output) => output.commit_content(&format!("{}\n", content.trim_end())).map_err(Into::into),
-        None => print_line(content.trim_end()),
+        None => {
+            let text = format!("{}\n", qpost_client::escape_lines(content.trim_end()));
+            // Without a buffer, the first write shows whether any token has left.
+            let stdout = std::io::stdout().as_fd().try_clone_to_owned().map(File::from);
+            match stdout.and_then(|mut stdout| Ok((stdout.write(text.as_bytes())?, stdout))) {
+                Ok((byte_count, mut stdout)) => {
+                    stdout.write_all(&text.as_bytes()[byte_count..]).context(
+                        "the output is incomplete, but all of its tokens are recorded; `qpost network reissue` replaces an invitation",
+                    )?;
+                    Ok(())
+                }
+                Err(error) => Err(error.into()),
+            }
+        }
     };
     if let Err(error) = result {
         if *organizer.get_registry() != old_registry {

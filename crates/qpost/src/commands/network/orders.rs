@@ -7,6 +7,7 @@ use qpost_admin::{
     Confirmers, OrderFile, Organizer, ParameterChanges, RevocationKey, RevocationTargets, describe_order, encode_token,
     list_remaining_namesakes, load_token, submit_order,
 };
+use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{ClientId, ServerId};
 
 use super::arguments::RevokeArgs;
@@ -37,17 +38,18 @@ pub fn sign_revocation(organizer: &mut Organizer, args: &RevokeArgs) -> Result<(
 /// Returns the order, and a remark with every value that it sets, including those of earlier orders.
 pub fn sign_parameters(organizer: &mut Organizer, changes: &ParameterChanges) -> Result<(String, String)> {
     let file = organizer.set_parameters(changes)?;
-    let parameters = organizer.get_registry().get_parameters()?;
-    let remark = format!(
-        "Signed --min-threshold {} --epoch-rounds {} --retention-rounds {} --storage-budget-bytes {} --client-capacity {}.\n\
-         {ORDER_REMARK}",
-        parameters.min_threshold,
-        parameters.epoch_rounds,
-        parameters.retention_rounds,
-        parameters.storage_budget_bytes,
-        parameters.client_capacity
-    );
-    Ok((encode_token(&file), remark))
+    let parameters = describe_parameters(organizer.get_registry().get_parameters()?);
+    Ok((encode_token(&file), format!("Signed {parameters}.\n{ORDER_REMARK}")))
+}
+
+/// Returns the options of `set-parameters` that give `parameters`.
+pub fn describe_parameters(parameters: &Parameters) -> String {
+    let Parameters { min_threshold, epoch_rounds, retention_rounds, storage_budget_bytes, client_capacity, .. } =
+        parameters;
+    format!(
+        "--min-threshold {min_threshold} --epoch-rounds {epoch_rounds} --retention-rounds {retention_rounds} \
+         --storage-budget-bytes {storage_budget_bytes} --client-capacity {client_capacity}"
+    )
 }
 
 pub fn revoke_online(key: &str, names: &[String], members: Option<PathBuf>) -> Result<()> {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Subcommand;
 use qpost_admin::restart::{RestartOptions, RestartPlan, Survey, SurveyRequest, survey_network};
-use qpost_admin::{Organizer, OutputFile, describe_order, encode_token, load_token};
+use qpost_admin::{OrderFile, Organizer, OutputFile, describe_order, encode_token, load_token};
 use qpost_protocol::parameters::get_round_quorum;
 use qpost_runtime::{Environment, MemoryDisk};
 
 use super::arguments::SigningArgs;
+use super::orders::describe_parameters;
 use super::{ORDER_REMARK, write_signed};
 use crate::commands::run_interruptibly;
 use crate::output::{print_line, start_spinner};
@@ -76,13 +77,13 @@ pub fn run_restart(command: RestartCommand) -> Result<()> {
                     is_trusting_large_operators: trust_large_operators,
                 };
                 let (order, plan) = organizer.restart_network(&survey, &options)?;
-                Ok((encode_token(&order), describe_plan(organizer, &survey, &plan)))
+                Ok((encode_token(&order), describe_plan(organizer, &survey, &plan, &order)))
             })
         }
     }
 }
 
-fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan) -> String {
+fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, file: &OrderFile) -> String {
     let (ledger, row_count) = (&survey.ledger, plan.count_lost_rows(&survey.ledger));
     let later_epoch = organizer.find_later_epoch(ledger);
     let staying_count = ledger.members.iter().filter(|(id, _)| plan.survivors.contains(*id)).count();
@@ -118,6 +119,17 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan) -> 
     if plan.survivors.len() > staying_count {
         lines.insert(1, format!("Former members that return: {}", plan.survivors.len() - staying_count));
     }
+    for restart in file.orders.iter().filter_map(|order| order.value.get_restart()) {
+        lines.push(format!("Parameters: {}", describe_parameters(&restart.parameters.value)));
+        if let Some(signed) =
+            organizer.get_registry().parameters.as_ref().filter(|&signed| *signed != restart.parameters.value)
+        {
+            lines.push(format!(
+                "warning: the restart voids an earlier order; to apply it, sign it again: {}",
+                describe_parameters(signed)
+            ));
+        }
+    }
     if !plan.has_consensus_quorum {
         lines.push(match later_epoch {
             Some(_) => format!(
@@ -132,6 +144,9 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan) -> 
                 ledger.round
             ),
         });
+        if !organizer.get_registry().online_keys.is_empty() {
+            lines.push(format!("Repeat each `revoke-online` since round {} that you have not imported.", ledger.round));
+        }
         let revocations = organizer.get_registry().list_unconfirmed_revocations();
         lines.extend(revocations.iter().map(|order| format!("Includes {}.", describe_order(order))));
     }
