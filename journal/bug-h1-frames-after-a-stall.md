@@ -47,7 +47,18 @@ A batch states which rounds it covers. Otherwise a key holder would take a submi
 A long backlog takes one commit per 4 epochs. While over 8 epochs are open, a submission older than 16 rounds waits for its window.
 Near the quorum, limits are several times higher than before, and so is the memory that flooding members can hold.
 
-No network of 500 servers was run. By calculation, 374 to 381 members with 6,250 mailboxes send about 0.5 GB per server in one
-layer. That now fits the limits, but not an attempt's deadline at 20 Mbit/s, so such a network needs faster links, more members or a
-lower t. The limit of polls gained terms for corrections and small epochs, but is still a formula beside their code. No frame
+No network of 500 servers was run. The limit of polls gained terms for corrections and small epochs, but is still a formula beside their code. No frame
 exceeds 256 MiB, which bounds the mailboxes of a very small network.
+
+## Lanes fell when absent members were removed
+
+A model that tested the fix killed 4 of 20 servers on uplinks of 6 Mbit/s. Rounds stopped five commits later, when the ledger
+removed the four: the lanes then reserved a further fifth, and fell from 3 to 1.
+
+A longer deadline for large attempts failed. One round committed after 35 s, polls starved, and the message stayed unread. It was
+reverted. Lanes are now chosen for at least 5t members, so the removal changes none, and the same script passes. The test is
+`removal_of_absent_members_changes_no_lanes_and_keeps_every_quorum_reachable`. The cost is that a shrunk network's shares keep their
+degree, so they need as many holders as before the removal. After two failed attempts, the results still get the fewer lanes.
+
+**Still open:** a shuffle that needs over four rounds on its links never commits.
+`shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits` is expected to fail, and also failed with longer deadlines and pacing.

@@ -40,3 +40,6 @@ If over two thirds of the clocks are ahead at once, the ledger records that time
 `rounds_resume_after_all_clocks_were_ahead` is expected to fail. Servers cannot tell that from an outage of the same length, after
 which they must resume and expire rows. Recovery afterwards is possible, but was not tried: either the ledger's round may fall,
 which epochs, statements and retention assume it never does, or an order moves the start of round 0.
+
+A model that tested the fix found that clients follow 6 of 10 wrong clocks. They use no round twice, so they later skip those rounds.
+No fix was tried, and `online_client_skips_no_round_after_most_clocks_are_corrected` is expected to fail.

@@ -37,7 +37,11 @@ pub fn get_commit_quorum(member_count: usize, threshold: usize, body_lanes: usiz
 
 impl Lanes {
     /// Returns the lanes of an attempt of `participant_count` of `member_count` servers.
+    ///
+    /// Servers that have left since `threshold` was set count as absent members. Reserving a further fifth would multiply
+    /// the bytes of the same participants.
     pub fn choose(member_count: usize, participant_count: usize, threshold: usize) -> Self {
+        let member_count = member_count.max(5 * threshold);
         let (live_count, spare_count) =
             (participant_count.min(member_count - member_count / 5), member_count.div_ceil(20));
         let divide_surplus = |fixed_count| ((live_count + 1).saturating_sub(fixed_count + 2 * spare_count) / 2).max(1);
@@ -87,6 +91,18 @@ mod tests {
     #[test]
     fn reference_network_has_the_documented_lanes() {
         assert_eq!(Lanes::choose(500, 500, 100), Lanes { product: 75, check: 25, body: 75, mailbox: 57 });
+    }
+
+    #[test]
+    fn removal_of_absent_members_changes_no_lanes_and_keeps_every_quorum_reachable() {
+        for threshold in 2..=200 {
+            for live_count in qpost_protocol::parameters::get_round_quorum(5 * threshold, threshold)..=5 * threshold {
+                let lanes = Lanes::choose(live_count, live_count, threshold);
+                assert_eq!(lanes, Lanes::choose(5 * threshold, live_count, threshold));
+                let commit_quorum = get_commit_quorum(live_count, threshold, lanes.body, lanes.mailbox);
+                assert!(lanes.get_product_quorum(threshold).max(commit_quorum) <= live_count, "{live_count} members");
+            }
+        }
     }
 
     #[test]

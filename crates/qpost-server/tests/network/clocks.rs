@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use qpost_admin::ParameterChanges;
+use qpost_protocol::{ClientId, SubmissionId};
 
 use crate::cluster::{Cluster, ROUND};
 
@@ -93,4 +94,17 @@ fn rounds_resume_after_all_clocks_were_ahead() {
     let commit_count = cluster.servers[0].log.lock().commits.len();
     cluster.run_rounds(10);
     assert!(cluster.servers[0].log.lock().commits.len() > commit_count, "no commit after the correction");
+}
+
+/// The client follows the wrong clocks, and uses no round twice.
+#[test]
+#[should_panic(expected = "the client skipped rounds")]
+fn online_client_skips_no_round_after_most_clocks_are_corrected() {
+    let mut cluster = Cluster::start_network(6, 10, ParameterChanges::default());
+    run_with_wrong_clocks(&mut cluster, 0..6, 20 * ROUND.as_millis() as i64, 10);
+    cluster.run_rounds(24);
+    let delivered = cluster.servers[9].log.lock().delivered.clone();
+    let is_skipped = |&round: &u64| !delivered.contains(SubmissionId { round, client: ClientId(0) });
+    let rounds = Vec::from_iter((20..35).filter(is_skipped));
+    assert!(rounds.is_empty(), "the client skipped rounds {rounds:?}");
 }

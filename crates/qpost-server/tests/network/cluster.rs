@@ -36,6 +36,8 @@ pub struct ServerLog {
     pub has_exited: bool,
     /// Where the server's next process listens, instead of its admitted address.
     pub listen_address: Option<String>,
+    /// The uplink that the server's next process declares.
+    pub upload_mbit_per_second: Option<std::num::NonZeroU32>,
     /// The clients that have sent it a submission.
     pub submitters: ClientSet,
     /// The submissions whose gateway it was.
@@ -243,9 +245,9 @@ impl Cluster {
         self.simulation.start_program(host, move |environment| {
             let (log, mut shutdown) = (log.clone(), shutdown.subscribe());
             let observer = Arc::new(LogObserver(log.clone(), interceptor.clone()));
+            let upload_mbit_per_second = log.lock().upload_mbit_per_second;
             let listen_address = log.lock().listen_address.clone();
-            let options =
-                ServerOptions { listen_address, upload_mbit_per_second: None, bootstrap: Vec::new(), observer };
+            let options = ServerOptions { listen_address, upload_mbit_per_second, bootstrap: Vec::new(), observer };
             async move {
                 let shutdown = async move { _ = shutdown.wait_for(|&is_requested| is_requested).await };
                 run_server(environment, options, shutdown).await.inspect(|()| log.lock().has_exited = true)
