@@ -12,7 +12,8 @@ only after that proof.
 and would learn a client's name. If no known address has a server, the client has nobody to ask, and still needs `client
 add-server`.
 
-**Tests.** `client_and_monitor_find_servers_with_unknown_keys_at_known_addresses`, and the expected failure
+**Tests.** `monitor_finds_replaced_servers_before_its_membership_expires`,
+`client_and_monitor_find_servers_with_unknown_keys_at_known_addresses`, and the expected failure
 `client_finds_the_network_although_no_known_address_has_a_server`.
 
 **Cost.** A handshake with a wrong key costs the server a second key exchange. Whoever knows the network's key and an address can

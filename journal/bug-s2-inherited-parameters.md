@@ -19,10 +19,12 @@ out with a fall that followed a rise. The registry now records falls, and `thres
 It also showed that a rollback undid a longer retention. Without a quorum, the restart now keeps the larger retention, budget and
 capacity, and prints its parameters. Invitations also allow an unconfirmed fall that a refused rise followed.
 
+Letting a smaller capacity replace an unconfirmed one was undone: if the larger is in effect, every later order is refused.
+
 **Tests.** `restart_without_a_quorum_never_shortens_the_retention`,
 `later_orders_do_not_inherit_the_threshold_of_an_unsubmitted_restart`,
 `unconfirmed_rise_of_the_threshold_reaches_only_later_orders_that_the_servers_can_apply`,
 `unconfirmed_fall_after_a_rise_is_repeated_only_on_request`,
-`capacity_is_bounded_by_the_servers_and_an_unconfirmed_rise_can_be_replaced`.
+`capacity_is_bounded_by_the_servers_and_by_every_signed_order`.
 
 **Cost.** After lowering t, the next parameter order needs an import or the option again.

@@ -176,17 +176,19 @@ pub(crate) async fn run_health_query(
     }
     let mut answers = Answers::default();
     answers.query_servers(environment, credential, list_member_endpoints(credential)).await;
-    let is_report = |endpoint: &&Endpoint| matches!(answers.find_answer(endpoint), Some(Answer::Report { .. }));
-    let report_count = list_member_endpoints(credential).iter().filter(is_report).count();
     // The few that answered may be a coalition that withholds a newer membership.
-    if credential.membership.is_expired(environment.clock.get_unix_millis())
-        || credential.membership.get_epoch().is_none_or(|epoch| report_count / 2 <= epoch.threshold)
-    {
+    let needs_other_servers = |answers: &Answers, credential: &MonitorCredential| {
+        let is_report = |endpoint: &&Endpoint| matches!(answers.find_answer(endpoint), Some(Answer::Report { .. }));
+        let report_count = list_member_endpoints(credential).iter().filter(is_report).count();
+        credential.membership.is_expired(environment.clock.get_unix_millis())
+            || credential.membership.get_epoch().is_none_or(|epoch| report_count / 2 <= epoch.threshold)
+    };
+    if needs_other_servers(&answers, credential) {
         answers.query_servers(environment, credential, credential.bootstrap.clone()).await;
     }
     for address in std::mem::take(&mut answers.1) {
         let verifier = credential.membership.get_verifier().clone();
-        if credential.membership.is_expired(environment.clock.get_unix_millis())
+        if needs_other_servers(&answers, credential)
             && let Some(endpoint) =
                 discover_endpoint(environment, credential.network, address, verifier, &Traffic::default()).await
         {

@@ -281,10 +281,6 @@ impl Organizer {
                 parameters.min_threshold = max_threshold;
             }
         }
-        if changes.client_capacity.is_some() {
-            // An unconfirmed rise can be replaced by a smaller one.
-            parameters.client_capacity = confirmed.client_capacity.max(self.registry.clients.len());
-        }
         let parameters = self.update_registry(|registry| {
             parameters.serial = parameters.serial.saturating_add(1);
             if let Some(threshold) = changes.min_threshold {

@@ -324,14 +324,14 @@ fn revocations_of_keys_and_grants_are_repeated_and_spare_a_later_key_after_a_fas
 }
 
 #[test]
-fn capacity_is_bounded_by_the_servers_and_an_unconfirmed_rise_can_be_replaced() {
+fn capacity_is_bounded_by_the_servers_and_by_every_signed_order() {
     let mut organizer = create_founded_organizer();
     let mut set_capacity = |capacity| {
         organizer.set_parameters(&ParameterChanges { client_capacity: Some(capacity), ..Default::default() })
     };
     assert_error(set_capacity(1_000_000), "but is 1000000");
     set_capacity(5000).unwrap();
-    set_capacity(500).unwrap();
+    assert_error(set_capacity(500), "can only rise");
 }
 
 #[test]

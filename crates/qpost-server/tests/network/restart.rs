@@ -541,3 +541,23 @@ fn returning_servers_replace_the_rows_that_a_released_restart_order_discarded() 
     cluster.wait_until_serving(5, 20);
     assert!(cluster.get_status(5).received_repair_bytes > 100_000, "{}", cluster.get_status(5).received_repair_bytes);
 }
+
+#[test]
+fn monitor_finds_replaced_servers_before_its_membership_expires() {
+    let mut cluster = Cluster::start_network(21, 10, ParameterChanges { epoch_rounds: Some(5), ..Default::default() });
+    let (credential, directory) =
+        (cluster.network.organizer.authorize_monitor(1000 * ROUND), tempfile::tempdir().unwrap());
+    let path = directory.path().join("members.txt");
+    query_health(&mut cluster, credential, Some(path.clone())).unwrap();
+    cluster.network.organizer.import_membership(qpost_admin::load_token(path.to_str().unwrap()).unwrap()).unwrap();
+    let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    // Replaced servers come with a new epoch. The old one expires after 15 rounds.
+    cluster.run_rounds(5);
+    let mut bytes = encode(&credential);
+    for endpoint in &credential.bootstrap {
+        while let Some(offset) = bytes.windows(32).position(|key| key == endpoint.transport_key.0) {
+            bytes[offset] ^= 1;
+        }
+    }
+    assert_eq!(query_health(&mut cluster, decode(&bytes).unwrap(), None).unwrap().report_count, 10);
+}
