@@ -63,9 +63,9 @@ impl Monitoring {
         round - *last_round
     }
 
-    /// Returns whether clients cannot know an epoch that this server accepts.
-    fn is_certified_epoch_refused(&self, state: &LedgerState) -> bool {
-        let is_refused = |number| find_accepting_epoch(state, number, self.context.get_round()).is_err();
+    /// Returns whether clients cannot know an epoch that this server accepts in `round`.
+    fn is_certified_epoch_refused(state: &LedgerState, round: qpost_protocol::Round) -> bool {
+        let is_refused = |number| find_accepting_epoch(state, number, round).is_err();
         state.chain.certified.as_ref().is_none_or(|certified| is_refused(certified.epoch_number))
     }
 }
@@ -89,7 +89,7 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         lacks_recent_rows: monitoring.dropbox.count_missing_rows(state.epoch.get_code(), recent_rows) > 0,
         reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(true),
         idle_poll_round_count: monitoring.count_idle_poll_rounds(),
-        is_certified_epoch_refused: monitoring.is_certified_epoch_refused(state),
+        is_certified_epoch_refused: Monitoring::is_certified_epoch_refused(state, monitoring.context.get_round()),
         unix_millis: monitoring.context.environment.clock.get_unix_millis(),
         is_caught_up: monitoring.context.ledger.is_caught_up(),
         member_count: state.members.len(),

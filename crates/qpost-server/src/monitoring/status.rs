@@ -37,8 +37,9 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         let progress = monitoring.context.progress.lock();
         (progress.rounds_served, progress.waiting_reason.clone(), monitoring.contacts.lock().build_summary())
     };
+    // The ledger of a server that has left the membership ends before the next epoch's certificate.
     let waiting_reason = match (state.has_current_certificate(monitoring.context.get_round())
-        && !monitoring.is_certified_epoch_refused(state))
+        && !Monitoring::is_certified_epoch_refused(state, state.round))
         || !monitoring.context.ledger.is_caught_up()
     {
         true => waiting_reason,
