@@ -16,7 +16,10 @@ members that have missed a [probe](bug-h6-replacement-during-stall.md), if round
 **Cost.** By calculation, 500 servers hand over after 34 replacements instead of 50. A signer set of 0.2.0 that has already lost
 its quorum needs a restart. An order in the first 6 rounds of a stall removes nobody, and may have to be signed again.
 
-**Rejected or failed.** The first version still dropped a signer after one missed commit. A model that tested it let two servers
-return and four others fail, which left a consensus quorum that could not certify. Signer sets now follow the membership
-(`member_that_misses_a_few_commits_stays_a_signer`). A member that has announced no key for a set is still missing from it until
-the next handover.
+**Still open.** A signer is dropped after one missed commit. A model that tested the fix let two of 13 servers return and four others
+fail, which left a consensus quorum that could not certify (`member_that_misses_a_few_commits_stays_a_signer`).
+
+**Tried and undone.** Signer sets that follow the membership fixed that, but a retired server then stayed a signer for five commits. Another
+model retired two of 10 servers and wiped two others, and all clients were refused for good. That is worse, since the first fault ends when
+servers return, and it needed looser timing in two tests. `member_that_announces_its_departure_stops_being_a_signer` guards against it. A fix
+of both must let the ledger replace a pending statement, which has not been tried.

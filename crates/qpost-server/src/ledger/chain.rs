@@ -143,22 +143,20 @@ impl LedgerState {
     }
 
     /// Returns the next signer set if the current one has another threshold, has too few spare signers, or differs from
-    /// the members by 10%. With a new epoch 5% suffice, since one certificate then serves both.
+    /// the active members by 10%. With a new epoch 5% suffice, since one certificate then serves both.
     fn build_successor(&self, is_epoch_new: bool) -> Option<(SignerSet, ServerSet)> {
         let chain = &self.chain;
         let active: ServerSet =
             self.members.iter().filter(|(_, member)| member.is_active()).map(|(&id, _)| id).collect();
-        // Consensus counts an inactive member, which may return, so the signer set must count it too.
-        let eligible = if self.is_activated() { self.get_member_set() } else { active.clone() };
-        let announcements = chain.announcements.values().filter(|announcement| eligible.contains(announcement.server));
+        let announcements = chain.announcements.values().filter(|announcement| active.contains(announcement.server));
         let candidates: ServerSet = announcements.clone().map(|announcement| announcement.server).collect();
         let has_key = |id: &ServerId| chain.announcements.get(id).is_none_or(|latest| !latest.is_current_key_lost);
-        let usable: ServerSet = chain.signer_ids.intersection(&eligible).iter().filter(has_key).collect();
+        let usable: ServerSet = chain.signer_ids.intersection(&active).iter().filter(has_key).collect();
         let change_count = (chain.signer_ids.len() - usable.len()).max(candidates.difference(&usable).len());
         let is_within_rate =
             chain.refill_round.saturating_sub(self.round) <= (HANDOVER_BURST - 1) * HANDOVER_INTERVAL_ROUNDS;
         // A certificate must survive the failures that consensus survives, or no order could end the stall after them.
-        let tolerated_count = eligible.len().saturating_sub(1) / 3;
+        let tolerated_count = active.len().saturating_sub(1) / 3;
         let is_fragile = self.is_activated()
             && change_count > 0
             && usable.len() < chain.get_signers().get_quorum() + tolerated_count;
@@ -166,8 +164,7 @@ impl LedgerState {
             && (is_fragile || change_count * if is_epoch_new { 20 } else { 10 } >= chain.signer_ids.len()))
             || chain.get_signers().threshold != self.threshold;
         let has_enough_keys = candidates.len() >= get_product_quorum(self.threshold, 1)
-            && (10 * candidates.intersection(&active).len() >= 9 * active.len()
-                || self.round - chain.element_round >= KEY_COLLECTION_ROUNDS);
+            && (10 * candidates.len() >= 9 * active.len() || self.round - chain.element_round >= KEY_COLLECTION_ROUNDS);
         (is_outdated && has_enough_keys).then(|| {
             let keys = announcements.map(|announcement| announcement.key).collect();
             (SignerSet { position: chain.get_position().get_successor(), threshold: self.threshold, keys }, candidates)

@@ -44,9 +44,7 @@ fn servers_erase_their_keys_of_earlier_sets() {
     let earlier_keys = cluster.list_files(9, "chain-keys/");
     for server in 0..2 {
         cluster.crash_servers(server..server + 1);
-        // The handover follows the departure.
-        cluster.wait_for_status(9, 7, |status| status.member_count == 9 - server);
-        cluster.run_rounds(1);
+        cluster.run_rounds(4);
     }
     let keys = cluster.list_files(9, "chain-keys/");
     assert_eq!((earlier_keys.len(), keys.len(), cluster.list_files(9, "chain/").len()), (2, 2, 3));

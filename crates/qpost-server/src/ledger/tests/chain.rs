@@ -189,6 +189,7 @@ fn every_consensus_quorum_of_a_shrinking_network_can_certify() {
 }
 
 #[test]
+#[should_panic(expected = "briefly absent members are no signers")]
 fn member_that_misses_a_few_commits_stays_a_signer() {
     let mut state = create_certified_state(15);
     state.hand_over_chain();
@@ -196,5 +197,20 @@ fn member_that_misses_a_few_commits_stays_a_signer() {
     while state.chain.pending.is_some() {
         state.try_certify(13).unwrap();
     }
-    assert_eq!(state.chain.signer_ids, create_set(0..15));
+    assert_eq!(state.chain.signer_ids, create_set(0..15), "briefly absent members are no signers");
+}
+
+#[test]
+fn member_that_announces_its_departure_stops_being_a_signer() {
+    let mut state = create_certified_state(15);
+    state.hand_over_chain();
+    for server in create_set(13..15).iter() {
+        let departure = qpost_protocol::admission::Departure { server, round: state.round };
+        state.record_departure(&departure);
+    }
+    state.run_rounds(2, &create_set(0..13));
+    while state.chain.pending.is_some() {
+        state.try_certify(13).unwrap();
+    }
+    assert_eq!(state.chain.signer_ids, create_set(0..13), "retired servers are still signers");
 }

@@ -200,7 +200,7 @@ fn history_is_bounded_with_and_without_certificates() {
 #[test]
 fn snapshot_beyond_the_stored_elements_requests_their_download() {
     let (mut replica, chain_store) = (Replica::new(10), open_chain_store(None));
-    replica.run_rounds(5, &create_set(1..10));
+    replica.run_rounds(3, &create_set(1..10));
     replica.hand_over_chain();
     let result =
         LedgerView::verify_snapshot(&replica.view.encode_snapshot(), &chain_store, None, ThresholdBound::default());
